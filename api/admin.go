@@ -1,0 +1,153 @@
+package api
+
+// Command is one act of administration. Exactly one field is set. Any
+// validator takes it, and repeating a command that took effect is harmless.
+type Command struct {
+	Found *Found `json:"found,omitempty"`
+
+	// AddGateways is all or nothing. A name already registered with the same
+	// key is skipped.
+	AddGateways   []NewGateway   `json:"add_gateways,omitempty"`
+	RotateGateway *RotateGateway `json:"rotate_gateway,omitempty"`
+	// RetireKeys retires all but the named gateway's newest key.
+	RetireKeys *Named `json:"retire_keys,omitempty"`
+	// RevokeGateway retires every key. A rotation lets the gateway back in.
+	RevokeGateway *Named     `json:"revoke_gateway,omitempty"`
+	SetWeight     *SetWeight `json:"set_weight,omitempty"`
+
+	AddToken    *AddToken `json:"add_token,omitempty"`
+	RemoveToken *Named    `json:"remove_token,omitempty"`
+
+	// AddValidator lists a validator, or gives a listed one a new address.
+	AddValidator    *AddValidator `json:"add_validator,omitempty"`
+	RemoveValidator *Named        `json:"remove_validator,omitempty"`
+	// MoveLeader hands over to the named voter, or to any if the name is empty.
+	MoveLeader *Named `json:"move_leader,omitempty"`
+
+	SetBound     *Bound     `json:"set_bound,omitempty"`
+	SetRetention *Retention `json:"set_retention,omitempty"`
+	// Trim lets go of the records up to a position, rounded down to a batch.
+	Trim *Through `json:"trim,omitempty"`
+	// BackedUp records how far a backup reaches.
+	BackedUp *Through `json:"backed_up,omitempty"`
+}
+
+// CommandResult answers a Command that took effect.
+type CommandResult struct {
+	Message string `json:"message"`
+	// KeyVersion is the new key's version, after a rotation.
+	KeyVersion uint32 `json:"key_version,omitempty"`
+}
+
+// Found creates the log. It goes to the validator whose name sorts first,
+// while all those in its configuration are running with empty folders.
+type Found struct {
+	Lab        bool   `json:"lab,omitempty"`
+	Signatures Scheme `json:"signatures,omitempty"` // default Ed25519
+	Bound      Bound  `json:"bound,omitzero"`
+}
+
+// Named picks a gateway, a token or a validator.
+type Named struct {
+	Name string `json:"name"`
+}
+
+// Through is a position, itself included.
+type Through struct {
+	Position uint64 `json:"position"`
+}
+
+// NewGateway registers a gateway's first key.
+type NewGateway struct {
+	Name      string  `json:"name"`
+	PublicKey []byte  `json:"public_key"`
+	Weight    float64 `json:"weight,omitempty"` // default 1
+}
+
+// RotateGateway adds a key, and retires the older ones unless KeepOld is set.
+type RotateGateway struct {
+	Name      string `json:"name"`
+	PublicKey []byte `json:"public_key"`
+	KeepOld   bool   `json:"keep_old,omitempty"`
+}
+
+// SetWeight scales a gateway's fair share.
+type SetWeight struct {
+	Name   string  `json:"name"`
+	Weight float64 `json:"weight"`
+}
+
+// Role is what a token may do.
+type Role string
+
+// The roles.
+const (
+	RoleRead  Role = "read"
+	RoleAdmin Role = "admin"
+)
+
+// AddToken registers a token by its hash, so the secret never reaches the log.
+type AddToken struct {
+	Name   string `json:"name"`
+	Role   Role   `json:"role"`
+	SHA256 []byte `json:"sha256"` // of the token's text
+}
+
+// AddValidator lists a validator. A replica never votes.
+type AddValidator struct {
+	Name    string `json:"name"`
+	Address string `json:"address"` // of its peer port
+	Replica bool   `json:"replica,omitempty"`
+}
+
+// Bound is the most accepted and uncommitted work in the whole cluster.
+// In a command, a zero field keeps its present or default value.
+type Bound struct {
+	MaxBacklog      int64 `json:"max_backlog,omitempty"`
+	MaxBacklogBytes int64 `json:"max_backlog_bytes,omitempty"`
+}
+
+// The bound of a log founded without one.
+const (
+	DefaultMaxBacklog      = 100_000
+	DefaultMaxBacklogBytes = 128 << 20
+)
+
+// Retention trims the log by itself. The zero value keeps everything.
+type Retention struct {
+	MaxBytes   int64 `json:"max_bytes,omitempty"`
+	MaxSeconds int64 `json:"max_seconds,omitempty"`
+	// OnlyBackedUp stops every trim at the last backup.
+	OnlyBackedUp bool `json:"only_backed_up,omitempty"`
+}
+
+// Gateway is a registered gateway.
+type Gateway struct {
+	Name   string  `json:"name"`
+	Weight float64 `json:"weight"`
+	// Keys holds every key that it has had; version n is Keys[n-1].
+	Keys [][]byte `json:"keys"`
+	// Retired counts the keys, oldest first, that sign no new writes.
+	Retired uint32 `json:"retired"`
+}
+
+// GatewayPage lists gateways in the order of their registration.
+type GatewayPage struct {
+	Gateways []Gateway `json:"gateways"`
+	// Next is the "after" of the next page, or zero at the end.
+	Next uint32 `json:"next,omitempty"`
+}
+
+// Faults replaces the whole set of faults on one validator of a lab.
+type Faults struct {
+	SyncMicros   int64   `json:"sync_micros,omitempty"` // with MiBPerSecond zero too, the bare disk
+	MiBPerSecond float64 `json:"mib_per_s,omitempty"`
+	DiskFull     bool    `json:"disk_full,omitempty"`
+	FailSyncs    bool    `json:"fail_syncs,omitempty"`
+	// DelayMicros holds back all that the validator sends to its peers.
+	DelayMicros int64 `json:"delay_micros,omitempty"`
+	// Mute lists the peers that hear nothing from it.
+	Mute []string `json:"mute,omitempty"`
+	// MuteBulk lists the peers that get its heartbeats but not its data.
+	MuteBulk []string `json:"mute_bulk,omitempty"`
+}

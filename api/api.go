@@ -1,0 +1,65 @@
+// Package api holds what travels between Weir and its clients: the JSON
+// bodies, the routes, the limits and the bytes that a gateway signs.
+package api
+
+// Routes of the HTTP API. Those marked "read" or "admin" need a bearer token
+// of that role; an admin token may also read.
+const (
+	PathWrite  = "/v1/write"  // POST Write, answered by a Result under Result.HTTPStatus
+	PathWrites = "/v1/writes" // POST Batch, answered by 200 and BatchResult
+
+	PathRecords = "/v1/records" // read: GET ?from=&limit=&min_position=, answered by Page
+	PathLookup  = "/v1/lookup"  // read: GET ?gateway=&id=&min_position=, answered by Record
+	PathTail    = "/v1/tail"    // read: GET ?from=, one Record a line; an empty line is a keep-alive
+	PathStatus  = "/v1/status"  // read: GET, answered by Status
+
+	PathInfo    = "/v1/info" // GET, answered by Info
+	PathHealth  = "/healthz" // GET: 200 while the process serves
+	PathReady   = "/readyz"  // GET: 200 while the validator can take writes, full or not
+	PathMetrics = "/metrics" // GET: Prometheus text
+
+	PathAdmin    = "/v1/admin"          // admin: POST Command, answered by CommandResult
+	PathGateways = "/v1/admin/gateways" // admin: GET ?after=&limit=&name=, answered by GatewayPage
+	PathFetch    = "/v1/admin/fetch"    // admin: POST, opaque bytes both ways, for backups
+	PathLab      = "/v1/lab"            // admin: POST Faults; only in a cluster founded as a lab
+)
+
+// HeaderEpoch is on every answer of a founded cluster. The epoch rises only
+// when an operator forces a recovery, which may have lost acknowledged writes.
+const HeaderEpoch = "Weir-Epoch"
+
+// Limits on what a client may send or ask for.
+const (
+	MaxPayloadBytes  = 256 << 10
+	MaxRequestBytes  = 4 << 20
+	MaxRequestWrites = 4096
+	MaxPageRecords   = 10_000
+	MaxPageBytes     = 4 << 20
+	MaxNameBytes     = 64
+	MaxImport        = 10_000 // gateways in one command
+)
+
+// Info is what a client must know before it can sign.
+type Info struct {
+	LogID      LogID  `json:"log_id"`
+	Epoch      uint64 `json:"epoch"`
+	Signatures Scheme `json:"signatures"`
+	Validator  string `json:"validator"`
+	Version    string `json:"version"`
+}
+
+// ValidName reports whether s can name a gateway, a validator or a token:
+// 1 to 64 ASCII letters, digits, dots, hyphens and underscores.
+func ValidName(s string) bool {
+	for i := range len(s) {
+		c := s[i]
+		letter := c|0x20 >= 'a' && c|0x20 <= 'z'
+		if !letter && (c < '0' || c > '9') && c != '.' && c != '-' && c != '_' {
+			return false
+		}
+	}
+	return len(s) > 0 && len(s) <= MaxNameBytes
+}
+
+// NameRule is ValidName in words, for error messages.
+const NameRule = "1 to 64 letters, digits, dots, hyphens or underscores"

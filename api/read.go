@@ -1,0 +1,46 @@
+package api
+
+import "fmt"
+
+// Record is a committed write.
+type Record struct {
+	Position   uint64 `json:"position"`
+	Gateway    string `json:"gateway"`
+	ID         ID     `json:"id"`
+	KeyVersion uint32 `json:"key_version,omitempty"`
+	Payload    []byte `json:"payload"`
+	Signature  []byte `json:"signature"`
+	// Trimmed marks a lookup of a write whose bytes the log no longer holds.
+	Trimmed bool `json:"trimmed,omitempty"`
+}
+
+// Page is a stretch of the log.
+type Page struct {
+	Records []Record `json:"records"`
+	// Next is the position to read from next.
+	Next uint64 `json:"next"`
+	// Last is the newest position that the validator had applied.
+	Last uint64 `json:"last"`
+}
+
+// Error is the body of every failure other than a write's.
+type Error struct {
+	Reason       Reason `json:"reason"`
+	Field        string `json:"field,omitempty"`
+	Message      string `json:"message"`
+	RetryAfterMS int64  `json:"retry_after_ms,omitempty"`
+	// FirstPosition comes with Trimmed: the oldest record still held.
+	FirstPosition uint64 `json:"first_position,omitempty"`
+}
+
+// Errorf builds an Error.
+func Errorf(reason Reason, format string, args ...any) *Error {
+	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string {
+	if e.Field != "" {
+		return fmt.Sprintf("%s: %s: %s", e.Reason, e.Field, e.Message)
+	}
+	return fmt.Sprintf("%s: %s", e.Reason, e.Message)
+}

@@ -1,0 +1,118 @@
+package api
+
+// Status is one validator's view of itself and of the cluster. Counters run
+// from the start of its process.
+type Status struct {
+	Info
+	Lab   bool  `json:"lab,omitempty"`
+	Phase Phase `json:"phase"`
+	// Waiting says in words what keeps the validator from serving, if anything.
+	Waiting string `json:"waiting,omitempty"`
+	// Ready is true while it has a session with the leader.
+	Ready  bool   `json:"ready"`
+	RaftID string `json:"raft_id"`
+	Term   uint64 `json:"term"`
+	Leader string `json:"leader,omitempty"`
+
+	FirstPosition uint64 `json:"first_position"` // the oldest record that can be read
+	LastPosition  uint64 `json:"last_position"`  // the newest that it has applied
+	BackedUp      uint64 `json:"backed_up"`
+	Gateways      int    `json:"gateways"`
+
+	Bound      Bound           `json:"bound"`
+	Retention  Retention       `json:"retention"`
+	Tokens     map[string]Role `json:"tokens,omitempty"`
+	Flow       FlowStatus      `json:"flow"`
+	Ingress    IngressStatus   `json:"ingress"`
+	Storage    StorageStatus   `json:"storage"`
+	Validators []PeerStatus    `json:"validators"`
+}
+
+// Phase is how far a validator has come since it started.
+type Phase string
+
+// The phases.
+const (
+	PhaseEmpty      Phase = "empty"      // no log yet: waiting to be founded, or for a peer
+	PhaseRecovering Phase = "recovering" // replaying, repairing or fetching what it lacks
+	PhaseChecking   Phase = "checking"   // comparing notes with a majority
+	PhaseJoining    Phase = "joining"    // catching up under a fresh Raft ID
+	PhaseFollower   Phase = "follower"
+	PhaseLeader     Phase = "leader"
+	PhaseReplica    Phase = "replica"
+	PhaseRemoved    Phase = "removed"
+)
+
+// FlowStatus is the whole cluster's flow control, as the leader last told it.
+type FlowStatus struct {
+	OverCapacity bool  `json:"over_capacity"`
+	WindowBytes  int64 `json:"window_bytes"`
+	// FairBytesPerSecond is the share of a gateway of weight 1; zero is no limit.
+	FairBytesPerSecond float64 `json:"fair_bytes_per_s"`
+	CommitsPerSecond   float64 `json:"commits_per_s"`
+	CommitDelayMS      float64 `json:"commit_delay_ms"`
+	Backlog            int64   `json:"backlog"`
+	BacklogBytes       int64   `json:"backlog_bytes"`
+	// Slack is true while the cluster holds back so that a validator catches up.
+	Slack bool `json:"slack,omitempty"`
+}
+
+// IngressStatus counts the writes that entered through this validator.
+type IngressStatus struct {
+	// Backlog is accepted and not yet sealed, in a live session.
+	Backlog      int64 `json:"backlog"`
+	BacklogBytes int64 `json:"backlog_bytes"`
+	// Unresolved was forwarded in a session that died, and is still counted.
+	Unresolved   int64 `json:"unresolved"`
+	BacklogPeak  int64 `json:"backlog_peak"`
+	Ceiling      int64 `json:"ceiling"`
+	CeilingBytes int64 `json:"ceiling_bytes"`
+	CreditBytes  int64 `json:"credit_bytes"`
+
+	Accepted   uint64            `json:"accepted"`
+	Forwarded  uint64            `json:"forwarded"` // writes sent to the leader
+	Committed  uint64            `json:"committed"`
+	Duplicates uint64            `json:"duplicates"`
+	Failed     map[Reason]uint64 `json:"failed"` // refused, unknown and invalid
+	Sessions   uint64            `json:"sessions"`
+	// MostRefused names the gateways refused most in the last few seconds.
+	MostRefused []RefusedGateway `json:"most_refused,omitempty"`
+}
+
+// RefusedGateway is one gateway's recent refusals at one validator.
+type RefusedGateway struct {
+	Name      string  `json:"name"`
+	PerSecond float64 `json:"per_s"`
+}
+
+// StorageStatus describes this validator's data folder.
+type StorageStatus struct {
+	LogBytes          int64   `json:"log_bytes"`
+	FreeBytes         int64   `json:"free_bytes"`
+	Syncs             uint64  `json:"syncs"`
+	SyncDelayMS       float64 `json:"sync_delay_ms"`
+	UncommittedWrites int64   `json:"uncommitted_writes"` // in its log, past the commit index
+	IndexBytes        int64   `json:"index_bytes"`
+	IndexBytesWritten int64   `json:"index_bytes_written"`
+	IndexBytesOwed    int64   `json:"index_bytes_owed"`
+	Damaged           int     `json:"damaged"` // entries that await repair
+	Repairs           uint64  `json:"repairs"`
+	Transfers         uint64  `json:"transfers"` // times it fetched a peer's checkpoint
+}
+
+// PeerStatus is one listed validator, this one included.
+type PeerStatus struct {
+	Name      string `json:"name"`
+	Address   string `json:"address"`
+	Voter     bool   `json:"voter"` // under the Raft ID that it now runs with
+	Replica   bool   `json:"replica,omitempty"`
+	Reachable bool   `json:"reachable"`
+	Phase     Phase  `json:"phase,omitempty"`
+	// Lag is how many writes it is behind the most advanced validator.
+	Lag         uint64  `json:"lag"`
+	Current     bool    `json:"current"`
+	SyncDelayMS float64 `json:"sync_delay_ms"`
+	RoundTripMS float64 `json:"round_trip_ms"`
+	// Why says in words why it is not current.
+	Why string `json:"why,omitempty"`
+}

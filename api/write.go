@@ -1,0 +1,135 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/google/uuid"
+)
+
+// ID names a write among those of its gateway, for the life of the log.
+type ID = uuid.UUID
+
+// LogID is the random identity that a log gets when it is founded.
+type LogID = uuid.UUID
+
+// Write is one signed record on its way in. Bytes are base64 in JSON.
+type Write struct {
+	Gateway   string `json:"gateway"`
+	ID        ID     `json:"id"`
+	Payload   []byte `json:"payload"`
+	Signature []byte `json:"signature"`
+	// KeyVersion names the gateway key that signed. Zero means 1, the first.
+	KeyVersion uint32 `json:"key_version,omitempty"`
+}
+
+// Batch is many writes in one request. Each has its own outcome.
+type Batch struct {
+	Writes []Write `json:"writes"`
+}
+
+// BatchResult answers a Batch, in the same order.
+type BatchResult struct {
+	Results []Result `json:"results"`
+}
+
+// Outcome is what became of one attempt at a write.
+type Outcome string
+
+// The four outcomes.
+const (
+	Committed Outcome = "committed" // durable on a majority
+	Refused   Outcome = "refused"   // this attempt will never commit
+	Unknown   Outcome = "unknown"   // it may commit; retry with the same ID
+	Invalid   Outcome = "invalid"   // retrying cannot help
+)
+
+// Reason says why a write did not commit, or why another request failed.
+type Reason string
+
+// Reasons for a refusal.
+const (
+	OverCapacity Reason = "over_capacity"
+	OverShare    Reason = "over_share"
+	NoLeader     Reason = "no_leader"
+	NoSpace      Reason = "no_space"
+	CatchingUp   Reason = "catching_up"
+)
+
+// Reasons for an unknown outcome.
+const (
+	LeaderLost Reason = "leader_lost"
+	TimedOut   Reason = "timed_out"
+)
+
+// Reasons for an invalid write.
+const (
+	Malformed      Reason = "malformed"
+	TooLarge       Reason = "too_large"
+	UnknownGateway Reason = "unknown_gateway"
+	UnknownKey     Reason = "unknown_key"
+	RetiredKey     Reason = "retired_key"
+	BadSignature   Reason = "bad_signature"
+	Conflict       Reason = "conflict"
+)
+
+// Reasons that only reads and administration give.
+const (
+	NotFound     Reason = "not_found"
+	Trimmed      Reason = "trimmed"
+	Unauthorized Reason = "unauthorized"
+	Forbidden    Reason = "forbidden"
+	Repairing    Reason = "repairing" // this validator's copy is damaged; ask another
+	Rejected     Reason = "rejected"  // the command does not fit the cluster's state
+)
+
+// HTTPStatus is the status code that carries r.
+func (r Reason) HTTPStatus() int {
+	switch r {
+	case OverCapacity, OverShare:
+		return http.StatusTooManyRequests
+	case NoLeader, NoSpace, CatchingUp, Repairing:
+		return http.StatusServiceUnavailable
+	case LeaderLost, TimedOut:
+		return http.StatusGatewayTimeout
+	case Malformed:
+		return http.StatusBadRequest
+	case TooLarge:
+		return http.StatusRequestEntityTooLarge
+	case UnknownGateway, UnknownKey, RetiredKey, BadSignature, Unauthorized:
+		return http.StatusUnauthorized
+	case Conflict, Rejected:
+		return http.StatusConflict
+	case NotFound:
+		return http.StatusNotFound
+	case Trimmed:
+		return http.StatusGone
+	case Forbidden:
+		return http.StatusForbidden
+	}
+	return http.StatusInternalServerError
+}
+
+// Result answers one attempt at a write.
+type Result struct {
+	Outcome Outcome `json:"outcome"`
+	// Position is the write's place in the log. With a conflict, it is the
+	// place of the write that holds the ID.
+	Position  uint64 `json:"position,omitempty"`
+	Duplicate bool   `json:"duplicate,omitempty"`
+	Reason    Reason `json:"reason,omitempty"`
+	// RetryAfterMS is how long the whole gateway should send nothing.
+	RetryAfterMS int64 `json:"retry_after_ms,omitempty"`
+	// Pace is how many writes a second the gateway should send while it has
+	// any waiting. Zero means that there is no limit.
+	Pace    float64 `json:"pace,omitempty"`
+	Field   string  `json:"field,omitempty"`
+	Message string  `json:"message,omitempty"`
+}
+
+// HTTPStatus is the status code that carries a single write's result.
+func (r Result) HTTPStatus() int {
+	if r.Outcome == Committed {
+		return http.StatusOK
+	}
+	return r.Reason.HTTPStatus()
+}

@@ -1,0 +1,78 @@
+// Package config reads a validator's configuration file.
+package config
+
+import "time"
+
+// Validator is the file that `weir serve` reads. Relative paths in it start
+// from the file's own folder. What all validators must agree on, such as the
+// bound, lives in the log instead.
+type Validator struct {
+	Name string `yaml:"name"`
+	Data string `yaml:"data"`
+
+	Listen Listen `yaml:"listen"`
+	// Peers maps names to peer addresses, this validator's included. It is the
+	// founding list, and later only a way to find the cluster.
+	Peers map[string]string `yaml:"peers"`
+
+	PeerTLS PeerTLS `yaml:"peer_tls"`
+	// ClientTLS may be left out when the client ports are on loopback.
+	ClientTLS ClientTLS `yaml:"client_tls,omitempty"`
+
+	// FoundingTokenSHA256, in hex, admits the command that founds the log, and
+	// becomes the log's first admin token.
+	FoundingTokenSHA256 string `yaml:"founding_token_sha256"`
+
+	// TargetDelay is how much work flow control keeps in flight, in time.
+	// Zero means the default.
+	TargetDelay time.Duration `yaml:"target_delay,omitempty"`
+	Limits      Limits        `yaml:"limits,omitempty"`
+	LogLevel    string        `yaml:"log_level,omitempty"`
+
+	// Lab turns on the fault hooks. It must agree with how the log was founded.
+	Lab *Lab `yaml:"lab,omitempty"`
+}
+
+// Listen holds the addresses to listen on. An empty GRPC turns gRPC off.
+type Listen struct {
+	HTTP string `yaml:"http"`
+	GRPC string `yaml:"grpc,omitempty"`
+	Peer string `yaml:"peer"`
+}
+
+// PeerTLS names PEM files, which are read again when they change.
+type PeerTLS struct {
+	CA   string `yaml:"ca"`
+	Cert string `yaml:"cert"`
+	Key  string `yaml:"key"`
+}
+
+// ClientTLS secures the client ports. Off serves plain text behind a proxy.
+type ClientTLS struct {
+	Cert string `yaml:"cert,omitempty"`
+	Key  string `yaml:"key,omitempty"`
+	Off  bool   `yaml:"off,omitempty"`
+}
+
+// Limits bounds what clients can make a validator hold. Load fills in defaults.
+type Limits struct {
+	Connections   int   `yaml:"connections,omitempty"`
+	BufferedBytes int64 `yaml:"buffered_bytes,omitempty"`
+	Readers       int   `yaml:"readers,omitempty"`
+}
+
+// Lab is the state of the fault hooks at start-up.
+type Lab struct {
+	Sync         time.Duration `yaml:"sync,omitempty"`
+	MiBPerSecond float64       `yaml:"mib_per_s,omitempty"`
+	Delay        time.Duration `yaml:"delay,omitempty"`
+	// Mute lists the peers that hear nothing from this validator.
+	Mute []string `yaml:"mute,omitempty"`
+	// Journal is a file outside the data folder that tracks unsynced bytes, so
+	// that a power loss can be applied after the process is killed.
+	Journal string `yaml:"journal,omitempty"`
+	// SegmentBytes and IndexSpan shrink the storage units, so that short tests
+	// reach trims and index flushes.
+	SegmentBytes int64 `yaml:"segment_bytes,omitempty"`
+	IndexSpan    int   `yaml:"index_span,omitempty"`
+}

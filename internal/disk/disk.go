@@ -1,0 +1,41 @@
+// Package disk is the only way in which a validator touches its data folder,
+// so that tests can slow the disk, fill it or cut its power.
+package disk
+
+import (
+	"io"
+	"time"
+)
+
+// FS is one flat folder. Names hold no separators. A missing file is
+// fs.ErrNotExist and a full disk is syscall.ENOSPC, by errors.Is.
+// All methods, and those of File, are safe for concurrent use.
+type FS interface {
+	// Create makes a new, empty file, in place of any of that name.
+	Create(name string) (File, error)
+	// Open opens a file for reading and writing.
+	Open(name string) (File, error)
+	Remove(name string) error
+	// Rename replaces any file called to, atomically.
+	Rename(from, to string) error
+	// List returns the names of the files, sorted.
+	List() ([]string, error)
+	// SyncDir makes the creations, removals and renames so far durable.
+	SyncDir() error
+	// Free is how many more bytes may be written.
+	Free() (int64, error)
+}
+
+// File is an open file. It stays readable after its name is removed.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the file's bytes and size durable, but not its name.
+	Sync() error
+	// Born is when the file was created, which no copy preserves. It is the
+	// zero time on a file system that does not record it.
+	Born() (time.Time, error)
+}

@@ -1,0 +1,83 @@
+// Package record is the stored form of writes, and of the Raft entries that
+// hold them. An ingress encodes a record once; those bytes are forwarded,
+// replicated, stored and read.
+//
+//	record: gateway number (uvarint) | key version (uvarint) | payload length (uvarint)
+//	        | ID (16) | signature (64) | payload
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Key identifies a write for the life of the log.
+type Key struct {
+	// Gateway is the number that the log gave the gateway: 1, 2, 3 and so on.
+	Gateway uint32
+	ID      api.ID
+}
+
+// Record is one write. Its slices point into the bytes that it was cut from.
+type Record struct {
+	Key
+	KeyVersion uint32
+	Signature  []byte
+	Payload    []byte
+}
+
+const (
+	fixedBytes = len(api.ID{}) + api.SignatureBytes
+	// MaxBytes is the size of the largest record.
+	MaxBytes = 3*binary.MaxVarintLen32 + fixedBytes + api.MaxPayloadBytes
+)
+
+// ErrMalformed reports bytes that are no record or entry.
+var ErrMalformed = errors.New("malformed record or entry")
+
+// Size is how many bytes Append adds.
+func (r *Record) Size() int {
+	return uvarintSize(r.Gateway) + uvarintSize(r.KeyVersion) + uvarintSize(uint32(len(r.Payload))) +
+		fixedBytes + len(r.Payload)
+}
+
+// Append encodes r, whose signature must be api.SignatureBytes long.
+func (r *Record) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(r.Gateway))
+	dst = binary.AppendUvarint(dst, uint64(r.KeyVersion))
+	dst = binary.AppendUvarint(dst, uint64(len(r.Payload)))
+	dst = append(dst, r.ID[:]...)
+	dst = append(dst, r.Signature...)
+	return append(dst, r.Payload...)
+}
+
+// Cut decodes the first record of data into r and returns what follows it.
+func (r *Record) Cut(data []byte) (rest []byte, err error) {
+	var head [3]uint64
+	for i := range head {
+		value, n := binary.Uvarint(data)
+		if n <= 0 || value > math.MaxUint32 {
+			return nil, ErrMalformed
+		}
+		head[i], data = value, data[n:]
+	}
+	if head[2] > api.MaxPayloadBytes || len(data) < fixedBytes+int(head[2]) {
+		return nil, ErrMalformed
+	}
+	end := fixedBytes + int(head[2])
+	r.Gateway, r.KeyVersion, r.ID = uint32(head[0]), uint32(head[1]), api.ID(data)
+	r.Signature = data[len(r.ID):fixedBytes:fixedBytes]
+	r.Payload = data[fixedBytes:end:end]
+	return data[end:], nil
+}
+
+func uvarintSize(v uint32) int {
+	size := 1
+	for ; v >= 0x80; v >>= 7 {
+		size++
+	}
+	return size
+}

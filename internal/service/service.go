@@ -1,0 +1,51 @@
+// Package service is the core that the HTTP and gRPC front ends share.
+package service
+
+import (
+	"context"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Service is one validator, as its clients see it. Every method is safe for
+// concurrent use, and every error is an *api.Error.
+type Service interface {
+	// Info returns a zero LogID until the validator has a log.
+	Info() api.Info
+	Status() api.Status
+	Ready() bool
+
+	// Submit checks every field of the writes, verifies their signatures on the
+	// caller's goroutine and fills in results, which must be as long as writes.
+	// It keeps nothing of writes after it returns. It calls done exactly once,
+	// within the write timeout: before it returns if nothing was accepted, and
+	// otherwise from the validator's loop, so done must not block.
+	Submit(writes []api.Write, results []api.Result, done func())
+
+	// Await returns once a read may go ahead. With minPosition zero that is when
+	// the validator has applied every write acknowledged before the call;
+	// otherwise when it has applied minPosition. It gives up after a few seconds.
+	Await(ctx context.Context, minPosition uint64) error
+	// Scan visits applied records in order from a position, or from the oldest if
+	// that is zero: at most limit, and about api.MaxPageBytes. The Record and its
+	// bytes are valid only during the visit. It returns the position to read from
+	// next and the last one applied.
+	Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error)
+	// Lookup finds a write by its ID, and does its own waiting. With a minPosition
+	// it answers locally if it has the write; it reports api.NotFound only after
+	// a linearizable read.
+	Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error)
+	// Applied returns the last position applied, and a channel that is closed once
+	// there is a later one.
+	Applied() (last uint64, more <-chan struct{})
+
+	// Authorize checks a bearer token against the role that a request needs.
+	Authorize(token string, need api.Role) error
+	Admin(ctx context.Context, command *api.Command) (api.CommandResult, error)
+	// Gateways lists up to limit gateways after a cursor, or the named one alone.
+	Gateways(ctx context.Context, name string, after uint32, limit int) (api.GatewayPage, error)
+	// Fetch answers one request of a backup.
+	Fetch(ctx context.Context, request []byte) ([]byte, error)
+	// SetFaults reports api.NotFound unless the cluster was founded as a lab.
+	SetFaults(faults api.Faults) error
+}
