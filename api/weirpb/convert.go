@@ -1,0 +1,120 @@
+package weirpb
+
+import (
+	"fmt"
+
+	"github.com/weirlog/weir/api"
+)
+
+// FromInfo converts an api.Info.
+func FromInfo(i api.Info) *InfoResponse {
+	return &InfoResponse{
+		LogId: i.LogID[:], Epoch: i.Epoch, Signatures: string(i.Signatures),
+		Validator: i.Validator, Version: i.Version,
+	}
+}
+
+// API converts x. It fails if the log's identity is not 16 bytes.
+func (x *InfoResponse) API() (api.Info, error) {
+	logID, err := parseID("log_id", x.GetLogId())
+	if err != nil {
+		return api.Info{}, err
+	}
+	return api.Info{
+		LogID: logID, Epoch: x.GetEpoch(), Signatures: api.Scheme(x.GetSignatures()),
+		Validator: x.GetValidator(), Version: x.GetVersion(),
+	}, nil
+}
+
+// FromWrites builds a request.
+func FromWrites(tag uint64, writes []api.Write) *WriteRequest {
+	messages := make([]Write, len(writes))
+	request := &WriteRequest{Tag: tag, Writes: make([]*Write, len(writes))}
+	for i := range writes {
+		w := &writes[i]
+		messages[i] = Write{
+			Gateway: w.Gateway, Id: w.ID[:], Payload: w.Payload,
+			Signature: w.Signature, KeyVersion: w.KeyVersion,
+		}
+		request.Writes[i] = &messages[i]
+	}
+	return request
+}
+
+var outcomes = [...]api.Outcome{
+	Outcome_OUTCOME_COMMITTED: api.Committed,
+	Outcome_OUTCOME_REFUSED:   api.Refused,
+	Outcome_OUTCOME_UNKNOWN:   api.Unknown,
+	Outcome_OUTCOME_INVALID:   api.Invalid,
+}
+
+// API converts x. A value from a later version promises nothing, so it is unknown.
+func (x Outcome) API() api.Outcome {
+	if x <= Outcome_OUTCOME_UNSPECIFIED || int(x) >= len(outcomes) {
+		return api.Unknown
+	}
+	return outcomes[x]
+}
+
+// API converts x.
+func (x *Result) API() api.Result {
+	return api.Result{
+		Outcome: x.GetOutcome().API(), Position: x.GetPosition(), Duplicate: x.GetDuplicate(),
+		Reason: api.Reason(x.GetReason()), RetryAfterMS: x.GetRetryAfterMs(), Pace: x.GetPace(),
+		Field: x.GetField(), Message: x.GetMessage(),
+	}
+}
+
+// APIResults converts the results of x.
+func (x *WriteResponse) APIResults() []api.Result {
+	results := make([]api.Result, len(x.GetResults()))
+	for i, result := range x.GetResults() {
+		results[i] = result.API()
+	}
+	return results
+}
+
+// FromRecord converts an api.Record.
+func FromRecord(r *api.Record) *Record {
+	return &Record{
+		Position: r.Position, Gateway: r.Gateway, Id: r.ID[:], KeyVersion: r.KeyVersion,
+		Payload: r.Payload, Signature: r.Signature, Trimmed: r.Trimmed,
+	}
+}
+
+// API converts x. It fails if the ID is not 16 bytes.
+func (x *Record) API() (api.Record, error) {
+	id, err := parseID("id", x.GetId())
+	if err != nil {
+		return api.Record{}, err
+	}
+	return api.Record{
+		Position: x.GetPosition(), Gateway: x.GetGateway(), ID: id, KeyVersion: x.GetKeyVersion(),
+		Payload: x.GetPayload(), Signature: x.GetSignature(), Trimmed: x.GetTrimmed(),
+	}, nil
+}
+
+// API converts x. It fails if a record's ID is not 16 bytes.
+func (x *Page) API() (api.Page, error) {
+	page := api.Page{Records: make([]api.Record, len(x.GetRecords())), Next: x.GetNext(), Last: x.GetLast()}
+	for i, record := range x.GetRecords() {
+		var err error
+		if page.Records[i], err = record.API(); err != nil {
+			return api.Page{}, err
+		}
+	}
+	return page, nil
+}
+
+// APIID converts the ID of x. It fails if that is not 16 bytes.
+func (x *LookupRequest) APIID() (api.ID, error) { return parseID("id", x.GetId()) }
+
+func parseID(field string, id []byte) (api.ID, error) {
+	if len(id) != len(api.ID{}) {
+		return api.ID{}, &api.Error{
+			Reason: api.Malformed, Field: field,
+			Message: fmt.Sprintf("must be %d bytes, not %d", len(api.ID{}), len(id)),
+		}
+	}
+	return api.ID(id), nil
+}
