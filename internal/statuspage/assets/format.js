@@ -1,0 +1,25 @@
+// Numbers as people read them.
+
+const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const small = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+
+export const count = (n) => (n < 10 ? small : whole).format(n);
+
+export const millis = (ms) => `${count(ms)} ms`;
+
+export function bytes(n) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  let unit = 0;
+  for (; n >= 1024 && unit < units.length - 1; unit++) n /= 1024;
+  return `${count(n)} ${units[unit]}`;
+}
+
+export const byteRate = (n) => `${bytes(n)}/s`;
+
+export function age(ms) {
+  const seconds = Math.round(ms / 1000);
+  return seconds < 120 ? `${seconds} s` : `${count(Math.round(seconds / 60))} min`;
+}
+
+/** Turns a name from the API, such as over_share, into words. */
+export const words = (name) => name.replaceAll("_", " ");
