@@ -1,0 +1,184 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrLocked reports a folder that another Dir has open.
+var ErrLocked = errors.New("in use by another process")
+
+// Dir is a folder of the operating system. Only one Dir at a time, in any
+// process, can have a folder open.
+type Dir struct {
+	path   string
+	folder *os.File // holds the lock, which therefore needs no file of its own
+}
+
+// OpenDir locks the folder at path, after making it if it is missing.
+func OpenDir(path string) (*Dir, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeDurably(path); err != nil {
+		return nil, fmt.Errorf("make data folder: %w", err)
+	}
+	folder, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open data folder: %w", err)
+	}
+	err = withDescriptor(folder, "lock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = fmt.Errorf("data folder %s: %w", path, ErrLocked)
+	}
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return &Dir{path: path, folder: folder}, nil
+}
+
+// makeDurably makes path and its missing parents, and syncs each new name.
+func makeDurably(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeDurably(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Close releases the folder. Open files stay usable.
+func (d *Dir) Close() error { return d.folder.Close() }
+
+// CheckName refuses a name that is not that of a file in a flat folder. Names
+// can come from peers, so none may lead outside.
+func CheckName(name string) error {
+	if name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") {
+		return fmt.Errorf("file name %q: %w", name, fs.ErrInvalid)
+	}
+	return nil
+}
+
+// Create implements FS. It unlinks a file of that name instead of truncating
+// it, so that its readers are undisturbed and the birth time is new.
+func (d *Dir) Create(name string) (File, error) {
+	if err := d.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return d.open(name, os.O_CREATE|os.O_EXCL)
+}
+
+// Open implements FS.
+func (d *Dir) Open(name string) (File, error) {
+	f, err := d.open(name, 0)
+	if errors.Is(err, unix.EROFS) {
+		// A backup on a read-only mount can still be verified.
+		return openFile(filepath.Join(d.path, name), os.O_RDONLY)
+	}
+	return f, err
+}
+
+func (d *Dir) open(name string, flags int) (File, error) {
+	if err := CheckName(name); err != nil {
+		return nil, err
+	}
+	return openFile(filepath.Join(d.path, name), os.O_RDWR|flags)
+}
+
+// Remove implements FS.
+func (d *Dir) Remove(name string) error {
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(d.path, name))
+}
+
+// Rename implements FS.
+func (d *Dir) Rename(from, to string) error {
+	if err := errors.Join(CheckName(from), CheckName(to)); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
+}
+
+// List implements FS. It leaves out subfolders, such as lost+found.
+func (d *Dir) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
+}
+
+// SyncDir implements FS.
+func (d *Dir) SyncDir() error { return d.folder.Sync() }
+
+// Free implements FS.
+func (d *Dir) Free() (int64, error) {
+	var stat unix.Statfs_t
+	if err := withDescriptor(d.folder, "statfs", func(fd int) error { return unix.Fstatfs(fd, &stat) }); err != nil {
+		return 0, err
+	}
+	return int64(stat.Bavail * uint64(stat.Bsize)), nil
+}
+
+// osFile is a File. Each system adds its own Sync and Born.
+type osFile struct{ *os.File }
+
+func openFile(path string, flags int) (File, error) {
+	f, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// withDescriptor makes a system call on f, again if a signal interrupts it.
+func withDescriptor(f *os.File, op string, call func(fd int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error = unix.EINTR
+	err = raw.Control(func(fd uintptr) {
+		for errors.Is(callErr, unix.EINTR) {
+			callErr = call(int(fd))
+		}
+	})
+	if err == nil {
+		err = callErr
+	}
+	if err != nil {
+		return &fs.PathError{Op: op, Path: f.Name(), Err: err}
+	}
+	return nil
+}

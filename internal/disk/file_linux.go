@@ -1,0 +1,26 @@
+package disk
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync leaves out the modification time, which nothing reads.
+func (f osFile) Sync() error { return withDescriptor(f.File, "fdatasync", unix.Fdatasync) }
+
+func (f osFile) Born() (time.Time, error) {
+	var stat unix.Statx_t
+	err := withDescriptor(f.File, "statx", func(fd int) error {
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &stat)
+	})
+	// Old kernels lack statx, and old container runtimes forbid it.
+	if err != nil && !errors.Is(err, unix.ENOSYS) && !errors.Is(err, unix.EPERM) {
+		return time.Time{}, err
+	}
+	if stat.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}, nil
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)), nil
+}

@@ -1,0 +1,205 @@
+package memdisk
+
+import (
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// blockBytes is the unit in which writes are lost. It is smaller than any real
+// sector, so that small tests meet every kind of tear.
+const blockBytes = 64
+
+// span is the blocks [from, to).
+type span struct{ from, to int }
+
+type inode struct {
+	born    int64
+	data    []byte // what reads see
+	durable []byte // what is sure to survive a power loss
+	dirty   []span // what the next sync will write
+	// shortest is the least size that data has had since the last sync.
+	shortest int
+}
+
+func resized(b []byte, size int) []byte {
+	if size <= len(b) {
+		return b[:size]
+	}
+	return append(b, make([]byte, size-len(b))...)
+}
+
+func (n *inode) write(p []byte, offset int) {
+	if len(p) == 0 {
+		return
+	}
+	n.data = resized(n.data, max(len(n.data), offset+len(p)))
+	copy(n.data[offset:], p)
+	written := span{offset / blockBytes, (offset+len(p)-1)/blockBytes + 1}
+	if last := len(n.dirty) - 1; last >= 0 && n.dirty[last].from <= written.from && written.from <= n.dirty[last].to {
+		n.dirty[last].to = max(n.dirty[last].to, written.to)
+		return
+	}
+	n.dirty = append(n.dirty, written)
+}
+
+// writeBack makes blocks durable, as far as the durable size reaches.
+func (n *inode) writeBack(s span) {
+	from, to := s.from*blockBytes, min(s.to*blockBytes, len(n.data), len(n.durable))
+	if from < to {
+		copy(n.durable[from:to], n.data[from:to])
+	}
+}
+
+func (n *inode) sync() {
+	n.durable = resized(n.durable[:n.shortest], len(n.data))
+	for _, s := range n.dirty {
+		n.writeBack(s)
+	}
+	n.dirty, n.shortest = n.dirty[:0], len(n.data)
+}
+
+// losePower keeps none, all or a random share of what is unsynced. The size is
+// chosen apart from the blocks, so a file can end in zeros or have holes.
+func (n *inode) losePower(rng *rand.Rand) {
+	if n.shortest < len(n.durable) && rng.IntN(2) == 0 {
+		n.durable = n.durable[:n.shortest]
+	}
+	if grown := len(n.data) - len(n.durable); grown > 0 {
+		kept := [...]int{0, rng.IntN(grown + 1), grown, grown}[rng.IntN(4)]
+		n.durable = resized(n.durable, len(n.durable)+kept)
+	}
+	share := [...]float64{0, rng.Float64(), 0.9, 1}[rng.IntN(4)]
+	for _, s := range n.dirty {
+		for block := s.from; block < s.to; block++ {
+			if rng.Float64() < share {
+				n.writeBack(span{block, block + 1})
+			}
+		}
+	}
+	n.setContent(n.durable)
+}
+
+// setContent makes a copy of content the file's bytes, durably.
+func (n *inode) setContent(content []byte) {
+	n.data, n.durable = slices.Clone(content), slices.Clone(content)
+	n.dirty, n.shortest = nil, len(content)
+}
+
+// handle implements disk.File.
+type handle struct {
+	disk   *Disk
+	file   *inode
+	life   int
+	closed bool
+}
+
+func (h *handle) check() error {
+	switch {
+	case h.life != h.disk.life || h.disk.crashed():
+		return ErrCrashed
+	case h.closed:
+		return fs.ErrClosed
+	}
+	return nil
+}
+
+func (h *handle) beginChange() error {
+	if err := h.check(); err != nil {
+		return err
+	}
+	return h.disk.beginChange()
+}
+
+func (h *handle) ReadAt(p []byte, offset int64) (int, error) {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	if err := h.check(); err != nil {
+		return 0, err
+	}
+	if offset < 0 {
+		return 0, fs.ErrInvalid
+	}
+	n := copy(p, h.file.data[min(offset, int64(len(h.file.data))):])
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (h *handle) WriteAt(p []byte, offset int64) (int, error) {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	if err := h.check(); err != nil {
+		return 0, err
+	}
+	if offset < 0 {
+		return 0, fs.ErrInvalid
+	}
+	n := len(p)
+	err := h.disk.beginChange()
+	if err != nil {
+		n /= 2 // The crash strikes in the middle of the write.
+	}
+	if excess := max(0, offset+int64(n)-int64(len(h.file.data))) - h.disk.free(); excess > 0 {
+		n = int(max(0, int64(n)-excess))
+		if err == nil {
+			err = syscall.ENOSPC
+		}
+	}
+	h.file.write(p[:n], int(offset))
+	return n, err
+}
+
+func (h *handle) Size() (int64, error) {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	return int64(len(h.file.data)), h.check()
+}
+
+func (h *handle) Truncate(size int64) error {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	if err := h.beginChange(); err != nil {
+		return err
+	}
+	if size < 0 {
+		return fs.ErrInvalid
+	}
+	h.file.data = resized(h.file.data, int(size))
+	h.file.shortest = min(h.file.shortest, int(size))
+	return nil
+}
+
+func (h *handle) Sync() error {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	if err := h.beginChange(); err != nil {
+		return err
+	}
+	if h.disk.failSyncs {
+		h.file.dirty = nil
+		return syscall.EIO
+	}
+	h.file.sync()
+	return nil
+}
+
+func (h *handle) Born() (time.Time, error) {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	return time.Unix(h.file.born, 0), h.check()
+}
+
+func (h *handle) Close() error {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	if h.closed {
+		return fs.ErrClosed
+	}
+	h.closed = true
+	return nil
+}
