@@ -1,0 +1,143 @@
+package client
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Key is one of a gateway's signing keys.
+type Key struct {
+	// Gateway is the name that the key is registered under.
+	Gateway string
+	// Version is 1 for a gateway's first key, and rises with each rotation.
+	// Zero means 1.
+	Version uint32
+	// Scheme is api.Ed25519 if empty.
+	Scheme api.Scheme
+	Secret [api.KeyBytes]byte
+}
+
+// The PEM types of a key file.
+const (
+	pemEd25519   = "PRIVATE KEY"
+	pemSynthetic = "WEIR SYNTHETIC KEY"
+)
+
+// GenerateKey returns a new Ed25519 key that names no gateway yet.
+func GenerateKey() Key {
+	key := Key{Scheme: api.Ed25519}
+	rand.Read(key.Secret[:])
+	return key
+}
+
+// Signer returns what signs with the key.
+func (k Key) Signer() api.Signer { return api.NewSigner(k.Scheme, k.Secret) }
+
+// PublicKey returns the bytes to register with the cluster.
+func (k Key) PublicKey() []byte {
+	public := k.Signer().PublicKey()
+	return public[:]
+}
+
+// Format keeps the secret out of anything that prints a Key.
+func (k Key) Format(f fmt.State, _ rune) {
+	fmt.Fprintf(f, "key %d of gateway %q", max(k.Version, 1), k.Gateway)
+}
+
+// SaveKey writes a key to a new file that only its owner can read. It never
+// overwrites one. An Ed25519 key is PKCS#8 in PEM. The gateway's name and the
+// key's version stand above it, where other PEM readers ignore them.
+func SaveKey(path string, key Key) error {
+	var text []byte
+	if key.Gateway != "" {
+		if !api.ValidName(key.Gateway) {
+			return fmt.Errorf("gateway name %q is not %s", key.Gateway, api.NameRule)
+		}
+		text = fmt.Appendf(text, "Gateway: %s\n", key.Gateway)
+	}
+	if key.Version > 0 {
+		text = fmt.Appendf(text, "Key-Version: %d\n", key.Version)
+	}
+	block := pem.Block{Type: pemSynthetic, Bytes: key.Secret[:]}
+	if key.Scheme != api.Synthetic {
+		der, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(key.Secret[:]))
+		if err != nil {
+			return err
+		}
+		block = pem.Block{Type: pemEd25519, Bytes: der}
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(text, pem.EncodeToMemory(&block)...))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// LoadKey reads a file from SaveKey, or any Ed25519 key in PKCS#8 PEM, such as
+// `openssl genpkey -algorithm ed25519` writes. That one names no gateway.
+func LoadKey(path string) (Key, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Key{}, err
+	}
+	key, err := ParseKey(text)
+	if err != nil {
+		return Key{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// ParseKey is LoadKey for a key that is kept elsewhere than in a file.
+func ParseKey(text []byte) (Key, error) {
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return Key{}, errors.New("holds no PEM key; make one with `weir gateway keygen`")
+	}
+	var key Key
+	switch {
+	case block.Type == pemSynthetic && len(block.Bytes) == api.KeyBytes:
+		key = Key{Scheme: api.Synthetic, Secret: [api.KeyBytes]byte(block.Bytes)}
+	case block.Type == pemEd25519:
+		parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if err != nil {
+			return Key{}, err
+		}
+		private, ok := parsed.(ed25519.PrivateKey)
+		if !ok {
+			return Key{}, fmt.Errorf("holds a %T, but gateways sign with Ed25519", parsed)
+		}
+		key = Key{Scheme: api.Ed25519, Secret: [api.KeyBytes]byte(private.Seed())}
+	default:
+		return Key{}, fmt.Errorf("holds a PEM block of type %q, not an unencrypted Ed25519 %s", block.Type, pemEd25519)
+	}
+	preamble, _, _ := strings.Cut(string(text), "-----BEGIN")
+	for line := range strings.Lines(preamble) {
+		name, value, _ := strings.Cut(line, ":")
+		switch value = strings.TrimSpace(value); name {
+		case "Gateway":
+			key.Gateway = value
+		case "Key-Version":
+			version, err := strconv.ParseUint(value, 10, 32)
+			if err != nil {
+				return Key{}, fmt.Errorf("its Key-Version, %q, is not a whole number", value)
+			}
+			key.Version = uint32(version)
+		}
+	}
+	return key, nil
+}

@@ -1,0 +1,187 @@
+// Package pace decides when a gateway may send, from the answers that it gets.
+//
+// A gateway sends freely until a write fails. Then all of it pauses, sends one
+// write, and works through what is waiting at the pace that the cluster names.
+// Where the cluster names none, it ramps up from what last got through, so that
+// a large outbox is never sent all at once.
+package pace
+
+import (
+	"math"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	// quantum is the shortest gap worth a timer. Faster paces send in groups.
+	quantum = time.Millisecond
+	// lateness is how much of a late timer's delay the next gaps make up for.
+	lateness = 5 * time.Millisecond
+	// patience is how long unanswered writes can hold up a ramp.
+	patience = time.Second
+
+	// A failure without a hint pauses for up to firstBackoff, and for twice as
+	// long each time in a row, up to maxDoublings times.
+	firstBackoff = 50 * time.Millisecond
+	maxDoublings = 4
+
+	// The window doubles with each round trip up to steepUntil, and then grows
+	// by gentleGrowth of itself, so that it overshoots the cluster by little.
+	steepUntil   = 64
+	gentleGrowth = 0.125
+
+	// Hints are held to these, so that a wrong one cannot stop a gateway for good.
+	longestPause = time.Minute
+	slowestPace  = 0.01
+)
+
+type phase uint8
+
+const (
+	free    phase = iota // nothing has failed since the gateway was last idle
+	paused               // one write may go at resume
+	probing              // that write is out, and nothing has committed since
+	flowing              // at the pace, or within the window if there is none
+)
+
+// Pacer paces one gateway. The zero value is a gateway that may send freely.
+// Times are durations since any fixed moment, and each random argument is a
+// fresh draw from [0, 1). A Pacer is not safe for concurrent use.
+type Pacer struct {
+	resume   time.Duration // the end of the last pause
+	sent     time.Duration // when the last group was due
+	gap      float32       // after that group, in writes: a new pace rescales it
+	pace     float32       // writes a second; zero is no limit
+	window   float32       // the most in flight while there is no pace
+	inFlight int32
+	strikes  uint8
+	phase    phase
+}
+
+// Take returns how many of the waiting writes may be sent now, and counts them
+// as in flight. The caller owes one Answer for each.
+func (p *Pacer) Take(now time.Duration, waiting int, random float64) int {
+	due := p.Next()
+	if waiting <= 0 || now < due {
+		return 0
+	}
+	n := 1
+	switch {
+	case p.phase == free:
+		n = waiting
+	case p.phase == paused:
+		p.phase = probing
+	case p.pace > 0:
+		n = int(min(math.Ceil(float64(p.pace)*quantum.Seconds()), float64(waiting)))
+	default:
+		n = min(max(p.room(), 1), waiting)
+	}
+	p.inFlight += int32(n)
+	p.sent = max(due, now-lateness)
+	p.gap = float32(float64(n) * (0.5 + random))
+	return n
+}
+
+// Next returns the time from which Take gives something, which may be past.
+// Take, Answer and Idle can each move it either way.
+func (p *Pacer) Next() time.Duration {
+	switch {
+	case p.phase == free:
+		return 0
+	case p.phase == paused:
+		return p.resume
+	case p.pace > 0:
+		return p.sent + time.Duration(float64(p.gap/p.pace)*float64(time.Second))
+	case p.room() > 0:
+		return p.sent
+	}
+	return p.sent + patience
+}
+
+// room is how many more writes the window holds.
+func (p *Pacer) room() int {
+	if p.phase == probing && p.inFlight > 0 {
+		return 0
+	}
+	return int(p.window) - int(p.inFlight)
+}
+
+// Answer takes the result of one write in flight. A timeout or a dead
+// connection is a Result with the outcome api.Unknown and nothing else.
+func (p *Pacer) Answer(now time.Duration, result *api.Result, random float64) {
+	switch result.Outcome {
+	case api.Committed:
+		p.setPace(result.Pace)
+		p.advance()
+	case api.Refused:
+		p.setPace(result.Pace)
+		p.pause(now, result.RetryAfterMS, random)
+	case api.Unknown:
+		if result.Pace > 0 {
+			p.setPace(result.Pace)
+		}
+		p.pause(now, result.RetryAfterMS, random)
+	}
+	p.inFlight--
+}
+
+// Idle says that the gateway has nothing waiting, which ends its pacing. A
+// pause still runs to its end.
+func (p *Pacer) Idle(now time.Duration) {
+	if now >= p.resume {
+		p.phase = free
+	}
+}
+
+// Paced reports whether a failure still governs when the gateway sends.
+func (p *Pacer) Paced() bool { return p.phase != free }
+
+// Pace returns the cluster's latest pace, in writes a second. Zero is no limit.
+func (p *Pacer) Pace() float64 { return float64(p.pace) }
+
+// InFlight returns how many writes were taken and are not yet answered.
+func (p *Pacer) InFlight() int { return int(p.inFlight) }
+
+func (p *Pacer) setPace(pace float64) {
+	p.pace = 0
+	if pace > 0 {
+		p.pace = float32(max(pace, slowestPace))
+	}
+}
+
+func (p *Pacer) advance() {
+	p.strikes = 0
+	if p.phase == probing {
+		p.phase = flowing
+	}
+	// Only a window that is in use grows. Writes answered together leave it one
+	// by one, so "in use" has to be generous.
+	if p.phase != flowing || p.window > float32(max(8*p.inFlight, 2)) {
+		return
+	}
+	if p.window < steepUntil {
+		p.window++
+	} else {
+		p.window += gentleGrowth
+	}
+}
+
+// pause stops the whole gateway. Writes that were in flight together fail
+// together, so only the first failure counts as a new setback.
+func (p *Pacer) pause(now time.Duration, hintMS int64, random float64) {
+	first := p.phase != paused
+	if first {
+		if p.phase != probing {
+			p.window = float32(p.inFlight)
+		}
+		p.window = max(p.window/2, 1)
+		p.phase = paused
+	}
+	wait := time.Duration(min(hintMS, longestPause.Milliseconds())) * time.Millisecond
+	if wait <= 0 && first {
+		wait = time.Duration(float64(firstBackoff<<p.strikes) * (1 + random) / 2)
+		p.strikes = min(p.strikes+1, maxDoublings)
+	}
+	p.resume = max(p.resume, now+wait)
+}
