@@ -1,0 +1,141 @@
+# Prometheus alert rules. Give each cluster its own scrape job, with a name
+# that starts with "weir". docs/monitoring.md says what to do about each alert.
+#
+# Cluster-wide gauges are read only from ready validators: the others repeat
+# what a leader last told them.
+groups:
+  - name: weir-service
+    rules:
+      - alert: WeirNotTakingWrites
+        expr: max by (job) (weir_ready or 0 * up{job=~"weir.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No validator of {{ $labels.job }} can take writes."
+
+      - alert: WeirCommitsStalled
+        expr: |
+          max by (job) (weir_backlog_writes and weir_ready == 1) > 0
+          and sum by (job) (rate(weir_writes_committed_total[1m]) + rate(weir_writes_duplicate_total[1m])) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} has a backlog and commits nothing."
+
+      - alert: WeirSlowAcknowledgements
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(weir_ack_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One write in a hundred waits over half a second in {{ $labels.job }}."
+
+      - alert: WeirManyInvalidWrites
+        expr: |
+          sum by (job) (rate(weir_writes_failed_total{outcome="invalid"}[5m]))
+          > 0.01 * sum by (job) (rate(weir_writes_accepted_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} gets more than one invalid write for every hundred that it accepts."
+
+      - alert: WeirEpochRaised
+        expr: max by (job) (weir_epoch) > min by (job) (weir_epoch offset 1h > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "A recovery was forced in {{ $labels.job }}; acknowledged writes may be lost."
+
+  - name: weir-load
+    rules:
+      # Refusing the excess is the design at work, so a rush pages nobody.
+      - alert: WeirOverCapacity
+        expr: avg by (job) (avg_over_time(weir_over_capacity[5m]) and weir_ready == 1) > 0.5
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.job }} is over capacity; writes are waiting at the gateways."
+
+      # A month-end rush and the draining of its outboxes take under three hours.
+      - alert: WeirOverCapacityForHours
+        expr: avg by (job) (avg_over_time(weir_over_capacity[30m]) and weir_ready == 1) > 0.5
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has been over capacity for four hours."
+
+      - alert: WeirBacklogNearCeiling
+        expr: |
+          (weir_ingress_backlog_writes + weir_ingress_unresolved_writes) / (weir_ingress_ceiling_writes > 0) > 0.8
+          or weir_ingress_backlog_bytes / (weir_ingress_ceiling_bytes > 0) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is using over 80% of its part of the bound."
+
+      - alert: WeirClientLimitReached
+        expr: rate(weir_limit_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is turning clients away at its {{ $labels.limit }} limit."
+
+  - name: weir-validators
+    rules:
+      - alert: WeirValidatorDown
+        expr: up{job=~"weir.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: WeirValidatorNotReady
+        expr: weir_ready == 0 and on (job) weir_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot take writes, though others can."
+
+      - alert: WeirValidatorBehind
+        expr: max by (job, peer) (weir_peer_current and on (job, instance) weir_is_leader == 1) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} of {{ $labels.job }} has not been current for 15 minutes."
+
+      - alert: WeirNoValidatorToSpare
+        expr: |
+          max by (job) (
+            sum by (job, instance) (weir_peer_voter * weir_peer_current)
+            <= floor(sum by (job, instance) (weir_peer_voter) / 2) + 1
+            and on (job, instance) weir_is_leader == 1
+          )
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} is down to {{ $value }} current voters; losing another stalls it."
+
+      - alert: WeirFrequentElections
+        expr: max by (job) (changes(weir_term[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has held more than three elections in 15 minutes."
+
+  - name: weir-disks
+    rules:
+      - alert: WeirOutOfSpace
+        expr: sum by (job) (rate(weir_writes_failed_total{reason="no_space"}[2m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} is refusing writes for lack of disk space."
+
+      - alert: WeirDiskFilling
+        expr: predict_linear(weir_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+
+      - alert: WeirDiskDamage
+        expr: weir_damaged_entries > 0 or increase(weir_repairs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged entries on its disk."

@@ -1,0 +1,232 @@
+# promtool test rules alerts_test.yaml
+#
+# Each case shows an alert firing, and the nearest harmless state not firing it.
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+
+tests:
+  - name: one validator loses its session, and later the other
+    interval: 1m
+    input_series:
+      - {series: 'up{job="weir", instance="v1"}', values: 1x30}
+      - {series: 'up{job="weir", instance="v2"}', values: 1x30}
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 0x30}
+      - {series: 'weir_ready{job="weir", instance="v2"}', values: 1x10 0x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: WeirNotTakingWrites, exp_alerts: []}
+      - eval_time: 10m
+        alertname: WeirValidatorNotReady
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 cannot take writes, though others can."}
+      - eval_time: 13m
+        alertname: WeirNotTakingWrites
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "No validator of weir can take writes."}
+      - {eval_time: 20m, alertname: WeirValidatorNotReady, exp_alerts: []}
+
+  - name: nothing answers, so there are no Weir metrics at all
+    interval: 1m
+    input_series:
+      - {series: 'up{job="weir", instance="v1"}', values: 0x10}
+      - {series: 'up{job="postgres", instance="db"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WeirValidatorDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WeirValidatorDown
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 does not answer."}
+      - eval_time: 3m
+        alertname: WeirNotTakingWrites
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "No validator of weir can take writes."}
+
+  - name: idle beside a cut-off validator, then busy, then stuck
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 1x30}
+      - {series: 'weir_ready{job="weir", instance="v2"}', values: 0x30}
+      - {series: 'weir_backlog_writes{job="weir", instance="v1"}', values: 0x9 2000x20}
+      - {series: 'weir_backlog_writes{job="weir", instance="v2"}', values: 2000x30}
+      - {series: 'weir_writes_committed_total{job="weir", instance="v1"}', values: 0x9 100+100x9 1000x10}
+      - {series: 'weir_writes_duplicate_total{job="weir", instance="v1"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: WeirCommitsStalled, exp_alerts: []}
+      - {eval_time: 18m, alertname: WeirCommitsStalled, exp_alerts: []}
+      - eval_time: 25m
+        alertname: WeirCommitsStalled
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "weir has a backlog and commits nothing."}
+
+  - name: acknowledgements slow down
+    interval: 1m
+    input_series:
+      - {series: 'weir_ack_seconds_bucket{job="weir", instance="v1", le="0.1"}', values: 0+1000x20 20000x20}
+      - {series: 'weir_ack_seconds_bucket{job="weir", instance="v1", le="1"}', values: 0+1000x40}
+      - {series: 'weir_ack_seconds_bucket{job="weir", instance="v1", le="+Inf"}', values: 0+1000x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: WeirSlowAcknowledgements, exp_alerts: []}
+      - eval_time: 35m
+        alertname: WeirSlowAcknowledgements
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "One write in a hundred waits over half a second in weir."}
+
+  - name: refusals are not invalid writes, nor a full disk
+    interval: 1m
+    input_series:
+      - {series: 'weir_writes_accepted_total{job="weir", instance="v1"}', values: 0+1000x50}
+      - {series: 'weir_writes_failed_total{job="weir", instance="v1", outcome="refused", reason="over_share"}', values: 0+2000x50}
+      - {series: 'weir_writes_failed_total{job="weir", instance="v1", outcome="invalid", reason="bad_signature"}', values: 0+1x20 100+100x29}
+      - {series: 'weir_writes_failed_total{job="weir", instance="v1", outcome="refused", reason="no_space"}', values: 0x45 10+10x4}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: WeirManyInvalidWrites, exp_alerts: []}
+      - eval_time: 40m
+        alertname: WeirManyInvalidWrites
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir gets more than one invalid write for every hundred that it accepts."}
+      - {eval_time: 40m, alertname: WeirOutOfSpace, exp_alerts: []}
+      - eval_time: 48m
+        alertname: WeirOutOfSpace
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "weir is refusing writes for lack of disk space."}
+
+  - name: an empty validator joins, and later a recovery is forced
+    interval: 1m
+    input_series:
+      - {series: 'weir_epoch{job="weir", instance="v1"}', values: 1x80 2x20}
+      - {series: 'weir_epoch{job="weir", instance="v2"}', values: 0x15 1x64 2x20}
+    alert_rule_test:
+      - {eval_time: 70m, alertname: WeirEpochRaised, exp_alerts: []}
+      - eval_time: 82m
+        alertname: WeirEpochRaised
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "A recovery was forced in weir; acknowledged writes may be lost."}
+
+  - name: a rush with a lull in it, which then never ends
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 1x300}
+      - {series: 'weir_over_capacity{job="weir", instance="v1"}', values: 0x9 1x90 0 1x200}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: WeirOverCapacity, exp_alerts: []}
+      - eval_time: 20m
+        alertname: WeirOverCapacity
+        exp_alerts:
+          - exp_labels: {job: weir, severity: info}
+            exp_annotations: {summary: "weir is over capacity; writes are waiting at the gateways."}
+      - {eval_time: 3h, alertname: WeirOverCapacityForHours, exp_alerts: []}
+      - eval_time: 280m
+        alertname: WeirOverCapacityForHours
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir has been over capacity for four hours."}
+
+  - name: unresolved writes count against the ceiling
+    interval: 1m
+    input_series:
+      - {series: 'weir_ingress_backlog_writes{job="weir", instance="v1"}', values: 500x20}
+      - {series: 'weir_ingress_unresolved_writes{job="weir", instance="v1"}', values: 0x10 400x10}
+      - {series: 'weir_ingress_ceiling_writes{job="weir", instance="v1"}', values: 1000x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: WeirBacklogNearCeiling, exp_alerts: []}
+      - eval_time: 17m
+        alertname: WeirBacklogNearCeiling
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 is using over 80% of its part of the bound."}
+
+  - name: large writes fill the ceiling in bytes
+    interval: 1m
+    input_series:
+      - {series: 'weir_ingress_backlog_bytes{job="weir", instance="v1"}', values: 700x10 900x10}
+      - {series: 'weir_ingress_ceiling_bytes{job="weir", instance="v1"}', values: 1000x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: WeirBacklogNearCeiling, exp_alerts: []}
+      - eval_time: 17m
+        alertname: WeirBacklogNearCeiling
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 is using over 80% of its part of the bound."}
+
+  - name: a client limit is touched once, then held
+    interval: 1m
+    input_series:
+      - {series: 'weir_limit_refusals_total{job="weir", instance="v1", limit="readers"}', values: 0 5x19 10+5x20}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: WeirClientLimitReached, exp_alerts: []}
+      - eval_time: 35m
+        alertname: WeirClientLimitReached
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, limit: readers, severity: warning}
+            exp_annotations: {summary: "v1 is turning clients away at its readers limit."}
+
+  - name: one of three falls behind, in the leader's view
+    interval: 1m
+    input_series:
+      - {series: 'weir_is_leader{job="weir", instance="v1"}', values: 1x50}
+      - {series: 'weir_is_leader{job="weir", instance="v2"}', values: 0x50}
+      - {series: 'weir_peer_voter{job="weir", instance="v1", peer="v1"}', values: 1x50}
+      - {series: 'weir_peer_voter{job="weir", instance="v1", peer="v2"}', values: 1x50}
+      - {series: 'weir_peer_voter{job="weir", instance="v1", peer="v3"}', values: 1x50}
+      - {series: 'weir_peer_current{job="weir", instance="v1", peer="v1"}', values: 1x50}
+      - {series: 'weir_peer_current{job="weir", instance="v1", peer="v2"}', values: 1x50}
+      - {series: 'weir_peer_current{job="weir", instance="v1", peer="v3"}', values: 1x20 0x30}
+      - {series: 'weir_peer_current{job="weir", instance="v2", peer="v3"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: WeirValidatorBehind, exp_alerts: []}
+      - {eval_time: 20m, alertname: WeirNoValidatorToSpare, exp_alerts: []}
+      - eval_time: 27m
+        alertname: WeirNoValidatorToSpare
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "weir is down to 2 current voters; losing another stalls it."}
+      - eval_time: 37m
+        alertname: WeirValidatorBehind
+        exp_alerts:
+          - exp_labels: {job: weir, peer: v3, severity: warning}
+            exp_annotations: {summary: "v3 of weir has not been current for 15 minutes."}
+
+  - name: one election, then many
+    interval: 1m
+    input_series:
+      - {series: 'weir_term{job="weir", instance="v1"}', values: 1x5 2x15 3+1x10}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: WeirFrequentElections, exp_alerts: []}
+      - eval_time: 26m
+        alertname: WeirFrequentElections
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir has held more than three elections in 15 minutes."}
+
+  - name: one disk has ten hours left, another a week
+    interval: 1m
+    input_series:
+      - {series: 'weir_disk_free_bytes{job="weir", instance="v1"}', values: 660-1x60}
+      - {series: 'weir_disk_free_bytes{job="weir", instance="v2"}', values: 10000-1x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: WeirDiskFilling
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "The disk of v1 will be full within a day."}
+
+  - name: damage that was repaired between two scrapes
+    interval: 1m
+    input_series:
+      - {series: 'weir_damaged_entries{job="weir", instance="v1"}', values: 0x20}
+      - {series: 'weir_repairs_total{job="weir", instance="v1"}', values: 0x10 1x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: WeirDiskDamage, exp_alerts: []}
+      - eval_time: 12m
+        alertname: WeirDiskDamage
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 found damaged entries on its disk."}
