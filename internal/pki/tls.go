@@ -1,0 +1,110 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"github.com/weirlog/weir/internal/config"
+)
+
+// ServerConfig secures a client port. Each handshake uses the files as they
+// are then, so a certificate is renewed with no restart.
+func ServerConfig(certFile, keyFile string) (*tls.Config, error) {
+	pair, err := watch(parsePair, certFile, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.current(), nil },
+	}, nil
+}
+
+// PeerConfig secures both ends of the named validator's links. It admits any
+// peer certificate signed by a CA in the bundle; PeerName says whose it is.
+// Each handshake uses the files as they are then.
+func PeerConfig(name string, files config.PeerTLS) (*tls.Config, error) {
+	roots, err := watch(parseBundle, files.CA)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := watch(func(contents [][]byte) (*tls.Certificate, error) { return parsePeerPair(name, contents) }, files.Cert, files.Key)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyOwn(pair.current(), roots.current()); err != nil {
+		return nil, fmt.Errorf("%s is not valid under %s: %w", files.Cert, files.CA, err)
+	}
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.current(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return pair.current(), nil },
+		// The built-in checks want a host name and a fixed pool of CAs.
+		// VerifyConnection takes their place, in both directions.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyPeer(state.PeerCertificates, roots.current())
+		},
+		SessionTicketsDisabled: true,
+	}, nil
+}
+
+func parsePair(contents [][]byte) (*tls.Certificate, error) {
+	pair, err := tls.X509KeyPair(contents[0], contents[1])
+	return &pair, err
+}
+
+func parsePeerPair(name string, contents [][]byte) (*tls.Certificate, error) {
+	pair, err := parsePair(contents)
+	if err != nil {
+		return nil, err
+	}
+	holder, err := PeerName(pair.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	if holder != name {
+		return nil, fmt.Errorf("the certificate belongs to validator %q, but this is %q", holder, name)
+	}
+	return pair, nil
+}
+
+func parseBundle(contents [][]byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(contents[0]) {
+		return nil, errors.New("found no PEM certificate")
+	}
+	return pool, nil
+}
+
+// verifyOwn finds at start-up what every peer would otherwise refuse later.
+func verifyOwn(pair *tls.Certificate, roots *x509.CertPool) error {
+	chain := make([]*x509.Certificate, len(pair.Certificate))
+	for i, der := range pair.Certificate {
+		var err error
+		if chain[i], err = x509.ParseCertificate(der); err != nil {
+			return err
+		}
+	}
+	return verifyPeer(chain, roots)
+}
+
+// verifyPeer checks a chain, which crypto/tls never lets be empty.
+func verifyPeer(chain []*x509.Certificate, roots *x509.CertPool) error {
+	if _, err := PeerName(chain[0]); err != nil {
+		return err
+	}
+	intermediates := x509.NewCertPool()
+	for _, cert := range chain[1:] {
+		intermediates.AddCert(cert)
+	}
+	_, err := chain[0].Verify(x509.VerifyOptions{
+		Roots:         roots,
+		Intermediates: intermediates,
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	return err
+}
