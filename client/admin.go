@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/weirlog/weir/api"
+)
+
+// These calls go on working when the epoch rises: they are how an operator
+// looks into a recovery.
+
+// Status returns one validator's view of itself and of the cluster.
+func (c *Client) Status(ctx context.Context) (api.Status, error) {
+	return control[api.Status](ctx, c, api.PathStatus, nil)
+}
+
+// Admin carries out a command. If the error is not an *api.Error with a reason
+// such as api.Rejected, it may have taken effect; repeating it is harmless.
+func (c *Client) Admin(ctx context.Context, command api.Command) (api.CommandResult, error) {
+	return control[api.CommandResult](ctx, c, api.PathAdmin, command)
+}
+
+// Gateways yields every gateway in the order of registration, or ends with an error.
+func (c *Client) Gateways(ctx context.Context) iter.Seq2[api.Gateway, error] {
+	return func(yield func(api.Gateway, error) bool) {
+		for after := uint64(0); ; {
+			page, err := control[api.GatewayPage](ctx, c, withQuery(api.PathGateways, "after", after), nil)
+			if err != nil {
+				yield(api.Gateway{}, err)
+				return
+			}
+			for _, gateway := range page.Gateways {
+				if !yield(gateway, nil) {
+					return
+				}
+			}
+			if after = uint64(page.Next); after == 0 {
+				return
+			}
+		}
+	}
+}
+
+// FindGateway returns one gateway's keys and weight, or an api.NotFound error.
+func (c *Client) FindGateway(ctx context.Context, name string) (api.Gateway, error) {
+	page, err := control[api.GatewayPage](ctx, c, withQuery(api.PathGateways, "name", name), nil)
+	if err != nil {
+		return api.Gateway{}, err
+	}
+	if len(page.Gateways) == 0 || page.Gateways[0].Name != name {
+		return api.Gateway{}, api.Errorf(api.NotFound, "no gateway is named %q", name)
+	}
+	return page.Gateways[0], nil
+}
+
+func control[T any](ctx context.Context, c *Client, target string, request any) (answer T, err error) {
+	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) error {
+		var fresh T
+		_, err := t.call(ctx, target, request, &fresh)
+		if err == nil {
+			answer = fresh
+		}
+		return err
+	})
+	return answer, err
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
+)
+
+// NewID returns a UUIDv7 above every other that this process has made. Rising
+// IDs are the cheapest for the cluster to check.
+func NewID() api.ID { return uuid.Must(uuid.NewV7()) }
+
+// Entry is one write, and what is known of it after all its attempts. Retry with
+// the same Entry, and leave it alone while a call has it.
+type Entry struct {
+	// ID is filled in by the first call if it is zero. A gateway that must survive
+	// its own crash chooses the ID first, and stores it with the payload.
+	ID      api.ID
+	Payload []byte
+
+	// Result is the last attempt's, with one change: once the entry is InDoubt, a
+	// refusal reads api.Unknown. So api.Refused means that nothing has committed
+	// or ever will.
+	Result api.Result
+	// InDoubt is true from an attempt with an unknown outcome until a commit. Set
+	// it on an entry that an earlier run of the program may have sent.
+	InDoubt bool
+}
+
+// Committed reports whether the entry is in the log, at Result.Position.
+func (e *Entry) Committed() bool { return e.Result.Outcome == api.Committed }
+
+// settled reports whether another attempt would be pointless.
+func (e *Entry) settled() bool { return e.Committed() || e.Result.Outcome == api.Invalid }
+
+func (e *Entry) record(result api.Result) {
+	switch result.Outcome {
+	case api.Committed:
+		e.InDoubt = false
+	case api.Unknown:
+		e.InDoubt = true
+	case api.Refused:
+		if e.InDoubt {
+			result.Outcome = api.Unknown
+		}
+	}
+	e.Result = result
+}
+
+// firstFailure describes the first entry that is not committed. If all are, it
+// returns cause.
+func firstFailure(entries []*Entry, cause error) error {
+	for _, e := range entries {
+		if !e.Committed() {
+			return &WriteError{ID: e.ID, Result: e.Result, Err: cause}
+		}
+	}
+	return cause
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Reasons that the client gives itself, beside those of package api.
+const (
+	// Paused refuses a write without sending it, because the gateway is obeying a hint.
+	Paused api.Reason = "paused"
+	// Unreachable refuses a write that reached no validator.
+	Unreachable api.Reason = "unreachable"
+	// NoAnswer is the unknown outcome of a timeout, a closed connection or a proxy's error.
+	NoAnswer api.Reason = "no_answer"
+)
+
+var (
+	// ErrUnreachable marks a request that was certainly not sent.
+	ErrUnreachable = errors.New("cannot connect")
+	// ErrWrongLog means that an endpoint serves another log than the client's.
+	ErrWrongLog = errors.New("this is another log")
+	// ErrGap means that a validator skipped a position.
+	ErrGap = errors.New("gap in the log")
+)
+
+// EpochError says that an operator forced a recovery, which may have lost
+// acknowledged writes and given their positions to others. Writes and reads fail
+// with it until the caller has reconciled its records and calls AcceptEpoch.
+type EpochError struct {
+	Known, Now uint64
+}
+
+func (e *EpochError) Error() string {
+	return fmt.Sprintf("the log's epoch rose from %d to %d: a forced recovery may have lost acknowledged writes", e.Known, e.Now)
+}
+
+// WriteError describes an entry that a call left uncommitted.
+type WriteError struct {
+	ID api.ID
+	// Result is the entry's, so its Outcome speaks for every attempt.
+	api.Result
+	// Err is what ended the call early, such as its context, or nil.
+	Err error
+}
+
+func (e *WriteError) Error() string {
+	text := fmt.Sprintf("write %s: %s: %s", e.ID, e.Outcome, e.Reason)
+	for _, detail := range []string{e.Field, e.Message} {
+		if detail != "" {
+			text += ": " + detail
+		}
+	}
+	if e.Err != nil {
+		text += fmt.Sprintf(" (%v)", e.Err)
+	}
+	return text
+}
+
+func (e *WriteError) Unwrap() error { return e.Err }
+
+// RetryAfter is how long the gateway should send nothing.
+func (e *WriteError) RetryAfter() time.Duration {
+	return time.Duration(e.RetryAfterMS) * time.Millisecond
+}
+
+// outcomeOf is what an error for a whole request means for each write in it.
+func outcomeOf(err error) api.Result {
+	var answer *api.Error
+	switch {
+	case errors.Is(err, ErrUnreachable):
+		return api.Result{Outcome: api.Refused, Reason: Unreachable, Message: err.Error()}
+	case !errors.As(err, &answer):
+		return api.Result{Outcome: api.Unknown, Reason: NoAnswer, Message: err.Error()}
+	}
+	result := api.Result{
+		Outcome: api.Unknown, Reason: answer.Reason, Field: answer.Field,
+		Message: answer.Message, RetryAfterMS: answer.RetryAfterMS,
+	}
+	switch status := answer.Reason.HTTPStatus(); {
+	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
+		result.Outcome = api.Refused
+	case status < http.StatusInternalServerError:
+		result.Outcome = api.Invalid
+	}
+	return result
+}
+
+// permanent reports whether asking again, or elsewhere, cannot help.
+func permanent(err error) bool {
+	var epoch *EpochError
+	return errors.As(err, &epoch) || errors.Is(err, ErrWrongLog) || outcomeOf(err).Outcome == api.Invalid
+}

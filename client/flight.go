@@ -1,0 +1,203 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/weirlog/weir/api"
+)
+
+// What one call may have in flight, and one request may hold. A request stays
+// under the 1 MiB that proxies commonly allow.
+const (
+	maxRequestsInFlight = 256
+	maxWritesInFlight   = 8192
+	maxBytesInFlight    = 16 << 20
+	maxRequestWrites    = 512
+	maxRequestBytes     = 1_000_000
+	// envelopeBytes is the most JSON around one payload.
+	envelopeBytes = 300
+)
+
+// outgoing is an entry within one call, which signs it only once.
+type outgoing struct {
+	*Entry
+	signed *api.Write
+}
+
+func (o outgoing) size() int { return base64.StdEncoding.EncodedLen(len(o.Payload)) + envelopeBytes }
+
+// fitRequest returns how many of the first entries fit in one request.
+func fitRequest(waiting []outgoing) int {
+	waiting = waiting[:min(len(waiting), maxRequestWrites)]
+	bytes := 0
+	for i, o := range waiting {
+		if bytes += o.size(); bytes > maxRequestBytes {
+			return i
+		}
+	}
+	return len(waiting)
+}
+
+// flight is the requests that one call has under way.
+type flight struct {
+	gateway *Gateway
+	log     api.LogID
+	landed  chan landing
+	// again holds the entries that came back unsettled.
+	again                   []outgoing
+	requests, writes, bytes int
+}
+
+type landing struct {
+	group []outgoing
+	err   error // one that ends the call
+}
+
+func newFlight(g *Gateway, log api.LogID) *flight {
+	return &flight{gateway: g, log: log, landed: make(chan landing)}
+}
+
+func (f *flight) full() bool {
+	return f.requests >= maxRequestsInFlight || f.writes >= maxWritesInFlight || f.bytes >= maxBytesInFlight
+}
+
+func (f *flight) count(group []outgoing, sign int) {
+	f.requests += sign
+	f.writes += sign * len(group)
+	for _, o := range group {
+		f.bytes += sign * o.size()
+	}
+}
+
+// launch sends a group that the throttle has let through.
+func (f *flight) launch(ctx context.Context, group []outgoing) {
+	f.count(group, 1)
+	go func() { f.landed <- landing{group, f.attempt(ctx, group)} }()
+}
+
+// land waits for one request.
+func (f *flight) land() error { return f.collect(<-f.landed) }
+
+// landReady takes the requests that are already answered.
+func (f *flight) landReady() (err error) {
+	for {
+		select {
+		case l := <-f.landed:
+			err = cmp.Or(err, f.collect(l))
+		default:
+			return err
+		}
+	}
+}
+
+// landAll waits for every request, so that no entry changes after the call.
+func (f *flight) landAll() (err error) {
+	for f.requests > 0 {
+		err = cmp.Or(err, f.land())
+	}
+	return err
+}
+
+func (f *flight) collect(l landing) error {
+	f.count(l.group, -1)
+	for _, o := range l.group {
+		if !o.settled() {
+			f.again = append(f.again, o)
+		}
+	}
+	return l.err
+}
+
+// attempt makes one request, and gives its results to the entries and the throttle.
+func (f *flight) attempt(ctx context.Context, group []outgoing) error {
+	writes := make([]api.Write, len(group))
+	for i := range group {
+		o := &group[i]
+		if o.signed == nil {
+			o.signed = new(f.gateway.Sign(f.log, o.ID, o.Payload))
+		}
+		writes[i] = *o.signed
+	}
+	results, err := f.gateway.client.submit(ctx, writes)
+	for i, o := range group {
+		o.record(results[i])
+	}
+	if err == nil && ctx.Err() != nil && !allSettled(group) {
+		// One caller's giving up is no reason to pause the others.
+		clear(results)
+		err = context.Cause(ctx)
+	}
+	f.gateway.throttle.answer(results)
+	return err
+}
+
+func allSettled(group []outgoing) bool {
+	return !slices.ContainsFunc(group, func(o outgoing) bool { return !o.settled() })
+}
+
+// submit gives writes to the first validator that can be reached. It always
+// returns one result for each; the error is an *EpochError.
+func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.Result, err error) {
+	first := c.data.turn.Load()
+	for i := range uint64(len(c.data.endpoints)) {
+		var epoch uint64
+		err = c.data.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
+			results, epoch, err = t.Write(ctx, writes)
+			return err
+		})
+		if err == nil {
+			err = checkResults(results, len(writes))
+		}
+		var risen *EpochError
+		if mismatch := c.checkEpoch(epoch); errors.As(mismatch, &risen) && err == nil && epoch == risen.Now {
+			return results, risen
+		} else if mismatch != nil {
+			err = mismatch
+		}
+		if err != nil {
+			results = slices.Repeat([]api.Result{outcomeOf(err)}, len(writes))
+		}
+		if risen != nil {
+			return results, risen
+		}
+		if why := validatorFault(results); why != nil && ctx.Err() == nil {
+			c.data.leave(first+i, why)
+		}
+		if !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
+			break
+		}
+	}
+	return results, nil
+}
+
+func checkResults(results []api.Result, want int) error {
+	if len(results) != want {
+		return fmt.Errorf("the answer has %d results for %d writes", len(results), want)
+	}
+	for i := range results {
+		switch results[i].Outcome {
+		case api.Committed, api.Refused, api.Invalid:
+		default: // an outcome from a later version promises nothing
+			results[i].Outcome = api.Unknown
+		}
+	}
+	return nil
+}
+
+// validatorFault returns the first failure that another validator might not
+// have. Being over capacity or over a share is the same everywhere.
+func validatorFault(results []api.Result) error {
+	for i := range results {
+		r := &results[i]
+		if r.Outcome == api.Unknown || r.Outcome == api.Refused && r.Reason.HTTPStatus() != http.StatusTooManyRequests {
+			return &api.Error{Reason: r.Reason, Message: r.Message}
+		}
+	}
+	return nil
+}

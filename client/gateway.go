@@ -1,0 +1,154 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Gateway writes under one key. Hints pace a whole gateway, so a program should
+// make one and share it; it is safe for concurrent use.
+type Gateway struct {
+	client   *Client
+	name     string
+	version  uint32
+	scheme   api.Scheme
+	signer   api.Signer
+	throttle *throttle
+}
+
+// Gateway returns a writer for the gateway that the key names.
+func (c *Client) Gateway(key Key) (*Gateway, error) {
+	if !api.ValidName(key.Gateway) {
+		return nil, fmt.Errorf("the key's gateway name, %q, is not %s", key.Gateway, api.NameRule)
+	}
+	return &Gateway{
+		client: c, name: key.Gateway, version: key.Version,
+		scheme: cmp.Or(key.Scheme, api.Ed25519), signer: key.Signer(), throttle: newThrottle(),
+	}, nil
+}
+
+// Format keeps the secret out of anything that prints a Gateway.
+func (g *Gateway) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "gateway %q", g.name) }
+
+// Stats counts the gateway's attempts so far.
+func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
+
+// Sign returns a write as the API takes it.
+func (g *Gateway) Sign(log api.LogID, id api.ID, payload []byte) api.Write {
+	signature := g.signer.Sign(api.AppendSigned(nil, log, g.name, id, payload))
+	if payload == nil {
+		payload = []byte{} // JSON has "" for that, and null for nil
+	}
+	return api.Write{Gateway: g.name, ID: id, Payload: payload, Signature: signature[:], KeyVersion: g.version}
+}
+
+// Write returns once every entry is committed or invalid, or ctx ends. It waits
+// out refusals and outages, and retries each entry under its own ID.
+//
+// Entries travel in as few requests as the pace allows, many at a time. They are
+// not atomic, and may commit in any order. Each has its own Result; the error is
+// a *WriteError for the first that is not committed. Those already committed
+// are skipped, so a call can be repeated with the same entries.
+func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
+	fresh := prepare(entries)
+	log, err := g.logID(ctx, fresh)
+	for err != nil && !permanent(err) {
+		if err = pauseAfterRound(ctx); err != nil {
+			break
+		}
+		log, err = g.logID(ctx, fresh)
+	}
+	flight := newFlight(g, log)
+	for err == nil && (len(fresh) > 0 || len(flight.again) > 0 || flight.requests > 0) {
+		source := &fresh
+		if len(flight.again) > 0 {
+			source = &flight.again
+		}
+		if len(*source) == 0 || flight.full() {
+			err = flight.land()
+			continue
+		}
+		var n int
+		if n, err = g.throttle.wait(ctx, fitRequest(*source)); err == nil {
+			flight.launch(ctx, (*source)[:n])
+			*source = (*source)[n:]
+			err = flight.landReady()
+		}
+	}
+	return firstFailure(entries, cmp.Or(err, flight.landAll()))
+}
+
+// TryWrite is Write with one attempt for each entry and no waiting for a turn.
+// What the gateway may not send now is refused at once, with the reason Paused.
+// The entries that may be tried again say when in Result.RetryAfterMS.
+func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
+	fresh := prepare(entries)
+	log, err := g.logID(ctx, fresh)
+	flight := newFlight(g, log)
+	for err == nil && len(fresh) > 0 {
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		} else if flight.full() {
+			err = flight.land()
+		} else if n := g.throttle.try(fitRequest(fresh)); n > 0 {
+			flight.launch(ctx, fresh[:n])
+			fresh = fresh[n:]
+		} else {
+			break
+		}
+	}
+	err = cmp.Or(err, flight.landAll())
+	delayMS := g.throttle.delay().Milliseconds() + 1
+	for _, o := range slices.Concat(flight.again, fresh) {
+		o.Result.RetryAfterMS = max(o.Result.RetryAfterMS, delayMS)
+	}
+	return firstFailure(entries, err)
+}
+
+// prepare returns the entries to send, each marked as not sent yet.
+func prepare(entries []*Entry) []outgoing {
+	fresh := make([]outgoing, 0, len(entries))
+	for _, e := range entries {
+		if e.ID == (api.ID{}) {
+			e.ID = NewID()
+		}
+		switch {
+		case e.Committed():
+		case len(e.Payload) > api.MaxPayloadBytes:
+			e.record(api.Result{
+				Outcome: api.Invalid, Reason: api.TooLarge, Field: "payload",
+				Message: fmt.Sprintf("%d bytes, and the most is %d", len(e.Payload), api.MaxPayloadBytes),
+			})
+		default:
+			e.record(api.Result{Outcome: api.Refused, Reason: Paused})
+			fresh = append(fresh, outgoing{Entry: e})
+		}
+	}
+	return fresh
+}
+
+// logID returns the log to sign for. If it cannot, it tells the entries why.
+func (g *Gateway) logID(ctx context.Context, waiting []outgoing) (api.LogID, error) {
+	info, err := g.client.identity(ctx)
+	if err == nil && info.Signatures != g.scheme {
+		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.scheme)
+	}
+	if err == nil {
+		return info.LogID, nil
+	}
+	result := outcomeOf(err)
+	if epoch := (*EpochError)(nil); errors.As(err, &epoch) {
+		result = api.Result{Outcome: api.Refused, Reason: Paused}
+	} else if result.Outcome == api.Unknown { // of the question; no write was sent
+		result.Outcome, result.Reason = api.Refused, Unreachable
+	}
+	for _, o := range waiting {
+		o.record(result)
+	}
+	return api.LogID{}, err
+}

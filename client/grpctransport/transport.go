@@ -1,0 +1,173 @@
+// Package grpctransport lets a client write and read over gRPC:
+//
+//	transports, err := grpctransport.Dial(addresses, tlsConfig, token)
+//	c, err := client.New(client.Config{Transports: transports})
+//
+// It is a package of its own so that a client that speaks HTTP links no gRPC.
+package grpctransport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/client"
+)
+
+// reconnect finds a restarted validator within a second; gRPC's default backs
+// off to two minutes.
+var reconnect = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second},
+	MinConnectTimeout: 3 * time.Second,
+}
+
+// Dial returns one transport for each host:port. They connect on first use. A nil
+// tlsConfig means plain text, and the token is needed only for reading.
+func Dial(addresses []string, tlsConfig *tls.Config, token string) ([]client.Transport, error) {
+	security := insecure.NewCredentials()
+	if tlsConfig != nil {
+		security = credentials.NewTLS(tlsConfig)
+	}
+	var transports []client.Transport
+	for _, address := range addresses {
+		conn, err := grpc.NewClient(address,
+			grpc.WithTransportCredentials(security),
+			grpc.WithConnectParams(reconnect),
+			grpc.WithDisableServiceConfig(), // which could turn on retries
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)))
+		if err != nil {
+			for _, t := range transports {
+				t.Close()
+			}
+			return nil, fmt.Errorf("gRPC address %q: %w", address, err)
+		}
+		transports = append(transports, &transport{conn: conn, weir: weirpb.NewWeirClient(conn), token: token})
+	}
+	return transports, nil
+}
+
+type transport struct {
+	conn   *grpc.ClientConn
+	weir   weirpb.WeirClient
+	token  string
+	writes streamHolder
+}
+
+func (t *transport) Close() error { return t.conn.Close() }
+
+// connect waits for a connection, so that its absence is told apart from a
+// request that was sent and lost.
+func (t *transport) connect(ctx context.Context) error {
+	for {
+		state := t.conn.GetState()
+		switch state {
+		case connectivity.Ready:
+			return nil
+		case connectivity.Idle:
+			t.conn.Connect()
+		case connectivity.TransientFailure, connectivity.Shutdown:
+			// A call now fails at once, and is the only way to learn why.
+			if _, err := t.weir.Info(ctx, &weirpb.InfoRequest{}); err != nil {
+				return t.unreachable(err)
+			}
+			continue
+		}
+		if !t.conn.WaitForStateChange(ctx, state) {
+			return t.unreachable(ctx.Err())
+		}
+	}
+}
+
+func (t *transport) unreachable(cause error) error {
+	return fmt.Errorf("%w to %s: %w", client.ErrUnreachable, t.conn.Target(), cause)
+}
+
+func (t *transport) authorized(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+t.token)
+}
+
+func (t *transport) Info(ctx context.Context) (api.Info, error) {
+	if err := t.connect(ctx); err != nil {
+		return api.Info{}, err
+	}
+	answer, err := t.weir.Info(ctx, &weirpb.InfoRequest{})
+	if err != nil {
+		return api.Info{}, weirpb.APIError(err)
+	}
+	return answer.API()
+}
+
+func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result, uint64, error) {
+	if err := t.connect(ctx); err != nil {
+		return nil, 0, err
+	}
+	answer, err := t.writes.get(t.weir).exchange(ctx, writes)
+	if err != nil {
+		return nil, 0, err
+	}
+	return answer.APIResults(), answer.GetEpoch(), nil
+}
+
+func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uint64, error) {
+	if query.Limit < 0 || query.Limit > api.MaxPageRecords {
+		return api.Page{}, 0, api.Errorf(api.Malformed, "a limit is from 0 to %d, not %d", api.MaxPageRecords, query.Limit)
+	}
+	if err := t.connect(ctx); err != nil {
+		return api.Page{}, 0, err
+	}
+	answer, err := t.weir.Read(t.authorized(ctx),
+		&weirpb.ReadRequest{From: query.From, Limit: uint32(query.Limit), MinPosition: query.MinPosition})
+	if err != nil {
+		return api.Page{}, 0, weirpb.APIError(err)
+	}
+	page, err := answer.API()
+	return page, answer.GetEpoch(), err
+}
+
+func (t *transport) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, uint64, error) {
+	// A record carries no epoch. A validator's changes only across a restart.
+	info, err := t.Info(ctx)
+	if err != nil {
+		return api.Record{}, 0, err
+	}
+	answer, err := t.weir.Lookup(t.authorized(ctx), &weirpb.LookupRequest{Gateway: gateway, Id: id[:]})
+	if err != nil {
+		return api.Record{}, info.Epoch, weirpb.APIError(err)
+	}
+	record, err := answer.API()
+	return record, info.Epoch, err
+}
+
+func (t *transport) Tail(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages, err := t.weir.Tail(t.authorized(ctx), &weirpb.TailRequest{From: from})
+	if err != nil {
+		return weirpb.APIError(err)
+	}
+	for {
+		answer, err := pages.Recv()
+		if err != nil {
+			return weirpb.APIError(err)
+		}
+		page, err := answer.API()
+		if err != nil {
+			return err
+		}
+		for _, record := range page.Records {
+			if err := deliver(record, answer.GetEpoch()); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Query picks a stretch of the log.
+type Query struct {
+	// From is the first position wanted. Zero means the oldest still held.
+	From uint64
+	// Limit is the most records wanted. Zero leaves it to the validator.
+	Limit int
+	// MinPosition, if set, lets any validator that has applied that position
+	// answer alone. Otherwise the read sees every write acknowledged before it.
+	MinPosition uint64
+}
+
+// Read returns one page of the log. It may be shorter than the limit even when
+// more follows: the reader is at the end once Next is past Last.
+func (c *Client) Read(ctx context.Context, query Query) (page api.Page, err error) {
+	err = c.read(ctx, func(ctx context.Context, t Transport) (epoch uint64, err error) {
+		if page, epoch, err = t.Read(ctx, query); err != nil {
+			return epoch, err
+		}
+		next := query.From
+		for i := range page.Records {
+			if err := advance(&next, page.Records[i].Position); err != nil {
+				return epoch, err
+			}
+		}
+		return epoch, nil
+	})
+	if err != nil {
+		return api.Page{}, err
+	}
+	return page, nil
+}
+
+// Lookup finds a write by its ID. If that has not committed, the error is an
+// *api.Error with the reason api.NotFound; an attempt in flight may yet commit.
+func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, err error) {
+	err = c.read(ctx, func(ctx context.Context, t Transport) (epoch uint64, err error) {
+		record, epoch, err = t.Lookup(ctx, gateway, id)
+		return epoch, err
+	})
+	if err != nil {
+		return api.Record{}, err
+	}
+	return record, nil
+}
+
+func (c *Client) read(ctx context.Context, request func(context.Context, Transport) (epoch uint64, err error)) error {
+	if _, err := c.identity(ctx); err != nil {
+		return err
+	}
+	return c.data.ask(ctx, func(ctx context.Context, t Transport) error {
+		epoch, err := request(ctx, t)
+		// "Not found" from another epoch is no more to be believed than a record.
+		if mismatch := c.checkEpoch(epoch); mismatch != nil {
+			return mismatch
+		}
+		return err
+	})
+}
+
+// advance moves next past a position, which must be next itself unless that is zero.
+func advance(next *uint64, position uint64) error {
+	if *next != 0 && position != *next {
+		return fmt.Errorf("%w: position %d came where %d was due", ErrGap, position, *next)
+	}
+	*next = position + 1
+	return nil
+}
+
+// HasReason reports whether err is a validator's answer with the given reason.
+func HasReason(err error, reason api.Reason) bool {
+	var answer *api.Error
+	return errors.As(err, &answer) && answer.Reason == reason
+}

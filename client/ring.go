@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// roundPause is the mean wait after every endpoint has failed once.
+const roundPause = 200 * time.Millisecond
+
+// ring is a set of endpoints, of which one is in use. Each client shuffles its
+// own, so that those who leave a validator spread over the rest.
+type ring[T io.Closer] struct {
+	endpoints []T
+	turn      atomic.Uint64
+	timeout   time.Duration
+	onFailure func(error)
+}
+
+func newRing[T io.Closer](endpoints []T, timeout time.Duration, onFailure func(error)) *ring[T] {
+	endpoints = slices.Clone(endpoints)
+	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	return &ring[T]{endpoints: endpoints, timeout: timeout, onFailure: onFailure}
+}
+
+func (r *ring[T]) at(turn uint64) T { return r.endpoints[turn%uint64(len(r.endpoints))] }
+
+// leave moves on from the endpoint of a turn, once however many requests failed on it.
+func (r *ring[T]) leave(turn uint64, why error) {
+	if r.turn.CompareAndSwap(turn, turn+1) && r.onFailure != nil {
+		r.onFailure(why)
+	}
+}
+
+// ask repeats a request that is safe to repeat until an endpoint settles it.
+// Every endpoint gets a chance. After that it goes on only until the timeout,
+// and only while some endpoint can be reached.
+func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) error) error {
+	if len(r.endpoints) == 0 {
+		return errors.New("status and administration need HTTP endpoints, and the client has none")
+	}
+	for began := time.Now(); ; {
+		var answer, failure error
+		first := r.turn.Load()
+		for i := range uint64(len(r.endpoints)) {
+			failure = r.attempt(ctx, first+i, request)
+			if failure == nil || permanent(failure) || ctx.Err() != nil {
+				return failure
+			}
+			r.leave(first+i, failure)
+			if !errors.Is(failure, ErrUnreachable) {
+				answer = failure
+			}
+		}
+		if answer == nil {
+			return failure
+		}
+		if time.Since(began) >= r.timeout {
+			return answer
+		}
+		if err := pauseAfterRound(ctx); err != nil {
+			return fmt.Errorf("%w (%w)", answer, err)
+		}
+	}
+}
+
+func (r *ring[T]) attempt(ctx context.Context, turn uint64, request func(context.Context, T) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	return request(ctx, r.at(turn))
+}
+
+func (r *ring[T]) close() (err error) {
+	for _, endpoint := range r.endpoints {
+		err = errors.Join(err, endpoint.Close())
+	}
+	return err
+}
+
+func pauseAfterRound(ctx context.Context) error {
+	select {
+	case <-time.After(roundPause/2 + rand.N(roundPause)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

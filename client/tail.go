@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+var (
+	errQuiet   = errors.New("the validator sent no record")
+	errStopped = errors.New("the reader stopped")
+)
+
+// Tail yields every record from a position on, once each and in order, waiting
+// for new ones. Position zero means the oldest still held.
+//
+// It outlasts any outage by resuming at another validator. It also leaves one
+// that sends no record for the client's Timeout, since a validator that is cut
+// off from the rest looks just like an idle one. The last thing yielded is the
+// error that retrying cannot cure: the context's, an *EpochError, ErrWrongLog,
+// ErrGap from every endpoint, or an *api.Error such as api.Trimmed.
+func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, error] {
+	return func(yield func(api.Record, error) bool) {
+		if err := c.tail(ctx, from, yield); !errors.Is(err, errStopped) {
+			yield(api.Record{}, err)
+		}
+	}
+}
+
+func (c *Client) tail(ctx context.Context, next uint64, yield func(api.Record, error) bool) error {
+	endpoints := len(c.data.endpoints)
+	failures, gaps := 0, 0
+	for turn := c.data.turn.Load(); ; turn++ {
+		before := next
+		err := c.follow(ctx, c.data.at(turn), &next, yield)
+		if next != before {
+			failures, gaps = 0, 0
+		}
+		if errors.Is(err, ErrGap) {
+			gaps++
+		}
+		switch {
+		case errors.Is(err, errStopped), permanent(err), gaps == endpoints:
+			return err
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, errQuiet):
+			continue
+		}
+		if c.data.onFailure != nil {
+			c.data.onFailure(err)
+		}
+		if failures++; failures%endpoints == 0 {
+			if err := pauseAfterRound(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// follow yields one validator's records for as long as it has any.
+func (c *Client) follow(ctx context.Context, t Transport, next *uint64, yield func(api.Record, error) bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	quiet := time.AfterFunc(c.timeout, func() { cancel(errQuiet) })
+	defer quiet.Stop()
+
+	// Positions mean nothing in another log, such as one founded at the same address.
+	if err := c.identify(ctx, t); err != nil {
+		return err
+	}
+	err := t.Tail(ctx, *next, func(record api.Record, epoch uint64) error {
+		quiet.Stop() // a slow reader is not a quiet validator
+		if err := c.checkEpoch(epoch); err != nil {
+			return err
+		}
+		if err := advance(next, record.Position); err != nil {
+			return err
+		}
+		if !yield(record, nil) {
+			return errStopped
+		}
+		quiet.Reset(c.timeout)
+		return ctx.Err()
+	})
+	if !errors.Is(err, errStopped) && errors.Is(context.Cause(ctx), errQuiet) {
+		return errQuiet
+	}
+	return err
+}

@@ -1,0 +1,21 @@
+package client
+
+import (
+	"context"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Transport reaches one endpoint. It never retries, and is safe for concurrent
+// use. An error is an *api.Error if the validator gave it, and wraps
+// ErrUnreachable if nothing was sent. An epoch is zero if the answer had none.
+type Transport interface {
+	Info(ctx context.Context) (api.Info, error)
+	Write(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error)
+	Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error)
+	Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, epoch uint64, err error)
+	// Tail delivers records until something fails, deliver included, and returns
+	// that error.
+	Tail(ctx context.Context, from uint64, deliver func(record api.Record, epoch uint64) error) error
+	Close() error
+}
