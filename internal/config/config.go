@@ -1,7 +1,11 @@
 // Package config reads a validator's configuration file.
 package config
 
-import "time"
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
 
 // Validator is the file that `weir serve` reads. Relative paths in it start
 // from the file's own folder. What all validators must agree on, such as the
@@ -65,9 +69,13 @@ type Limits struct {
 type Lab struct {
 	Sync         time.Duration `yaml:"sync,omitempty"`
 	MiBPerSecond float64       `yaml:"mib_per_s,omitempty"`
+	DiskFull     bool          `yaml:"disk_full,omitempty"`
+	FailSyncs    bool          `yaml:"fail_syncs,omitempty"`
 	Delay        time.Duration `yaml:"delay,omitempty"`
 	// Mute lists the peers that hear nothing from this validator.
 	Mute []string `yaml:"mute,omitempty"`
+	// MuteBulk lists the peers that get its heartbeats but not its data.
+	MuteBulk []string `yaml:"mute_bulk,omitempty"`
 	// Journal is a file outside the data folder that tracks unsynced bytes, so
 	// that a power loss can be applied after the process is killed.
 	Journal string `yaml:"journal,omitempty"`
@@ -75,4 +83,12 @@ type Lab struct {
 	// reach trims and index flushes.
 	SegmentBytes int64 `yaml:"segment_bytes,omitempty"`
 	IndexSpan    int   `yaml:"index_span,omitempty"`
+}
+
+// Faults is the part of l that can also change while the validator runs.
+func (l *Lab) Faults() api.Faults {
+	return api.Faults{
+		SyncMicros: l.Sync.Microseconds(), MiBPerSecond: l.MiBPerSecond, DiskFull: l.DiskFull, FailSyncs: l.FailSyncs,
+		DelayMicros: l.Delay.Microseconds(), Mute: l.Mute, MuteBulk: l.MuteBulk,
+	}
 }
