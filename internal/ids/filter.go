@@ -1,0 +1,42 @@
+package ids
+
+import "sync/atomic"
+
+// filterBitsPerKey gives about one false hit in a hundred.
+const filterBitsPerKey = 10
+
+// filter is a split-block Bloom filter of hashes. A key sets one bit in each
+// word of one block, so a test touches one cache line. One goroutine may add
+// while others test.
+type filter []filterBlock
+
+type filterBlock [8]atomic.Uint64
+
+func filterBytes(keys uint64) uint64 { return keys * filterBitsPerKey / 8 }
+
+func newFilter(keys uint64) filter { return make(filter, filterBytes(keys)/64+1) }
+
+// locate keeps blocks in the order of hashes, so that adding a run is sequential.
+func (f filter) locate(hash uint64) (block *filterBlock, bits uint64) {
+	bits = hash * 0x9e3779b97f4a7c15
+	bits = (bits ^ bits>>32) * 0xd6e8feb86659fd93
+	return &f[hash*uint64(len(f))>>hashBits], bits >> 16
+}
+
+func (f filter) add(hash uint64) {
+	block, bits := f.locate(hash)
+	for i := range block {
+		block[i].Or(1 << (bits & 63))
+		bits >>= 6
+	}
+}
+
+func (f filter) mayHold(hash uint64) bool {
+	block, bits := f.locate(hash)
+	all := uint64(1)
+	for i := range block {
+		all &= block[i].Load() >> (bits & 63)
+		bits >>= 6
+	}
+	return all != 0
+}

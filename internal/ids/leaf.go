@@ -1,0 +1,200 @@
+package ids
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// kind is one of the two kinds of run.
+type kind byte
+
+const (
+	derived kind = 'd'
+	sealed  kind = 's'
+)
+
+// place is how a run of this kind records a position.
+func (k kind) place(position uint64) uint64 {
+	if k == derived {
+		return (position - 1) / stretchWrites
+	}
+	return position
+}
+
+// estimate is the usual size of a run of time-ordered IDs.
+func (k kind) estimate(writes uint64) int64 {
+	if k == derived {
+		return int64(writes * 4)
+	}
+	return int64(writes * 23)
+}
+
+// shape is all that is needed to encode or decode the entries of a run.
+type shape struct {
+	kind kind
+	extent
+}
+
+// leafCodec is the state that encoding and decoding a list of entries share.
+// Each entry is stored as its difference from the one before.
+//
+//	sealed:  uvarint(offset<<1 | 1 if the gateway differs) | uvarint(gateway step), if so
+//	         | step in the ID's first half: a varint if so, else a uvarint
+//	         | the ID's second half (8) | digest (8)
+//	derived: in bits, low first: step in hash, Rice-coded | offset
+//
+// An offset is a place less the run's first place. The first derived entry
+// starts from a hash that is given in full (8).
+type leafCodec struct {
+	kind                kind
+	base                uint64
+	riceBits, placeBits int
+	previous            entry
+	bit                 int // where the next derived entry starts
+}
+
+func (s shape) codec() leafCodec {
+	base := s.kind.place(s.first)
+	return leafCodec{
+		kind:      s.kind,
+		base:      base,
+		riceBits:  max(hashBits-bits.Len64(s.count()-1), 0),
+		placeBits: bits.Len64(s.kind.place(s.last) - base),
+	}
+}
+
+// leafWriter encodes entries into a limited number of bytes.
+type leafWriter struct {
+	leafCodec
+	data  []byte
+	limit int
+	count int
+}
+
+// add reports false, having changed nothing, if e does not fit.
+func (w *leafWriter) add(e entry) bool {
+	var fits bool
+	if w.kind == sealed {
+		fits = w.addSealed(e)
+	} else {
+		fits = w.addDerived(e)
+	}
+	if fits {
+		w.previous = e
+		w.count++
+	}
+	return fits
+}
+
+func (w *leafWriter) addSealed(e entry) bool {
+	data, offset, step := w.data, (e.place-w.base)<<1, e.high-w.previous.high
+	if e.gateway == w.previous.gateway {
+		data = binary.AppendUvarint(data, offset)
+		data = binary.AppendUvarint(data, step)
+	} else {
+		data = binary.AppendUvarint(data, offset|1)
+		data = binary.AppendUvarint(data, uint64(e.gateway-w.previous.gateway))
+		data = binary.AppendVarint(data, int64(step))
+	}
+	data = binary.LittleEndian.AppendUint64(data, e.low)
+	data = binary.LittleEndian.AppendUint64(data, e.digest)
+	if len(data) > w.limit {
+		return false
+	}
+	w.data = data
+	return true
+}
+
+func (w *leafWriter) addDerived(e entry) bool {
+	if w.count == 0 {
+		w.data, w.bit = binary.LittleEndian.AppendUint64(w.data, e.high), 64
+		w.previous = e
+	}
+	step := e.high - w.previous.high
+	start := w.bit + int(step>>w.riceBits) // the quotient is that many zeros, then a one
+	end := start + 1 + w.riceBits + w.placeBits
+	if end > 8*w.limit {
+		return false
+	}
+	// With 38 bits of hash shared between them, the fields fit in one word.
+	word := 1 | step&(1<<w.riceBits-1)<<1 | (e.place-w.base)<<(1+w.riceBits)
+	w.data = append(w.data, make([]byte, (end+7)/8-len(w.data))...)
+	word <<= start % 8
+	for i := start / 8; word != 0; i, word = i+1, word>>8 {
+		w.data[i] |= byte(word)
+	}
+	w.bit = end
+	return true
+}
+
+// leafReader decodes what a leafWriter encoded. Its entry is in previous.
+type leafReader struct {
+	leafCodec
+	decoder
+	left int
+}
+
+func (s shape) leafReader(data []byte, count int) leafReader {
+	r := leafReader{leafCodec: s.codec(), decoder: decoder{data: data}, left: count}
+	if s.kind == derived {
+		r.previous.high = r.uint64()
+	}
+	return r
+}
+
+// next reports false at the end, and for malformed data, which sets failed.
+func (r *leafReader) next() bool {
+	if r.left <= 0 {
+		return false
+	}
+	r.left--
+	if r.kind == sealed {
+		r.nextSealed()
+	} else {
+		r.nextDerived()
+	}
+	return !r.failed
+}
+
+func (r *leafReader) nextSealed() {
+	e := &r.previous
+	head := r.uvarint()
+	e.place = r.base + head>>1
+	if head&1 == 0 {
+		e.high += r.uvarint()
+	} else {
+		step := r.uvarint()
+		r.failed = r.failed || step > math.MaxUint32
+		e.gateway += uint32(step)
+		e.high += uint64(r.varint())
+	}
+	e.low, e.digest = r.uint64(), r.uint64()
+}
+
+func (r *leafReader) nextDerived() {
+	start := r.bit
+	word := r.peek()
+	for word == 0 && r.bit < 8*len(r.data) {
+		r.bit += 56
+		word = r.peek()
+	}
+	r.bit += bits.TrailingZeros64(word)
+	quotient := uint64(r.bit - start)
+	word = r.peek() >> 1
+	r.bit += 1 + r.riceBits + r.placeBits
+	r.previous.high += quotient<<r.riceBits | word&(1<<r.riceBits-1)
+	r.previous.place = r.base + word>>r.riceBits&(1<<r.placeBits-1)
+	r.failed = r.failed || r.bit > 8*len(r.data) || r.previous.high>>hashBits != 0
+}
+
+// peek returns at least 57 bits, with zeros past the end.
+func (r *leafReader) peek() uint64 {
+	rest := r.data[min(r.bit/8, len(r.data)):]
+	if len(rest) >= 8 {
+		return binary.LittleEndian.Uint64(rest) >> (r.bit % 8)
+	}
+	var padded [8]byte
+	copy(padded[:], rest)
+	return binary.LittleEndian.Uint64(padded[:]) >> (r.bit % 8)
+}

@@ -1,0 +1,74 @@
+package ids
+
+import "slices"
+
+// loader reads a group's fences and filter from its runs. That is left to Work,
+// so that Open takes no longer for it; meanwhile more keys need a Find.
+type loader struct {
+	group  *group
+	next   uint64  // the first position not yet read
+	cursor *cursor // in the piece at next, if its entries are being read
+}
+
+// load does one step towards loading v.toLoad.
+func (x *Index) load(v *view) error {
+	l := x.worker.loading
+	if want := v.toLoad; l == nil || l.group.extent != want.extent || l.group.capacity != want.capacity {
+		l = &loader{group: &group{extent: want.extent, capacity: want.capacity, loaded: true}, next: want.first}
+		if want.capacity > 0 {
+			l.group.filter = newFilter(want.capacity)
+		}
+	}
+	x.worker.loading = nil
+	for budget := stepEntries; l.next <= l.group.last; {
+		if budget <= 0 {
+			x.worker.loading = l
+			return nil
+		}
+		spent, err := l.read(&x.store, v.chain.overlapping(extent{l.next, l.next})[0], budget)
+		if err != nil {
+			return err
+		}
+		budget -= spent
+	}
+	groups := slices.Clone(v.groups)
+	groups[slices.Index(groups, v.toLoad)] = l.group
+	groups = groups.fit(x.span)
+	x.update(func(v *view) { v.groups = groups })
+	return nil
+}
+
+// read takes in about budget entries or fences of a piece, and says how many.
+func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
+	g := l.group
+	if l.cursor == nil || l.cursor.piece != p {
+		fences, err := s.readFences(p.run)
+		if err != nil {
+			return 0, err
+		}
+		g.cover, g.fences = g.cover.union(p.run.cover, groupIntervals), g.fences.raisedTo(fences)
+		spent = len(fences) + 1
+		if g.filter == nil {
+			l.next = p.last + 1
+			return spent, nil
+		}
+		l.cursor = s.newCursor(p, readAheadPages)
+	}
+	c := l.cursor
+	defer c.release()
+	k := p.run.kind
+	for ; spent < budget; spent++ {
+		if !c.next() {
+			l.next, l.cursor = p.last+1, nil
+			return spent, c.err
+		}
+		switch e := c.entry(); {
+		case e.place < k.place(g.first) || e.place > k.place(g.last):
+		case k == derived:
+			g.filter.add(e.high)
+		default:
+			g.filter.add(s.hash(e.sortKey))
+		}
+	}
+	return spent, nil
+}

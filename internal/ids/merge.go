@@ -1,0 +1,131 @@
+package ids
+
+import "container/heap"
+
+const (
+	// Runs are merged into ones of 1, 16 and then 256 spans, and no further.
+	mergeRatio  = 16
+	mergeLevels = 3
+	// maxMergeRuns bounds a merge of runs that are too small to fill a level.
+	maxMergeRuns = 32
+	// harmfulRuns is how many runs, short of the last level, make merging due.
+	harmfulRuns = 512
+	// readAheadPages is shared by the runs of one merge.
+	readAheadPages = 256
+)
+
+// nextMerge picks neighbours of one kind that are small for some level and
+// together fill it, the lowest level first.
+func (c chain) nextMerge(span uint64) chain {
+	for level, size := 0, span; level < mergeLevels; level, size = level+1, size*mergeRatio {
+		start := 0
+		for i, p := range c {
+			// Stretches cannot be split, so a derived run that is partly sealed stays out.
+			partial := p.run.kind == derived && p.extent != p.run.extent
+			if 2*p.count() >= size || partial || p.run.damaged.Load() {
+				start = i + 1
+				continue
+			}
+			if p.run.kind != c[start].run.kind {
+				start = i
+			}
+			// The first run of a log is short by the stagger; allow for that.
+			if total := p.last - c[start].first + 1; total > size-size/mergeRatio || i+1-start == maxMergeRuns {
+				return c[start : i+1]
+			}
+		}
+	}
+	return nil
+}
+
+// crowded reports that the number of runs has become harmful.
+func (c chain) crowded(span uint64) bool {
+	if len(c) <= harmfulRuns {
+		return false
+	}
+	small := 0
+	for _, p := range c {
+		if p.count() < 2*mergeRatio*span {
+			small++
+		}
+	}
+	return small > harmfulRuns
+}
+
+// A stream yields entries in order. One that is not wanted has only been passed
+// over, and comes out so that the caller can bound its work.
+type stream interface {
+	next() (e entry, wanted, ok bool)
+	err() error
+}
+
+// sliceStream yields entries from a compact form in memory.
+type sliceStream[T any] struct {
+	items  []T
+	expand func(T) entry
+}
+
+func streamOf[T any](items []T, expand func(T) entry) stream { return &sliceStream[T]{items, expand} }
+
+func (s *sliceStream[T]) next() (e entry, wanted, ok bool) {
+	if len(s.items) == 0 {
+		return entry{}, false, false
+	}
+	e, s.items = s.expand(s.items[0]), s.items[1:]
+	return e, true, true
+}
+
+func (s *sliceStream[T]) err() error { return nil }
+
+// merger yields the entries of several pieces. It holds no file between calls.
+type merger struct {
+	cursors cursorHeap
+	failure error
+}
+
+func (s *store) newMerger(pieces chain, from sortKey) *merger {
+	m := &merger{}
+	for _, p := range pieces {
+		c := s.newCursor(p, max(readAheadPages/len(pieces), 1))
+		if c.seek(from) {
+			m.cursors = append(m.cursors, c)
+		}
+		c.release()
+		if m.failure = c.err; m.failure != nil {
+			break
+		}
+	}
+	heap.Init(&m.cursors)
+	return m
+}
+
+func (m *merger) next() (e entry, wanted, ok bool) {
+	if len(m.cursors) == 0 || m.failure != nil {
+		return entry{}, false, false
+	}
+	c := m.cursors[0]
+	e, wanted = *c.entry(), c.inPiece()
+	if c.next() {
+		heap.Fix(&m.cursors, 0)
+	} else {
+		m.failure = c.err
+		heap.Pop(&m.cursors)
+	}
+	c.release()
+	return e, wanted, true
+}
+
+func (m *merger) err() error { return m.failure }
+
+type cursorHeap []*cursor
+
+func (h cursorHeap) Len() int           { return len(h) }
+func (h cursorHeap) Less(i, j int) bool { return h[i].entry().compare(*h[j].entry()) < 0 }
+func (h cursorHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *cursorHeap) Push(c any)        { *h = append(*h, c.(*cursor)) }
+
+func (h *cursorHeap) Pop() any {
+	c := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return c
+}

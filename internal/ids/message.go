@@ -1,0 +1,111 @@
+package ids
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// A transfer moves sealed entries, not files, so peers whose runs have
+// different shapes can take over from each other at any point.
+//
+//	request: version | uvarints: 0, first, last | mark | tag (8)
+//	reply:   version | uvarints: 1, first, last | mark | the mark reached
+//	         | uvarints: 1 if that is the end, count | entries | tag (8)
+//	mark:    key (20) | uvarint(position)
+//
+// The tag is a keyed hash, which turns away corruption and other logs.
+const (
+	messageVersion = 1
+	typeRequest    = 0
+	typeReply      = 1
+	tagBytes       = 8
+	// replyEntryBytes leaves room for the rest of a reply within 1 MiB.
+	replyEntryBytes = 1<<20 - 256
+)
+
+var errBadMessage = errors.New("a transfer message of the ID index is malformed, or from another log")
+
+// request asks for the entries of a range that sort after a mark. With a zero
+// mark, the peer may shorten the range.
+type request struct {
+	extent
+	after entry
+}
+
+// reply holds all of a request's entries up to a further mark.
+type reply struct {
+	request
+	reached entry
+	done    bool
+	count   int
+	entries []byte
+}
+
+func appendMark(data []byte, e entry) []byte {
+	key := e.bytes()
+	return binary.AppendUvarint(append(data, key[:]...), e.place)
+}
+
+func (d *decoder) mark() entry { return entry{sortKey: d.sortKey(), place: d.uvarint()} }
+
+func (q request) header(messageType byte) []byte {
+	data := binary.AppendUvarint([]byte{messageVersion, messageType}, q.first)
+	return appendMark(binary.AppendUvarint(data, q.last), q.after)
+}
+
+func (s *secret) tagged(data []byte) []byte {
+	return binary.LittleEndian.AppendUint64(data, s.messages.sum(data))
+}
+
+func (s *secret) encodeRequest(q request) []byte { return s.tagged(q.header(typeRequest)) }
+
+func (s *secret) encodeReply(r reply) []byte {
+	var done byte
+	if r.done {
+		done = 1
+	}
+	data := append(appendMark(r.header(typeReply), r.reached), done)
+	return s.tagged(append(binary.AppendUvarint(data, uint64(r.count)), r.entries...))
+}
+
+// decodeHeader checks a message, and returns its request and what follows that.
+func (s *secret) decodeHeader(message []byte, messageType uint64) (request, decoder, error) {
+	end := len(message) - tagBytes
+	if end < 1 || s.messages.sum(message[:end]) != binary.LittleEndian.Uint64(message[end:]) {
+		return request{}, decoder{}, errBadMessage
+	}
+	if message[0] != messageVersion {
+		return request{}, decoder{}, fmt.Errorf("a peer transfers the ID index in version %d, but this build knows only %d", message[0], messageVersion)
+	}
+	d := decoder{data: message[1:end]}
+	stated := d.uvarint()
+	q := request{extent{d.uvarint(), d.uvarint()}, d.mark()}
+	if d.failed || stated != messageType || !(shape{sealed, q.extent}).valid() {
+		return request{}, decoder{}, errBadMessage
+	}
+	return q, d, nil
+}
+
+// decodeReply also checks the entries: in order, in range and between the marks.
+func (s *secret) decodeReply(message []byte) (reply, error) {
+	q, d, err := s.decodeHeader(message, typeReply)
+	if err != nil {
+		return reply{}, err
+	}
+	r := reply{q, d.mark(), d.uvarint() == 1, int(min(d.uvarint(), replyEntryBytes)), d.data}
+	previous, entries := r.after, r.reader()
+	for entries.next() {
+		e := entries.previous
+		if e.compare(previous) <= 0 || e.place < r.first || e.place > r.last {
+			return reply{}, errBadMessage
+		}
+		previous = e
+	}
+	if d.failed || entries.failed || len(entries.data) > 0 || r.reached.compare(previous) < 0 {
+		return reply{}, errBadMessage
+	}
+	return r, nil
+}
+
+func (r reply) reader() leafReader { return shape{sealed, r.extent}.leafReader(r.entries, r.count) }

@@ -1,0 +1,179 @@
+package ids
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// A cell is the first 38 bits of an ID, which for a UUIDv7 count steps of
+// 1,024 ms. Any other ID, or a date past 2109, is set apart by the bit untimed,
+// so that it cannot blur what is known of the time-ordered ones.
+type cell uint64
+
+const untimed cell = 1 << 40
+
+func cellOf(k sortKey) cell {
+	c := cell(k.high >> 26)
+	if version, variant := k.high>>12&0xf, k.low>>62; version != 7 || variant != 2 || c >= math.MaxUint32 {
+		return c | untimed
+	}
+	return c
+}
+
+type interval struct{ low, high cell }
+
+// A cover is sorted, disjoint intervals that include the cell of every ID in
+// some set. The IDs of one stretch of time make one interval, and an odd ID or
+// a wrong clock makes another, which leaves the time between them free.
+type cover []interval
+
+// The most intervals that a cover keeps of timed cells, and again of untimed.
+const (
+	runIntervals   = 16
+	groupIntervals = 256
+)
+
+// everything is the cover of a run that cannot be read.
+var everything = cover{{0, untimed - 1}, {untimed, 2*untimed - 1}}
+
+// search returns the first interval that does not end before at.
+func (c cover) search(at cell) int {
+	low, high := 0, len(c)
+	for low < high {
+		if middle := (low + high) / 2; c[middle].high < at {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+func (c cover) holds(at cell) bool {
+	i := c.search(at)
+	return i < len(c) && c[i].low <= at
+}
+
+// with adds a cell, in place.
+func (c cover) with(at cell) cover {
+	i := c.search(at)
+	if i < len(c) && c[i].low <= at {
+		return c
+	}
+	return slices.Insert(c, i, interval{at, at}).shrink(runIntervals)
+}
+
+func (c cover) union(other cover, limit int) cover {
+	all := slices.Concat(c, other)
+	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.low, b.low) })
+	joined := all[:0]
+	for _, next := range all {
+		if n := len(joined); n > 0 && next.low <= joined[n-1].high {
+			joined[n-1].high = max(joined[n-1].high, next.high)
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined.shrink(limit)
+}
+
+// shrink closes the narrowest gaps, in place, until both halves are in the limit.
+func (c cover) shrink(limit int) cover {
+	for {
+		from, to := 0, c.search(untimed)
+		if to <= limit {
+			from, to = to, len(c)
+		}
+		if to-from <= limit {
+			return c
+		}
+		narrowest := from
+		for i := from + 1; i < to-1; i++ {
+			if c[i+1].low-c[i].high < c[narrowest+1].low-c[narrowest].high {
+				narrowest = i
+			}
+		}
+		c[narrowest].high = c[narrowest+1].high
+		c = slices.Delete(c, narrowest+1, narrowest+2)
+	}
+}
+
+// fences holds, by gateway number, a cell above all of that gateway's timed
+// IDs in some set. They keep a gateway fast while it works through an outbox
+// of IDs that are hours behind everyone else's.
+type fences []uint32
+
+// fencedGateways bounds the memory of fences. Higher numbers go without.
+const fencedGateways = 1 << 21
+
+func fenced(gateway uint32, at cell) bool { return at < untimed && gateway < fencedGateways }
+
+func (f fences) mayHold(gateway uint32, at cell) bool {
+	return !fenced(gateway, at) || int(gateway) < len(f) && uint32(at) < f[gateway]
+}
+
+// with raises a fence, in place.
+func (f fences) with(gateway uint32, at cell) fences {
+	if !fenced(gateway, at) {
+		return f
+	}
+	f = f.reaching(int(gateway) + 1)
+	f[gateway] = max(f[gateway], uint32(at)+1)
+	return f
+}
+
+func (f fences) reaching(length int) fences {
+	return append(f, make(fences, max(0, length-len(f)))...)
+}
+
+// raisedTo raises every fence to other's, in place.
+func (f fences) raisedTo(other fences) fences {
+	f = f.reaching(len(other))
+	for gateway, fence := range other {
+		f[gateway] = max(f[gateway], fence)
+	}
+	return f
+}
+
+// encode gives each fence that is set as two differences from the one before.
+func (f fences) encode() []byte {
+	var data []byte
+	var lastGateway, lastFence int64
+	for gateway, fence := range f {
+		if fence != 0 {
+			data = binary.AppendUvarint(data, uint64(int64(gateway)-lastGateway))
+			data = binary.AppendVarint(data, int64(fence)-lastFence)
+			lastGateway, lastFence = int64(gateway), int64(fence)
+		}
+	}
+	return data
+}
+
+func decodeFences(data []byte) (f fences, ok bool) {
+	d := decoder{data: data}
+	var gateway uint64
+	var fence int64
+	for len(d.data) > 0 {
+		gateway += d.uvarint()
+		fence += d.varint()
+		if d.failed || gateway >= fencedGateways {
+			return nil, false
+		}
+		f = f.reaching(int(gateway) + 1)
+		f[gateway] = uint32(fence)
+	}
+	return f, true
+}
+
+// summary is what is known of a set of keys without holding them.
+type summary struct {
+	cover  cover
+	fences fences
+}
+
+func (s *summary) note(gateway uint32, at cell) {
+	s.cover = s.cover.with(at)
+	s.fences = s.fences.with(gateway, at)
+}

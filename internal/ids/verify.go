@@ -1,0 +1,56 @@
+package ids
+
+import "errors"
+
+// Verify reads and checks every run, and marks those that fail for repair.
+func (x *Index) Verify() error {
+	x.working.Lock() // no run may be removed meanwhile
+	defer x.working.Unlock()
+	c := x.view.Load().chain
+	var failures []error
+	for _, r := range c.runs() {
+		if err := x.verifyRun(r); err != nil {
+			x.noteDamage(err)
+			failures = append(failures, err)
+		}
+	}
+	names, err := x.fs.List()
+	for _, name := range names {
+		// Open leaves out a run whose footer is bad; say so unless it was replaced.
+		if s, ok := parseName(name, sealedPrefix, sealed); ok && !c.hasFile(name) && !c.seals(s.extent) {
+			_, err := x.readRun(s)
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(append(failures, err)...)
+}
+
+func (s *store) verifyRun(r *run) error {
+	fences, err := s.readFences(r)
+	if err != nil {
+		return err
+	}
+	if _, err := s.readRun(r.shape); errors.Is(err, ErrDamaged) {
+		return &damageError{r, "has a bad footer"}
+	} else if err != nil {
+		return err
+	}
+	c := s.newCursor(piece{r.extent, r}, readAheadPages)
+	defer c.release()
+	var previous entry
+	var count uint64
+	for ; c.next(); count++ {
+		e := *c.entry()
+		if e.compare(previous) < 0 || !c.inPiece() {
+			return &damageError{r, "has an entry out of place"}
+		}
+		if at := cellOf(e.sortKey); r.kind == sealed && !(r.cover.holds(at) && fences.mayHold(e.gateway, at)) {
+			return &damageError{r, "has an entry that its summary leaves out"}
+		}
+		previous = e
+	}
+	if c.err == nil && count != r.count() {
+		return &damageError{r, "has the wrong number of entries"}
+	}
+	return c.err
+}

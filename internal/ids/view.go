@@ -1,0 +1,156 @@
+package ids
+
+import (
+	"slices"
+	"sort"
+)
+
+// extent is a range of positions, both ends included.
+type extent struct{ first, last uint64 }
+
+func (e extent) count() uint64 { return e.last - e.first + 1 }
+
+// A piece is the part of a run that is in use. Later runs, from sealing or
+// repair, may have taken over the rest.
+type piece struct {
+	extent
+	run *run
+}
+
+// chain is pieces that cover the positions from 1 on, with no gaps: first the
+// sealed ones, then the derived. It is replaced and not changed.
+type chain []piece
+
+func (c chain) end() uint64 {
+	if len(c) == 0 {
+		return 0
+	}
+	return c[len(c)-1].last
+}
+
+// overlapping returns the pieces that hold any position of e.
+func (c chain) overlapping(e extent) chain {
+	if e.first > e.last {
+		return nil
+	}
+	c = c[sort.Search(len(c), func(i int) bool { return c[i].last >= e.first }):]
+	return c[:sort.Search(len(c), func(i int) bool { return c[i].first > e.last })]
+}
+
+// within returns the pieces cut to e.
+func (c chain) within(e extent) chain {
+	c = slices.Clone(c.overlapping(e))
+	if len(c) > 0 {
+		c[0].first = max(c[0].first, e.first)
+		c[len(c)-1].last = min(c[len(c)-1].last, e.last)
+	}
+	return c
+}
+
+// overlay puts p in place of whatever held its positions.
+func (c chain) overlay(p piece) chain {
+	return slices.Concat(c.within(extent{1, p.first - 1}), chain{p}, c.within(extent{p.last + 1, c.end()}))
+}
+
+// runs returns each run of the chain once.
+func (c chain) runs() []*run {
+	runs := make([]*run, 0, len(c))
+	for _, p := range c {
+		if p.first == p.run.first || !slices.Contains(runs, p.run) {
+			runs = append(runs, p.run)
+		}
+	}
+	return runs
+}
+
+func (c chain) hasFile(name string) bool {
+	return slices.ContainsFunc(c, func(p piece) bool { return p.run.name == name })
+}
+
+func (c chain) damaged() bool {
+	return slices.ContainsFunc(c, func(p piece) bool { return p.run.damaged.Load() })
+}
+
+// view is the state of the index at one moment. Every position known is in a
+// table, or else in both a group and the chain.
+type view struct {
+	tables []*table
+	frozen int // how many of the tables, from the first, will not change
+	groups groups
+	chain  chain
+	// garbage names the files that Work has yet to remove.
+	garbage []string
+	// trimmed is where the log is believed to start: a rebuild of anything at
+	// or below it would fail.
+	trimmed uint64
+	// cramped holds off merges from a lack of space until the next new run.
+	cramped bool
+
+	// The rest follows from the above.
+	sealed  uint64 // the end of the sealed pieces
+	intact  uint64 // the end of the sealed pieces before any damage
+	broken  piece  // a damaged piece to rebuild from the log, if run is set
+	toLoad  *group
+	toMerge chain
+}
+
+// update publishes a changed copy of the view.
+func (x *Index) update(change func(*view)) {
+	x.updating.Lock()
+	defer x.updating.Unlock()
+	v := *x.view.Load()
+	change(&v)
+	v.sealed, v.intact, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, nil, nil
+	for _, p := range v.chain {
+		damaged := p.run.damaged.Load()
+		if p.run.kind == sealed {
+			if !damaged && v.intact == v.sealed {
+				v.intact = p.last
+			}
+			v.sealed = p.last
+		}
+		if damaged && v.broken.run == nil && (p.run.kind == derived || p.first > v.trimmed) {
+			v.broken = p
+		}
+	}
+	for _, g := range v.groups {
+		if !g.loaded && !v.chain.overlapping(g.extent).damaged() {
+			v.toLoad = g // the newest is the most useful
+		}
+	}
+	if !v.cramped {
+		v.toMerge = v.chain.nextMerge(x.span)
+	}
+	x.view.Store(&v)
+}
+
+// install puts a durable run to use. Only the worker changes the chain and the
+// groups, so it can prepare them outside the lock.
+func (x *Index) install(r *run) {
+	before := x.view.Load()
+	p := piece{r.extent, r}
+	if r.kind == derived {
+		p.first = max(p.first, before.sealed+1)
+	}
+	after := before.chain
+	if p.first <= p.last {
+		after = after.overlay(p)
+	}
+	garbage := slices.DeleteFunc(slices.Clone(before.garbage), after.hasFile)
+	for _, old := range append(before.chain.overlapping(r.extent).runs(), r) {
+		if old.name != "" && !after.hasFile(old.name) {
+			garbage = append(garbage, old.name)
+		}
+	}
+	groups := before.groups
+	if r.last > x.added.Load() {
+		groups = groups.reach(after, x.span) // it came from a peer, not through a table
+	}
+	x.update(func(v *view) { v.chain, v.groups, v.garbage, v.cramped = after, groups, garbage, false })
+}
+
+// retire drops the first table, which is frozen and wholly in the chain.
+func (x *Index) retire(before *view) {
+	groups := before.groups.absorb(before.tables[0], x.span)
+	x.update(func(v *view) { v.tables, v.frozen, v.groups = slices.Clone(v.tables[1:]), v.frozen-1, groups })
+}
