@@ -137,6 +137,10 @@ func (f *closedFile) readFrames() (contents, error) {
 	}
 	found := replay(data, f.header, f.size)
 	if found.last != f.final {
+		// A segment that was closed in a suspect folder still has its torn tail.
+		found = replay(data, f.header, gatherEvidence(data, f.seed).proven)
+	}
+	if found.last != f.final {
 		return contents{}, errUnreadable
 	}
 	return found.contents, nil

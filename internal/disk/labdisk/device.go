@@ -1,0 +1,102 @@
+package labdisk
+
+import (
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// recheckEvery is how soon a request in progress notices a new condition.
+	recheckEvery = 10 * time.Millisecond
+	// forever keeps the sums for a hung disk from overflowing.
+	forever = 100_000 * time.Hour
+)
+
+type condition struct {
+	syncTime        time.Duration
+	bytesPerSecond  float64
+	full, failSyncs bool
+	since           time.Time
+}
+
+func (c *condition) slowed() bool { return c.syncTime > 0 || c.bytesPerSecond > 0 }
+
+func (c *condition) timeFor(syncs int, bytes int64) time.Duration {
+	total := float64(syncs) * float64(max(0, c.syncTime))
+	if c.bytesPerSecond > 0 {
+		total += float64(bytes) / c.bytesPerSecond * float64(time.Second)
+	}
+	return time.Duration(min(total, float64(forever)))
+}
+
+// device serves one request at a time, in order of arrival.
+type device struct {
+	condition atomic.Pointer[condition]
+	// turn holds the time at which the last request was due to end. To have
+	// received it is to have the device.
+	turn chan time.Time
+}
+
+func newDevice() *device {
+	d := &device{turn: make(chan time.Time, 1)}
+	d.condition.Store(&condition{})
+	d.turn <- time.Time{}
+	return d
+}
+
+// sync takes the time for a sync of so many bytes, or calls realSync if the device is not slowed.
+func (d *device) sync(bytes int64, realSync func() error) error {
+	slowed := d.condition.Load().slowed()
+	if slowed {
+		d.serve(1, bytes)
+	}
+	switch {
+	case d.condition.Load().failSyncs:
+		return fmt.Errorf("sync: %w", syscall.EIO)
+	case slowed:
+		return nil
+	}
+	return realSync()
+}
+
+// transfer takes the time to write so many bytes, with no sync.
+func (d *device) transfer(bytes int64) {
+	if d.condition.Load().timeFor(0, bytes) > 0 {
+		d.serve(0, bytes)
+	}
+}
+
+func (d *device) serve(syncs int, bytes int64) {
+	// A queued request starts when the last was due to end, not when that one's
+	// goroutine woke. So a busy host delays answers but takes none of the rate.
+	arrival := time.Now()
+	start := later(arrival, <-d.turn)
+	for {
+		c := d.condition.Load()
+		end := start.Add(c.timeFor(syncs, bytes))
+		left := time.Until(end)
+		if left <= 0 {
+			d.turn <- later(end, c.since)
+			return
+		}
+		sleep(min(left, recheckEvery))
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// sleep blocks in the kernel, as a real sync does. time.Sleep can overshoot by a
+// millisecond. A signal may end it early, so the caller checks the clock.
+func sleep(d time.Duration) {
+	timeout := unix.NsecToTimeval(d.Nanoseconds())
+	_, _ = unix.Select(0, nil, nil, nil, &timeout)
+}
