@@ -6,11 +6,14 @@ import { SPAN_MS } from "./history.js";
 
 const SIZE = 100;
 const GAP_MS = 4000;
+// A page that was just opened shows a shorter time, so that it is not mostly blank.
+const SHORT_SPAN_MS = 30_000;
 
 export function drawChart(figure, samples, key, format, now) {
-  const runs = unbrokenRuns(samples.filter((sample) => now - sample.at <= SPAN_MS), key);
+  const span = Math.min(Math.max(now - samples[0].at, SHORT_SPAN_MS), SPAN_MS);
+  const runs = unbrokenRuns(samples.filter((sample) => now - sample.at <= span), key);
   const peak = Math.max(0, ...runs.flat().map((sample) => sample[key]));
-  const x = (sample) => (SIZE * (1 - (now - sample.at) / SPAN_MS)).toFixed(2);
+  const x = (sample) => (SIZE * (1 - (now - sample.at) / span)).toFixed(2);
   const y = (sample) => (SIZE * (1 - sample[key] / (peak * 1.1 || 1))).toFixed(2);
 
   const chart = svg("svg", { viewBox: `0 0 ${SIZE} ${SIZE}`, preserveAspectRatio: "none", "aria-hidden": true });
@@ -22,7 +25,7 @@ export function drawChart(figure, samples, key, format, now) {
     );
   }
   const caption = element("figcaption", "",
-    element("span", "", `last ${age(SPAN_MS)}`),
+    element("span", "", `last ${age(span)}`),
     element("span", "", runs.length > 0 ? `peak ${format(peak)}` : ""));
   figure.replaceChildren(chart, caption);
 }

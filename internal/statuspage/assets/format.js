@@ -5,20 +5,22 @@ const small = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 
 export const count = (n) => (n < 10 ? small : whole).format(n);
 
-export const millis = (ms) => `${count(ms)} ms`;
+const withUnit = (n, unit) => `${count(n)}\u00a0${unit}`;
+
+export const millis = (ms) => withUnit(ms, "ms");
 
 export function bytes(n) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
   let unit = 0;
   for (; n >= 1024 && unit < units.length - 1; unit++) n /= 1024;
-  return `${count(n)} ${units[unit]}`;
+  return withUnit(n, units[unit]);
 }
 
 export const byteRate = (n) => `${bytes(n)}/s`;
 
 export function age(ms) {
   const seconds = Math.round(ms / 1000);
-  return seconds < 120 ? `${seconds} s` : `${count(Math.round(seconds / 60))} min`;
+  return seconds < 120 ? withUnit(seconds, "s") : withUnit(Math.round(seconds / 60), "min");
 }
 
 /** Turns a name from the API, such as over_share, into words. */

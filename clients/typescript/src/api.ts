@@ -1,0 +1,123 @@
+// What travels between Weir and its clients, and its spelling in JSON.
+
+import type { Scheme } from "./key.js";
+
+export const MAX_PAYLOAD_BYTES = 256 << 10;
+
+/** The log ID of a validator that has no log yet. */
+export const NO_LOG = "00000000-0000-0000-0000-000000000000";
+
+export interface Info {
+  logId: string;
+  epoch: number;
+  signatures: Scheme;
+  validator: string;
+  version: string;
+}
+
+/**
+ * - committed: durable on a majority
+ * - refused: will never commit
+ * - unknown: may commit; retry with the same ID
+ * - invalid: retrying cannot help
+ */
+export type Outcome = "committed" | "refused" | "unknown" | "invalid";
+
+export interface Result {
+  outcome: Outcome;
+  /** The write's place in the log. With a conflict, that of the write that holds the ID. */
+  position?: number;
+  duplicate?: boolean;
+  /** One of the API's reasons, or the client's own: paused, unreachable or no_answer. */
+  reason?: string;
+  /** How long the whole gateway should send nothing. */
+  retryAfterMs?: number;
+  /** How many writes a second the gateway should send while it has any waiting. */
+  pace?: number;
+  field?: string;
+  message?: string;
+}
+
+/** A committed write. */
+export interface LogRecord {
+  position: number;
+  gateway: string;
+  id: string;
+  keyVersion: number;
+  payload: Buffer;
+  signature: Buffer;
+  /** Marks a lookup of a write whose bytes the log no longer holds. */
+  trimmed: boolean;
+}
+
+export interface Page {
+  records: LogRecord[];
+  /** The position to read from next. */
+  next: number;
+  /** The newest position that the validator had applied. */
+  last: number;
+}
+
+export type InfoJson = Omit<Info, "logId"> & { log_id: string };
+export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
+export type PageJson = Omit<Page, "records"> & { records: RecordJson[] | null };
+
+export interface WriteJson {
+  gateway: string;
+  id: string;
+  payload: string;
+  signature: string;
+  key_version?: number;
+}
+
+export interface RecordJson extends Omit<WriteJson, "payload" | "signature"> {
+  position: number;
+  payload: string | null;
+  signature: string | null;
+  trimmed?: boolean;
+}
+
+export interface ErrorJson {
+  reason: string;
+  message?: string;
+  field?: string;
+  retry_after_ms?: number;
+  first_position?: number;
+}
+
+export function toInfo({ log_id, ...rest }: InfoJson): Info {
+  if (typeof log_id !== "string") throw new Error("the answer names no log");
+  return { logId: log_id, ...rest };
+}
+
+export function toResult({ retry_after_ms, ...rest }: ResultJson): Result {
+  const result: Result = retry_after_ms ? { ...rest, retryAfterMs: retry_after_ms } : rest;
+  // An outcome from a later version promises nothing.
+  if (!["committed", "refused", "invalid"].includes(result.outcome)) result.outcome = "unknown";
+  return result;
+}
+
+export function toRecord(json: RecordJson): LogRecord {
+  if (!(json.position > 0)) throw new Error("the answer is not a record");
+  return {
+    position: json.position,
+    gateway: json.gateway,
+    id: json.id,
+    keyVersion: json.key_version || 1,
+    payload: Buffer.from(json.payload ?? "", "base64"),
+    signature: Buffer.from(json.signature ?? "", "base64"),
+    trimmed: json.trimmed ?? false,
+  };
+}
+
+export function toPage({ records, next, last }: PageJson): Page {
+  return { records: (records ?? []).map(toRecord), next, last };
+}
+
+/** Checks a UUID, and returns it as the API spells it. */
+export function parseUuid(text: string): string {
+  if (!/^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(text)) {
+    throw new TypeError(`${JSON.stringify(text)} is not a UUID`);
+  }
+  return text.toLowerCase();
+}

@@ -1,0 +1,145 @@
+import type { ConnectionOptions } from "node:tls";
+import { type Info, type LogRecord, type Page, type PageJson, parseUuid, toPage, toRecord } from "./api.js";
+import { Cluster } from "./cluster.js";
+import { Endpoint, type Request } from "./endpoint.js";
+import { ApiError } from "./errors.js";
+import { Gateway } from "./gateway.js";
+import type { Key } from "./key.js";
+import { Ring } from "./ring.js";
+import { advance, tail } from "./tail.js";
+import type { CallOptions } from "./wait.js";
+
+const DEFAULT_TIMEOUT_MS = 10_000;
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+/** Where a cluster is, and what to expect of it. */
+export interface Config {
+  /** The URLs of validators, or of proxies in front of them. */
+  endpoints: readonly string[];
+  /** Admits reads. Writes need none. */
+  token?: string;
+  /** For https endpoints, such as { ca }. The default trusts Node's authorities. */
+  tls?: ConnectionOptions;
+  /** The only log that the client will sign for or read. Otherwise it keeps to the first that it meets. */
+  logId?: string;
+  /** The epoch that the caller last saw, so that a recovery forced since then is an EpochError. */
+  epoch?: number;
+  /**
+   * How long one validator gets to answer, how long a read goes on retrying, and
+   * how long a tail stays with a validator that has no records. The default is 10 s.
+   */
+  timeoutMs?: number;
+  /** Hears why the client left a validator. It must not throw. */
+  onFailure?: (error: unknown) => void;
+}
+
+/** A stretch of the log. */
+export interface Query {
+  /** The first position wanted. The default is the oldest still held. */
+  from?: number;
+  /** The most records wanted. */
+  limit?: number;
+  /**
+   * Lets any validator that has applied this position answer alone. Otherwise
+   * the read sees every write acknowledged before it.
+   */
+  minPosition?: number;
+}
+
+/** A connection to one cluster. It stays with one validator until that fails, and then moves to another. */
+export class Client {
+  readonly #cluster: Cluster;
+  readonly #token: string | undefined;
+
+  /** Checks the configuration. It contacts nobody. */
+  constructor({ endpoints, token, tls, logId, epoch = 0, timeoutMs = DEFAULT_TIMEOUT_MS, onFailure = () => {} }: Config) {
+    if (endpoints.length === 0) throw new TypeError("the client's configuration has no endpoints");
+    if (!(timeoutMs > 0 && timeoutMs <= LONGEST_TIMER_MS)) {
+      throw new RangeError(`timeoutMs must be from 1 to ${LONGEST_TIMER_MS}`);
+    }
+    // A token that was read from a file ends in a newline.
+    this.#token = token?.trim();
+    if (/[^!-~]/.test(this.#token ?? "")) throw new TypeError("the token is not one word of ASCII");
+    const ring = new Ring(endpoints.map((url) => new Endpoint(url, tls)), timeoutMs, onFailure);
+    this.#cluster = new Cluster(ring, logId === undefined ? undefined : parseUuid(logId), epoch);
+  }
+
+  /** Closes the client's connections. Abort any calls first, or they open new ones. */
+  close(): void {
+    for (const endpoint of this.#cluster.ring.endpoints) endpoint.close();
+  }
+
+  /** The epoch that the caller is taken to know, or zero before the first answer. Store it with a reader's position. */
+  get epoch(): number {
+    return this.#cluster.epoch;
+  }
+
+  /** Lets the client go on after an EpochError. */
+  acceptEpoch(epoch: number): void {
+    this.#cluster.acceptEpoch(epoch);
+  }
+
+  /** Asks a validator who it is. Its logId is all zeros until the log is founded. */
+  info({ signal }: CallOptions = {}): Promise<Info> {
+    return this.#cluster.ring.ask(signal, (endpoint) => this.#cluster.info(endpoint, signal));
+  }
+
+  /** Returns a writer for the gateway that the key names. */
+  gateway(key: Key): Gateway {
+    return new Gateway(this.#cluster, key);
+  }
+
+  /**
+   * Returns one page of the log. It may be shorter than the limit even when more
+   * follows: the reader is at the end once next is past last.
+   */
+  async read({ from = 0, limit = 0, minPosition = 0 }: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
+    checkWhole({ from, limit, minPosition });
+    const query = { from, limit, min_position: minPosition };
+    return this.#read({ path: "/v1/records", query, signal }, (json: PageJson) => {
+      const page = toPage(json);
+      page.records.reduce(advance, from);
+      return page;
+    });
+  }
+
+  /** Finds a write by its ID. Undefined means that it has not committed; an attempt in flight still may. */
+  async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
+    try {
+      return await this.#read({ path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, signal }, toRecord);
+    } catch (error) {
+      if (error instanceof ApiError && error.reason === "not_found") return undefined;
+      throw error;
+    }
+  }
+
+  /**
+   * Yields every record from a position on, once each and in order, waiting for
+   * new ones. Position zero means the oldest still held.
+   *
+   * It outlasts any outage by resuming at another validator. It also leaves one
+   * that sends no record for the timeout, since a validator that is cut off looks
+   * just like an idle one. It throws only what retrying cannot cure: the signal's
+   * reason, an EpochError, a WrongLogError, a GapError from every endpoint, or an
+   * ApiError such as "trimmed".
+   */
+  tail(from = 0, { signal }: CallOptions = {}): AsyncIterableIterator<LogRecord> {
+    checkWhole({ from });
+    return tail(this.#cluster, from, this.#token, signal);
+  }
+
+  async #read<Json, Answer>(request: Request, convert: (json: Json) => Answer): Promise<Answer> {
+    const { ring, checkEpoch } = this.#cluster;
+    await this.#cluster.identity(request.signal);
+    // "Not found" from another epoch is no more to be believed than a record.
+    const checked = { ...request, token: this.#token, timeoutMs: ring.timeoutMs, onEpoch: checkEpoch };
+    return ring.ask(request.signal, async (endpoint) => convert(await endpoint.call<Json>(checked)));
+  }
+}
+
+/** Without this, a position that is NaN would quietly read from the start. */
+function checkWhole(numbers: Record<string, number>): void {
+  for (const [name, n] of Object.entries(numbers)) {
+    if (!Number.isSafeInteger(n) || n < 0) throw new RangeError(`${name} must be a whole number, not ${typeof n} ${n}`);
+  }
+}

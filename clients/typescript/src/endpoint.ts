@@ -1,0 +1,160 @@
+// HTTP to one validator or proxy. Nothing here retries.
+//
+// It uses node:http and not fetch, because only the socket can tell whether a
+// failed request had left: the difference between "refused" and "unknown".
+
+import http from "node:http";
+import https from "node:https";
+import type { ConnectionOptions } from "node:tls";
+import { type ErrorJson, MAX_PAYLOAD_BYTES } from "./api.js";
+import { ApiError, UnreachableError } from "./errors.js";
+import { onAbort } from "./wait.js";
+
+const DIAL_TIMEOUT_MS = 3000;
+/**
+ * Shorter than validators' and proxies' own. A connection that they close just
+ * as it is reused makes a write's outcome unknown.
+ */
+const IDLE_TIMEOUT_MS = 20_000;
+/** Holds the largest page in base64, with its field names. */
+const MAX_ANSWER_BYTES = 16 << 20;
+const MAX_ERROR_BYTES = 16 << 10;
+const MAX_LINE_BYTES = 2 * MAX_PAYLOAD_BYTES;
+
+export interface Request {
+  path: string;
+  /** Values that are zero or undefined are left out. */
+  query?: Record<string, string | number | undefined>;
+  /** JSON text, which makes the request a POST. */
+  body?: string;
+  token?: string;
+  /** For the whole exchange. */
+  timeoutMs?: number;
+  signal?: AbortSignal;
+  /** Hears the epoch of any answer that states one, before its body is read. It may throw. */
+  onEpoch?: (epoch: number) => void;
+}
+
+export class Endpoint {
+  readonly #base: string;
+  readonly #secure: boolean;
+  readonly #agent: http.Agent;
+
+  constructor(url: string, tls: ConnectionOptions = {}) {
+    if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
+      throw new TypeError(`endpoint ${JSON.stringify(url)} is not a URL such as https://host:port`);
+    }
+    this.#base = url.replace(/\/+$/, "");
+    this.#secure = new URL(url).protocol === "https:";
+    const pool = { keepAlive: true, timeout: IDLE_TIMEOUT_MS };
+    this.#agent = this.#secure ? new https.Agent({ ...tls, ...pool }) : new http.Agent(pool);
+  }
+
+  close(): void {
+    this.#agent.destroy();
+  }
+
+  /** Returns the JSON of a 200. */
+  async call<T>(request: Request): Promise<T> {
+    const response = await this.#open(request);
+    try {
+      return JSON.parse(await readText(response, MAX_ANSWER_BYTES)) as T;
+    } catch (cause) {
+      throw new Error(`${this.#base}: unreadable answer`, { cause });
+    }
+  }
+
+  /** Yields the whole, non-empty lines of a 200. It reads only as fast as they are taken. */
+  async *lines(request: Request): AsyncGenerator<string, never> {
+    const response = await this.#open(request);
+    let partial = "";
+    for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
+      const lines = chunk.split("\n");
+      lines[0] = partial + lines[0];
+      partial = lines.pop() ?? "";
+      if (partial.length > MAX_LINE_BYTES) throw new Error(`${this.#base}: a line is longer than any record`);
+      yield* lines.filter((line) => line !== "");
+    }
+    throw new Error(`${this.#base}: the stream ended`);
+  }
+
+  /** Follows no redirect, so the token goes only where the caller sent it. */
+  async #open(request: Request): Promise<http.IncomingMessage> {
+    const response = await this.#send(request);
+    try {
+      const epoch = Number(response.headers["weir-epoch"]);
+      if (epoch > 0) request.onEpoch?.(epoch);
+      if (response.statusCode !== 200) throw await this.#failure(response);
+      return response;
+    } catch (error) {
+      response.destroy();
+      throw error;
+    }
+  }
+
+  #send({ path, query = {}, body, token, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
+    const url = new URL(this.#base + path);
+    for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
+    const headers: http.OutgoingHttpHeaders = {};
+    if (token) headers["Authorization"] = `Bearer ${token}`;
+    if (body) headers["Content-Type"] = "application/json";
+
+    return new Promise((resolve, reject) => {
+      if (signal?.aborted) throw new UnreachableError("the call was aborted", { cause: signal.reason });
+      const options = { method: body ? "POST" : "GET", headers, agent: this.#agent };
+      const request = (this.#secure ? https : http).request(url, options, resolve);
+      const giveUpAfter = (ms: number) => setTimeout(() => request.destroy(new Error(`no answer in ${ms} ms`)), ms);
+      const dialing = giveUpAfter(DIAL_TIMEOUT_MS);
+      const deadline = timeoutMs === undefined ? undefined : giveUpAfter(timeoutMs);
+      const forget = onAbort(signal, () => request.destroy(new Error("the call was aborted")));
+
+      let mayHaveLeft = false;
+      const connected = () => {
+        mayHaveLeft = true;
+        clearTimeout(dialing);
+      };
+      request.on("socket", (socket) => {
+        if (socket.connecting) socket.once(this.#secure ? "secureConnect" : "connect", connected);
+        else connected();
+      });
+      request.on("error", (cause: NodeJS.ErrnoException) => {
+        const why = cause.message || cause.code; // a host with several addresses gives no message
+        if (mayHaveLeft) reject(new Error(`${this.#base}: ${why}`, { cause }));
+        else reject(new UnreachableError(`cannot connect to ${this.#base}: ${why}`, { cause }));
+      });
+      request.on("close", () => {
+        clearTimeout(dialing);
+        clearTimeout(deadline);
+        forget();
+      });
+      request.end(body);
+    });
+  }
+
+  /** An answer without a reason comes from a proxy, whose 5xx says nothing of whether a validator saw the request. */
+  async #failure(response: http.IncomingMessage): Promise<Error> {
+    const status = response.statusCode ?? 0;
+    const body = await readText(response, MAX_ERROR_BYTES)
+      .then((text) => JSON.parse(text) as ErrorJson | null)
+      .catch(() => null);
+    if (typeof body?.reason === "string") return new ApiError(status, body);
+
+    const message = `${this.#base} answered HTTP ${status}`;
+    if (status >= 500 || status === 408 || status === 429) return new Error(message);
+    if (status === 413) {
+      return new ApiError(status, { reason: "too_large", message: `${message}: a proxy does not take a request of this size` });
+    }
+    return new ApiError(status, { reason: "malformed", message: `${message}, and not as Weir does; check the endpoint's URL` });
+  }
+}
+
+async function readText(response: http.IncomingMessage, maxBytes: number): Promise<string> {
+  const chunks: Buffer[] = [];
+  let size = 0;
+  for await (const chunk of response as AsyncIterable<Buffer>) {
+    size += chunk.length;
+    if (size > maxBytes) throw new Error(`more than ${maxBytes} bytes`);
+    chunks.push(chunk);
+  }
+  return Buffer.concat(chunks).toString();
+}

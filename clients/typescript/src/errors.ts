@@ -1,0 +1,92 @@
+import type { ErrorJson, Result } from "./api.js";
+
+/** A validator's answer to a request that failed. */
+export class ApiError extends Error {
+  override readonly name = "ApiError";
+  readonly reason: string;
+  readonly field: string | undefined;
+  /** The validator's own words. */
+  readonly detail: string | undefined;
+  readonly retryAfterMs: number | undefined;
+  /** With the reason "trimmed", the oldest record still held. */
+  readonly firstPosition: number | undefined;
+
+  constructor(
+    readonly status: number,
+    body: ErrorJson,
+  ) {
+    super(describe(body.reason, body.field, body.message));
+    this.reason = body.reason;
+    this.field = body.field;
+    this.detail = body.message;
+    this.retryAfterMs = body.retry_after_ms;
+    this.firstPosition = body.first_position;
+  }
+}
+
+/** A request that was certainly not sent. */
+export class UnreachableError extends Error {
+  override readonly name = "UnreachableError";
+}
+
+/** An endpoint serves another log than the client's. */
+export class WrongLogError extends Error {
+  override readonly name = "WrongLogError";
+}
+
+/** A validator skipped a position. */
+export class GapError extends Error {
+  override readonly name = "GapError";
+}
+
+/**
+ * An operator forced a recovery, which may have lost acknowledged writes and
+ * given their positions to others. Writes and reads fail with this until the
+ * caller has reconciled its records and calls Client.acceptEpoch.
+ */
+export class EpochError extends Error {
+  override readonly name = "EpochError";
+
+  constructor(
+    readonly known: number,
+    readonly now: number,
+  ) {
+    super(`the log's epoch rose from ${known} to ${now}: a forced recovery may have lost acknowledged writes`);
+  }
+}
+
+/** The first entry that a call left uncommitted. The cause is what ended the call early, if anything did. */
+export class WriteError extends Error {
+  override readonly name = "WriteError";
+
+  constructor(
+    readonly id: string,
+    /** The entry's result, whose outcome speaks for every attempt. */
+    readonly result: Result,
+    cause?: unknown,
+  ) {
+    super(describe(`write ${id}`, result.outcome, result.reason, result.field, result.message), { cause });
+  }
+}
+
+const describe = (...parts: (string | undefined)[]) => parts.filter(Boolean).join(": ");
+
+export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
+
+/** What an error for a whole request means for each write in it. */
+export function outcomeOf(error: unknown): Result {
+  const message = messageOf(error);
+  if (error instanceof UnreachableError) return { outcome: "refused", reason: "unreachable", message };
+  if (!(error instanceof ApiError)) return { outcome: "unknown", reason: "no_answer", message };
+
+  const { status, reason, field, retryAfterMs } = error;
+  const detail = { reason, field, retryAfterMs, message: error.detail };
+  if (status === 429 || status === 503) return { outcome: "refused", ...detail };
+  return { outcome: status < 500 && status !== 408 ? "invalid" : "unknown", ...detail };
+}
+
+/** Whether the log is not the one that the caller believes it to be. */
+export const logChanged = (error: unknown): boolean => error instanceof EpochError || error instanceof WrongLogError;
+
+/** Whether asking again, or elsewhere, cannot help. */
+export const permanent = (error: unknown): boolean => logChanged(error) || outcomeOf(error).outcome === "invalid";

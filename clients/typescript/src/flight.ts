@@ -1,0 +1,133 @@
+import type { WriteJson } from "./api.js";
+import type { Cluster } from "./cluster.js";
+import type { Entry } from "./entry.js";
+import { EpochError } from "./errors.js";
+import type { Key } from "./key.js";
+import { submit } from "./submit.js";
+import type { Throttle } from "./throttle.js";
+
+// What one call may have in flight, and one request may hold. A request stays
+// under the 1 MiB that proxies commonly allow.
+const MAX_REQUESTS_IN_FLIGHT = 256;
+const MAX_WRITES_IN_FLIGHT = 8192;
+const MAX_BYTES_IN_FLIGHT = 16 << 20;
+const MAX_REQUEST_WRITES = 512;
+const MAX_REQUEST_BYTES = 1_000_000;
+/** The most JSON around one payload. */
+const ENVELOPE_BYTES = 300;
+
+/** An entry within one call, which signs it only once. */
+interface Outgoing {
+  entry: Entry;
+  signed?: string;
+}
+
+export interface Sender {
+  cluster: Cluster;
+  key: Key;
+  throttle: Throttle;
+}
+
+const sizeOf = ({ entry }: Outgoing) => 4 * Math.ceil(entry.payload.length / 3) + ENVELOPE_BYTES;
+
+/** The entries of one call: those still to send, and the requests under way. */
+export class Flight {
+  readonly #waiting: Outgoing[]; // a stack, with the next to go last
+  readonly #unsettled: Outgoing[] = [];
+  #requests = 0;
+  #writes = 0;
+  #bytes = 0;
+  #onLanding = () => {};
+  #error: unknown;
+
+  constructor(
+    private readonly sender: Sender,
+    private readonly logId: string,
+    entries: Entry[],
+    private readonly signal: AbortSignal | undefined,
+  ) {
+    this.#waiting = entries.map((entry) => ({ entry })).reverse();
+  }
+
+  get waiting(): number {
+    return this.#waiting.length;
+  }
+
+  get requests(): number {
+    return this.#requests;
+  }
+
+  /** Whether a request has met something that ends the call. */
+  get failed(): boolean {
+    return this.#error !== undefined;
+  }
+
+  get full(): boolean {
+    return (
+      this.#requests >= MAX_REQUESTS_IN_FLIGHT || this.#writes >= MAX_WRITES_IN_FLIGHT || this.#bytes >= MAX_BYTES_IN_FLIGHT
+    );
+  }
+
+  /** Puts the entries that came back unsettled ahead of those that wait. */
+  requeue(): void {
+    for (const outgoing of this.#unsettled.splice(0).reverse()) this.#waiting.push(outgoing);
+  }
+
+  /** How many of the next entries fit in one request. */
+  fit(): number {
+    const next = this.#waiting.slice(-MAX_REQUEST_WRITES).reverse();
+    let bytes = 0;
+    const overflow = next.findIndex((outgoing) => (bytes += sizeOf(outgoing)) > MAX_REQUEST_BYTES);
+    return overflow < 0 ? next.length : overflow;
+  }
+
+  /** Sends the next n entries, which the throttle has let through. */
+  launch(n: number): void {
+    const group = this.#waiting.splice(-n).reverse();
+    this.#count(group, 1);
+    this.#attempt(group)
+      .catch((error: unknown) => (this.#error ??= error))
+      .finally(() => {
+        this.#count(group, -1);
+        this.#onLanding();
+      });
+  }
+
+  /** Waits for one request. */
+  land(): Promise<void> {
+    return new Promise((resolve) => (this.#onLanding = resolve));
+  }
+
+  /** Waits for every request, so that no entry changes after the call. */
+  async finish(): Promise<void> {
+    while (this.#requests > 0) await this.land();
+    if (this.failed) throw this.#error;
+  }
+
+  #count(group: Outgoing[], sign: 1 | -1): void {
+    this.#requests += sign;
+    this.#writes += sign * group.length;
+    for (const outgoing of group) this.#bytes += sign * sizeOf(outgoing);
+  }
+
+  async #attempt(group: Outgoing[]): Promise<void> {
+    const writes = group.map((outgoing) => (outgoing.signed ??= this.#sign(outgoing.entry)));
+    const { results, error } = await submit(this.sender.cluster, writes, this.signal);
+    results.forEach((result, i) => group[i]?.entry.record(result));
+    this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
+    // One caller's giving up is no reason to pause the others.
+    this.sender.throttle.answer(error && this.signal?.aborted ? results.map(() => undefined) : results);
+    if (error instanceof EpochError) throw error;
+  }
+
+  #sign({ id, payload }: Entry): string {
+    const { key } = this.sender;
+    return JSON.stringify({
+      gateway: key.gateway,
+      id,
+      payload: payload.toString("base64"),
+      signature: key.sign(this.logId, id, payload).toString("base64"),
+      key_version: key.version,
+    } satisfies WriteJson);
+  }
+}

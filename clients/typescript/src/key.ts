@@ -1,0 +1,111 @@
+import { createHash, createPrivateKey, createPublicKey, type KeyObject, sign } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { parseUuid } from "./api.js";
+import { messageOf } from "./errors.js";
+
+/** How a log's writes are signed. Only a cluster founded as a lab takes synthetic signatures. */
+export type Scheme = "ed25519" | "synthetic";
+
+/** What a key is registered as. */
+export interface KeyName {
+  gateway: string;
+  /** 1 for a gateway's first key, which is the default. It rises with each rotation. */
+  version?: number;
+}
+
+const SECRET_BYTES = 32;
+const SIGNING_DOMAIN = Buffer.from("weir-write-v1\0");
+/** What comes before an Ed25519 seed in PKCS#8 (RFC 8410). */
+const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
+
+/** One of a gateway's signing keys. Printing it shows no secret. */
+export class Key {
+  readonly gateway: string;
+  readonly version: number;
+  readonly scheme: Scheme;
+  readonly #secret: KeyObject | Buffer;
+
+  private constructor({ gateway, version = 1 }: KeyName, secret: KeyObject | Buffer) {
+    if (typeof gateway !== "string" || !/^[\w.-]{1,64}$/.test(gateway)) {
+      throw new TypeError(
+        `the key's gateway name, ${JSON.stringify(gateway)}, is not 1 to 64 letters, digits, dots, hyphens or underscores`,
+      );
+    }
+    if (!Number.isInteger(version) || version < 0 || version >= 2 ** 32) {
+      throw new TypeError("the key's version is not a whole number");
+    }
+    this.gateway = gateway;
+    this.version = version || 1;
+    this.scheme = Buffer.isBuffer(secret) ? "synthetic" : "ed25519";
+    this.#secret = secret;
+  }
+
+  /** Makes a key from its 32-byte secret, the Ed25519 seed. */
+  static fromSecret(secret: Uint8Array, name: KeyName, scheme: Scheme = "ed25519"): Key {
+    if (secret.length !== SECRET_BYTES) throw new TypeError(`a secret has ${SECRET_BYTES} bytes, not ${secret.length}`);
+    if (scheme === "synthetic") return new Key(name, Buffer.from(secret));
+    return new Key(name, createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, secret]), format: "der", type: "pkcs8" }));
+  }
+
+  /**
+   * Reads a file from `weir gateway keygen`, or any Ed25519 key in PKCS#8 PEM.
+   * The name replaces, or supplies, what the file says above its PEM block.
+   */
+  static async load(path: string, name: Partial<KeyName> = {}): Promise<Key> {
+    const text = new TextDecoder().decode(await readFile(path));
+    try {
+      return Key.parse(text, name);
+    } catch (error) {
+      throw new TypeError(`${path}: ${messageOf(error)}`);
+    }
+  }
+
+  /** Key.load for a key that is kept elsewhere than in a file. */
+  static parse(text: string, name: Partial<KeyName> = {}): Key {
+    const block = /-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END \1-----/.exec(text);
+    if (!block) throw new TypeError("holds no PEM key; make one with `weir gateway keygen`");
+    const [, type, base64 = ""] = block;
+    const bytes = Buffer.from(base64, "base64");
+
+    const preamble = text.slice(0, block.index);
+    const line = (label: string) => new RegExp(`^\\uFEFF?${label}:(.*)$`, "m").exec(preamble)?.[1]?.trim();
+    const gateway = name.gateway ?? line("Gateway");
+    if (gateway === undefined) throw new TypeError("names no gateway; pass one as { gateway }");
+    const named = { gateway, version: name.version ?? Number(line("Key-Version") ?? 1) };
+
+    if (type === "WEIR SYNTHETIC KEY") return Key.fromSecret(bytes, named, "synthetic");
+    if (type !== "PRIVATE KEY") {
+      throw new TypeError(`holds a PEM block of type "${type}", not an unencrypted Ed25519 PRIVATE KEY`);
+    }
+    const secret = createPrivateKey({ key: bytes, format: "der", type: "pkcs8" });
+    if (secret.asymmetricKeyType !== "ed25519") {
+      throw new TypeError(`holds a key of type ${secret.asymmetricKeyType}, but gateways sign with Ed25519`);
+    }
+    return new Key(named, secret);
+  }
+
+  /** The 32 bytes to register with the cluster. */
+  publicKey(): Buffer {
+    if (Buffer.isBuffer(this.#secret)) return Buffer.from(this.#secret);
+    return createPublicKey(this.#secret).export({ format: "der", type: "spki" }).subarray(-SECRET_BYTES);
+  }
+
+  /** Signs one write for one log. */
+  sign(logId: string, id: string, payload: Uint8Array): Buffer {
+    const signed = Buffer.concat([
+      SIGNING_DOMAIN,
+      uuidBytes(logId),
+      Buffer.of(this.gateway.length),
+      Buffer.from(this.gateway),
+      uuidBytes(id),
+      payload,
+    ]);
+    if (!Buffer.isBuffer(this.#secret)) return sign(null, signed, this.#secret);
+    const first = sha256(this.#secret, sha256(signed));
+    return Buffer.concat([first, sha256(this.#secret, first)]);
+  }
+}
+
+const uuidBytes = (uuid: string) => Buffer.from(parseUuid(uuid).replaceAll("-", ""), "hex");
+
+const sha256 = (...parts: Buffer[]) => createHash("sha256").update(Buffer.concat(parts)).digest();

@@ -1,0 +1,119 @@
+// Decides when a gateway may send, from the answers that it gets. It follows
+// the Go package client/pace rule for rule.
+//
+// A gateway sends freely until a write fails. Then all of it pauses, sends one
+// write, and works through what is waiting at the pace that the cluster names.
+// Where the cluster names none, it ramps up from what last got through.
+
+import type { Result } from "./api.js";
+
+/** The shortest gap worth a timer. Faster paces send in groups. */
+const QUANTUM_MS = 1;
+/** How much of a late timer's delay the next gaps make up for. */
+const LATENESS_MS = 5;
+/** How long unanswered writes can hold up a ramp. */
+const PATIENCE_MS = 1000;
+
+// A failure without a hint pauses for up to this, and twice as long each time in a row.
+const FIRST_BACKOFF_MS = 50;
+const MAX_DOUBLINGS = 4;
+
+// The window doubles with each round trip at first, and then grows gently.
+const STEEP_UNTIL = 64;
+const GENTLE_GROWTH = 0.125;
+
+// Hints are held to these, so that a wrong one cannot stop a gateway for good.
+const LONGEST_PAUSE_MS = 60_000;
+const SLOWEST_PACE = 0.01;
+
+type Phase =
+  | "free" // nothing has failed since the gateway was last idle
+  | "paused" // one write may go at #resume
+  | "probing" // that write is out, and nothing has committed since
+  | "flowing"; // at the pace, or within the window if there is none
+
+/** Times are milliseconds since any fixed moment. Each `random` is a fresh draw from [0, 1). */
+export class Pacer {
+  #phase: Phase = "free";
+  #resume = 0; // the end of the last pause
+  #sent = 0; // when the last group was due
+  #gap = 0; // after that group, in writes: a new pace rescales it
+  #pace = 0;
+  #window = 0; // the most in flight while there is no pace
+  #inFlight = 0;
+  #strikes = 0;
+
+  /** The cluster's latest pace, in writes a second. Zero is no limit. */
+  get pace(): number {
+    return this.#pace;
+  }
+
+  /** Returns how many of the waiting writes may be sent now. The caller owes one answer for each. */
+  take(now: number, waiting: number, random: number): number {
+    const due = this.next();
+    if (waiting <= 0 || now < due) return 0;
+    let n = 1;
+    if (this.#phase === "free") n = waiting;
+    else if (this.#phase === "paused") this.#phase = "probing";
+    else if (this.#pace > 0) n = Math.min(Math.ceil((this.#pace * QUANTUM_MS) / 1000), waiting);
+    else n = Math.min(Math.max(this.#room(), 1), waiting);
+    this.#inFlight += n;
+    this.#sent = Math.max(due, now - LATENESS_MS);
+    this.#gap = n * (0.5 + random);
+    return n;
+  }
+
+  /** The time from which take gives something. Every other method can move it either way. */
+  next(): number {
+    if (this.#phase === "free") return 0;
+    if (this.#phase === "paused") return this.#resume;
+    if (this.#pace > 0) return this.#sent + (1000 * this.#gap) / this.#pace;
+    return this.#room() > 0 ? this.#sent : this.#sent + PATIENCE_MS;
+  }
+
+  /** Takes the result of one write in flight, or none if its caller gave up. */
+  answer(now: number, result: Result | undefined, random: number): void {
+    if (result && result.outcome !== "invalid") {
+      const { outcome, pace = 0, retryAfterMs = 0 } = result;
+      if (pace > 0) this.#pace = Math.max(pace, SLOWEST_PACE);
+      else if (outcome !== "unknown") this.#pace = 0;
+      if (outcome === "committed") this.#advance();
+      else this.#pause(now, retryAfterMs, random);
+    }
+    this.#inFlight--;
+  }
+
+  /** Says that the gateway has nothing waiting, which ends its pacing. A pause still runs to its end. */
+  idle(now: number): void {
+    if (now >= this.#resume) this.#phase = "free";
+  }
+
+  #room(): number {
+    return this.#phase === "probing" && this.#inFlight > 0 ? 0 : Math.floor(this.#window) - this.#inFlight;
+  }
+
+  #advance(): void {
+    this.#strikes = 0;
+    if (this.#phase === "probing") this.#phase = "flowing";
+    // Only a window that is in use grows. Writes answered together leave it one
+    // by one, so "in use" has to be generous.
+    if (this.#phase !== "flowing" || this.#window > Math.max(8 * this.#inFlight, 2)) return;
+    this.#window += this.#window < STEEP_UNTIL ? 1 : GENTLE_GROWTH;
+  }
+
+  /** Writes that were in flight together fail together, so only the first counts as a new setback. */
+  #pause(now: number, hintMs: number, random: number): void {
+    const first = this.#phase !== "paused";
+    if (first) {
+      if (this.#phase !== "probing") this.#window = this.#inFlight;
+      this.#window = Math.max(this.#window / 2, 1);
+      this.#phase = "paused";
+    }
+    let wait = Math.min(hintMs, LONGEST_PAUSE_MS);
+    if (wait <= 0 && first) {
+      wait = ((FIRST_BACKOFF_MS << this.#strikes) * (1 + random)) / 2;
+      this.#strikes = Math.min(this.#strikes + 1, MAX_DOUBLINGS);
+    }
+    this.#resume = Math.max(this.#resume, now + wait);
+  }
+}

@@ -1,0 +1,61 @@
+import { randomInt } from "node:crypto";
+import { permanent, UnreachableError } from "./errors.js";
+import { pauseAfterRound } from "./wait.js";
+
+/**
+ * A set of endpoints, of which one is in use. Each client shuffles its own, so
+ * that those who leave a validator spread over the rest.
+ */
+export class Ring<T> {
+  readonly endpoints: T[] = [];
+  #turn = 0;
+
+  constructor(
+    endpoints: T[],
+    readonly timeoutMs: number,
+    readonly onFailure: (error: unknown) => void,
+  ) {
+    for (const endpoint of endpoints) this.endpoints.splice(randomInt(this.endpoints.length + 1), 0, endpoint);
+  }
+
+  /** Every endpoint once, from the one in use, each with its turn. */
+  round(): { endpoint: T; turn: number }[] {
+    const first = this.#turn % this.endpoints.length;
+    return [...this.endpoints.slice(first), ...this.endpoints.slice(0, first)].map((endpoint, i) => ({
+      endpoint,
+      turn: this.#turn + i,
+    }));
+  }
+
+  /** Moves on from the endpoint of a turn, once however many requests failed on it. */
+  leave(turn: number, why: unknown): void {
+    if (turn !== this.#turn) return;
+    this.#turn++;
+    this.onFailure(why);
+  }
+
+  /**
+   * Repeats a request that is safe to repeat until an endpoint settles it. Every
+   * endpoint gets a chance. After that it goes on only until the timeout, and
+   * only while some endpoint can be reached.
+   */
+  async ask<R>(signal: AbortSignal | undefined, request: (endpoint: T) => Promise<R>): Promise<R> {
+    const deadline = performance.now() + this.timeoutMs;
+    for (;;) {
+      const failures: unknown[] = [];
+      for (const { endpoint, turn } of this.round()) {
+        try {
+          return await request(endpoint);
+        } catch (error) {
+          if (permanent(error)) throw error;
+          signal?.throwIfAborted();
+          this.leave(turn, error);
+          failures.push(error);
+        }
+      }
+      const answer = failures.findLast((error) => !(error instanceof UnreachableError));
+      if (!answer || performance.now() >= deadline) throw answer ?? failures.at(-1);
+      await pauseAfterRound(signal);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+// One attempt at a group of writes.
+
+import { type Result, type ResultJson, toResult } from "./api.js";
+import type { Cluster } from "./cluster.js";
+import type { Endpoint } from "./endpoint.js";
+import { EpochError, outcomeOf, UnreachableError } from "./errors.js";
+
+export interface Attempt {
+  /** One for each write, whatever went wrong. */
+  results: Result[];
+  error?: unknown;
+}
+
+/** Gives writes, each as JSON text, to the first validator that can be reached. */
+export async function submit(cluster: Cluster, writes: string[], signal: AbortSignal | undefined): Promise<Attempt> {
+  let attempt: Attempt = { results: [] };
+  for (const { endpoint, turn } of cluster.ring.round()) {
+    attempt = await submitTo(cluster, endpoint, writes, signal);
+    if (attempt.error instanceof EpochError || signal?.aborted) break;
+    const fault = attempt.results.find(blamesValidator);
+    if (fault) cluster.ring.leave(turn, attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
+    if (!(attempt.error instanceof UnreachableError)) break;
+  }
+  return attempt;
+}
+
+/** Being over capacity or over a share is the same everywhere. Other failures may not be. */
+const blamesValidator = ({ outcome, reason }: Result) =>
+  outcome === "unknown" || (outcome === "refused" && reason !== "over_capacity" && reason !== "over_share");
+
+async function submitTo(
+  cluster: Cluster,
+  endpoint: Endpoint,
+  writes: string[],
+  signal: AbortSignal | undefined,
+): Promise<Attempt> {
+  const failed = (error: unknown): Attempt => ({ results: writes.map(() => outcomeOf(error)), error });
+  let epoch = 0;
+  let attempt: Attempt;
+  try {
+    const { results } = await endpoint.call<{ results: ResultJson[] }>({
+      path: "/v1/writes",
+      body: `{"writes":[${writes.join(",")}]}`,
+      timeoutMs: cluster.ring.timeoutMs,
+      signal,
+      onEpoch: (stated) => (epoch = stated),
+    });
+    if (results.length !== writes.length) {
+      throw new Error(`the answer has ${results.length} results for ${writes.length} writes`);
+    }
+    attempt = { results: results.map(toResult) };
+  } catch (error) {
+    attempt = failed(error);
+  }
+
+  try {
+    cluster.checkEpoch(epoch);
+    return attempt;
+  } catch (error) {
+    // Results from the newest epoch stand. Those from an older one may have been undone.
+    return error instanceof EpochError && epoch === error.now ? { ...attempt, error } : failed(error);
+  }
+}

@@ -1,0 +1,110 @@
+import type { Outcome, Result } from "./api.js";
+import { Pacer } from "./pacer.js";
+import { onAbort } from "./wait.js";
+
+/**
+ * How long no write must have been held back before the gateway counts as having
+ * nothing waiting. The client cannot see the caller's outbox, and a caller that
+ * sends one write after another has none waiting in between.
+ */
+const IDLE_AFTER_MS = 250;
+
+/** A gateway's attempts, counted by their outcome. */
+export interface Stats extends Record<Outcome, number> {
+  /** The cluster's latest limit in writes a second, or zero for none. */
+  pace: number;
+  /** The latest refused or unknown result. */
+  lastSetback: Result | undefined;
+}
+
+interface Waiter {
+  waiting: number;
+  grant(n: number): void;
+}
+
+/** Shares one Pacer among the calls that write for a gateway. */
+export class Throttle {
+  readonly #pacer = new Pacer();
+  readonly #waiters = new Set<Waiter>(); // in order of arrival
+  readonly #counts = { committed: 0, refused: 0, unknown: 0, invalid: 0 };
+  #lastSetback: Result | undefined;
+  #heldUntil = 0;
+  #timer: NodeJS.Timeout | undefined;
+
+  stats(): Stats {
+    return { ...this.#counts, pace: this.#pacer.pace, lastSetback: this.#lastSetback };
+  }
+
+  /** How long it is until the next write may go. */
+  delayMs(): number {
+    return Math.max(this.#pacer.next() - performance.now(), 0);
+  }
+
+  /** Returns how many of the waiting writes may go now. It never goes ahead of a call that waits. */
+  try(waiting: number): number {
+    if (this.#waiters.size > 0) return 0;
+    const now = performance.now();
+    if (now > this.#heldUntil + IDLE_AFTER_MS) this.#pacer.idle(now);
+    return this.#take(waiting);
+  }
+
+  /** As try, but gives at least one. Calls take turns. */
+  wait(waiting: number, signal: AbortSignal | undefined): Promise<number> {
+    return new Promise((resolve, reject) => {
+      signal?.throwIfAborted();
+      const n = this.try(waiting);
+      if (n > 0) return resolve(n);
+
+      const forget = onAbort(signal, () => {
+        this.#waiters.delete(waiter);
+        if (this.#waiters.size === 0) clearTimeout(this.#timer);
+        reject(signal?.reason);
+      });
+      const waiter: Waiter = {
+        waiting,
+        grant(granted) {
+          forget();
+          resolve(granted);
+        },
+      };
+      this.#waiters.add(waiter);
+      if (this.#waiters.size === 1) this.#serve();
+    });
+  }
+
+  /** Takes one result for each write of a request, or none for those whose caller gave up. */
+  answer(results: (Result | undefined)[]): void {
+    const now = performance.now();
+    for (const result of results) {
+      this.#pacer.answer(now, result, Math.random());
+      if (result) this.#counts[result.outcome]++;
+      if (result?.outcome === "refused" || result?.outcome === "unknown") {
+        this.#lastSetback = result;
+        this.#heldUntil = this.#pacer.next();
+      }
+    }
+    this.#serve();
+  }
+
+  #take(waiting: number): number {
+    const now = performance.now();
+    const n = this.#pacer.take(now, waiting, Math.random());
+    if (n < waiting) this.#heldUntil = Math.max(now, this.#pacer.next());
+    return n;
+  }
+
+  /** Grants what is due, and sets the timer for the rest. */
+  #serve(): void {
+    clearTimeout(this.#timer);
+    for (const waiter of this.#waiters) {
+      this.#heldUntil = Math.max(this.#heldUntil, performance.now());
+      const n = this.#take(waiter.waiting);
+      if (n === 0) {
+        this.#timer = setTimeout(() => this.#serve(), Math.ceil(this.delayMs()));
+        return;
+      }
+      this.#waiters.delete(waiter);
+      waiter.grant(n);
+    }
+  }
+}

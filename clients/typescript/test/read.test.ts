@@ -1,0 +1,97 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { GapError, type LogRecord, newId } from "../src/index.js";
+import { connect, recordAt, type Seen } from "./fake.js";
+
+const lines = (...positions: number[]) => positions.map((p) => `${JSON.stringify(recordAt(p))}\n`).join("");
+const from = ({ url }: Seen) => Number(url.searchParams.get("from"));
+
+async function positionsUpTo(last: number, records: AsyncIterable<LogRecord>): Promise<number[]> {
+  const positions = [];
+  for await (const { position } of records) {
+    positions.push(position);
+    if (position === last) break;
+  }
+  return positions;
+}
+
+test("a page with a gap is never handed over", async (t) => {
+  const { client } = await connect(t, () => ({ records: [recordAt(1), recordAt(3)], next: 4, last: 3 }), { timeoutMs: 500 });
+  await assert.rejects(client.read(), GapError);
+});
+
+test("a read asks again after a passing failure", async (t) => {
+  const { client, seen } = await connect(t, (_, response) => {
+    if (seen.length > 1) return { records: [recordAt(5)], next: 6, last: 9 };
+    response.statusCode = 503;
+    return { reason: "no_leader" };
+  });
+  const page = await client.read({ from: 5, limit: 1, minPosition: 7 });
+  assert.equal(page.records[0]?.payload.toString(), "hi");
+  assert.equal(seen[1]?.url.search, "?from=5&limit=1&min_position=7");
+  assert.equal(seen[1]?.headers.authorization, "Bearer secret");
+});
+
+test("a 404 that is not Weir's does not mean that a write is absent", async (t) => {
+  const { client } = await connect(t, (_, response) => void response.writeHead(404).end("Not Found"));
+  await assert.rejects(client.lookup("shop", newId()), /check the endpoint's URL/);
+});
+
+test("a tail resumes after a line that was cut", async (t) => {
+  const { client, seen } = await connect(t, (request, response) => {
+    const next = from(request) || 1;
+    response.end(`\n${lines(next)}\n${lines(next + 1, next + 2).slice(0, -10)}`);
+  });
+  assert.deepEqual(await positionsUpTo(5, client.tail()), [1, 2, 3, 4, 5]);
+  assert.deepEqual(seen.map(from), [0, 3, 5]);
+});
+
+test("a tail leaves a validator that sends only keep-alives", async (t) => {
+  const { client, seen } = await connect(
+    t,
+    (_, response) => {
+      if (seen.length > 1) return void response.write(lines(1));
+      const keepAlive = setInterval(() => response.write("\n"), 20);
+      response.on("close", () => clearInterval(keepAlive));
+    },
+    { timeoutMs: 300 },
+  );
+  assert.deepEqual(await positionsUpTo(1, client.tail(1)), [1]);
+});
+
+test("a slow reader keeps its stream, and leaving the loop closes it", async (t) => {
+  let closed: Promise<unknown> | undefined;
+  const { client, seen } = await connect(
+    t,
+    (_, response) => {
+      closed = once(response, "close");
+      response.write(lines(1));
+      setTimeout(() => response.write(lines(2)), 50);
+    },
+    { timeoutMs: 500 },
+  );
+  for await (const { position } of client.tail(1)) {
+    if (position === 2) break;
+    await sleep(700);
+  }
+  assert.equal(seen.length, 1);
+  await closed;
+});
+
+test("a tail stops at a gap that no endpoint fills", async (t) => {
+  const { client } = await connect(t, (_, response) => void response.write(lines(2)));
+  await assert.rejects(client.tail(1).next(), GapError);
+});
+
+test("a tail says where a trimmed log begins", async (t) => {
+  const { client } = await connect(t, (_, response) => void response.writeHead(410).end('{"reason":"trimmed","first_position":90}'));
+  await assert.rejects(client.tail(1).next(), { name: "ApiError", reason: "trimmed", firstPosition: 90 });
+});
+
+test("an abort ends a waiting tail", async (t) => {
+  const stop = new AbortController();
+  const { client } = await connect(t, (_, response) => void response.write("\n", () => stop.abort(new Error("shutting down"))));
+  await assert.rejects(client.tail(1, { signal: stop.signal }).next(), /shutting down/);
+});
