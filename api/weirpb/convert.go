@@ -2,6 +2,7 @@ package weirpb
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/weirlog/weir/api"
 )
@@ -16,7 +17,7 @@ func FromInfo(i api.Info) *InfoResponse {
 
 // API converts x. It fails if the log's identity is not 16 bytes.
 func (x *InfoResponse) API() (api.Info, error) {
-	logID, err := parseID("log_id", x.GetLogId())
+	logID, err := ParseID("log_id", x.GetLogId())
 	if err != nil {
 		return api.Info{}, err
 	}
@@ -47,6 +48,9 @@ var outcomes = [...]api.Outcome{
 	Outcome_OUTCOME_UNKNOWN:   api.Unknown,
 	Outcome_OUTCOME_INVALID:   api.Invalid,
 }
+
+// FromOutcome converts an api.Outcome.
+func FromOutcome(o api.Outcome) Outcome { return Outcome(max(0, slices.Index(outcomes[:], o))) }
 
 // API converts x. A value from a later version promises nothing, so it is unknown.
 func (x Outcome) API() api.Outcome {
@@ -84,7 +88,7 @@ func FromRecord(r *api.Record) *Record {
 
 // API converts x. It fails if the ID is not 16 bytes.
 func (x *Record) API() (api.Record, error) {
-	id, err := parseID("id", x.GetId())
+	id, err := ParseID("id", x.GetId())
 	if err != nil {
 		return api.Record{}, err
 	}
@@ -106,10 +110,8 @@ func (x *Page) API() (api.Page, error) {
 	return page, nil
 }
 
-// APIID converts the ID of x. It fails if that is not 16 bytes.
-func (x *LookupRequest) APIID() (api.ID, error) { return parseID("id", x.GetId()) }
-
-func parseID(field string, id []byte) (api.ID, error) {
+// ParseID converts the bytes of the named field, which must be 16.
+func ParseID(field string, id []byte) (api.ID, *api.Error) {
 	if len(id) != len(api.ID{}) {
 		return api.ID{}, &api.Error{
 			Reason: api.Malformed, Field: field,

@@ -1,0 +1,105 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/api"
+)
+
+const defaultGateways = 1000
+
+func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
+	var command api.Command
+	if err := s.decodeBody(ctx, &command); err != nil {
+		return err
+	}
+	result, err := s.svc.Admin(s.running, &command)
+	if err != nil {
+		return err
+	}
+	return answerJSON(ctx, result)
+}
+
+func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
+	q := newQuery(ctx, "name", "after", "limit")
+	var name string
+	if q.args.Has("name") {
+		name = q.name("name")
+	}
+	after, limit := q.number("after", math.MaxUint32), q.number("limit", api.MaxImport)
+	if q.err != nil {
+		return q.err
+	}
+	page, err := s.svc.Gateways(s.running, name, uint32(after), cmp.Or(int(limit), defaultGateways))
+	if err != nil {
+		return err
+	}
+	if page.Gateways == nil {
+		page.Gateways = []api.Gateway{} // not null
+	}
+	return answerJSON(ctx, page)
+}
+
+func (s *Server) fetch(ctx *fasthttp.RequestCtx) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
+	// The buffer is not recycled, as the service may keep it or answer out of it.
+	request, err := readBody(ctx, &lease)
+	if err != nil {
+		return err
+	}
+	answer, err := s.svc.Fetch(s.running, *request.bytes)
+	if err != nil {
+		return err
+	}
+	ctx.SetContentType(typeBytes)
+	ctx.Response.SetBodyRaw(answer)
+	return nil
+}
+
+func (s *Server) setFaults(ctx *fasthttp.RequestCtx) error {
+	var faults api.Faults
+	if err := s.decodeBody(ctx, &faults); err != nil {
+		return err
+	}
+	if err := s.svc.SetFaults(faults); err != nil {
+		return err
+	}
+	return answerJSON(ctx, api.CommandResult{Message: "faults set"})
+}
+
+// decodeBody uses the standard decoder, whose errors name the field.
+func (s *Server) decodeBody(ctx *fasthttp.RequestCtx, into any) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
+	body, err := readBody(ctx, &lease)
+	if err != nil {
+		return err
+	}
+	defer body.free(&lease)
+
+	decoder := json.NewDecoder(bytes.NewReader(body.text()))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(into)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return malformed(wrong.Field, "cannot be a JSON "+clip([]byte(wrong.Value)))
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return malformed("", "the body is empty")
+	case err != nil:
+		return malformed("", "the body's JSON does not fit this route: "+strings.TrimPrefix(err.Error(), "json: "))
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return malformed("", "the body goes on after its JSON value")
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package httpapi
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/segmentio/asm/base64"
+	"github.com/segmentio/encoding/json"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Results and records are encoded by hand, since they are sent by the million.
+// A test holds these functions to what encoding/json makes of the same values.
+
+func appendResult(dst []byte, r *api.Result) []byte {
+	dst = append(append(append(dst, `{"outcome":"`...), r.Outcome...), '"')
+	dst = appendNumber(dst, `,"position":`, r.Position)
+	if r.Duplicate {
+		dst = append(dst, `,"duplicate":true`...)
+	}
+	dst = appendText(dst, `,"reason":`, string(r.Reason))
+	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, r.RetryAfterMS)))
+	if r.Pace > 0 && !math.IsInf(r.Pace, 1) { // no limit is written as no pace
+		dst = strconv.AppendFloat(append(dst, `,"pace":`...), r.Pace, 'f', -1, 64)
+	}
+	dst = appendText(dst, `,"field":`, r.Field)
+	dst = appendText(dst, `,"message":`, r.Message)
+	return append(dst, '}')
+}
+
+func appendResults(dst []byte, results []api.Result) []byte {
+	dst = append(dst, `{"results":[`...)
+	for i := range results {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendResult(dst, &results[i])
+	}
+	return append(dst, "]}\n"...)
+}
+
+func appendError(dst []byte, e *api.Error) []byte {
+	dst = json.AppendEscape(append(dst, `{"reason":`...), string(e.Reason), json.EscapeHTML)
+	dst = appendText(dst, `,"field":`, e.Field)
+	dst = json.AppendEscape(append(dst, `,"message":`...), e.Message, json.EscapeHTML)
+	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, e.RetryAfterMS)))
+	dst = appendNumber(dst, `,"first_position":`, e.FirstPosition)
+	return append(dst, '}')
+}
+
+func appendRecord(dst []byte, r *api.Record) []byte {
+	dst = strconv.AppendUint(append(dst, `{"position":`...), r.Position, 10)
+	dst = json.AppendEscape(append(dst, `,"gateway":`...), r.Gateway, json.EscapeHTML)
+	dst = append(appendUUID(append(dst, `,"id":"`...), &r.ID), '"')
+	dst = appendNumber(dst, `,"key_version":`, uint64(r.KeyVersion))
+	dst = appendBase64(append(dst, `,"payload":"`...), r.Payload)
+	dst = append(appendBase64(append(dst, `","signature":"`...), r.Signature), '"')
+	if r.Trimmed {
+		dst = append(dst, `,"trimmed":true`...)
+	}
+	return append(dst, '}')
+}
+
+// appendNumber and appendText leave out a field that has its zero value.
+func appendNumber(dst []byte, prefix string, n uint64) []byte {
+	if n == 0 {
+		return dst
+	}
+	return strconv.AppendUint(append(dst, prefix...), n, 10)
+}
+
+func appendText(dst []byte, prefix, text string) []byte {
+	if text == "" {
+		return dst
+	}
+	return json.AppendEscape(append(dst, prefix...), text, json.EscapeHTML)
+}
+
+func appendUUID(dst []byte, id *api.ID) []byte {
+	for _, group := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
+		dst = append(hex.AppendEncode(dst, group), '-')
+	}
+	return hex.AppendEncode(dst, id[10:])
+}
+
+func appendBase64(dst, data []byte) []byte {
+	start, n := len(dst), base64.StdEncoding.EncodedLen(len(data))
+	dst = slices.Grow(dst, n)[:start+n]
+	base64.StdEncoding.Encode(dst[start:], data)
+	return dst
+}

@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/api"
+)
+
+// query reads a request's parameters. The first thing wrong sticks in err.
+type query struct {
+	args *fasthttp.Args
+	err  error
+}
+
+// newQuery rejects unknown and repeated parameters: a misspelt "from" must not
+// quietly replay the log from its start.
+func newQuery(ctx *fasthttp.RequestCtx, known ...string) query {
+	q := query{args: ctx.QueryArgs()}
+	var seen uint
+	for name := range q.args.All() {
+		i := slices.Index(known, string(name))
+		if i < 0 {
+			q.fail(clip(name), "is not a parameter of this route, which takes "+strings.Join(known, ", "))
+			break
+		}
+		if seen&(1<<i) != 0 {
+			q.fail(known[i], "is given twice")
+		}
+		seen |= 1 << i
+	}
+	return q
+}
+
+func (q *query) fail(name, problem string) {
+	if q.err == nil {
+		q.err = malformed(name, problem)
+	}
+}
+
+// position returns a parameter that is a place in the log, or zero if it is absent.
+func (q *query) position(name string) uint64 { return q.number(name, math.MaxInt64) }
+
+// number returns a parameter, or zero if it is absent.
+func (q *query) number(name string, most uint64) uint64 {
+	if !q.args.Has(name) {
+		return 0
+	}
+	n, err := strconv.ParseUint(string(q.args.Peek(name)), 10, 64)
+	if err != nil || n > most {
+		q.fail(name, "must be a whole number from 0 to "+strconv.FormatUint(most, 10))
+	}
+	return n
+}
+
+// text returns a parameter that must be there.
+func (q *query) text(name string) []byte {
+	if !q.args.Has(name) {
+		q.fail(name, "is missing")
+	}
+	return q.args.Peek(name)
+}
+
+// name returns a parameter that must be there and name a gateway.
+func (q *query) name(parameter string) string {
+	name := string(q.text(parameter))
+	if !api.ValidName(name) {
+		q.fail(parameter, "must be "+api.NameRule)
+	}
+	return name
+}

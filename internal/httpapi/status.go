@@ -1,0 +1,24 @@
+package httpapi
+
+import (
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/api"
+)
+
+func (s *Server) status(ctx *fasthttp.RequestCtx) error { return answerJSON(ctx, s.svc.Status()) }
+
+func (s *Server) info(ctx *fasthttp.RequestCtx) error { return answerJSON(ctx, s.svc.Info()) }
+
+func health(ctx *fasthttp.RequestCtx) error {
+	ctx.SetBodyString("ok\n")
+	return nil
+}
+
+func (s *Server) ready(ctx *fasthttp.RequestCtx) error {
+	if s.running.Err() != nil || !s.svc.Ready() {
+		// The details name hosts and paths, so they stay behind the token.
+		return api.Errorf(api.NoLeader, "this validator cannot take writes now; %s says why", api.PathStatus)
+	}
+	return health(ctx)
+}

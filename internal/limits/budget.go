@@ -1,0 +1,125 @@
+// Package limits bounds what clients can make a validator hold: connections,
+// buffered bytes and readers. The HTTP and gRPC front ends share one Budget.
+package limits
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
+)
+
+// Budget is all that a validator's clients may use.
+type Budget struct {
+	Connections Quota
+	// Calls counts gRPC calls in progress. One connection carries many, and each
+	// costs about as much as an HTTP connection, so they have the same limit.
+	Calls Quota
+	Bytes Quota
+	// Transit counts the bytes inside gRPC's transport: messages that have partly
+	// arrived, and answers that wait to leave. Nothing can be refused there, only
+	// disconnected, so it is kept apart from Bytes, with the same limit.
+	Transit Quota
+	Readers Quota
+
+	// Live paces the readers near the end of the log and History the rest, so
+	// that a tail never waits behind a replay, and neither takes every core.
+	Live, History *Lane
+}
+
+// New returns a Budget for limits whose defaults have been filled in.
+func New(l config.Limits) *Budget {
+	cores := runtime.GOMAXPROCS(0)
+	return &Budget{
+		Connections: Quota{limit: int64(l.Connections)},
+		Calls:       Quota{limit: int64(l.Connections)},
+		Bytes:       Quota{limit: l.BufferedBytes},
+		Transit:     Quota{limit: l.BufferedBytes},
+		Readers:     Quota{limit: int64(l.Readers)},
+		Live:        newLane(max(1, cores/4), false),
+		History:     newLane(max(1, cores/4), true),
+	}
+}
+
+// What a client is told when a quota is spent.
+var (
+	ErrConnections = overCapacity(1000, "this validator has all the connections that limits.connections allows")
+	ErrCalls       = overCapacity(1000, "this validator has all the calls in progress that limits.connections allows")
+	ErrBytes       = overCapacity(100, "this validator holds all the request bytes that limits.buffered_bytes allows")
+	ErrReaders     = overCapacity(1000, "this validator has all the readers that limits.readers allows")
+)
+
+func overCapacity(retryAfterMS int64, message string) *api.Error {
+	return &api.Error{Reason: api.OverCapacity, Message: message, RetryAfterMS: retryAfterMS}
+}
+
+// Quota is a counter with a limit. Nothing ever waits for it.
+type Quota struct {
+	limit    int64
+	used     atomic.Int64
+	refusals atomic.Uint64
+}
+
+// Take takes n, or takes nothing and returns false.
+func (q *Quota) Take(n int64) bool {
+	for {
+		used := q.used.Load()
+		if used+n > q.limit {
+			q.refusals.Add(1)
+			return false
+		}
+		if q.used.CompareAndSwap(used, used+n) {
+			return true
+		}
+	}
+}
+
+// Give returns what Take took.
+func (q *Quota) Give(n int64) { q.used.Add(-n) }
+
+// Used is how much is taken now.
+func (q *Quota) Used() int64 { return q.used.Load() }
+
+// Limit is the most that can be taken.
+func (q *Quota) Limit() int64 { return q.limit }
+
+// Refusals counts the calls of Take that failed.
+func (q *Quota) Refusals() uint64 { return q.refusals.Load() }
+
+// Allowance is how many bytes a Lease holds without drawing on the Budget. It
+// is part of the price of a connection, and it means that no number of large
+// or slow requests can starve a small write.
+const Allowance = 32 << 10
+
+// Lease is the bytes that one connection or call holds. It is not safe for
+// concurrent use.
+type Lease struct {
+	quota *Quota
+	held  int
+}
+
+// Lease returns an empty Lease on a quota of bytes.
+func (q *Quota) Lease() Lease { return Lease{quota: q} }
+
+// Grow adds n bytes, or adds nothing and returns false.
+func (l *Lease) Grow(n int) bool {
+	if more := charged(l.held+n) - charged(l.held); more > 0 && !l.quota.Take(more) {
+		return false
+	}
+	l.held += n
+	return true
+}
+
+// Shrink returns n bytes.
+func (l *Lease) Shrink(n int) {
+	if less := charged(l.held) - charged(l.held-n); less > 0 {
+		l.quota.Give(less)
+	}
+	l.held -= n
+}
+
+// Release returns every byte.
+func (l *Lease) Release() { l.Shrink(l.held) }
+
+func charged(held int) int64 { return int64(max(0, held-Allowance)) }

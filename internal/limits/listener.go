@@ -1,0 +1,122 @@
+package limits
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Times that both front ends keep to.
+const (
+	// ReceiveTimeout is how long a request's body may take to arrive.
+	ReceiveTimeout = 30 * time.Second
+	// SendTimeout is how long a client may leave what it was sent unread.
+	SendTimeout = 30 * time.Second
+	// IdleTimeout is longer than a proxy's, so that the proxy closes first and
+	// never sends a write down a connection that is being closed.
+	IdleTimeout = 3 * time.Minute
+)
+
+const (
+	surplusLife   = 2 * time.Second
+	lingerTime    = time.Second
+	acceptBackoff = 50 * time.Millisecond
+	// unsentBytes is how much the kernel queues for a client that has stopped
+	// reading. Unlike a small send buffer, it does not slow a distant one.
+	unsentBytes = 128 << 10
+)
+
+// Listener counts its connections against a Budget.
+type Listener struct {
+	net.Listener
+	admitted *Quota
+	surplus  Quota
+	close    func() error
+}
+
+// Listen wraps l. Past the limit it still accepts up to surplus connections,
+// for a moment each, so that the server can tell them why it is turning them
+// away. Any more are closed at once.
+func (b *Budget) Listen(l net.Listener, surplus int) *Listener {
+	return &Listener{
+		Listener: l, admitted: &b.Connections,
+		surplus: Quota{limit: int64(surplus)}, close: sync.OnceValue(l.Close),
+	}
+}
+
+// Close may be called more than once.
+func (l *Listener) Close() error { return l.close() }
+
+// Accept returns a *Conn.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		c, err := l.Listener.Accept()
+		switch {
+		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+			// Running out of descriptors passes; it must not stop the server.
+			time.Sleep(acceptBackoff)
+		case err != nil:
+			return nil, err
+		case l.admitted.Take(1):
+			limitUnsent(c)
+			return &Conn{Conn: c, quota: l.admitted}, nil
+		case l.surplus.Take(1):
+			return &Conn{Conn: c, quota: &l.surplus, expiry: time.AfterFunc(surplusLife, func() { c.Close() })}, nil
+		default:
+			c.Close()
+		}
+	}
+}
+
+// limitUnsent is an economy, so a socket that lacks the option is left alone.
+func limitUnsent(c net.Conn) {
+	if secured, ok := c.(*tls.Conn); ok {
+		c = secured.NetConn()
+	}
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		})
+	}
+}
+
+// Conn is a client's connection. Closing it frees its place.
+type Conn struct {
+	net.Conn
+	quota          *Quota
+	expiry         *time.Timer // nil unless it is surplus
+	linger, closed atomic.Bool
+}
+
+// Surplus reports whether c came past the limit, and is to be turned away.
+func (c *Conn) Surplus() bool { return c.expiry != nil }
+
+// Linger makes Close first discard what the client is still sending. Closing a
+// socket with unread bytes resets it, which can destroy the last answer.
+func (c *Conn) Linger() { c.linger.Store(true) }
+
+// Close may be called more than once.
+func (c *Conn) Close() error {
+	if c.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	defer c.quota.Give(1)
+	if c.linger.Load() && c.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
+		_, _ = io.Copy(io.Discard, c.Conn) // ends when the client closes, or at the deadline
+	}
+	if c.Surplus() {
+		c.expiry.Stop()
+	}
+	return c.Conn.Close()
+}
