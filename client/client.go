@@ -128,8 +128,8 @@ func (c *Client) AcceptEpoch(epoch uint64) {
 	c.newest = max(c.newest, epoch)
 }
 
-// identity returns what the client knows of the log, asking only the first time.
-func (c *Client) identity(ctx context.Context) (api.Info, error) {
+// Log is Info from a validator that has the log. It asks only the first time.
+func (c *Client) Log(ctx context.Context) (api.Info, error) {
 	if info := c.learned(); info.LogID != (api.LogID{}) {
 		return info, c.checkEpoch(0)
 	}

@@ -120,7 +120,7 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 	for i := range group {
 		o := &group[i]
 		if o.signed == nil {
-			o.signed = new(f.gateway.Sign(f.log, o.ID, o.Payload))
+			o.signed = new(f.gateway.key.sign(f.gateway.signer, f.log, o.ID, o.Payload))
 		}
 		writes[i] = *o.signed
 	}

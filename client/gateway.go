@@ -14,9 +14,7 @@ import (
 // make one and share it; it is safe for concurrent use.
 type Gateway struct {
 	client   *Client
-	name     string
-	version  uint32
-	scheme   api.Scheme
+	key      Key
 	signer   api.Signer
 	throttle *throttle
 }
@@ -26,26 +24,15 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 	if !api.ValidName(key.Gateway) {
 		return nil, fmt.Errorf("the key's gateway name, %q, is not %s", key.Gateway, api.NameRule)
 	}
-	return &Gateway{
-		client: c, name: key.Gateway, version: key.Version,
-		scheme: cmp.Or(key.Scheme, api.Ed25519), signer: key.Signer(), throttle: newThrottle(),
-	}, nil
+	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
+	return &Gateway{client: c, key: key, signer: key.Signer(), throttle: newThrottle()}, nil
 }
 
 // Format keeps the secret out of anything that prints a Gateway.
-func (g *Gateway) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "gateway %q", g.name) }
+func (g *Gateway) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "gateway %q", g.key.Gateway) }
 
 // Stats counts the gateway's attempts so far.
 func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
-
-// Sign returns a write as the API takes it.
-func (g *Gateway) Sign(log api.LogID, id api.ID, payload []byte) api.Write {
-	signature := g.signer.Sign(api.AppendSigned(nil, log, g.name, id, payload))
-	if payload == nil {
-		payload = []byte{} // JSON has "" for that, and null for nil
-	}
-	return api.Write{Gateway: g.name, ID: id, Payload: payload, Signature: signature[:], KeyVersion: g.version}
-}
 
 // Write returns once every entry is committed or invalid, or ctx ends. It waits
 // out refusals and outages, and retries each entry under its own ID.
@@ -134,9 +121,9 @@ func prepare(entries []*Entry) []outgoing {
 
 // logID returns the log to sign for. If it cannot, it tells the entries why.
 func (g *Gateway) logID(ctx context.Context, waiting []outgoing) (api.LogID, error) {
-	info, err := g.client.identity(ctx)
-	if err == nil && info.Signatures != g.scheme {
-		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.scheme)
+	info, err := g.client.Log(ctx)
+	if err == nil && info.Signatures != g.key.Scheme {
+		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.key.Scheme)
 	}
 	if err == nil {
 		return info.LogID, nil

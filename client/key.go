@@ -49,6 +49,20 @@ func (k Key) PublicKey() []byte {
 	return public[:]
 }
 
+// Sign returns a write as the API takes it, for sending by other means than a Gateway.
+func (k Key) Sign(log api.LogID, id api.ID, payload []byte) api.Write {
+	return k.sign(k.Signer(), log, id, payload)
+}
+
+// sign takes the key's Signer, which costs as much to derive as a signature does.
+func (k Key) sign(signer api.Signer, log api.LogID, id api.ID, payload []byte) api.Write {
+	signature := signer.Sign(api.AppendSigned(nil, log, k.Gateway, id, payload))
+	if payload == nil {
+		payload = []byte{} // JSON has "" for that, and null for nil
+	}
+	return api.Write{Gateway: k.Gateway, ID: id, Payload: payload, Signature: signature[:], KeyVersion: k.Version}
+}
+
 // Format keeps the secret out of anything that prints a Key.
 func (k Key) Format(f fmt.State, _ rune) {
 	fmt.Fprintf(f, "key %d of gateway %q", max(k.Version, 1), k.Gateway)

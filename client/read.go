@@ -54,7 +54,7 @@ func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record 
 }
 
 func (c *Client) read(ctx context.Context, request func(context.Context, Transport) (epoch uint64, err error)) error {
-	if _, err := c.identity(ctx); err != nil {
+	if _, err := c.Log(ctx); err != nil {
 		return err
 	}
 	return c.data.ask(ctx, func(ctx context.Context, t Transport) error {

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/state"
+)
+
+func withClient(connection *cli.Connection, use func(*client.Client) error) error {
+	c, err := connection.Open()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return use(c)
+}
+
+// admin is what the commands that inspect or change a cluster share.
+type admin struct {
+	connection cli.Connection
+	json       bool
+}
+
+// with declares the shared flags on a command, and returns it.
+func (a *admin) with(cmd *cobra.Command) *cobra.Command {
+	a.connection.Flags(cmd.Flags())
+	cmd.Flags().BoolVar(&a.json, "json", false, "print JSON")
+	return cmd
+}
+
+// send carries out a command.
+func (a *admin) send(cmd *cobra.Command, command api.Command) (result api.CommandResult, err error) {
+	if err := state.Validate(&command); err != nil {
+		return result, cli.Usage(err)
+	}
+	err = withClient(&a.connection, func(c *client.Client) (err error) {
+		result, err = c.Admin(cmd.Context(), command)
+		return err
+	})
+	return result, err
+}
+
+// do carries out a command and prints the cluster's answer.
+func (a *admin) do(cmd *cobra.Command, command api.Command) error {
+	result, err := a.send(cmd, command)
+	if err != nil {
+		return err
+	}
+	return a.print(cmd, result, result.Message)
+}
+
+// print writes value as JSON or text as a line, whichever was asked for.
+func (a *admin) print(cmd *cobra.Command, value any, text string) error {
+	if a.json {
+		return cli.PrintJSON(cmd.OutOrStdout(), value)
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), cli.Printable(text))
+	return err
+}
+
+// overview asks every validator, so that the answer is the best informed one's.
+func (a *admin) overview(cmd *cobra.Command) (*cli.Overview, error) {
+	cfg, err := a.connection.Config()
+	if err != nil {
+		return nil, err
+	}
+	return cli.GatherOverview(cmd.Context(), cfg)
+}
+
+// newParent returns a command that only holds others.
+func newParent(use, short string, children ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: use, Short: short,
+		// Without these two, a mistyped child prints the help and succeeds.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(children...)
+	return cmd
+}

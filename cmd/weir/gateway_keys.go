@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/cli/roster"
+)
+
+func newGatewayKeygenCommand() *cobra.Command {
+	var (
+		a         admin
+		out       string
+		synthetic bool
+	)
+	cmd := &cobra.Command{
+		Use:   "keygen NAME",
+		Short: "Make a gateway's key file, and print its public key",
+		Long: `Make an Ed25519 key in a new file that only you can read, and print its public key.
+It needs no cluster, so a gateway can make its own and hand over only the public key.`,
+		Example: `  weir gateway keygen shop-17
+  weir gateway keygen shop-17 --out shop-17.next.key`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := roster.CheckName(args[0]); err != nil {
+				return cli.Usage(err)
+			}
+			key, path := client.GenerateKey(), cmp.Or(out, args[0]+".key")
+			if key.Gateway = args[0]; synthetic {
+				key.Scheme = api.Synthetic
+			}
+			if err := client.SaveKey(path, key); errors.Is(err, fs.ErrExist) {
+				return cli.Usagef("%s exists, and a key is never overwritten; name another file with --out", path)
+			} else if err != nil {
+				return err
+			}
+			cmd.PrintErrln("the secret key is in", cli.Printable(path))
+			public := base64.StdEncoding.EncodeToString(key.PublicKey())
+			return a.print(cmd, map[string]string{"name": key.Gateway, "public_key": public, "file": path}, public)
+		},
+	}
+	cmd.Flags().StringVarP(&out, "out", "o", "", "`file` to create (default NAME.key)")
+	cmd.Flags().BoolVar(&synthetic, "synthetic", false, "make a key for a lab with synthetic signatures")
+	cmd.Flags().BoolVar(&a.json, "json", false, "print JSON")
+	return cmd
+}
+
+// publicKeyOf takes the key from NAME PUBLIC_KEY, or from a key file, which it also returns.
+func publicKeyOf(args []string, keyFile string) (public []byte, key client.Key, err error) {
+	if (len(args) == 2) == (keyFile != "") {
+		return nil, key, cli.Usagef("give either PUBLIC_KEY or --key; `weir gateway keygen NAME` makes both")
+	}
+	if len(args) == 2 {
+		public, err = roster.ParsePublicKey(args[1])
+		return public, key, cli.Usage(err)
+	}
+	if key, err = client.LoadKey(keyFile); err != nil {
+		return nil, key, cli.Usage(err)
+	}
+	if key.Gateway != "" && key.Gateway != args[0] {
+		return nil, key, cli.Usagef("%s is the key of gateway %q, not of %q", keyFile, key.Gateway, args[0])
+	}
+	return key.PublicKey(), key, nil
+}
+
+func newGatewayRotateCommand() *cobra.Command {
+	var (
+		a       admin
+		keyFile string
+		keepOld bool
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "rotate NAME [PUBLIC_KEY]",
+		Short: "Give a gateway a new key",
+		Long: `Give a gateway a new key, and retire its older ones. To rotate with no outage, give
+--keep-old, move the gateway to the new key, and then run "weir gateway retire".
+A write names its key's version; with --key, that is noted in the key file.`,
+		Example: `  weir gateway keygen shop-17 --out shop-17.next.key
+  weir gateway rotate shop-17 --key shop-17.next.key --keep-old`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			public, key, err := publicKeyOf(args, keyFile)
+			if err != nil {
+				return err
+			}
+			result, err := a.send(cmd, api.Command{RotateGateway: &api.RotateGateway{Name: args[0], PublicKey: public, KeepOld: keepOld}})
+			if err != nil {
+				return err
+			}
+			line := fmt.Sprintf("the line \"Key-Version: %d\" at the top", result.KeyVersion)
+			if keyFile == "" {
+				return a.print(cmd, result, result.Message+"; its key file needs "+line)
+			}
+			key.Gateway, key.Version = args[0], result.KeyVersion
+			if err := replaceKey(keyFile, key); err != nil {
+				return fmt.Errorf("the key is rotated, but %s still needs %s: %w", keyFile, line, err)
+			}
+			return a.print(cmd, result, result.Message+", as "+keyFile+" now says")
+		},
+	})
+	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this key `file`")
+	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "let the older keys go on signing")
+	return cmd
+}
+
+// replaceKey rewrites a key file, leaving a whole key there at every moment.
+func replaceKey(path string, key client.Key) error {
+	draft := path + "." + rand.Text()
+	if err := client.SaveKey(draft, key); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, path); err != nil {
+		return errors.Join(err, os.Remove(draft))
+	}
+	return nil
+}
+
+func newGatewayRetireCommand() *cobra.Command {
+	var a admin
+	return a.with(&cobra.Command{
+		Use:     "retire NAME",
+		Short:   "Retire all but a gateway's newest key",
+		Example: `  weir gateway retire shop-17`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.do(cmd, api.Command{RetireKeys: &api.Named{Name: args[0]}})
+		},
+	})
+}
+
+func newGatewayRevokeCommand() *cobra.Command {
+	var a admin
+	return a.with(&cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "Stop a gateway from writing",
+		Long:    `Retire every key of a gateway. Its records stay, and a rotation to a new key lets it back in.`,
+		Example: `  weir gateway revoke shop-17`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.do(cmd, api.Command{RevokeGateway: &api.Named{Name: args[0]}})
+		},
+	})
+}

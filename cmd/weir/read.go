@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/cli/bulk"
+)
+
+// readerFlags is what `weir read` and `weir tail` share.
+type readerFlags struct {
+	connection  cli.Connection
+	format      cli.RecordFormat
+	from        uint64
+	last, limit uint64
+}
+
+func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
+	flags := cmd.Flags()
+	r.connection.Flags(flags)
+	r.connection.GRPCFlag(flags)
+	r.format.Flags(flags)
+	flags.Uint64Var(&r.from, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
+	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")
+	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records")
+	cmd.MarkFlagsMutuallyExclusive("from", "last")
+	cmd.MarkFlagsMutuallyExclusive("json", "raw")
+}
+
+// print runs read with a client and a printer.
+func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.RecordPrinter) error) error {
+	return withClient(&r.connection, func(c *client.Client) error {
+		printer := r.format.Printer(cmd.OutOrStdout())
+		return cmp.Or(read(c, printer), printer.Flush())
+	})
+}
+
+// beforeEnd returns the position n records before the end, or the oldest held.
+func beforeEnd(ctx context.Context, c *client.Client, n uint64) (uint64, error) {
+	page, err := c.Read(ctx, client.Query{Limit: 1})
+	oldest := page.Next - uint64(len(page.Records))
+	return max(oldest, page.Last+1-min(n, page.Last)), err
+}
+
+func newReadCommand() *cobra.Command {
+	var (
+		reader      readerFlags
+		id, gateway string
+		minPosition uint64
+	)
+	cmd := &cobra.Command{
+		Use:   "read",
+		Short: "Print records, or look one up by its ID",
+		Long: `Print records in the log's order, up to its present end. Every write acknowledged
+before the command began is there. The columns are position, gateway, ID and payload.`,
+		Example: `  weir read
+  weir read --last 10
+  weir read --from 5000 --limit 100 --json
+  weir read --gateway shop-17 --id 019a3f5e-7c20-7000-8000-000000000001`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if gateway != "" && id == "" {
+				return cli.Usagef("--gateway goes with --id")
+			}
+			return reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) error {
+				if id != "" {
+					return reader.lookUp(cmd.Context(), c, printer, gateway, id)
+				}
+				return reader.readRange(cmd.Context(), c, printer, minPosition)
+			})
+		},
+	}
+	reader.declare(cmd, "0")
+	flags := cmd.Flags()
+	flags.StringVar(&id, "id", "", "look up the write with this `UUID`")
+	flags.StringVar(&gateway, "gateway", "", "`name` of the gateway that wrote --id (default that of the key that weir write uses)")
+	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
+	for _, other := range []string{"from", "last", "limit", "min-position"} {
+		cmd.MarkFlagsMutuallyExclusive("id", other)
+	}
+	cmd.MarkFlagsMutuallyExclusive("last", "min-position")
+	return cmd
+}
+
+func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, gateway, text string) error {
+	id, err := bulk.ParseID(text)
+	if err != nil {
+		return cli.Usage(err)
+	}
+	if gateway == "" {
+		key, err := new(cli.Signing).Key(&r.connection)
+		if err != nil {
+			return cli.Usagef("an ID belongs to one gateway; name it with --gateway")
+		}
+		gateway = key.Gateway
+	}
+	record, err := c.Lookup(ctx, gateway, id)
+	if err != nil {
+		return err
+	}
+	return printer.Print(&record)
+}
+
+func (r *readerFlags) readRange(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) (err error) {
+	query := client.Query{From: r.from, MinPosition: minPosition}
+	if r.last > 0 {
+		if query.From, err = beforeEnd(ctx, c, r.last); err != nil {
+			return err
+		}
+	}
+	left, end := cmp.Or(r.limit, r.last, math.MaxUint64), uint64(math.MaxUint64)
+	for left > 0 && query.From <= end {
+		query.Limit = int(min(left, api.MaxPageRecords))
+		page, err := c.Read(ctx, query)
+		if err != nil {
+			return err
+		}
+		for i := range page.Records {
+			if err := printer.Print(&page.Records[i]); err != nil {
+				return err
+			}
+		}
+		// The first page fixes the end, and later ones need no leader to reach it.
+		end = min(end, page.Last)
+		query.From, query.MinPosition = max(page.Next, 1), end
+		left = min(left-uint64(len(page.Records)), end+1-min(query.From, end+1))
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/cli"
+)
+
+func newTailCommand() *cobra.Command {
+	var reader readerFlags
+	cmd := &cobra.Command{
+		Use:   "tail",
+		Short: "Print records as they commit",
+		Long: `Print records as they commit, until Ctrl-C. When a validator fails, the tail goes on
+at another from the same position, so no record is missed or repeated.`,
+		Example: `  weir tail
+  weir tail --last 10
+  weir tail --from 5000 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx := cmd.Context()
+			warning := rate.Sometimes{Interval: 5 * time.Second}
+			reader.connection.OnFailure = func(err error) {
+				warning.Do(func() { cmd.PrintErrln("trying another validator:", cli.Printable(err.Error())) })
+			}
+			err := reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) (err error) {
+				// A tail outlasts any outage, so a wrong address has to show first.
+				if cmd.Flags().Changed("from") {
+					_, err = c.Log(ctx)
+				} else {
+					reader.from, err = beforeEnd(ctx, c, reader.last)
+				}
+				if err != nil {
+					return err
+				}
+				return reader.follow(ctx, c, printer)
+			})
+			if errors.Is(err, context.Canceled) {
+				return nil // the usual way for a tail to end
+			}
+			return err
+		},
+	}
+	reader.declare(cmd, "the next to commit")
+	return cmd
+}
+
+func (r *readerFlags) follow(ctx context.Context, c *client.Client, printer *cli.RecordPrinter) error {
+	printed := uint64(0)
+	for record, err := range c.Tail(ctx, r.from) {
+		if err == nil {
+			err = printer.Print(&record)
+		}
+		if printed++; err != nil || printed == r.limit {
+			return err
+		}
+	}
+	return nil
+}

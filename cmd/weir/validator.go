@@ -1,0 +1,87 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/cli"
+)
+
+func newValidatorCommand() *cobra.Command {
+	return newParent("validator", "Add, list and remove validators",
+		newValidatorAddCommand(), newValidatorListCommand(), newValidatorRemoveCommand())
+}
+
+func newValidatorAddCommand() *cobra.Command {
+	var (
+		a       admin
+		replica bool
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "add NAME HOST:PEER_PORT",
+		Short: "List a new validator, or give one a new address",
+		Long: `List a validator, whose folder comes from "weir init --add". Once started it catches up,
+and only then votes; "weir validator list" shows how far it has come. A validator
+that lost its disk needs no command: start it again.`,
+		Example: `  weir validator add v4 10.0.0.14:7403
+  weir validator add reports 10.0.0.20:7403 --replica`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.do(cmd, api.Command{AddValidator: &api.AddValidator{Name: args[0], Address: args[1], Replica: replica}})
+		},
+	})
+	cmd.Flags().BoolVar(&replica, "replica", false, "keep a copy for readers, and never vote")
+	return cmd
+}
+
+func newValidatorListCommand() *cobra.Command {
+	var a admin
+	return a.with(&cobra.Command{
+		Use:     "list",
+		Short:   "List the validators, and why any is behind",
+		Example: `  weir validator list`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			overview, err := a.overview(cmd)
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return cli.PrintJSON(cmd.OutOrStdout(), overview.Validators)
+			}
+			return overview.PrintValidators(cmd.OutOrStdout())
+		},
+	})
+}
+
+func newValidatorRemoveCommand() *cobra.Command {
+	var a admin
+	return a.with(&cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Take a validator out of the cluster",
+		Long:    `Take a validator out of the cluster. Stop it once "weir validator list" no longer shows it.`,
+		Example: `  weir validator remove v4`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.do(cmd, api.Command{RemoveValidator: &api.Named{Name: args[0]}})
+		},
+	})
+}
+
+func newLeaderCommand() *cobra.Command {
+	var a admin
+	return newParent("leader", "Move the leadership", a.with(&cobra.Command{
+		Use:   "move [NAME]",
+		Short: "Hand the leadership to a validator, or to any other",
+		Example: `  weir leader move v2
+  weir leader move`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var to api.Named
+			if len(args) == 1 {
+				to.Name = args[0]
+			}
+			return a.do(cmd, api.Command{MoveLeader: &to})
+		},
+	}))
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// version is the release's, or what the Go toolchain recorded of the source.
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
+}
+
+func newVersionCommand() *cobra.Command {
+	var a admin
+	cmd := &cobra.Command{
+		Use:     "version",
+		Short:   "Print this program's version",
+		Example: `  weir version`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			platform := runtime.GOOS + "/" + runtime.GOARCH
+			return a.print(cmd, map[string]string{"version": version(), "go": runtime.Version(), "platform": platform},
+				fmt.Sprintf("weir %s (%s, %s)", version(), runtime.Version(), platform))
+		},
+	}
+	cmd.Flags().BoolVar(&a.json, "json", false, "print JSON")
+	return cmd
+}

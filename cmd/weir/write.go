@@ -1,0 +1,170 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/cli/bulk"
+)
+
+func newWriteCommand() *cobra.Command {
+	var (
+		writer writerFlags
+		asJSON bool
+		job    = bulk.Job{Format: bulk.Lines, StateDir: bulk.StateDir()}
+	)
+	cmd := &cobra.Command{
+		Use:   "write [TEXT]",
+		Short: "Write a record, or one for each line of a file",
+		Long: `Write TEXT, or each line of a file or of standard input, obeying the cluster's hints.
+
+If a run is interrupted, run the same command on the same input: it takes up the
+same IDs, so nothing is written twice. Once a run has finished, the same input is
+new writes. Equal lines are always separate writes.
+
+Lines may commit in any order unless you give --ordered.`,
+		Example: `  weir write hello
+  weir write --file transfers.txt --key shop-17.key
+  seq 1000000 | weir write
+  weir write --format whole --file receipt.pdf
+  echo '{"id": "019a3f5e-7c20-7000-8000-000000000001", "text": "hello"}' | weir write --format jsonl`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if job.FirstID, err = writer.parseID(); err != nil {
+				return err
+			}
+			if job.Format == bulk.JSONLines && (writer.id != "" || job.Fresh) {
+				return cli.Usagef("JSON lines carry their own IDs, so --id and --fresh do not apply")
+			}
+			if job.Patience < 0 {
+				return cli.Usagef("--wait must not be negative")
+			}
+			input, name, err := writer.openInput(cmd, args)
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			if len(args) == 1 && job.Format == bulk.Lines {
+				job.Format = bulk.Whole
+			}
+			job.Input, job.InputName, job.Notes = input, name, cmd.ErrOrStderr()
+			return withClient(&writer.connection, func(c *client.Client) error {
+				key, err := writer.signing.Key(&writer.connection)
+				if err != nil {
+					return err
+				}
+				if job.Gateway, err = c.Gateway(key); err != nil {
+					return err
+				}
+				info, err := c.Log(cmd.Context())
+				if err != nil {
+					return err
+				}
+				job.GatewayName, job.Log = key.Gateway, info.LogID
+				return runWrite(cmd, &job, asJSON)
+			})
+		},
+	}
+	flags := cmd.Flags()
+	writer.declare(cmd, "`UUID` of the first write; later ones count up from it, and repeating it is harmless")
+	writer.connection.GRPCFlag(flags)
+	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")
+	flags.BoolVar(&job.Ordered, "ordered", false, "keep the input's order, by sending one write at a time")
+	flags.BoolVar(&job.Fresh, "fresh", false, "forget an interrupted run of this input, and write all of it as new")
+	flags.DurationVar(&job.Patience, "wait", time.Minute, "give up when nothing commits for this long; 0 tries each write once")
+	flags.BoolVar(&asJSON, "json", false, "print each write's result as a line of JSON")
+	cmd.MarkFlagsMutuallyExclusive("id", "fresh")
+	return cmd
+}
+
+func runWrite(cmd *cobra.Command, job *bulk.Job, asJSON bool) error {
+	out := cli.NewLines(cmd.OutOrStdout())
+	results := json.NewEncoder(out)
+	var only *client.Entry
+	job.Report = func(line int, entry *client.Entry) error {
+		if entry.Committed() {
+			only = entry
+		}
+		if !asJSON {
+			return nil
+		}
+		return results.Encode(struct {
+			Line int    `json:"line"`
+			ID   api.ID `json:"id"`
+			api.Result
+		}{line, entry.ID, entry.Result})
+	}
+	defer out.Flush()
+	return job.Run(cmd.Context(), func(s bulk.Summary) error {
+		switch {
+		case asJSON:
+		case s.Committed == 0:
+			fmt.Fprintln(out, "nothing to write")
+		case s.Committed == 1 && s.Duplicates == 1:
+			fmt.Fprintf(out, "already at position %d, with ID %s\n", s.First, only.ID)
+		case s.Committed == 1:
+			fmt.Fprintf(out, "committed at position %d, with ID %s\n", s.First, only.ID)
+		default:
+			fmt.Fprintf(out, "committed %s writes between positions %d and %d", cli.Number(s.Committed), s.First, s.Last)
+			if s.Duplicates > 0 {
+				fmt.Fprintf(out, "; %s of them had been committed already", cli.Number(s.Duplicates))
+			}
+			fmt.Fprintln(out)
+		}
+		return out.Flush()
+	})
+}
+
+// writerFlags is what `weir write` and `weir sign` share.
+type writerFlags struct {
+	connection cli.Connection
+	signing    cli.Signing
+	file       string
+	id         string
+}
+
+func (w *writerFlags) declare(cmd *cobra.Command, idUsage string) {
+	flags := cmd.Flags()
+	w.connection.Flags(flags)
+	w.signing.Flags(flags)
+	flags.StringVarP(&w.file, "file", "f", "", "read this `file`; - is standard input")
+	flags.StringVar(&w.id, "id", "", idUsage)
+}
+
+// parseID returns the zero ID if none was given.
+func (w *writerFlags) parseID() (api.ID, error) {
+	if w.id == "" {
+		return api.ID{}, nil
+	}
+	id, err := bulk.ParseID(w.id)
+	return id, cli.Usage(err)
+}
+
+// textInput can seek, like the file that it stands in for.
+type textInput struct{ *strings.Reader }
+
+func (textInput) Close() error { return nil }
+
+func (w *writerFlags) openInput(cmd *cobra.Command, args []string) (input io.ReadCloser, name string, err error) {
+	switch {
+	case len(args) == 1 && w.file != "":
+		return nil, "", cli.Usagef("give either TEXT or --file, not both")
+	case len(args) == 1:
+		return textInput{strings.NewReader(args[0])}, "the text", nil
+	case w.file != "" && w.file != "-":
+		input, err = os.Open(w.file)
+		return input, w.file, cli.Usage(err)
+	case cli.IsTerminal(os.Stdin):
+		cmd.PrintErrln("reading what you type; end with Ctrl-D")
+	}
+	return os.Stdin, "standard input", nil
+}

@@ -1,0 +1,145 @@
+// Package bulk writes the contents of a file or a pipe to a cluster, so that a
+// run that was interrupted can be repeated without doubling anything.
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Format is how an input divides into writes. It is a flag.
+type Format string
+
+// The formats.
+const (
+	Lines     Format = "lines" // each line that is not blank is a payload
+	JSONLines Format = "jsonl" // each is an object with an id, and a text or a payload
+	Whole     Format = "whole" // the input is one payload, byte for byte
+)
+
+// Set checks and stores a format's name.
+func (f *Format) Set(name string) error {
+	switch *f = Format(name); *f {
+	case Lines, JSONLines, Whole:
+		return nil
+	}
+	return errors.New("want lines, jsonl or whole")
+}
+
+func (f *Format) String() string { return string(*f) }
+
+// Type names the value in the help.
+func (*Format) Type() string { return "format" }
+
+// maxJSONLine holds the largest payload with every byte escaped.
+const maxJSONLine = 7 * api.MaxPayloadBytes
+
+var errTooLarge = fmt.Errorf("over %d bytes, the most that a payload holds", api.MaxPayloadBytes)
+
+// item is one write of the input.
+type item struct {
+	line    int
+	id      api.ID // zero unless the input names it
+	payload []byte
+}
+
+// items yields an input's writes, and ends with an error at the first bad one.
+func (f Format) items(r io.Reader) iter.Seq2[item, error] {
+	return func(yield func(item, error) bool) {
+		if f == Whole {
+			payload, err := ReadWhole(r)
+			yield(item{line: 1, payload: payload}, err)
+			return
+		}
+		text := transform.NewReader(bufio.NewReaderSize(r, 1<<20), unicode.BOMOverride(transform.Nop))
+		lines := bufio.NewScanner(text)
+		lines.Buffer(make([]byte, 64<<10), maxJSONLine)
+		number := 1
+		for ; lines.Scan() && lines.Err() == nil; number++ { // a failed read leaves half a line
+			if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+				continue
+			}
+			next, err := f.parse(lines.Bytes())
+			if err != nil {
+				yield(item{}, fmt.Errorf("line %d: %w", number, err))
+				return
+			}
+			if next.line = number; !yield(next, nil) {
+				return
+			}
+		}
+		if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+			yield(item{}, fmt.Errorf("line %d: %w", number, errTooLarge))
+		} else if err != nil {
+			yield(item{}, err)
+		}
+	}
+}
+
+// ReadWhole reads one payload.
+func ReadWhole(r io.Reader) ([]byte, error) {
+	payload, err := io.ReadAll(io.LimitReader(r, api.MaxPayloadBytes+1))
+	if len(payload) > api.MaxPayloadBytes {
+		return nil, errTooLarge
+	}
+	return payload, err
+}
+
+func (f Format) parse(line []byte) (next item, err error) {
+	if f == JSONLines {
+		next, err = parseJSON(line)
+	} else {
+		next.payload = bytes.Clone(line)
+	}
+	if len(next.payload) > api.MaxPayloadBytes {
+		return item{}, errTooLarge
+	}
+	return next, err
+}
+
+// parseJSON ignores other fields, so that it reads what `weir read --json` prints.
+func parseJSON(line []byte) (item, error) {
+	const shape = `want {"id": UUID, "text": "..."} or {"id": UUID, "payload": BASE64}`
+	var fields struct {
+		ID      string
+		Text    *string
+		Payload *[]byte
+	}
+	// The decoder would quietly replace such bytes, and so change the payload.
+	if !utf8.Valid(line) {
+		return item{}, errors.New("not UTF-8; save the file as UTF-8")
+	}
+	if err := json.Unmarshal(line, &fields); err != nil {
+		return item{}, fmt.Errorf("%w; %s", err, shape)
+	}
+	if fields.ID == "" || (fields.Text == nil) == (fields.Payload == nil) {
+		return item{}, errors.New(shape)
+	}
+	id, err := ParseID(fields.ID)
+	if fields.Text != nil {
+		return item{id: id, payload: []byte(*fields.Text)}, err
+	}
+	return item{id: id, payload: *fields.Payload}, err
+}
+
+// ParseID reads a write's ID as a person might type it.
+func ParseID(text string) (api.ID, error) {
+	id, err := uuid.Parse(strings.TrimSpace(text))
+	if err != nil || id == (api.ID{}) {
+		return api.ID{}, fmt.Errorf("the ID %.60q is not a UUID, or is all zeros", text)
+	}
+	return id, nil
+}

@@ -1,0 +1,156 @@
+// Package cli holds what the commands that talk to a cluster have in common:
+// finding it, printing for people, and exit codes.
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/grpctransport"
+	"github.com/weirlog/weir/internal/config"
+)
+
+// What `weir dev` leaves in the folder where it runs.
+const (
+	devProfile = "weir-dev/profile.yaml"
+	devKey     = "demo.key"
+)
+
+// Connection is the flags that say which cluster to talk to.
+type Connection struct {
+	profile   string
+	endpoints []string
+	ca        string
+	grpc      bool
+	timeout   time.Duration
+	// OnFailure is passed on to the clients.
+	OnFailure func(error)
+}
+
+// Flags declares the flags. The token has none, to keep it out of process lists.
+func (c *Connection) Flags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.profile, "profile", "", "`file` with the endpoints, CA and token (default $WEIR_PROFILE, or "+devProfile+")")
+	flags.StringSliceVar(&c.endpoints, "endpoint", nil, "`URL` to use in place of the profile's; may be repeated")
+	flags.StringVar(&c.ca, "ca", "", "PEM `file` that vouches for the endpoints, in place of the profile's")
+	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long one validator gets to answer")
+}
+
+// GRPCFlag declares --grpc, for commands that gRPC can carry.
+func (c *Connection) GRPCFlag(flags *pflag.FlagSet) {
+	flags.BoolVar(&c.grpc, "grpc", false, "use the profile's gRPC addresses")
+}
+
+func (c *Connection) profilePath() string {
+	return cmp.Or(c.profile, os.Getenv("WEIR_PROFILE"), devProfile)
+}
+
+// Profile returns the profile, with the flags and $WEIR_TOKEN laid over it.
+func (c *Connection) Profile() (*config.Profile, error) {
+	path := c.profilePath()
+	profile, err := config.LoadProfile(path)
+	if errors.Is(err, fs.ErrNotExist) && path == devProfile {
+		if len(c.endpoints) == 0 {
+			return nil, Usagef("no cluster to talk to: run `weir dev` in this folder, or give --profile or --endpoint")
+		}
+		profile = new(config.Profile)
+	} else if err != nil {
+		return nil, Usage(err)
+	}
+	if len(c.endpoints) > 0 {
+		profile.Endpoints, profile.GRPC = c.endpoints, nil
+	}
+	profile.CA = cmp.Or(c.ca, profile.CA)
+	profile.Token = cmp.Or(strings.TrimSpace(os.Getenv("WEIR_TOKEN")), profile.Token)
+	return profile, nil
+}
+
+// Config returns the configuration of a client for the cluster.
+func (c *Connection) Config() (client.Config, error) {
+	profile, err := c.Profile()
+	if err != nil {
+		return client.Config{}, err
+	}
+	if c.timeout <= 0 {
+		return client.Config{}, Usagef("--timeout must be above zero")
+	}
+	cfg := client.Config{
+		Endpoints: profile.Endpoints, Token: profile.Token, TLS: new(tls.Config),
+		Timeout: c.timeout, OnFailure: c.OnFailure,
+	}
+	if profile.CA != "" {
+		text, err := os.ReadFile(profile.CA)
+		if err != nil {
+			return client.Config{}, Usage(err)
+		}
+		if cfg.TLS.RootCAs = x509.NewCertPool(); !cfg.TLS.RootCAs.AppendCertsFromPEM(text) {
+			return client.Config{}, Usagef("%s holds no PEM certificate", profile.CA)
+		}
+	}
+	if !c.grpc {
+		return cfg, nil
+	}
+	if len(profile.GRPC) == 0 {
+		return client.Config{}, Usagef("--grpc takes its addresses from the profile's grpc list, which is empty or overridden by --endpoint")
+	}
+	security := cfg.TLS
+	if strings.HasPrefix(profile.Endpoints[0], "http://") { // one setting secures both client ports
+		security = nil
+	}
+	cfg.Transports, err = grpctransport.Dial(profile.GRPC, security, profile.Token)
+	return cfg, Usage(err)
+}
+
+// Open returns a client for the cluster.
+func (c *Connection) Open() (*client.Client, error) {
+	cfg, err := c.Config()
+	if err != nil {
+		return nil, err
+	}
+	opened, err := client.New(cfg)
+	return opened, Usage(err)
+}
+
+// Signing is the flags that say which key signs.
+type Signing struct {
+	path    string
+	gateway string
+	version uint32
+}
+
+// Flags declares the flags.
+func (s *Signing) Flags(flags *pflag.FlagSet) {
+	flags.StringVar(&s.path, "key", "", "the gateway's key `file` (default $WEIR_KEY, or "+devKey+" beside the profile)")
+	flags.StringVar(&s.gateway, "gateway", "", "the gateway's `name`, in place of the one in the key file")
+	flags.Uint32Var(&s.version, "key-version", 0, "the key's `version`, in place of the one in the key file")
+}
+
+// Key loads the key.
+func (s *Signing) Key(c *Connection) (client.Key, error) {
+	named := cmp.Or(s.path, os.Getenv("WEIR_KEY"))
+	path := cmp.Or(named, filepath.Join(filepath.Dir(c.profilePath()), devKey))
+	key, err := client.LoadKey(path)
+	if errors.Is(err, fs.ErrNotExist) && named == "" {
+		return key, Usagef("no key to sign with: give --key, or make one with `weir gateway keygen NAME`")
+	} else if err != nil {
+		return key, Usage(err)
+	}
+	key.Gateway, key.Version = cmp.Or(s.gateway, key.Gateway), cmp.Or(s.version, key.Version)
+	if key.Gateway == "" {
+		return key, Usagef("%s names no gateway; give --gateway", path)
+	}
+	if !api.ValidName(key.Gateway) {
+		return key, Usagef("the gateway's name, %q, is not %s", key.Gateway, api.NameRule)
+	}
+	return key, nil
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+const pollEvery = 200 * time.Millisecond
+
+// Found creates the log, and returns once every endpoint can take writes. It
+// waits for validators that have not started yet, until ctx ends.
+func Found(ctx context.Context, cfg client.Config, settings api.Found, progress io.Writer) (api.Info, error) {
+	var waiting atomic.Value
+	waiting.Store("asking the validators")
+	cfg.OnFailure = func(err error) { waiting.Store(err.Error()) }
+	defer Progress(progress, func() string { return "waiting: " + waiting.Load().(string) })()
+
+	poll := func(step func() error) error {
+		var last error
+		for {
+			err := step()
+			if err == nil || !worthWaitingFor(err) && ctx.Err() == nil {
+				return err
+			}
+			if ctx.Err() == nil || last == nil {
+				last = err
+				waiting.Store(err.Error())
+			}
+			select {
+			case <-time.After(pollEvery):
+			case <-ctx.Done():
+				return fmt.Errorf("stopped waiting: %w (%w)", last, context.Cause(ctx))
+			}
+		}
+	}
+	if err := poll(func() error { return sendFound(ctx, cfg, settings) }); err != nil {
+		return api.Info{}, err
+	}
+	var info api.Info
+	err := poll(func() (err error) {
+		info, err = allReady(ctx, cfg)
+		return err
+	})
+	if err != nil {
+		return info, fmt.Errorf("the log is founded, but not every validator is ready: %w", err)
+	}
+	return info, nil
+}
+
+func worthWaitingFor(err error) bool {
+	code := ExitCode(err)
+	return code == ExitTryLater || code == ExitUnknown || code == ExitFailure
+}
+
+// sendFound sends the command to the validator whose name sorts first.
+func sendFound(ctx context.Context, cfg client.Config, settings api.Found) error {
+	var first Answer[api.Info]
+	for _, answer := range Survey(ctx, cfg, (*client.Client).Info) {
+		if answer.Err != nil {
+			return answer.Err
+		}
+		if first.Endpoint == "" || answer.Value.Validator < first.Value.Validator {
+			first = answer
+		}
+	}
+	_, err := askOne(ctx, cfg, first.Endpoint, func(c *client.Client, ctx context.Context) (api.CommandResult, error) {
+		return c.Admin(ctx, api.Command{Found: &settings})
+	})
+	return err
+}
+
+func allReady(ctx context.Context, cfg client.Config) (info api.Info, err error) {
+	var behind []string
+	for _, answer := range Survey(ctx, cfg, (*client.Client).Status) {
+		switch status := answer.Value; {
+		case answer.Err != nil:
+			behind = append(behind, answer.Err.Error())
+		case !status.Ready:
+			behind = append(behind, fmt.Sprintf("%s is %s", status.Validator, status.Phase))
+		default:
+			info = status.Info
+		}
+	}
+	if len(behind) > 0 {
+		return info, errors.New(strings.Join(behind, "; "))
+	}
+	return info, nil
+}

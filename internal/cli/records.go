@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/weirlog/weir/api"
+)
+
+// flushAfter is the longest that a printed line stays in the buffer.
+const flushAfter = 10 * time.Millisecond
+
+// Lines buffers output, but never for long, so that it suits both a million lines
+// at once and one line an hour.
+type Lines struct {
+	mu     sync.Mutex
+	buffer *bufio.Writer
+	timer  *time.Timer // set while a flush is due
+}
+
+// NewLines returns Lines that write to w. The caller flushes them at the end.
+func NewLines(w io.Writer) *Lines { return &Lines{buffer: bufio.NewWriterSize(w, 64<<10)} }
+
+func (l *Lines) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.timer == nil {
+		// The buffer keeps an error, and gives it to the next call.
+		l.timer = time.AfterFunc(flushAfter, func() { l.Flush() })
+	}
+	return l.buffer.Write(p)
+}
+
+// Flush writes out what is buffered.
+func (l *Lines) Flush() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.timer != nil {
+		l.timer.Stop()
+		l.timer = nil
+	}
+	return l.buffer.Flush()
+}
+
+// RecordFormat is the flags that say how records are printed.
+type RecordFormat struct {
+	JSON bool
+	Raw  bool
+}
+
+// Flags declares the flags.
+func (f *RecordFormat) Flags(flags *pflag.FlagSet) {
+	flags.BoolVar(&f.JSON, "json", false, "print each record as a line of JSON, with its bytes in base64")
+	flags.BoolVar(&f.Raw, "raw", false, "print each payload and a line break, byte for byte unless to a terminal")
+}
+
+// RecordPrinter prints records, one a line.
+type RecordPrinter struct {
+	*Lines
+	format RecordFormat
+	escape bool
+	line   []byte
+}
+
+// Printer returns a printer to w. The caller flushes it at the end.
+func (f RecordFormat) Printer(w io.Writer) *RecordPrinter {
+	return &RecordPrinter{Lines: NewLines(w), format: f, escape: !f.Raw || IsTerminal(w)}
+}
+
+// Print prints one record.
+func (p *RecordPrinter) Print(r *api.Record) error {
+	if p.format.JSON {
+		return json.NewEncoder(p.Lines).Encode(r)
+	}
+	line := p.line[:0]
+	if !p.format.Raw {
+		line = append(strconv.AppendUint(line, r.Position, 10), '\t')
+		line = append(AppendPrintable(line, []byte(r.Gateway)), '\t')
+		line = append(append(line, r.ID.String()...), '\t')
+		if r.Trimmed {
+			line = append(line, "(trimmed)"...)
+		}
+	}
+	if p.escape {
+		line = AppendPrintable(line, r.Payload)
+	} else {
+		line = append(line, r.Payload...)
+	}
+	p.line = append(line, '\n')
+	_, err := p.Write(p.line)
+	return err
+}

@@ -1,0 +1,81 @@
+package roster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/cli"
+)
+
+// perCommand keeps a command under the 1 MiB that proxies commonly allow.
+const perCommand = api.MaxImport / 2
+
+// Plan is what registering a roster would do.
+type Plan struct {
+	New []api.NewGateway `json:"-"`
+	// Known counts the rows that are registered already, with that key.
+	Known int `json:"already_registered"`
+	// OtherWeight counts those of them whose weight differs. They keep the one they have.
+	OtherWeight int `json:"with_another_weight"`
+}
+
+// Plan compares the roster with the cluster. It fails if a name is taken by
+// another key.
+func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer) (*Plan, error) {
+	var compared atomic.Int64
+	defer cli.Progress(progress, func() string {
+		return "compared with " + cli.Count(compared.Load(), "registered gateway")
+	})()
+	unregistered := make(map[string]*Row, len(r.Rows))
+	for i := range r.Rows {
+		unregistered[r.Rows[i].Name] = &r.Rows[i]
+	}
+	plan := new(Plan)
+	var clashes problems
+	for gateway, err := range c.Gateways(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		compared.Add(1)
+		row := unregistered[gateway.Name]
+		if row == nil {
+			continue
+		}
+		delete(unregistered, row.Name)
+		if !slices.ContainsFunc(gateway.Keys, func(key []byte) bool { return bytes.Equal(key, row.PublicKey) }) {
+			clashes.add(row.Line, fmt.Errorf("%s is registered with another key; `weir gateway rotate` changes one", row.Name))
+		}
+		plan.Known++
+		if float32(gateway.Weight) != float32(row.Weight) {
+			plan.OtherWeight++
+		}
+	}
+	for _, row := range r.Rows {
+		if unregistered[row.Name] != nil {
+			plan.New = append(plan.New, row.NewGateway)
+		}
+	}
+	return plan, cli.WithCode(cli.ExitRejected, clashes.err())
+}
+
+// Apply registers the new gateways.
+func (p *Plan) Apply(ctx context.Context, c *client.Client, progress io.Writer) error {
+	var added atomic.Int64
+	describe := func() string {
+		return fmt.Sprintf("registered %s of %s", cli.Number(added.Load()), cli.Count(len(p.New), "gateway"))
+	}
+	defer cli.Progress(progress, describe)()
+	for gateways := range slices.Chunk(p.New, perCommand) {
+		if _, err := c.Admin(ctx, api.Command{AddGateways: gateways}); err != nil {
+			return fmt.Errorf("%s: %w\nImport the file again to go on from there", describe(), err)
+		}
+		added.Add(int64(len(gateways)))
+	}
+	return nil
+}

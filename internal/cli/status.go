@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+const mostRefusedShown = 10
+
+// Overview is the status of the best informed validator, and what only asking
+// all of them can tell.
+type Overview struct {
+	api.Status
+	// MostRefused adds up the validators that answered.
+	MostRefused []api.RefusedGateway `json:"most_refused"`
+	// Unresolved is the writes still counted from sessions that died.
+	Unresolved int64 `json:"unresolved"`
+	// Waits says, by name, what keeps validators from serving.
+	Waits map[string]string `json:"waits"`
+	// Silent says, by endpoint, why some gave no status.
+	Silent map[string]string `json:"silent"`
+}
+
+// GatherOverview asks every endpoint for its status. It fails if none answers.
+func GatherOverview(ctx context.Context, cfg client.Config) (*Overview, error) {
+	return newOverview(Survey(ctx, cfg, (*client.Client).Status))
+}
+
+func newOverview(answers []Answer[api.Status]) (*Overview, error) {
+	o := &Overview{MostRefused: []api.RefusedGateway{}, Waits: map[string]string{}, Silent: map[string]string{}}
+	views := map[string]api.Status{} // by name, since proxies may lead to one validator twice
+	var failure error
+	for _, answer := range answers {
+		if answer.Err == nil {
+			views[answer.Value.Validator] = answer.Value
+			continue
+		}
+		o.Silent[answer.Endpoint] = answer.Err.Error()
+		if failure == nil || ExitCode(failure) == ExitTryLater {
+			failure = answer.Err
+		}
+	}
+	if len(views) == 0 {
+		return nil, failure
+	}
+	o.Status = slices.MaxFunc(slices.Collect(maps.Values(views)), byKnowledge)
+	refused := map[string]float64{}
+	for name, view := range views {
+		o.Unresolved += view.Ingress.Unresolved
+		if view.Waiting != "" {
+			o.Waits[name] = view.Waiting
+		}
+		for _, gateway := range view.Ingress.MostRefused {
+			refused[gateway.Name] += gateway.PerSecond
+		}
+	}
+	for name, rate := range refused {
+		o.MostRefused = append(o.MostRefused, api.RefusedGateway{Name: name, PerSecond: rate})
+	}
+	slices.SortFunc(o.MostRefused, func(a, b api.RefusedGateway) int {
+		return cmp.Or(cmp.Compare(b.PerSecond, a.PerSecond), cmp.Compare(a.Name, b.Name))
+	})
+	o.MostRefused = o.MostRefused[:min(len(o.MostRefused), mostRefusedShown)]
+	return o, nil
+}
+
+func byKnowledge(a, b api.Status) int {
+	rank := func(s api.Status) int {
+		switch {
+		case s.Ready && s.Phase == api.PhaseLeader:
+			return 2
+		case s.Ready:
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.Term, b.Term),
+		cmp.Compare(a.LastPosition, b.LastPosition), cmp.Compare(b.Validator, a.Validator))
+}
+
+// Print writes the overview for a person.
+func (o *Overview) Print(w io.Writer) error {
+	table := NewTable(w)
+	row := func(label, text string) { fmt.Fprintf(table, "%s\t%s\n", label, Printable(text)) }
+	row("State", o.state())
+	if o.Ready {
+		row("Commits", fmt.Sprintf("%s a second, each taking %.1f ms", Number(o.Flow.CommitsPerSecond), o.Flow.CommitDelayMS))
+		row("Limit now", o.limit())
+		row("Backlog", o.backlog())
+		row("Refused", o.refused())
+	}
+	if o.LogID != (api.LogID{}) {
+		row("Records", o.records())
+		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), DescribeRetention(o.Retention)))
+		row("Log", o.log())
+	}
+	row("Seen from", fmt.Sprintf("%s, running %s", o.Validator, o.Version))
+	for _, endpoint := range slices.Sorted(maps.Keys(o.Silent)) {
+		row("No answer", o.Silent[endpoint])
+	}
+	fmt.Fprintln(table)
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return o.PrintValidators(w)
+}
+
+func (o *Overview) state() string {
+	switch {
+	case o.LogID == (api.LogID{}):
+		return "NOT FOUNDED: start every validator, then run `weir found`"
+	case !o.Ready:
+		return "NOT TAKING WRITES: " + cmp.Or(o.Waiting, "no leader")
+	case o.Flow.OverCapacity:
+		return "OVER CAPACITY: gateways above their share are refused, and told when to return"
+	case o.Flow.Slack:
+		return "taking writes, but holding back so that a validator can catch up"
+	}
+	return "taking writes, under capacity"
+}
+
+func (o *Overview) limit() string {
+	share := "no gateway is limited"
+	if o.Flow.FairBytesPerSecond > 0 {
+		share = Bytes(o.Flow.FairBytesPerSecond) + " a second for a gateway of weight 1"
+	}
+	return fmt.Sprintf("%s in flight; %s", Bytes(o.Flow.WindowBytes), share)
+}
+
+func (o *Overview) backlog() string {
+	text := fmt.Sprintf("%s of at most %s writes, %s of at most %s",
+		Number(o.Flow.Backlog), Number(o.Bound.MaxBacklog), Bytes(o.Flow.BacklogBytes), Bytes(o.Bound.MaxBacklogBytes))
+	if o.Unresolved > 0 {
+		text += fmt.Sprintf("; %s unresolved", Number(o.Unresolved))
+	}
+	return text
+}
+
+func (o *Overview) refused() string {
+	var names []string
+	for _, gateway := range o.MostRefused {
+		names = append(names, fmt.Sprintf("%s (%s/s)", gateway.Name, Number(max(gateway.PerSecond, 1))))
+	}
+	return cmp.Or(strings.Join(names, ", "), "nobody")
+}
+
+func (o *Overview) records() string {
+	text := "none held"
+	if o.LastPosition >= max(o.FirstPosition, 1) {
+		text = fmt.Sprintf("positions %d to %d", o.FirstPosition, o.LastPosition)
+	}
+	if o.BackedUp > 0 {
+		text += fmt.Sprintf(", backed up through %d", o.BackedUp)
+	}
+	return fmt.Sprintf("%s; %s", text, Count(o.Gateways, "gateway"))
+}
+
+func (o *Overview) log() string {
+	text := fmt.Sprintf("%s, epoch %d, term %d, %s signatures", o.LogID, o.Epoch, o.Term, o.Signatures)
+	if o.Lab {
+		text += ", a lab"
+	}
+	return text
+}
+
+// PrintValidators writes a table of the validators.
+func (o *Overview) PrintValidators(w io.Writer) error {
+	table := NewTable(w)
+	fmt.Fprintln(table, "VALIDATOR\tADDRESS\tROLE\tBEHIND\tSYNC\tROUND TRIP\tHEALTH")
+	for _, v := range o.Validators {
+		role, behind, sync, trip := "unreachable", "-", "-", "-"
+		if v.Reachable {
+			role, behind = string(v.Phase), Number(v.Lag)
+			sync, trip = fmt.Sprintf("%.1f ms", v.SyncDelayMS), fmt.Sprintf("%.1f ms", v.RoundTripMS)
+		}
+		health := "current"
+		if !v.Current {
+			health = cmp.Or(v.Why, o.Waits[v.Name], "not current")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			Printable(v.Name), Printable(v.Address), Printable(role), behind, sync, trip, Printable(health))
+	}
+	return table.Flush()
+}
+
+// DescribeBound puts a bound into words.
+func DescribeBound(b api.Bound) string {
+	return fmt.Sprintf("at most %s and %s accepted and not yet committed", Count(b.MaxBacklog, "write"), Bytes(b.MaxBacklogBytes))
+}
+
+// DescribeRetention puts a retention into words.
+func DescribeRetention(r api.Retention) string {
+	var limits []string
+	if r.MaxBytes > 0 {
+		limits = append(limits, Bytes(r.MaxBytes))
+	}
+	if age := Age(r.MaxSeconds); age > 0 {
+		limits = append(limits, age.String())
+	}
+	text := "every record is kept"
+	if len(limits) > 0 {
+		text = "records beyond " + strings.Join(limits, " or ") + " are trimmed"
+	}
+	if r.OnlyBackedUp {
+		text += "; no trim passes the last backup"
+	}
+	return text
+}
