@@ -149,10 +149,10 @@ func (v *Validator) checkClientTLS(lines keyLines) error {
 	}
 	const plain = "%s is not a loopback address, so tokens would cross the network in plain text; " +
 		"set client_tls.cert and client_tls.key, or `client_tls: {off: true}` behind a proxy on a trusted network"
-	if !isLoopback(v.Listen.HTTP) {
+	if !listensLocally(v.Listen.HTTP) {
 		return lines.errorf("listen.http", plain, v.Listen.HTTP)
 	}
-	if v.Listen.GRPC != "" && !isLoopback(v.Listen.GRPC) {
+	if v.Listen.GRPC != "" && !listensLocally(v.Listen.GRPC) {
 		return lines.errorf("listen.grpc", plain, v.Listen.GRPC)
 	}
 	return nil
@@ -215,8 +215,13 @@ func splitAddress(address string) (host string, err error) {
 	return host, nil
 }
 
-func isLoopback(address string) bool {
+func listensLocally(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
+	return IsLoopback(host)
+}
+
+// IsLoopback reports whether only this machine can reach host.
+func IsLoopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
 	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
 }

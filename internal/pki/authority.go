@@ -37,6 +37,10 @@ const (
 	peerPrefix = "weir:peer:"
 )
 
+// ServerName is in every client-port certificate that `weir init` issues,
+// because nginx checks all the servers of an upstream against one name.
+const ServerName = "weir.internal"
+
 // Pair is a certificate and its private key, in PEM.
 type Pair struct {
 	Cert, Key []byte
@@ -75,6 +79,11 @@ func ParseAuthority(pair Pair) (*Authority, error) {
 		return nil, errors.New("the certificate is not a CA's")
 	}
 	return &Authority{Pair: pair, cert: parsed.Leaf, key: parsed.PrivateKey}, nil
+}
+
+// Signed reports whether a issued cert.
+func (a *Authority) Signed(cert *x509.Certificate) bool {
+	return cert.CheckSignatureFrom(a.cert) == nil
 }
 
 // IssuePeer makes the certificate with which a validator proves its name to the others.

@@ -9,6 +9,20 @@ import (
 	"github.com/weirlog/weir/internal/config"
 )
 
+// Check reports what is wrong with a validator's TLS files, if anything.
+func Check(v *config.Validator) error {
+	if _, err := PeerConfig(v.Name, v.PeerTLS); err != nil {
+		return fmt.Errorf("peer_tls: %w", err)
+	}
+	if v.ClientTLS.Cert == "" {
+		return nil
+	}
+	if _, err := ServerConfig(v.ClientTLS.Cert, v.ClientTLS.Key); err != nil {
+		return fmt.Errorf("client_tls: %w", err)
+	}
+	return nil
+}
+
 // ServerConfig secures a client port. Each handshake uses the files as they
 // are then, so a certificate is renewed with no restart.
 func ServerConfig(certFile, keyFile string) (*tls.Config, error) {

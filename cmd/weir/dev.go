@@ -1,0 +1,34 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/dev"
+	"github.com/weirlog/weir/internal/layout"
+)
+
+func newDevCommand() *cobra.Command {
+	options := cluster.Options{GRPC: true}
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a cluster on this machine",
+		Long: `Run a cluster on this machine, one process for each validator, with real
+signatures and real disk syncs. It registers a gateway called "demo", and stops
+on Ctrl-C. Run again with the same folder, it resumes with the same data.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if options.Binary, err = os.Executable(); err != nil {
+				return err
+			}
+			return dev.Run(cmd.Context(), options, cmd.OutOrStdout())
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVarP(&options.Validators, "validators", "n", 9, "how many validators to run")
+	flags.StringVar(&options.Dir, "dir", dev.DefaultDir, "`folder` for the data, the logs and the profile")
+	flags.IntVar(&options.HTTPPort, "port", layout.DefaultPort, "the first HTTP port; gRPC starts 100 above it and peers 200 above; 0 picks free ports")
+	return cmd
+}

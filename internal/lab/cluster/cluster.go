@@ -1,0 +1,349 @@
+// Package cluster runs a cluster of real `weir serve` processes on this machine,
+// and does to it what goes wrong in production.
+//
+// Validators are numbered from 0 and named from v1. Every method is safe for
+// concurrent use.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/child"
+	"github.com/weirlog/weir/internal/lab/ports"
+	"github.com/weirlog/weir/internal/layout"
+)
+
+// Cluster is a running cluster.
+type Cluster struct {
+	options Options
+	ports   ports.Set
+	http    *http.Client
+	token   string
+	logID   api.LogID
+
+	// failed ends, with the reason as its cause, when a validator exits unasked.
+	failed context.Context
+	fail   context.CancelCauseFunc
+
+	growing sync.Mutex // lets one AddValidator run at a time
+
+	mu         sync.Mutex
+	folder     *layout.Folder
+	nodes      []*node
+	isolations []isolation
+	closed     bool
+}
+
+// node is one validator.
+type node struct {
+	layout.Member
+	dir     string
+	program *child.Program
+
+	// acting is held for each act on the process or its files, so that no fault
+	// is lost between a configuration file and the process that reads it.
+	acting sync.Mutex
+	// told is what the present process last heard of its faults.
+	told *api.Faults
+
+	// The rest is guarded by Cluster.mu.
+	disk                Disk
+	diskFull, failSyncs bool
+	muteBulk            []string
+	removed             bool
+}
+
+func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
+func (n *node) journal() string { return filepath.Join(n.dir, "unsynced.journal") }
+func (n *node) logPath() string { return filepath.Join(n.dir, "weir.log") }
+func (n *node) url() string     { return "http://" + n.HTTPAddress() }
+
+// Start lays out a cluster, starts it, founds its log and waits until every
+// validator takes writes. The caller must Close it.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	if err := o.check(); err != nil {
+		return nil, err
+	}
+	var err error
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	c := &Cluster{options: o, http: &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}}}
+	c.failed, c.fail = context.WithCancelCause(context.Background())
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	resumed, err := c.layOut()
+	if err != nil {
+		return err
+	}
+	c.token = c.folder.Token()
+	for _, m := range c.folder.Members() {
+		c.addNode(m)
+	}
+	if err := c.Restart(c.all()...); err != nil {
+		return err
+	}
+	if err := c.found(ctx, resumed); err != nil {
+		return err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	status, err := c.Status(ctx, 0)
+	if err != nil {
+		return err
+	}
+	c.logID = status.LogID
+	if c.options.Retention != (api.Retention{}) {
+		_, err = c.Admin(ctx, api.Command{SetRetention: &c.options.Retention})
+	}
+	return err
+}
+
+// layOut reserves the ports and writes the files. A resumed cluster keeps its
+// peer ports, which are in its log.
+func (c *Cluster) layOut() (resumed bool, err error) {
+	o := &c.options
+	peerPort := func(i int) int { return o.port(i, peerOffset) }
+	c.folder, err = layout.Open(o.Dir)
+	if resumed = !errors.Is(err, fs.ErrNotExist); resumed {
+		if err != nil {
+			return false, err
+		}
+		old := c.folder.Members()
+		if !c.folder.Plan().NoClientTLS || !slices.Equal(old, c.folder.Plan().Members) || old[0].Name != nameOf(0) || old[0].Host != ports.Host {
+			return false, fmt.Errorf("%s was laid out by `weir init`; start its validators with `weir serve`", o.Dir)
+		}
+		if len(old) != o.Validators {
+			return false, fmt.Errorf("%s holds a cluster of %d validators, not %d; ask for %[2]d, or use another folder", o.Dir, len(old), o.Validators)
+		}
+		peerPort = func(i int) int { return old[i].PeerPort }
+	}
+	members := make([]layout.Member, o.Validators)
+	for i := range members {
+		if members[i], err = c.place(i, peerPort(i)); err != nil {
+			return false, err
+		}
+	}
+	if resumed {
+		return true, c.folder.Move(members)
+	}
+	c.folder, err = layout.Create(o.Dir, layout.Plan{Members: members, NoClientTLS: true})
+	return false, err
+}
+
+func nameOf(i int) string { return fmt.Sprint("v", i+1) }
+
+// place reserves validator i's ports.
+func (c *Cluster) place(i, peerPort int) (m layout.Member, err error) {
+	m = layout.Member{Name: nameOf(i), Host: ports.Host}
+	if m.HTTPPort, err = c.ports.Reserve(c.options.port(i, 0)); err != nil {
+		return m, err
+	}
+	if m.PeerPort, err = c.ports.Reserve(peerPort); err == nil && c.options.GRPC {
+		m.GRPCPort, err = c.ports.Reserve(c.options.port(i, grpcOffset))
+	}
+	return m, err
+}
+
+func (c *Cluster) addNode(m layout.Member) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := &node{Member: m, dir: c.folder.ValidatorDir(m.Name), disk: c.options.Disk}
+	n.program = child.New(child.Spec{
+		Name: "validator " + m.Name, Path: c.options.Binary, Args: []string{"serve", "--config", c.folder.ConfigPath(m.Name)},
+		Env: c.options.environment(), Log: n.logPath(), Crashed: c.fail,
+	})
+	c.nodes = append(c.nodes, n)
+}
+
+// found also runs for a resumed cluster, whose founding may have been interrupted.
+func (c *Cluster) found(ctx context.Context, resumed bool) error {
+	command := api.Command{Found: &api.Found{Lab: c.options.Lab, Signatures: c.options.Signatures, Bound: c.options.Bound}}
+	err := c.retry(ctx, "found the log", func(ctx context.Context) error {
+		return c.call(ctx, c.node(0), api.PathAdmin, command, new(api.CommandResult))
+	})
+	if answer, ok := errors.AsType[*api.Error](err); ok && resumed && answer.Reason == api.Rejected {
+		return nil
+	}
+	return err
+}
+
+// AddValidator starts one more validator and lists it. It returns its number
+// without waiting for it to catch up.
+func (c *Cluster) AddValidator(ctx context.Context, replica bool) (int, error) {
+	c.growing.Lock()
+	defer c.growing.Unlock()
+	i := c.Size()
+	m, err := c.place(i, c.options.port(i, peerOffset))
+	if err != nil {
+		return 0, err
+	}
+	c.mu.Lock()
+	err = c.folder.Add(m)
+	c.mu.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	c.addNode(m)
+	if err := c.tellAll(ctx); err != nil { // an isolation covers it too
+		return 0, err
+	}
+	if _, err := c.Admin(ctx, api.Command{AddValidator: &api.AddValidator{Name: m.Name, Address: m.PeerAddress(), Replica: replica}}); err != nil {
+		return 0, err
+	}
+	return i, c.Restart(i)
+}
+
+// RemoveValidator takes validator i off the list. Its process runs on until the
+// caller stops it, and is no longer asked or waited for.
+func (c *Cluster) RemoveValidator(ctx context.Context, i int) error {
+	n := c.node(i)
+	if _, err := c.Admin(ctx, api.Command{RemoveValidator: &api.Named{Name: n.Name}}); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n.removed = true
+	return nil
+}
+
+// Shutdown stops every validator gracefully, or kills it when ctx ends, and closes c.
+func (c *Cluster) Shutdown(ctx context.Context) error {
+	return errors.Join(c.Stop(ctx, c.all()...), c.Close())
+}
+
+// Close kills every validator and frees the ports. The files stay.
+func (c *Cluster) Close() error {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	err := c.Kill(c.all()...)
+	c.http.CloseIdleConnections()
+	c.ports.Release()
+	return err
+}
+
+// Failed is closed once a validator has exited without being asked to.
+func (c *Cluster) Failed() <-chan struct{} { return c.failed.Done() }
+
+// Err describes the first such exit, with the end of that validator's log.
+func (c *Cluster) Err() error { return context.Cause(c.failed) }
+
+// Size counts the validators, removed ones included.
+func (c *Cluster) Size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.nodes)
+}
+
+// Name is validator i's.
+func (c *Cluster) Name(i int) string { return c.node(i).Name }
+
+// URL is validator i's HTTP endpoint.
+func (c *Cluster) URL(i int) string { return c.node(i).url() }
+
+// URLs lists the HTTP endpoints.
+func (c *Cluster) URLs() []string { return c.list((*node).url) }
+
+// HTTPAddrs lists the host:port of each HTTP endpoint.
+func (c *Cluster) HTTPAddrs() []string { return c.list((*node).HTTPAddress) }
+
+// GRPCAddrs lists the host:port of each gRPC endpoint, if Options.GRPC was set.
+func (c *Cluster) GRPCAddrs() []string { return c.list((*node).GRPCAddress) }
+
+// Token is the admin token.
+func (c *Cluster) Token() string { return c.token }
+
+// LogID is the identity that gateways sign over.
+func (c *Cluster) LogID() api.LogID { return c.logID }
+
+// ProfilePath is the profile for the weir commands.
+func (c *Cluster) ProfilePath() string { return filepath.Join(c.options.Dir, layout.ProfileFile) }
+
+// ConfigPath is validator i's weir.yaml, which every start writes anew.
+func (c *Cluster) ConfigPath(i int) string { return filepath.Join(c.node(i).dir, layout.ConfigFile) }
+
+// DataDir is validator i's data folder.
+func (c *Cluster) DataDir(i int) string { return c.node(i).dataDir() }
+
+// LogPath holds the diagnostic output of all validator i's runs.
+func (c *Cluster) LogPath(i int) string { return c.node(i).logPath() }
+
+// Running reports whether validator i is alive and not paused.
+func (c *Cluster) Running(i int) bool { return c.node(i).program.State() == child.Running }
+
+// PID is validator i's process, or zero while it is down.
+func (c *Cluster) PID(i int) int { return c.node(i).program.PID() }
+
+// Usage is what a validator has used over all its runs.
+type Usage = child.Usage
+
+// Usage is validator i's.
+func (c *Cluster) Usage(i int) Usage { return c.node(i).program.Usage() }
+
+func (c *Cluster) node(i int) *node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[i]
+}
+
+func (c *Cluster) all() []int {
+	numbers := make([]int, c.Size())
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return numbers
+}
+
+// serving lists the validators that are running and not removed.
+func (c *Cluster) serving() []int {
+	return slices.DeleteFunc(c.all(), func(i int) bool {
+		c.mu.Lock()
+		removed := c.nodes[i].removed
+		c.mu.Unlock()
+		return removed || !c.Running(i)
+	})
+}
+
+func (c *Cluster) list(of func(*node) string) []string {
+	var list []string
+	for _, i := range c.all() {
+		list = append(list, of(c.node(i)))
+	}
+	return list
+}
+
+// each runs do for all the validators at once.
+func (c *Cluster) each(numbers []int, do func(*node) error) error {
+	errs := make([]error, len(numbers))
+	var running sync.WaitGroup
+	for slot, i := range numbers {
+		running.Go(func() { errs[slot] = do(c.node(i)) })
+	}
+	running.Wait()
+	return errors.Join(errs...)
+}
+
+// act is each, with the validator's process and files to itself.
+func (c *Cluster) act(numbers []int, do func(*node) error) error {
+	return c.each(numbers, func(n *node) error {
+		n.acting.Lock()
+		defer n.acting.Unlock()
+		return do(n)
+	})
+}

@@ -1,0 +1,92 @@
+// Package clustertest gives tests the weir program and clusters of it.
+// A package that uses it needs
+//
+//	func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+package clustertest
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+// buildDir holds the program while Main runs.
+var buildDir string
+
+// Main runs the tests and then removes the program.
+func Main(m *testing.M) int {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "weir-build-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(buildDir)
+	return m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(buildDir, "weir")
+	args := []string{"build", "-buildvcs=false", "-o", path}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		args = append(args, "-race")
+	}
+	if output, err := exec.Command("go", append(args, "github.com/weirlog/weir/cmd/weir")...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build weir: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Binary returns the path of the weir program. The first call builds it, with
+// the race detector if the test has it.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if buildDir == "" {
+		t.Fatal("TestMain must call clustertest.Main")
+	}
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Start runs a cluster, of three validators by default, until the test ends.
+// The test fails if one crashes, and a failed test shows the end of each log.
+func Start(t testing.TB, o cluster.Options) *cluster.Cluster {
+	t.Helper()
+	o.Binary, o.Dir, o.Validators = Binary(t), cmp.Or(o.Dir, t.TempDir()), cmp.Or(o.Validators, 3)
+	t.Cleanup(func() {
+		if t.Failed() {
+			showLogs(t, o.Dir)
+		}
+	})
+	c, err := cluster.Start(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cmp.Or(c.Close(), c.Err()); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
+
+func showLogs(t testing.TB, dir string) {
+	const shownLines = 30
+	paths, _ := filepath.Glob(filepath.Join(dir, "*", "*.log"))
+	for _, path := range paths {
+		text, _ := os.ReadFile(path)
+		lines := strings.Split(string(text), "\n")
+		t.Logf("%s ends:\n%s", path, strings.Join(lines[max(len(lines)-shownLines, 0):], "\n"))
+	}
+}

@@ -1,0 +1,152 @@
+package layout
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/weirlog/weir/internal/config"
+)
+
+// remoteDir is where the printed commands put a validator's folder on its
+// host: under the home folder, so that they need no privileges.
+const remoteDir = "weir-"
+
+// PrintFoundingSteps tells the operator how to start the cluster.
+func (f *Folder) PrintFoundingSteps(w io.Writer) {
+	founders := f.state.Plan.Members
+	fmt.Fprintf(w, "Laid out a cluster in %s:\n\n", f.dir)
+	f.printMembers(w, founders)
+	fmt.Fprintf(w, "\n%s holds the CA key and the first admin token. No validator needs it: keep it somewhere safe.\n", f.AuthorityDir())
+	if len(founders) < 3 {
+		fmt.Fprintln(w, "With fewer than three validators, the cluster stops when any one does.")
+	}
+	f.printStart(w, founders)
+	found := "weir found"
+	if f.state.Plan.Lab != nil {
+		found += " --lab"
+	}
+	fmt.Fprintf(w, "\n2. Once all of them run, found the log from here:\n\n    export WEIR_PROFILE=%s\n    %s\n    weir status\n", f.quotedProfile(), found)
+}
+
+// PrintJoiningSteps tells the operator how to bring in validators from Add.
+func (f *Folder) PrintJoiningSteps(w io.Writer, members []Member) {
+	fmt.Fprintf(w, "Added to %s:\n\n", f.dir)
+	f.printMembers(w, members)
+	f.printStart(w, members)
+	fmt.Fprintf(w, "\n2. List each one from here:\n\n    export WEIR_PROFILE=%s\n", f.quotedProfile())
+	for _, m := range members {
+		fmt.Fprintf(w, "    weir validator add %s %s\n", m.Name, Quote(m.PeerAddress()))
+	}
+}
+
+// PrintBundleSteps tells the operator to install every validator's CA bundle.
+func (f *Folder) PrintBundleSteps(w io.Writer) {
+	f.printCopy(w, f.Members(), bundleFile)
+	fmt.Fprintf(w, "Give %s to every gateway, reader and proxy.\n", filepath.Join(f.dir, bundleFile))
+}
+
+// PrintRenewalSteps tells the operator to install these validators' certificates.
+func (f *Folder) PrintRenewalSteps(w io.Writer, members []Member) {
+	var names []string
+	for _, files := range f.pairs() {
+		names = append(names, files.cert, files.key)
+	}
+	f.printCopy(w, members, names...)
+}
+
+// PrintCertificates lists the certificates in the folder and when they expire.
+func (f *Folder) PrintCertificates(w io.Writer) error {
+	certificates, err := f.Certificates()
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CERTIFICATE\tEXPIRES\tSIGNED BY")
+	for _, c := range certificates {
+		signer := "the newest CA"
+		if !c.Current {
+			signer = "an earlier CA"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", c.Path, c.Expires.Format(time.DateOnly), signer)
+	}
+	return table.Flush()
+}
+
+func (f *Folder) printMembers(w io.Writer, members []Member) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "    NAME\tHTTP\tGRPC\tPEER")
+	for _, m := range members {
+		fmt.Fprintf(table, "    %s\t%s\t%s\t%s\n", m.Name, f.URL(m), m.GRPCAddress(), m.PeerAddress())
+	}
+	table.Flush()
+}
+
+func (f *Folder) printStart(w io.Writer, members []Member) {
+	if isLocal(members) {
+		fmt.Fprintf(w, "\n1. Start each validator:\n\n")
+		for _, m := range members {
+			fmt.Fprintf(w, "    weir serve --config %s &\n", Quote(f.ConfigPath(m.Name)))
+		}
+		return
+	}
+	fmt.Fprintf(w, "\n1. Copy each validator's folder to its host, and start it there:\n\n")
+	for _, m := range members {
+		fmt.Fprintf(w, "    scp -rp %s %s\n", Quote(f.ValidatorDir(m.Name)), Quote(remotePath(m)))
+	}
+	fmt.Fprintln(w)
+	for _, m := range members {
+		fmt.Fprintf(w, "    weir serve --config %s%s/%s    # on %s\n", remoteDir, m.Name, ConfigFile, m.Host)
+	}
+}
+
+func (f *Folder) printCopy(w io.Writer, members []Member, names ...string) {
+	if isLocal(members) {
+		fmt.Fprintln(w, "Validators that run from this folder use the new files from their next connection on.")
+		return
+	}
+	fmt.Fprint(w, "Copy the new files to each validator's folder. No restart is needed.\n\n")
+	for _, m := range members {
+		fmt.Fprint(w, "    scp -p")
+		for _, name := range names {
+			fmt.Fprint(w, " ", Quote(filepath.Join(f.ValidatorDir(m.Name), name)))
+		}
+		fmt.Fprintln(w, "", Quote(remotePath(m)+"/"))
+	}
+	fmt.Fprintln(w)
+}
+
+func isLocal(members []Member) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return config.IsLoopback(m.Host) })
+}
+
+func remotePath(m Member) string {
+	host := m.Host
+	if strings.Contains(host, ":") {
+		host = "[" + host + "]"
+	}
+	return host + ":" + remoteDir + m.Name
+}
+
+func (f *Folder) quotedProfile() string {
+	path, err := filepath.Abs(f.ProfilePath())
+	if err != nil {
+		path = f.ProfilePath()
+	}
+	return Quote(path)
+}
+
+var plainWord = regexp.MustCompile(`^[\w./:@+,-]+$`)
+
+// Quote makes s one word for a POSIX shell.
+func Quote(s string) string {
+	if plainWord.MatchString(s) {
+		return s
+	}
+	return "'" + strings.ReplaceAll(s, "'", `'\''`) + "'"
+}
