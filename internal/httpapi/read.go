@@ -15,9 +15,6 @@ import (
 	"github.com/weirlog/weir/internal/limits"
 )
 
-// farewell is how long a reader may hold up a shutdown.
-const farewell = 500 * time.Millisecond
-
 func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	q := newQuery(ctx, "gateway", "id", "min_position")
 	gateway, minPosition := q.name("gateway"), q.position("min_position")
@@ -163,7 +160,7 @@ func (*stream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 // WriteTo returns no count, which fasthttp does not use for a chunked body.
 func (s *stream) WriteTo(chunks io.Writer) (int64, error) {
 	s.chunks = chunks
-	defer context.AfterFunc(s.running, func() { _ = s.conn.SetWriteDeadline(time.Now().Add(farewell)) })()
+	defer context.AfterFunc(s.running, func() { _ = s.conn.SetWriteDeadline(time.Now().Add(limits.Farewell)) })()
 	return 0, s.produce(s)
 }
 
@@ -171,7 +168,7 @@ func (s *stream) WriteTo(chunks io.Writer) (int64, error) {
 func (s *stream) Write(chunk []byte) (int, error) {
 	patience := limits.SendTimeout
 	if s.running.Err() != nil {
-		patience = farewell
+		patience = limits.Farewell
 	}
 	if err := s.conn.SetWriteDeadline(time.Now().Add(patience)); err != nil {
 		return 0, err

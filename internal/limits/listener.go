@@ -22,6 +22,8 @@ const (
 	// IdleTimeout is longer than a proxy's, so that the proxy closes first and
 	// never sends a write down a connection that is being closed.
 	IdleTimeout = 3 * time.Minute
+	// Farewell is how long a client that is not reading may hold up a shutdown.
+	Farewell = 500 * time.Millisecond
 )
 
 const (
