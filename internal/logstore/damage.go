@@ -71,8 +71,8 @@ func (l *Log) Scrub(maxBytes int) error {
 			return err
 		}
 		l.scrubNext, budget = l.scrubNext+uint64(len(run.slots)), budget-run.bytes()
-		err = run.fetch(func(index uint64, f *frame) bool {
-			if f == nil {
+		err = run.fetch(func(index uint64, _ frame, whole bool) bool {
+			if !whole {
 				_ = l.noteDamage(index) // The list is the result.
 			}
 			return true

@@ -60,27 +60,25 @@ func (l *Log) IndexOf(position uint64) (index uint64, err error) {
 //
 // The entries share buffers that the log does not use again.
 func (l *Log) Entries(lo, hi uint64, maxBytes int) ([]*raftpb.Entry, error) {
-	var entries []*raftpb.Entry
+	entries, err := l.readStretches(lo, hi, int64(maxBytes))
+	if len(entries) == 0 {
+		return nil, err
+	}
+	return entries, nil // The caller meets any error when it reads on.
+}
+
+func (l *Log) readStretches(lo, hi uint64, budget int64) (entries []*raftpb.Entry, err error) {
 	var overrides uint64
-	for next, budget := lo, int64(maxBytes); next < hi; {
+	for next := lo; next < hi; {
 		run, err := l.stretchFrom(next, hi, budget)
-		if err != nil && next == lo {
-			return nil, err
-		}
 		if err != nil {
-			break
+			return entries, err
 		}
 		if next > lo && (run.bytes() > budget || run.overrides != overrides) {
 			return entries, run.file.release()
 		}
-		if entries, err = l.read(run, entries); err != nil {
-			if len(entries) == 0 {
-				return nil, err
-			}
-			break
-		}
-		if !run.endsSegment {
-			break
+		if entries, err = l.read(run, entries); err != nil || !run.endsSegment {
+			return entries, err
 		}
 		next, budget, overrides = next+uint64(len(run.slots)), budget-run.bytes(), run.overrides
 	}
@@ -116,22 +114,17 @@ func (l *Log) stretchFrom(lo, hi uint64, budget int64) (run stretch, err error) 
 	return run, err
 }
 
-// fetch reads a stretch and releases its file. It calls visit for each entry, with
-// nil for a damaged one, until visit returns false.
-func (s *stretch) fetch(visit func(index uint64, f *frame) bool) error {
+// fetch reads a stretch and releases its file. It calls visit for each entry,
+// until visit returns false. A frame that is not whole must not be used.
+func (s *stretch) fetch(visit func(index uint64, f frame, whole bool) bool) error {
 	data, err := readAt(s.file, s.offset(), s.bytes())
 	if err = errors.Join(err, s.file.release()); err != nil {
 		return fmt.Errorf("read entry %d: %w", s.first, err)
 	}
-	var f frame
 	for i, at := range s.slots {
 		index, start := s.first+uint64(i), min(int64(at.offset)-s.offset(), int64(len(data)))
-		var ok bool
-		found := &f
-		if f, ok = parseFrame(data[start:], s.seed, int64(at.offset)); !ok || !f.kind.isEntry() || f.mark.Index != index || !f.intact(s.seed) {
-			found = nil
-		}
-		if !visit(index, found) {
+		f, ok := parseFrame(data[start:], s.seed, int64(at.offset))
+		if !visit(index, f, ok && f.kind.isEntry() && f.mark.Index == index && f.intact(s.seed)) {
 			break
 		}
 	}
@@ -147,8 +140,8 @@ func (l *Log) read(run stretch, entries []*raftpb.Entry) ([]*raftpb.Entry, error
 		entryType   raftpb.EntryType
 	}, len(run.slots))
 	var damage error
-	err := run.fetch(func(index uint64, f *frame) bool {
-		if f == nil {
+	err := run.fetch(func(index uint64, f frame, whole bool) bool {
+		if !whole {
 			damage = l.noteDamage(index)
 			return false
 		}
