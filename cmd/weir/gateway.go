@@ -93,7 +93,7 @@ func readRoster(path string) (list *roster.Roster, err error) {
 		defer file.Close()
 	}
 	if list, err = roster.Read(file); err != nil {
-		return nil, cli.Usagef("%s: %w\nNo gateway was registered.", path, err)
+		return nil, cli.Usagef("nothing was imported from %s:\n%w", path, err)
 	}
 	return list, nil
 }
@@ -111,7 +111,7 @@ func (a *admin) printRoster(cmd *cobra.Command, list *roster.Roster) error {
 func (a *admin) register(cmd *cobra.Command, c *client.Client, list *roster.Roster) error {
 	plan, err := list.Plan(cmd.Context(), c, cmd.ErrOrStderr())
 	if err != nil {
-		return fmt.Errorf("%w\nNo gateway was registered", err)
+		return fmt.Errorf("nothing was imported:\n%w", err)
 	}
 	if err := plan.Apply(cmd.Context(), c, cmd.ErrOrStderr()); err != nil {
 		return err

@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -28,8 +27,6 @@ func main() {
 	code, advice := cli.ExitCode(err), cli.Advice(err)
 	if !started {
 		code, advice = cli.ExitUsage, fmt.Sprintf("See `%s --help`.", cmd.CommandPath())
-	} else if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
-		code = cli.ExitInterrupted
 	}
 	fmt.Fprintln(os.Stderr, "weir:", cli.PrintableLines(err.Error()))
 	if advice != "" {
@@ -66,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(newVersionCommand())
+	root.AddCommand(newProxyCommand())
 	addGroup(root, "Write and read",
 		newWriteCommand(),
 		newSignCommand(),
@@ -73,6 +71,9 @@ func newRootCommand() *cobra.Command {
 		newTailCommand(),
 	)
 	addGroup(root, "Run a cluster",
+		newDevCommand(),
+		newInitCommand(),
+		newCertsCommand(),
 		newFoundCommand(),
 	// one command a line
 	)
@@ -86,7 +87,7 @@ func newRootCommand() *cobra.Command {
 		newRetentionCommand(),
 		newTrimCommand(),
 	)
-	addGroup(root, "Measure")// one command a line
+	addGroup(root, "Measure") // one command a line
 
 	return root
 }

@@ -223,7 +223,7 @@ func ParseWeight(text string) (float64, error) {
 	}
 	weight, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 	if err != nil || !decimal.MatchString(text) {
-		return 0, fmt.Errorf("the weight %.40q is not a number above zero", text)
+		return 0, fmt.Errorf("the weight %.40q is not a plain number above zero, such as 2.5 or 1000", text)
 	}
 	if bad, ok := errors.AsType[*api.Error](state.Validate(&api.Command{SetWeight: &api.SetWeight{Weight: weight}})); ok {
 		return 0, fmt.Errorf("the weight %.40q %s", text, bad.Message)

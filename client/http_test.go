@@ -1,0 +1,140 @@
+package client_test
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// serve returns an endpoint that knows its log, and leaves the rest to handle.
+func serve(t *testing.T, handle http.HandlerFunc) *httptest.Server {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != api.PathInfo {
+			handle(w, r)
+		} else if err := json.NewEncoder(w).Encode(api.Info{LogID: testLog, Epoch: 1, Signatures: api.Ed25519}); err != nil {
+			t.Error(err)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func reply(status int, body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, body)
+	}
+}
+
+func TestOnlyAValidatorsWordMakesARefusal(t *testing.T) {
+	for name, test := range map[string]struct {
+		handle  http.HandlerFunc
+		outcome api.Outcome
+		reason  api.Reason
+	}{
+		"a proxy's 502":         {reply(502, "<html>Bad Gateway</html>"), api.Unknown, client.NoAnswer},
+		"a proxy's 503":         {reply(503, "no server"), api.Unknown, client.NoAnswer},
+		"a proxy's 504":         {reply(504, `{"message": "timeout"}`), api.Unknown, client.NoAnswer},
+		"a proxy's 413":         {reply(413, ""), api.Invalid, api.TooLarge},
+		"a redirect":            {reply(307, ""), api.Invalid, api.Malformed},
+		"a closed connection":   {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, api.Unknown, client.NoAnswer},
+		"half an answer":        {reply(200, `{"results": [{"outcome": "ref`), api.Unknown, client.NoAnswer},
+		"too few results":       {reply(200, `{"results": []}`), api.Unknown, client.NoAnswer},
+		"an outcome from later": {reply(200, `{"results": [{"outcome": "parked"}]}`), api.Unknown, ""},
+		"a validator's 429":     {reply(429, `{"reason": "over_capacity", "retry_after_ms": 5}`), api.Refused, api.OverCapacity},
+		"a validator's 504":     {reply(504, `{"reason": "timed_out"}`), api.Unknown, api.TimedOut},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, gateway := connect(t, client.Config{Endpoints: []string{serve(t, test.handle).URL}})
+			entry := entries(1)[0]
+			if gateway.TryWrite(t.Context(), entry) == nil {
+				t.Fatal("no error")
+			}
+			wantResult(t, entry, test.outcome, test.reason)
+		})
+	}
+}
+
+func TestAWriteThatReachesNobodyIsRefused(t *testing.T) {
+	// A certificate that nobody vouches for stops a request before it is sent.
+	untrusted := httptest.NewUnstartedServer(http.NotFoundHandler())
+	untrusted.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	untrusted.StartTLS()
+	defer untrusted.Close()
+	_, gateway := connect(t, client.Config{Endpoints: []string{untrusted.URL}})
+	entry := entries(1)[0]
+	if err := gateway.TryWrite(t.Context(), entry); !errors.Is(err, client.ErrUnreachable) {
+		t.Fatalf("the error is %v", err)
+	}
+	wantResult(t, entry, api.Refused, client.Unreachable)
+
+	working := serve(t, reply(200, `{"results": [{"outcome": "committed", "position": 4}]}`))
+	for range 10 { // each client starts at a random endpoint
+		_, gateway = connect(t, client.Config{Endpoints: []string{untrusted.URL, working.URL}})
+		if err := gateway.TryWrite(t.Context(), entries(1)...); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestReadsMoveOnFromAValidatorThatCannotServeThem(t *testing.T) {
+	endpoints := []string{
+		serve(t, reply(503, `{"reason": "repairing"}`)).URL,
+		serve(t, reply(200, `{"records": [{"position": 2}, {"position": 4}], "next": 5, "last": 4}`)).URL,
+		serve(t, reply(200, `{"records": [{"position": 2}, {"position": 3}], "next": 4, "last": 4}`)).URL,
+	}
+	for range 10 {
+		c, _ := connect(t, client.Config{Endpoints: endpoints})
+		if page, err := c.Read(t.Context(), client.Query{From: 2}); err != nil || page.Next != 4 {
+			t.Fatalf("got %+v and %v", page, err)
+		}
+	}
+}
+
+func TestTheTokenGoesOnlyWhereItIsNeeded(t *testing.T) {
+	seen := make(chan string, 2)
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		seen <- r.Header.Get("Authorization")
+		reply(401, `{"reason": "unauthorized"}`)(w, r)
+	})
+	c, gateway := connect(t, client.Config{Endpoints: []string{server.URL}, Token: "secret"})
+	if _, err := c.Status(t.Context()); !client.HasReason(err, api.Unauthorized) || <-seen != "Bearer secret" {
+		t.Errorf("the status request lacked the token, or ended in %v", err)
+	}
+	if err := gateway.TryWrite(t.Context(), entries(1)...); err == nil || <-seen != "" {
+		t.Errorf("the write carried the token, or ended in %v", err)
+	}
+}
+
+func TestTheClientLinksNoServerCode(t *testing.T) {
+	const module = "github.com/weirlog/weir/"
+	allowed := map[string]bool{
+		module + "api": true, module + "client": true, module + "client/pace": true, "github.com/google/uuid": true,
+	}
+	dependencies := func(pkg string) []string {
+		out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", pkg).Output()
+		if err != nil || len(out) == 0 {
+			t.Fatalf("go list %s: %v", pkg, err)
+		}
+		return strings.Fields(string(out))
+	}
+	for _, pkg := range dependencies(".") {
+		if !allowed[pkg] {
+			t.Errorf("package client depends on %s", pkg)
+		}
+	}
+	for _, pkg := range dependencies("./grpctransport") {
+		if strings.HasPrefix(pkg, module+"internal/") || strings.Contains(pkg, "raft") {
+			t.Errorf("package grpctransport depends on %s", pkg)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// tailing returns a validator that delivers the records at the given offsets from
+// the position asked for, and then fails with end, or falls silent if that is nil.
+func tailing(end error, offsets ...uint64) *fake {
+	f := newFake()
+	f.tail = func(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error {
+		for _, offset := range offsets {
+			if err := deliver(api.Record{Position: from + offset}, 1); err != nil {
+				return err
+			}
+		}
+		if end == nil {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return end
+	}
+	return f
+}
+
+func collect(ctx context.Context, c *client.Client, from uint64, n int) (positions []uint64, err error) {
+	for record, err := range c.Tail(ctx, from) {
+		if err != nil {
+			return positions, err
+		}
+		if positions = append(positions, record.Position); len(positions) == n {
+			break
+		}
+	}
+	return positions, nil
+}
+
+func TestTailResumesAfterBreaksSilenceAndGaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := connect(t, client.Config{},
+			tailing(io.EOF, 0, 1), tailing(nil, 0), tailing(io.EOF, 0, 2), tailing(api.Errorf(api.Repairing, "damaged")))
+		got, err := collect(t.Context(), c, 5, 10)
+		if want := []uint64{5, 6, 7, 8, 9, 10, 11, 12, 13, 14}; err != nil || !slices.Equal(got, want) {
+			t.Fatalf("got %v and %v", got, err)
+		}
+	})
+}
+
+func TestTailEndsOnWhatRetryingCannotCure(t *testing.T) {
+	trimmed := api.Errorf(api.Trimmed, "gone")
+	refounded := tailing(nil, 0)
+	refounded.log = api.LogID{2}
+	for want, validator := range map[error]*fake{
+		trimmed:                  tailing(trimmed),
+		client.ErrGap:            tailing(nil, 1),
+		client.ErrWrongLog:       refounded,
+		context.DeadlineExceeded: tailing(io.EOF),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			c, _ := connect(t, client.Config{LogID: testLog}, validator, validator)
+			if got, err := collect(ctx, c, 1, 1); len(got) > 0 || !errors.Is(err, want) {
+				t.Errorf("got %v and %v, want %v", got, err, want)
+			}
+		})
+	}
+}
+
+func TestASlowReaderIsNotTakenForASilentValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		validator, connections := tailing(nil, 0, 1, 2), 0
+		serve := validator.tail
+		validator.tail = func(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error {
+			connections++
+			return serve(ctx, from, deliver)
+		}
+		c, _ := connect(t, client.Config{}, validator)
+		for record := range c.Tail(t.Context(), 1) {
+			if time.Sleep(time.Hour); record.Position == 3 {
+				break
+			}
+		}
+		if connections != 1 {
+			t.Errorf("it connected %d times", connections)
+		}
+	})
+}
