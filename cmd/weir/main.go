@@ -87,7 +87,7 @@ func newRootCommand() *cobra.Command {
 		newRetentionCommand(),
 		newTrimCommand(),
 	)
-	addGroup(root, "Measure") // one command a line
+	addGroup(root, "Measure", newBenchCommand())
 
 	return root
 }

@@ -1,0 +1,193 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/pprof"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/lab/bench"
+	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+// fullSizeCores is how many cores a month-end needs with room to spare.
+const fullSizeCores = 32
+
+type benchFlags struct {
+	options    bench.Options
+	outputs    benchOutputs
+	remote     benchRemote
+	seed       uint64
+	proxies    int
+	cpuProfile string
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	command := &cobra.Command{
+		Use:   "bench [FILE]",
+		Short: "Run a scenario against real processes and check every answer",
+		Long: `Starts the validators and proxies that a scenario file describes, offers its load,
+plays its faults, checks every answer, and cleans up. With no file it runs a
+month-end of about a minute, scaled to this machine. It exits with 1 if a promise
+broke. The file's format is in docs/scenarios.md.
+
+With --profile it loads a cluster that is already running, and registers its
+gateways there for good.`,
+		Example: `  weir bench
+  weir bench scenarios/month-end.yaml --scale 0.1 --report out.json --plot out.svg
+  weir bench scenarios/flood.yaml --profile profile.yaml --part 2/4 --start-at 1800000000 --report part2.json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: f.run,
+	}
+	flags, tuning := command.Flags(), &f.options.Cluster
+	f.outputs.declare(flags)
+	flags.Float64Var(&f.options.Scale, "scale", 1, "`factor` for the rates, gateway counts and disk rates")
+	flags.Uint64Var(&f.seed, "seed", 0, "seed, in place of the file's")
+	flags.IntVar(&f.proxies, "proxies", 0, "how many proxies to start, in place of the file's number")
+	flags.StringVar(&tuning.Dir, "dir", "", "`folder` in which to make the run's own (default: the system's temporary one)")
+	flags.BoolVar(&f.options.Keep, "keep", false, "keep the run's folder, with the validators' data and logs")
+	f.remote.declare(flags)
+
+	flags.StringVar(&tuning.Binary, "binary", "", "the weir `program` that validators and proxies run (default: this one)")
+	flags.IntVar(&tuning.MaxProcs, "max-procs", 0, "each validator's GOMAXPROCS (default: an eighth of the cores, at least 2)")
+	flags.StringArrayVar(&tuning.Env, "env", nil, "`NAME=VALUE` for each validator's environment; may be repeated")
+	flags.DurationVar(&tuning.TargetDelay, "target-delay", 0, "each validator's target_delay")
+	flags.StringVar(&tuning.LogLevel, "log-level", "", "each validator's log_level")
+	flags.Int64Var(&tuning.SegmentBytes, "segment-bytes", 0, "size of a log segment, so that a short run reaches a trim")
+	flags.IntVar(&tuning.IndexSpan, "index-span", 0, "IDs in a run of the index, so that a short run reaches a flush")
+	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write the load generator's CPU profile to this `file`")
+	command.AddCommand(newBenchMergeCommand())
+	return command
+}
+
+func (f *benchFlags) run(command *cobra.Command, args []string) error {
+	if err := f.prepare(command, args); err != nil {
+		return cli.Usage(err)
+	}
+	if f.cpuProfile != "" {
+		file, err := os.Create(f.cpuProfile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	result, err := bench.Run(command.Context(), f.options)
+	if result == nil {
+		return err
+	}
+	fmt.Fprintln(f.options.Progress)
+	return errors.Join(f.outputs.deliver(result, command.OutOrStdout()), err)
+}
+
+func (f *benchFlags) prepare(command *cobra.Command, args []string) (err error) {
+	o, flags := &f.options, command.Flags()
+	o.Progress = command.ErrOrStderr()
+	if len(args) > 0 {
+		o.Scenario, err = scenario.Load(args[0])
+	} else {
+		o.Scenario, err = scenario.Builtin()
+	}
+	if err != nil {
+		return err
+	}
+	if cores := runtime.GOMAXPROCS(0); len(args) == 0 && !flags.Changed("scale") {
+		o.Scale = min(float64(cores)/fullSizeCores, 1)
+		fmt.Fprintf(o.Progress, "Month-end in about a minute, at %.0f%% of full size to suit this machine's %d cores.\n", 100*o.Scale, cores)
+	}
+	if flags.Changed("seed") {
+		o.Scenario.Seed = f.seed
+	}
+	if o.Remote, err = f.remote.resolve(flags); err != nil {
+		return err
+	}
+	if flags.Changed("proxies") || o.Remote != nil {
+		o.Scenario.Proxies = f.proxies
+	}
+	if err := o.Scenario.CheckOverrides(o.Scale); err != nil {
+		return err
+	}
+	if o.Cluster.Binary == "" {
+		o.Cluster.Binary, err = os.Executable()
+	}
+	return errors.Join(err, f.outputs.check())
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var outputs benchOutputs
+	command := &cobra.Command{
+		Use:     "merge PART.json...",
+		Short:   "Join the reports of a run's parts, and check that they saw the same log",
+		Example: "  weir bench merge part*.json --report whole.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			parts := make([]*report.Run, len(paths))
+			for i, path := range paths {
+				if parts[i], err = report.ReadPart(path); err != nil {
+					return cli.Usage(err)
+				}
+			}
+			whole, err := report.Merge(parts)
+			if err != nil {
+				return cli.Usage(err)
+			}
+			return outputs.deliver(report.Build(whole), command.OutOrStdout())
+		},
+	}
+	outputs.declare(command.Flags())
+	return command
+}
+
+// benchOutputs is where a report goes.
+type benchOutputs struct{ report, plot string }
+
+func (o *benchOutputs) declare(flags *pflag.FlagSet) {
+	flags.StringVar(&o.report, "report", "", "write the report to this JSON `file`")
+	flags.StringVar(&o.plot, "plot", "", "draw the run in this SVG `file`")
+}
+
+// check fails before a long run rather than after it.
+func (o *benchOutputs) check() error {
+	for _, path := range []string{o.report, o.plot} {
+		if path == "" {
+			continue
+		}
+		_, missing := os.Lstat(path)
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+		if err == nil {
+			err = file.Close()
+		}
+		if err == nil && missing != nil {
+			err = os.Remove(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *benchOutputs) deliver(result *report.Report, out io.Writer) error {
+	err := result.Summary(out)
+	if o.report != "" {
+		err = errors.Join(err, result.WriteFile(o.report))
+	}
+	if o.plot != "" {
+		err = errors.Join(err, result.WritePlot(o.plot))
+	}
+	if len(result.Violations) > 0 {
+		err = errors.Join(err, errors.New("a promise broke; see the violations above"))
+	}
+	return err
+}

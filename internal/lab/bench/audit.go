@@ -1,0 +1,118 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/internal/lab/check"
+)
+
+const (
+	// stragglerWait is for what is wanted but promised by nobody.
+	stragglerWait = 5 * time.Second
+
+	// The last read goes in stretches, spread over the validators. A short log
+	// is read from several or all of them, up to rereadBudget records in all.
+	rereadStretch = 64 * check.ChunkRecords
+	rereadBudget  = 8 << 20
+)
+
+// audit waits for the cluster to come to rest, and makes the checks that need that.
+func (r *run) audit(ctx context.Context, faults *faults) {
+	if ctx.Err() != nil {
+		return
+	}
+	r.say("The load has ended. Checking the log.")
+	await(ctx, stragglerWait, func() bool { return r.readBacks.pending.Load() == 0 })
+	// A fault with no end stays for the drain, unless it prevents it.
+	await(ctx, stragglerWait, r.monitor.drained)
+	faults.finish()
+	healed := time.Now()
+	if !await(ctx, patience, r.monitor.drained) {
+		if r.Remote != nil && r.monitor.accepting() {
+			r.note("others kept writing, so the backlog was never seen at zero")
+		} else {
+			r.violations.Add(check.NotDrained, "the backlog had not reached zero %v after the load and the faults ended", patience)
+		}
+	}
+	await(ctx, patience, func() bool { return r.monitor.allCurrent(healed) })
+
+	whole := r.readToEnd(ctx)
+	r.readers.stop()
+	if whole {
+		r.log.Finish()
+		r.reread(ctx)
+	}
+}
+
+// readToEnd reports whether the readers have seen all that the log holds.
+func (r *run) readToEnd(ctx context.Context) bool {
+	seen := r.log.Next() - 1
+	last, err := r.site.validators.lastPosition(ctx)
+	if err != nil {
+		r.violations.Add(check.Unreadable, "%v", err)
+		return false
+	}
+	r.result.Cluster.LastPosition = last
+	if last < seen {
+		r.violations.Add(check.LostWrite, "readers saw the log reach %d, and now it ends at %d", seen, last)
+		return false
+	}
+	r.readers.expect(last)
+	if !awaitProgress(ctx, r.log.Next, func() bool { return r.log.Next() > last }) {
+		r.violations.Add(check.Unreadable, "the log ends at %d, but no reader gets past %d", last, r.log.Next()-1)
+		return false
+	}
+	await(ctx, stragglerWait, func() bool { return r.readers.reached(last) })
+	return true
+}
+
+// awaitProgress waits for done for as long as a count keeps changing.
+func awaitProgress[N comparable](ctx context.Context, count func() N, done func() bool) bool {
+	for {
+		before := count()
+		if await(ctx, patience/2, done) {
+			return true
+		}
+		if ctx.Err() != nil || count() == before {
+			return false
+		}
+	}
+}
+
+// reread reads the log once more, to catch what was lost or changed after a
+// reader saw it.
+func (r *run) reread(ctx context.Context) {
+	first, last := r.readers.first, r.log.Next()-1
+	if last < first {
+		return
+	}
+	validators := len(r.site.validators.all())
+	copies := max(rereadBudget/int(last-first+1), 1)
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	var records, finished atomic.Int64
+	for turn := range validators {
+		workers.Go(func() {
+			defer finished.Add(1)
+			for stretch := first / rereadStretch; stretch <= last/rereadStretch && ctx.Err() == nil; stretch++ {
+				if (int(stretch)+turn)%validators >= copies {
+					continue
+				}
+				var count int64
+				checker := r.log.Reader("the last read", max(first, stretch*rereadStretch))
+				r.readers.read(ctx, checker, turn, min(last, (stretch+1)*rereadStretch-1), func(uint64) { count++ })
+				checker.Flush()
+				records.Add(count)
+			}
+		})
+	}
+	if !awaitProgress(ctx, records.Load, func() bool { return int(finished.Load()) == validators }) {
+		r.violations.Add(check.Unreadable, "no validator would give all of %d to %d a second time", first, last)
+	}
+	cancel()
+	workers.Wait()
+	r.result.Counts.RereadRecords = records.Load()
+}

@@ -1,0 +1,209 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/report"
+)
+
+const (
+	// staleAfter is how far a reader may trail the log before it tries another validator.
+	staleAfter = 2 * time.Second
+	// resumeAfter is the pause before that.
+	resumeAfter = 20 * time.Millisecond
+
+	// Every timedEvery-th position has its delivery timed.
+	timedEvery = 16
+	timedSlots = 1 << 18
+)
+
+// readers is the scenario's readers, of all three kinds.
+type readers struct {
+	*run
+	first uint64
+
+	workers     sync.WaitGroup
+	cancel      context.CancelFunc
+	cancelExtra context.CancelFunc // ends the replaying and stalled ones
+	tails       []*tailReader
+	replayed    atomic.Int64
+	replayRate  float64
+
+	highestAck atomic.Uint64
+	acks       []ackTime
+}
+
+// ackTime is when a position was acknowledged. Later positions reuse the slot.
+type ackTime struct {
+	position atomic.Uint64
+	at       atomic.Int64 // since the start
+}
+
+type tailReader struct {
+	checker *check.Reader
+	next    atomic.Uint64
+	delay   report.Histogram
+}
+
+func newReaders(r *run, first uint64) *readers {
+	return &readers{run: r, first: first, acks: make([]ackTime, timedSlots)}
+}
+
+// Acked implements part of load.Observer.
+func (r *readers) Acked(position uint64, at time.Time) {
+	if position%timedEvery == 0 {
+		slot := &r.acks[position/timedEvery%timedSlots]
+		slot.at.Store(int64(at.Sub(r.run.start)))
+		slot.position.Store(position)
+		r.expect(position)
+	}
+}
+
+// expect notes that the log reaches at least to a position.
+func (r *readers) expect(position uint64) {
+	for {
+		if old := r.highestAck.Load(); position <= old || r.highestAck.CompareAndSwap(old, position) {
+			return
+		}
+	}
+}
+
+func (r *readers) start(ctx context.Context) {
+	ctx, r.cancel = context.WithCancel(ctx)
+	// The checker's memory stays small only while somebody reads.
+	for i := range max(r.scenario.Readers, 1) {
+		t := &tailReader{checker: r.log.Reader(fmt.Sprintf("reader %d", i+1), r.first)}
+		t.next.Store(r.first)
+		r.tails = append(r.tails, t)
+		r.workers.Go(func() {
+			r.read(ctx, t.checker, i, math.MaxUint64, func(position uint64) { r.delivered(t, position) })
+			t.checker.Flush()
+		})
+	}
+	extra, cancel := context.WithCancel(ctx)
+	r.cancelExtra = cancel
+	for i := range r.scenario.ReplayReaders {
+		r.workers.Go(func() { r.replay(extra, i) })
+	}
+	for i := range r.scenario.StalledReaders {
+		r.workers.Go(func() { r.stall(extra, i) })
+	}
+}
+
+func (r *readers) delivered(t *tailReader, position uint64) {
+	t.next.Store(position + 1)
+	if position%timedEvery != 0 {
+		return
+	}
+	var delay time.Duration // none, if the reader has it before the gateway
+	if slot := &r.acks[position/timedEvery%timedSlots]; slot.position.Load() >= position {
+		delay = r.now() - time.Duration(slot.at.Load())
+	} else if r.Remote != nil {
+		return // it may be someone else's write
+	}
+	t.delay.AddWait(delay)
+}
+
+// read takes a checker through a position, from the validator whose turn it is
+// and then from others, as each fails or falls behind.
+func (r *readers) read(ctx context.Context, checker *check.Reader, turn int, through uint64, seen func(position uint64)) {
+	for checker.Next() <= through {
+		err := r.readFrom(ctx, r.site.validators.at(turn), checker, through, seen)
+		if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.Trimmed {
+			if r.Remote == nil && r.scenario.Cluster.RetainMiB == 0 {
+				r.violations.Add(check.LostWrite, "the log starts at %d, though it has no retention", failure.FirstPosition)
+			}
+			checker.Trimmed(failure.FirstPosition)
+		} else {
+			turn++
+		}
+		if err != nil && !sleep(ctx, resumeAfter) {
+			return
+		}
+	}
+}
+
+func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Reader, through uint64, seen func(uint64)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var next atomic.Uint64
+	next.Store(checker.Next())
+	go func() {
+		defer cancel()
+		for {
+			// A tail must keep up with the log. Any other reader need only move.
+			owed := next.Load()
+			if through == math.MaxUint64 {
+				owed = max(r.highestAck.Load(), r.log.Next()-1)
+			}
+			if !sleep(ctx, staleAfter) || next.Load() <= owed {
+				return
+			}
+		}
+	}()
+	return v.tail(ctx, checker.Next(), func(record *api.Record) bool {
+		checker.Visit(record)
+		next.Store(checker.Next())
+		seen(record.Position)
+		return checker.Next() <= through
+	})
+}
+
+func (r *readers) replay(ctx context.Context, i int) {
+	const countEvery = 64
+	for sleep(ctx, resumeAfter) {
+		checker := r.log.Reader(fmt.Sprintf("replay reader %d", i+1), 1)
+		r.read(ctx, checker, len(r.tails)+i, r.log.Next()-1, func(position uint64) {
+			if position%countEvery == 0 {
+				r.replayed.Add(countEvery)
+			}
+		})
+	}
+}
+
+// stall opens a tail and leaves it unread.
+func (r *readers) stall(ctx context.Context, turn int) {
+	for ; sleep(ctx, resumeAfter); turn++ {
+		if body, err := r.site.validators.at(turn).open(ctx, tailPath(0)); err == nil {
+			<-ctx.Done()
+			body.Close()
+		}
+	}
+}
+
+// stopReplay ends the readers that are there only to add load.
+func (r *readers) stopReplay() {
+	r.cancelExtra()
+	r.replayRate = math.Round(float64(r.replayed.Load()) / r.now().Seconds())
+}
+
+// reached reports whether every tail has read a position.
+func (r *readers) reached(position uint64) bool {
+	for _, t := range r.tails {
+		if t.next.Load() <= position {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *readers) stop() {
+	r.cancel()
+	r.workers.Wait()
+}
+
+// fill must follow stop.
+func (r *readers) fill(m *report.Run) {
+	m.Counts.ReplayPerSecond = r.replayRate
+	for _, t := range r.tails {
+		m.TailDelay.Merge(&t.delay)
+	}
+}

@@ -1,0 +1,81 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/load"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+// Remote is a cluster that is already running, and this machine's share of the load.
+type Remote struct {
+	// Config lists every validator, and holds an admin token.
+	Config client.Config
+	// GRPC lists the validators' gRPC ports, in the same order.
+	GRPC []string
+	// Endpoints, if any, are the URLs that take the writes.
+	Endpoints []string
+	Part      load.Part
+	// StartAt is when all parts begin. Zero means as soon as this one is ready.
+	StartAt time.Time
+}
+
+func (r *run) join(ctx context.Context) error {
+	s, cfg := r.site, r.Remote.Config
+	overGRPC := r.scenario.Interface == scenario.GRPC
+	switch {
+	case len(r.scenario.Faults) > 0:
+		return errors.New("the scenario has faults, which can be played only on a cluster that the bench starts itself")
+	case overGRPC && len(r.Remote.GRPC) != len(cfg.Endpoints):
+		return errors.New("the scenario uses gRPC, so the profile must list a grpc address for each endpoint")
+	}
+	for i, url := range cfg.Endpoints {
+		var grpcAddress string
+		if overGRPC {
+			grpcAddress = r.Remote.GRPC[i]
+		}
+		if err := s.validators.add(url, grpcAddress, cfg.TLS, cfg.Token); err != nil {
+			return err
+		}
+	}
+	admin, err := client.New(cfg)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	if s.info, err = admin.Info(ctx); err != nil {
+		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	if s.info.LogID == (api.LogID{}) {
+		return errors.New("the cluster has no log yet; run `weir found` first")
+	}
+	s.token, s.part = cfg.Token, r.Remote.Part
+	s.register = func(ctx context.Context, gateways []api.NewGateway) error { return register(ctx, cfg, gateways) }
+	return nil
+}
+
+// register keeps trying, since all parts register at once and the cluster
+// takes only so many commands at a time.
+func register(ctx context.Context, cfg client.Config, gateways []api.NewGateway) error {
+	admin, err := client.New(cfg)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	for chunk := range slices.Chunk(gateways, api.MaxImport) {
+		await(ctx, patience, func() bool {
+			_, err = admin.Admin(ctx, api.Command{AddGateways: chunk})
+			return err == nil || final(err)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

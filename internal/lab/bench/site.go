@@ -1,0 +1,201 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/load"
+	"github.com/weirlog/weir/internal/lab/proxy"
+	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+const mebibyte = 1 << 20
+
+// site is the cluster under test, and the way to it.
+type site struct {
+	info       api.Info
+	token      string
+	part       load.Part
+	validators *fleet
+	register   func(context.Context, []api.NewGateway) error
+
+	endpoints []load.Endpoint // where gateways send
+	direct    bool            // endpoints are the validators, in the same order
+
+	dir     string
+	local   *cluster.Cluster // nil for a cluster that runs elsewhere
+	proxies []*proxy.Process
+}
+
+func (r *run) openSite(ctx context.Context) (err error) {
+	if r.Cluster.Dir != "" {
+		if err := os.MkdirAll(r.Cluster.Dir, 0o755); err != nil {
+			return err
+		}
+	}
+	if r.site.dir, err = os.MkdirTemp(r.Cluster.Dir, "weir-bench-"); err != nil {
+		return err
+	}
+	if r.site.dir, err = filepath.Abs(r.site.dir); err != nil {
+		return err
+	}
+	r.site.validators = &fleet{}
+	if r.Remote != nil {
+		err = r.join(ctx)
+	} else {
+		err = r.startCluster(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return r.route(ctx)
+}
+
+func (r *run) startCluster(ctx context.Context) error {
+	s, spec := r.site, r.scenario.Cluster
+	options := r.Cluster
+	options.Dir, options.Lab = filepath.Join(s.dir, "cluster"), true
+	options.Validators, options.Signatures, options.RoundTrip = spec.Validators, spec.Signatures, spec.RoundTrip
+	options.Bound.MaxBacklog, options.Retention.MaxBytes = spec.MaxBacklog, int64(spec.RetainMiB*mebibyte)
+	options.Disk, options.GRPC = cluster.Disk(spec.Disk), r.scenario.Interface == scenario.GRPC
+	r.say("Starting %d validators in %s.", spec.Validators, s.dir)
+	c, err := cluster.Start(ctx, options)
+	if err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
+	}
+	s.local, s.token, s.part, s.register = c, c.Token(), load.Whole, c.AddGateways
+	s.info = api.Info{LogID: c.LogID(), Signatures: spec.Signatures}
+	for i := range c.Size() {
+		if err := r.watch(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watch adds a local validator to those that are read from and sampled.
+func (r *run) watch(i int) error {
+	c, grpcAddress := r.site.local, ""
+	if r.scenario.Interface == scenario.GRPC {
+		grpcAddress = c.GRPCAddrs()[i]
+	}
+	return r.site.validators.add(c.URL(i), grpcAddress, nil, c.Token())
+}
+
+// route decides where gateways send, and starts the proxies.
+func (r *run) route(ctx context.Context) error {
+	s, proxies := r.site, r.scenario.Proxies
+	var upstreams []string
+	for _, v := range s.validators.all() {
+		upstreams = append(upstreams, v.http.Address)
+		if r.scenario.Interface == scenario.GRPC {
+			s.endpoints = append(s.endpoints, v.grpc)
+		} else {
+			s.endpoints = append(s.endpoints, v.http)
+		}
+	}
+	switch {
+	case r.Remote != nil && len(r.Remote.Endpoints) > 0:
+		s.endpoints = nil
+		for _, address := range r.Remote.Endpoints {
+			endpoint, err := parseEndpoint(address, r.Remote.Config.TLS)
+			if err != nil {
+				return err
+			}
+			s.endpoints = append(s.endpoints, endpoint)
+		}
+	case proxies == 0:
+		s.direct = true
+	case r.scenario.Interface == scenario.GRPC:
+		s.direct = true
+		r.note("the proxies carry only HTTP, so the gRPC streams went straight to the validators")
+	case s.endpoints[0].TLS != nil:
+		return errors.New("the lab's proxies speak plain HTTP, and this cluster needs TLS; give --proxies 0 or --endpoints")
+	default:
+		s.endpoints = nil
+		r.say("Starting %d %s proxies.", proxies, r.scenario.Proxy)
+		for i := range proxies {
+			p, err := proxy.Start(ctx, proxy.Options{
+				Kind: proxy.Kind(r.scenario.Proxy), Binary: r.Cluster.Binary,
+				Dir: filepath.Join(s.dir, "proxy"+strconv.Itoa(i)), Upstreams: upstreams, Threads: proxyThreads(r.scenario),
+			})
+			if err != nil {
+				return fmt.Errorf("start proxy %d: %w", i, err)
+			}
+			s.proxies, s.endpoints = append(s.proxies, p), append(s.endpoints, load.Endpoint{Address: p.Addr()})
+		}
+	}
+	for _, group := range r.scenario.Gateways {
+		for _, via := range group.Via {
+			if via >= len(s.endpoints) {
+				return fmt.Errorf("group %q goes via endpoint %d, but there are %d, numbered from 0", group.Name, via, len(s.endpoints))
+			}
+		}
+	}
+	return nil
+}
+
+// proxyThreads is enough for a proxy's part of the busiest phase, so that the
+// proxies are not what a run measures.
+func proxyThreads(s *scenario.Scenario) int {
+	const requestsPerThread = 30_000
+	peak := s.PeakRequests(func(*scenario.Group) time.Duration { return time.Second })
+	return int(peak/float64(s.Proxies*requestsPerThread)) + 1
+}
+
+func (r *run) closeSite() (err error) {
+	s := r.site
+	for _, p := range s.proxies {
+		p.Close()
+	}
+	if s.validators != nil {
+		s.validators.close()
+	}
+	if s.local != nil {
+		err = s.local.Close()
+	}
+	if r.Keep && s.dir != "" {
+		r.say("The run's files are in %s.", s.dir)
+		return err
+	}
+	return errors.Join(err, os.RemoveAll(s.dir))
+}
+
+func (s *site) proxyErr() (err error) {
+	for _, p := range s.proxies {
+		err = errors.Join(err, p.Err())
+	}
+	return err
+}
+
+// worstRSS is the most memory that any local validator has had, in MiB.
+func (s *site) worstRSS() (worst float64) {
+	for i := 0; s.local != nil && i < s.local.Size(); i++ {
+		worst = max(worst, float64(s.local.Usage(i).PeakRSSBytes/mebibyte))
+	}
+	return worst
+}
+
+func (s *site) fill(m *report.Run) {
+	for _, p := range s.proxies {
+		m.Counts.ProxyCPU += report.Seconds(p.Usage().CPU)
+	}
+	if s.local == nil {
+		return
+	}
+	var total cluster.Usage
+	for i := range s.local.Size() {
+		usage := s.local.Usage(i)
+		total.CPU += usage.CPU
+		total.LogBytes = max(total.LogBytes, usage.LogBytes)
+	}
+	m.Cluster.PeakRSSMiB, m.Cluster.LogBytes, m.Cluster.CPU = new(s.worstRSS()), &total.LogBytes, new(report.Seconds(total.CPU))
+}

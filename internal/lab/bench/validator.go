@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+	"google.golang.org/grpc"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/load"
+)
+
+const (
+	// patience is how long the cluster gets to recover, as it promises to.
+	patience = 60 * time.Second
+	// answerTimeout is how long one validator gets to answer one question.
+	answerTimeout = 2 * time.Second
+)
+
+// validator asks one validator and no other. Package client will not do here:
+// it fails over and retries, and so would hide what the bench must see.
+type validator struct {
+	url, token string
+	http, grpc load.Endpoint
+	client     *http.Client
+	conn       *grpc.ClientConn // nil unless readers use gRPC
+}
+
+func parseEndpoint(address string, security *tls.Config) (load.Endpoint, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return load.Endpoint{}, fmt.Errorf("%q is no URL such as http://host:port", address)
+	}
+	if u.Scheme == "http" {
+		return load.Endpoint{Address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))}, nil
+	}
+	security = cmp.Or(security.Clone(), &tls.Config{})
+	security.ServerName = u.Hostname()
+	return load.Endpoint{Address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")), TLS: security}, nil
+}
+
+// open returns the body of a 200 answer. Any other is an error, and an
+// *api.Error if the validator gave one.
+func (v *validator) open(ctx context.Context, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, v.url+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+v.token)
+	response, err := v.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	var failure api.Error
+	if decodeBody(response.Body, &failure) != nil || failure.Reason == "" {
+		return nil, fmt.Errorf("%s answered %s", v.url, response.Status)
+	}
+	return nil, &failure
+}
+
+func decodeBody(body io.ReadCloser, into any) error {
+	defer body.Close()
+	text, err := io.ReadAll(io.LimitReader(body, 2*api.MaxPageBytes))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
+}
+
+func (v *validator) get(ctx context.Context, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	body, err := v.open(ctx, path)
+	if err != nil {
+		return err
+	}
+	return decodeBody(body, into)
+}
+
+func reasonOf(err error) api.Reason {
+	if failure, ok := errors.AsType[*api.Error](err); ok {
+		return failure.Reason
+	}
+	return ""
+}
+
+// final reports whether asking again cannot help.
+func final(err error) bool {
+	status := reasonOf(err).HTTPStatus()
+	return status < http.StatusInternalServerError && status != http.StatusTooManyRequests
+}
+
+// fleet is the validators, which a fault may add to. It is safe for concurrent use.
+type fleet struct {
+	mu   sync.Mutex
+	list []*validator
+}
+
+func (f *fleet) add(url, grpcAddress string, security *tls.Config, token string) error {
+	endpoint, err := parseEndpoint(url, security)
+	if err != nil {
+		return err
+	}
+	v := &validator{url: url, token: token, http: endpoint, client: &http.Client{Transport: &http.Transport{
+		DialContext:     (&net.Dialer{Timeout: answerTimeout}).DialContext,
+		TLSClientConfig: endpoint.TLS, TLSHandshakeTimeout: answerTimeout,
+		MaxIdleConnsPerHost: readBackWorkers, IdleConnTimeout: 20 * time.Second, DisableCompression: true,
+	}}}
+	if grpcAddress != "" {
+		v.grpc.Address = grpcAddress
+		if endpoint.TLS != nil { // one setting secures both client ports
+			v.grpc.TLS = cmp.Or(security, &tls.Config{})
+		}
+		if v.conn, err = load.DialGRPC(v.grpc); err != nil {
+			return err
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.list = append(f.list, v)
+	return nil
+}
+
+func (f *fleet) all() []*validator {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clip(f.list)
+}
+
+// at returns a validator for any turn from 0.
+func (f *fleet) at(turn int) *validator {
+	all := f.all()
+	return all[turn%len(all)]
+}
+
+func (f *fleet) close() {
+	for _, v := range f.all() {
+		v.client.CloseIdleConnections()
+		if v.conn != nil {
+			v.conn.Close()
+		}
+	}
+}
+
+// lastPosition makes a linearizable read at whichever validator can.
+func (f *fleet) lastPosition(ctx context.Context) (uint64, error) {
+	var page api.Page
+	var err error
+	turn := 0
+	await(ctx, patience, func() bool {
+		err = f.at(turn).get(ctx, api.PathRecords+"?limit=1", &page)
+		turn++
+		return err == nil || final(err)
+	})
+	if err != nil {
+		return 0, fmt.Errorf("no validator would read the log's end: %w", err)
+	}
+	return page.Last, nil
+}

@@ -1,0 +1,184 @@
+package check
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/weirlog/weir/api"
+)
+
+// ChunkRecords is how many positions share one digest. Chunk n holds the
+// positions from n*ChunkRecords, so all who read a log cut it alike.
+const ChunkRecords = 1024
+
+// Chunk sums up the records at First to Last, which lie in one chunk.
+type Chunk struct {
+	First  uint64 `json:"first"`
+	Last   uint64 `json:"last"`
+	Digest uint64 `json:"digest"`
+}
+
+func (c *Chunk) add(position, digest uint64) {
+	if c.First == 0 {
+		c.First = position
+	}
+	c.Last = position
+	// An odd multiplier makes the sum depend on the order.
+	c.Digest = (c.Digest + digest) * 0x9e3779b97f4a7c15
+}
+
+// Contradicts reports whether two chunks cover the same positions with other records.
+func (c Chunk) Contradicts(other Chunk) bool {
+	return c.First == other.First && c.Last == other.Last && c.Digest != other.Digest
+}
+
+type span struct{ first, end uint64 }
+
+// Log is the one log that every reader must see. The first reader to reach a
+// position settles what it holds, and the others are compared with that, a
+// chunk at a time. It is safe for concurrent use.
+type Log struct {
+	ledger *Ledger
+	first  uint64
+	shared bool
+	next   atomic.Uint64 // the first position that nobody has read
+
+	mu     sync.Mutex
+	chunks []Chunk // from the one that holds first
+	unread []span  // trimmed before anyone read them
+}
+
+// NewLog checks the positions from first. In a shared log, records of gateways
+// that the ledger does not know are someone else's and no violation.
+func NewLog(ledger *Ledger, first uint64, shared bool) *Log {
+	l := &Log{ledger: ledger, first: first, shared: shared}
+	l.next.Store(first)
+	return l
+}
+
+// Next returns the first position that nobody has read.
+func (l *Log) Next() uint64 { return l.next.Load() }
+
+// Chunks returns the digests of what has been read.
+func (l *Log) Chunks() []Chunk {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.chunks), func(c Chunk) bool { return c.First == 0 })
+}
+
+// Unread counts the records that were trimmed before anyone read them.
+func (l *Log) Unread() (count uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.unread {
+		count += s.end - s.first
+	}
+	return count
+}
+
+// Finish reports lost writes. Call it once the whole log has been read.
+func (l *Log) Finish() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ledger.reportLost(func(position uint64) bool {
+		return slices.ContainsFunc(l.unread, func(s span) bool { return s.first <= position && position < s.end })
+	})
+}
+
+// chunk returns the chunk that holds a position. The caller holds the lock.
+func (l *Log) chunk(position uint64) *Chunk {
+	i := int(position/ChunkRecords - l.first/ChunkRecords)
+	for len(l.chunks) <= i {
+		l.chunks = append(l.chunks, Chunk{})
+	}
+	return &l.chunks[i]
+}
+
+func (l *Log) extend(r *api.Record, digest uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.Position < l.next.Load() {
+		return
+	}
+	l.next.Store(r.Position + 1)
+	l.chunk(r.Position).add(r.Position, digest)
+	if key, ours := l.ledger.names.Key(r.Gateway, &r.ID); ours {
+		l.ledger.logged(key, claim{r.Position, digest})
+	} else if !l.shared {
+		l.ledger.violations.Add(NeverSent, "position %d holds a write of %q, which is no gateway of this run", r.Position, r.Gateway)
+	}
+}
+
+// Reader checks one pass through the log. It is not safe for concurrent use.
+type Reader struct {
+	log   *Log
+	name  string
+	next  uint64
+	chunk Chunk
+}
+
+// Reader starts a pass at a position, which must not be past Next.
+func (l *Log) Reader(name string, from uint64) *Reader {
+	return &Reader{log: l, name: name, next: from}
+}
+
+// Next returns the position that the reader must be given next.
+func (r *Reader) Next() uint64 { return r.next }
+
+// Visit takes the next record that the reader was given.
+func (r *Reader) Visit(record *api.Record) {
+	violations := r.log.ledger.violations
+	if record.Position < r.next {
+		violations.Add(OutOfOrder, "%s got position %d after %d", r.name, record.Position, r.next-1)
+		return
+	}
+	if record.Position > r.next {
+		violations.Add(Gap, "%s got position %d after %d", r.name, record.Position, r.next-1)
+		r.chunk = Chunk{}
+	}
+	r.next = record.Position + 1
+	if record.Position < r.log.first {
+		return
+	}
+	digest := Digest(record.Gateway, &record.ID, record.Payload, record.Signature)
+	if record.Position >= r.log.Next() {
+		r.log.extend(record, digest)
+	}
+	r.chunk.add(record.Position, digest)
+	if r.next%ChunkRecords == 0 {
+		r.Flush()
+	}
+}
+
+// Flush compares the records since the last whole chunk. Call it when the
+// reader has reached the log's end.
+func (r *Reader) Flush() {
+	if r.chunk.First == 0 {
+		return
+	}
+	r.log.mu.Lock()
+	settled := *r.log.chunk(r.chunk.First)
+	r.log.mu.Unlock()
+	if r.chunk.Contradicts(settled) {
+		r.log.ledger.violations.Add(ReadersDisagree, "%s got other records at %d to %d than were read there before",
+			r.name, settled.First, settled.Last)
+	}
+	r.chunk = Chunk{}
+}
+
+// Trimmed moves the reader on to the oldest record that the log still holds.
+func (r *Reader) Trimmed(first uint64) {
+	if first <= r.next {
+		return
+	}
+	r.next, r.chunk = first, Chunk{}
+	l := r.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if next := l.next.Load(); next < first {
+		l.unread = append(l.unread, span{next, first})
+		l.next.Store(first)
+		*l.chunk(first) = Chunk{}
+	}
+}

@@ -1,0 +1,128 @@
+package load
+
+import (
+	"time"
+	"unique"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/report"
+)
+
+// firstTryWithin is how soon after its arrival a first try must be acknowledged.
+const firstTryWithin = time.Second
+
+func (s *shard) tally(g *group, at time.Duration) *report.Tally {
+	slot := report.Slot{Second: int(at / time.Second), Phase: s.schedule.Load().phase(at), Group: g.index}
+	if s.lastTally == nil || slot != s.lastSlot {
+		if s.tallies[slot] == nil {
+			s.tallies[slot] = &report.Tally{}
+		}
+		s.lastSlot, s.lastTally = slot, s.tallies[slot]
+	}
+	return s.lastTally
+}
+
+// demand is the bytes a second that a gateway offers at a time of arrival.
+func (s *shard) demand(gw *gateway, at time.Duration) uint64 {
+	schedule := s.schedule.Load()
+	rate := schedule.rates[gw.group.index][min(schedule.phase(at), len(schedule.spans)-1)]
+	return uint64(rate*gw.weight*gw.group.RecordBytes()*report.DemandUnit) + 1
+}
+
+func (s *shard) countArrival(gw *gateway, at time.Duration) {
+	s.outboxes.add(at, 1)
+	t := s.tally(gw.group, at)
+	t.Offered++
+	if !gw.forged(gw.unborn.seq) {
+		t.Demand.Add(s.demand(gw, at))
+		s.activity.Asked.Set(at)
+	}
+}
+
+func (s *shard) countAnswer(r *request, w *write, result *api.Result, now time.Duration) {
+	t := s.tally(r.group, w.due)
+	t.Attempts++
+	lag := r.signed - w.due
+	t.Lag.AddWait(lag)
+	// No machine sends a whole period's writes in the instant that they are due.
+	if lag > max(report.LateAfter, r.group.Arrivals.Every/2) {
+		t.Late++
+	}
+	if w.Purpose == check.Honest {
+		s.activity.Asked.Set(w.due)
+	}
+	if w.returning {
+		t.Returns++
+		if result.Outcome == api.Committed || result.Outcome == api.Invalid {
+			t.ReturnsAccepted++
+		}
+	}
+	switch result.Outcome {
+	case api.Committed:
+		t.Ack.AddWait(now - w.due)
+		if w.Purpose == check.Honest {
+			s.countAck(r, w, result, now)
+		}
+		return
+	case api.Refused:
+		t.Refused++
+		if result.Reason != reasonUnreachable {
+			t.Refusal.AddWait(now - w.due)
+		}
+	case api.Invalid:
+		t.Invalid++
+	default:
+		t.Unknown++
+	}
+	// The reason may point into a connection's buffer.
+	t.AddReason(unique.Make(result.Reason).Value(), 1)
+}
+
+// countAck counts a write's first acknowledgement.
+func (s *shard) countAck(r *request, w *write, result *api.Result, now time.Duration) {
+	s.activity.Acked.Set(now)
+	if !result.Duplicate {
+		s.activity.Committed(r.sent, now)
+		s.options.Observer.Acked(result.Position, s.start.Add(now))
+	}
+	if !w.Retry && now-w.arrived <= firstTryWithin {
+		t := s.tally(r.group, w.arrived)
+		t.FirstTry++
+		t.FirstTryDemand.Add(s.demand(w.gateway, w.arrived))
+	}
+	t := s.tally(r.group, now)
+	t.Settle.AddWait(now - w.arrived)
+	if now-w.due <= *r.group.Timeout {
+		t.Goodput++
+	}
+}
+
+const outboxStep = 10 * time.Millisecond
+
+// outboxes counts the writes that gateways hold, by the step in which they arrived.
+type outboxes struct {
+	total  int64
+	counts []int32
+	oldest int // no earlier step holds any
+}
+
+func (o *outboxes) add(arrived time.Duration, change int32) {
+	step := int(arrived / outboxStep)
+	for len(o.counts) <= step {
+		o.counts = append(o.counts, 0)
+	}
+	o.counts[step] += change
+	o.total += int64(change)
+	o.oldest = min(o.oldest, step)
+}
+
+func (o *outboxes) oldestAge(now time.Duration) time.Duration {
+	if o.total == 0 {
+		return 0
+	}
+	for o.counts[o.oldest] == 0 {
+		o.oldest++
+	}
+	return now - time.Duration(o.oldest)*outboxStep
+}

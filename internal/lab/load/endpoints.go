@@ -1,0 +1,55 @@
+package load
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	dialTimeout = 500 * time.Millisecond
+	// shunFor is how long gateways keep away from an endpoint after a failed dial.
+	shunFor = 250 * time.Millisecond
+)
+
+// endpoints knows which endpoints are worth trying. It is safe for concurrent use.
+type endpoints struct {
+	list    []Endpoint
+	all     []int
+	shunned []atomic.Bool
+}
+
+func newEndpoints(list []Endpoint) *endpoints {
+	e := &endpoints{list: list, all: make([]int, len(list)), shunned: make([]atomic.Bool, len(list))}
+	for i := range e.all {
+		e.all[i] = i
+	}
+	return e
+}
+
+// pick spreads turns evenly over the endpoints in via, or over all if that is
+// empty. It reports false if all are shunned.
+func (e *endpoints) pick(via []int, turn int) (endpoint int, ok bool) {
+	if len(via) == 0 {
+		via = e.all
+	}
+	// Hashed, so that a shunned endpoint's turns do not all fall to its neighbour.
+	for try := range 4 {
+		if endpoint = via[mix(uint64(4*turn+try))%uint64(len(via))]; !e.shunned[endpoint].Load() {
+			return endpoint, true
+		}
+	}
+	for _, endpoint = range via {
+		if !e.shunned[endpoint].Load() {
+			return endpoint, true
+		}
+	}
+	return 0, false
+}
+
+// shun follows a failure that took some time. A slow failure, as from a
+// machine that is cut off, costs more to repeat, so it is repeated less often.
+func (e *endpoints) shun(endpoint int, took time.Duration) {
+	if e.shunned[endpoint].CompareAndSwap(false, true) {
+		time.AfterFunc(shunFor+4*min(took, dialTimeout), func() { e.shunned[endpoint].Store(false) })
+	}
+}

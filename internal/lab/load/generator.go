@@ -1,0 +1,169 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+// Endpoint is a proxy or a validator that takes writes.
+type Endpoint struct {
+	Address string      // host:port
+	TLS     *tls.Config // nil for plain text
+}
+
+// Receipt is an acknowledged write that is to be read back.
+type Receipt struct {
+	Attempt  check.Attempt
+	Gateway  string
+	ID       api.ID
+	Endpoint int // that acknowledged it
+}
+
+// Observer hears of acknowledgements, from many goroutines. It must not block.
+type Observer interface {
+	Acked(position uint64, at time.Time)
+	ReadBack(Receipt)
+}
+
+// Options configures a Generator.
+type Options struct {
+	Population *Population
+	LogID      api.LogID
+	Endpoints  []Endpoint
+	// Connections is the most HTTP connections to hold at once.
+	Connections int
+	Ledger      *check.Ledger
+	Observer    Observer
+}
+
+// maxShards is enough for a few million writes a second, since signing and
+// I/O happen outside the shards.
+const maxShards = 4
+
+// Generator runs a Population's load. It is safe for concurrent use.
+type Generator struct {
+	options   Options
+	endpoints *endpoints
+	shards    []*shard
+	start     time.Time
+	schedule  atomic.Pointer[schedule] // changes only while every shard is locked
+}
+
+// New prepares a generator. Call Close when done with it.
+func New(options Options) (*Generator, error) {
+	s := options.Population.scenario
+	g := &Generator{options: options, endpoints: newEndpoints(options.Endpoints)}
+	g.schedule.Store(fullSchedule(s))
+	count := min(max(runtime.GOMAXPROCS(0)/2, 1), maxShards)
+	for i := range count {
+		shard := newShard(g, i, count)
+		if s.Interface == scenario.GRPC {
+			streams, err := newStreamSet(shard)
+			if err != nil {
+				g.Close()
+				return nil, err
+			}
+			shard.transport = streams
+		} else {
+			shard.transport = newPool(shard, max(options.Connections/count, 1))
+		}
+		g.shards = append(g.shards, shard)
+	}
+	return g, nil
+}
+
+// Warm opens the connections that the busiest phase should need, so that the
+// start of a rush does not measure handshakes.
+func (g *Generator) Warm() {
+	const typicalWait = 50 * time.Millisecond
+	peak := g.options.Population.scenario.PeakRequests(func(group *scenario.Group) time.Duration {
+		return max(typicalWait, group.Arrivals.Every)
+	})
+	var shards sync.WaitGroup
+	for _, shard := range g.shards {
+		shards.Go(func() { shard.transport.warm(int(peak) / g.options.Population.part.Of / len(g.shards)) })
+	}
+	shards.Wait()
+}
+
+// Start begins the first phase at a moment that may lie ahead. The channel
+// closes once the last phase has ended and every attempt has its outcome, or
+// once ctx is done.
+func (g *Generator) Start(ctx context.Context, at time.Time) <-chan struct{} {
+	g.start = at
+	var shards sync.WaitGroup
+	for _, shard := range g.shards {
+		shards.Go(func() { shard.run(ctx) })
+	}
+	done := make(chan struct{})
+	go func() {
+		shards.Wait()
+		close(done)
+	}()
+	return done
+}
+
+// Close closes the connections. The load must have ended, or never started.
+func (g *Generator) Close() {
+	for _, shard := range g.shards {
+		shard.transport.close()
+	}
+}
+
+func (g *Generator) now() time.Duration { return time.Since(g.start) }
+
+// Phases returns when each phase runs, as things stand.
+func (g *Generator) Phases() []report.Span { return g.schedule.Load().spans }
+
+// EndPhase ends a phase that has begun, and starts the next.
+func (g *Generator) EndPhase(phase int) {
+	for _, shard := range g.shards {
+		shard.mu.Lock()
+		defer shard.mu.Unlock()
+	}
+	g.schedule.Store(g.schedule.Load().cut(phase, g.now()))
+}
+
+// Outboxes counts the writes that gateways hold, waiting or in flight, and
+// gives the age of the oldest.
+func (g *Generator) Outboxes() (writes int64, oldest time.Duration) {
+	for _, shard := range g.shards {
+		shard.mu.Lock()
+		writes += shard.outboxes.total
+		oldest = max(oldest, shard.outboxes.oldestAge(g.now()))
+		shard.mu.Unlock()
+	}
+	return writes, oldest
+}
+
+// Collect visits what was counted since the last call. A slot may come many times.
+func (g *Generator) Collect(visit func(report.Slot, *report.Tally)) {
+	for _, shard := range g.shards {
+		shard.mu.Lock()
+		tallies := shard.tallies
+		shard.tallies, shard.lastTally = map[report.Slot]*report.Tally{}, nil
+		shard.mu.Unlock()
+		for slot, tally := range tallies {
+			visit(slot, tally)
+		}
+	}
+}
+
+// Activity returns when gateways asked and were answered.
+func (g *Generator) Activity() (all report.Activity) {
+	for _, shard := range g.shards {
+		shard.mu.Lock()
+		all.Merge(&shard.activity)
+		shard.mu.Unlock()
+	}
+	return all
+}

@@ -1,0 +1,178 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+// tick is how often a shard looks for work that has come due.
+const tick = 200 * time.Microsecond
+
+// transport carries a shard's requests, and gives each back once, to the
+// shard's finish or reroute.
+type transport interface {
+	// send reports false if there is no room for the request now.
+	send(r *request) bool
+	warm(inFlight int)
+	close()
+}
+
+// shard decides what some of the gateways send and when. It does no signing
+// and no I/O, so its lock is held only briefly.
+type shard struct {
+	*Generator
+	transport transport
+	linger    time.Duration
+	turn      int // spreads requests over endpoints; only the loop touches it
+
+	mu       sync.Mutex
+	random   *rand.Rand
+	arrivals []queue[float64, *gateway]     // by group: each gateway's next mark
+	wakes    queue[time.Duration, *gateway] // when pacers allow more
+	delayed  queue[time.Duration, write]    // blind retries and resends
+	packing  queue[time.Duration, *lane]    // when part-filled requests must go
+	stirred  []*gateway                     // may have something to send
+	ready    []*request                     // for the loop to hand to the transport
+	spare    []*request
+	out      int // requests not yet finished
+
+	outboxes  outboxes
+	activity  report.Activity
+	tallies   map[report.Slot]*report.Tally
+	lastSlot  report.Slot
+	lastTally *report.Tally
+}
+
+// newShard takes every count-th gateway of the population.
+func newShard(g *Generator, index, count int) *shard {
+	p := g.options.Population
+	s := &shard{
+		Generator: g, linger: batchLinger,
+		random:   rand.New(rand.NewPCG(p.scenario.Seed, uint64(p.part.Index*count+index))),
+		arrivals: make([]queue[float64, *gateway], len(p.groups)),
+		tallies:  map[report.Slot]*report.Tally{},
+	}
+	// A stream is shared, so a message packs whatever a group has due together.
+	var groupLanes []lane
+	if p.scenario.Interface == scenario.GRPC {
+		groupLanes, s.linger = make([]lane, len(p.groups)), 0
+	}
+	for i := index; i < len(p.identities); i += count {
+		gw := &gateway{identity: &p.identities[i], wake: never}
+		gw.lane = &gw.ownLane
+		if groupLanes != nil {
+			gw.lane = &groupLanes[gw.group.index]
+		}
+		gw.unborn.mark = gw.gap(0)
+		gw.unsent = gw.unborn
+		s.arrivals[gw.group.index].push(gw.unborn.mark, gw)
+	}
+	return s
+}
+
+func (s *shard) run(ctx context.Context) {
+	// Requests wait here only while the transport is full, and no longer than
+	// their timeout.
+	var waiting []*request
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		now := s.now()
+		s.step(now)
+		waiting = append(waiting, s.ready...)
+		s.ready = s.ready[:0]
+		done := s.out == 0 && now >= s.schedule.Load().end()
+		s.mu.Unlock()
+		if done {
+			return
+		}
+		handed := 0
+		for handed < len(waiting) && s.handOver(waiting[handed]) {
+			handed++
+		}
+		waiting = slices.Delete(waiting, 0, handed)
+		time.Sleep(max(tick-(s.now()-now), min(-now, 100*time.Millisecond)))
+	}
+}
+
+// handOver reports false if the request must wait for room.
+func (s *shard) handOver(r *request) bool {
+	s.turn++
+	endpoint, up := s.endpoints.pick(r.group.Via, s.turn)
+	switch {
+	case s.now() >= r.deadline:
+		s.finishAll(r, timedOut)
+	case !up:
+		s.finishAll(r, unreachable)
+	default:
+		r.endpoint = endpoint
+		return s.transport.send(r)
+	}
+	return true
+}
+
+// reroute takes back a request of which nothing was sent.
+func (s *shard) reroute(r *request) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ready = append(s.ready, r)
+}
+
+// step turns all that is due into requests.
+func (s *shard) step(now time.Duration) {
+	s.arrive(now)
+	if now < s.schedule.Load().end() {
+		for s.delayed.due(now) {
+			_, w := s.delayed.pop()
+			s.sendAgain(w)
+		}
+		for s.wakes.due(now) {
+			if at, gw := s.wakes.pop(); at == gw.wake {
+				gw.wake = never
+				s.stir(gw)
+			}
+		}
+		for _, gw := range s.stirred {
+			gw.stirred = false
+			s.pump(gw, now)
+		}
+		s.stirred = s.stirred[:0]
+	}
+	for s.packing.due(now) {
+		if at, l := s.packing.pop(); l.open != nil && l.closes == at {
+			s.dispatch(l, at)
+		}
+	}
+}
+
+// arrive puts new writes into their gateways' outboxes.
+func (s *shard) arrive(now time.Duration) {
+	schedule := s.schedule.Load()
+	for i := range s.arrivals {
+		for q := &s.arrivals[i]; len(*q) > 0; {
+			gw := (*q)[0].value
+			at := schedule.arrival(gw.group, gw.unborn.mark)
+			if at > now {
+				break
+			}
+			s.countArrival(gw, at)
+			gw.advance(&gw.unborn)
+			q.replaceFirst(gw.unborn.mark, gw)
+			if gw.wake == never {
+				s.stir(gw)
+			}
+		}
+	}
+}
+
+func (s *shard) stir(gw *gateway) {
+	if !gw.stirred {
+		gw.stirred = true
+		s.stirred = append(s.stirred, gw)
+	}
+}

@@ -1,0 +1,89 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// show formats a figure that may be missing.
+func show[T any](format string, value *T) string {
+	if value == nil {
+		return "-"
+	}
+	return fmt.Sprintf(format, *value)
+}
+
+const progressRow = "%5v  %-10.10v %9v %9v %9v %8v %10v %8v %10v\n"
+
+// ProgressHeader heads the lines of Second.Progress.
+func ProgressHeader() string {
+	return fmt.Sprintf(progressRow, "time", "phase", "offered", "goodput", "refused", "unknown", "ack p99 ms", "backlog", "outboxes")
+}
+
+// Progress is one line of a run's live output.
+func (s *Second) Progress() string {
+	return fmt.Sprintf(progressRow, fmt.Sprintf("%ds", s.Second+1), s.Phase, int(s.Offered), int(s.Goodput),
+		int(s.Refused), int(s.Unknown), show("%.1f", s.AckP99), s.Backlog, s.Outboxes)
+}
+
+// Summary writes the figures that matter most, and the verdict.
+func (r *Report) Summary(out io.Writer) error {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "phase\toffered/s\tgoodput/s\tof disk\trefused/s\tunknown/s\tack p50 ms\tack p99 ms\trefusal p99 ms\tlight first try\ton return\t")
+	for _, name := range r.phaseOrder {
+		phase := r.Phases[name]
+		r.summarizeRow(table, name, phase.Figures)
+		if len(phase.Groups) > 1 {
+			for _, group := range slices.Sorted(maps.Keys(phase.Groups)) {
+				r.summarizeRow(table, name+"/"+group, phase.Groups[group])
+			}
+		}
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+
+	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+	line("")
+	for _, f := range r.Faults {
+		line("fault       %s %s at %.1f s: longest gap %d ms", f.Do, strings.Join(f.Targets, ","), f.At, f.GapMS)
+	}
+	line("backlog     at most %d of %d; drained in %s; outboxes settled in %s",
+		r.BacklogMax, r.BacklogBound, show("%.2f s", r.Drain), show("%.1f s", r.Settle))
+	line("leadership  %d changes; longest gap %d ms; %d of %d voters current at the end",
+		r.LeaderChanges, r.LongestGapMS, r.CurrentVoters, r.Voters)
+	line("cost        worst validator %s and %s of diagnostics; CPU: validators %s, proxies %.0f s, generator %.0f s",
+		show("%.0f MiB", r.PeakRSSMiB), show("%d bytes", r.LogBytes), show("%.0f s", r.CPU), r.ProxyCPU, r.GeneratorCPU)
+	line("checked     %d acknowledged writes against a log of %d; %d read back, and %d more unavailable",
+		r.Acknowledged, r.LastPosition, r.ReadBacks, r.ReadBacksUnavailable)
+	for _, note := range r.Notes {
+		line("note        %s", note)
+	}
+	for _, violation := range r.Violations {
+		line("VIOLATION   %s", violation)
+	}
+	line("")
+	if !r.Valid {
+		line("The run is NOT VALID: its speeds say nothing about the cluster. Try a smaller --scale.")
+	}
+	if len(r.Violations) == 0 {
+		line("Every promise held.")
+	}
+	_, err := io.WriteString(out, text.String())
+	return err
+}
+
+func (r *Report) summarizeRow(table io.Writer, name string, f Figures) {
+	var ofDisk *float64
+	if r.DiskLimit != nil {
+		ofDisk = new(100 * f.Goodput / *r.DiskLimit)
+	}
+	fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%s\t%.0f\t%.0f\t%s\t%s\t%s\t%s\t%s\t\n", name, f.Offered, f.Goodput, show("%.1f%%", ofDisk),
+		f.Refused, f.Unknown, show("%.1f", f.AckP50), show("%.1f", f.AckP99), show("%.1f", f.RefusalP99),
+		show("%.4f", f.LightFirstTry), show("%.4f", f.AcceptedOnReturn))
+}

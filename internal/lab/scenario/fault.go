@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"cmp"
+	"strconv"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Fault is one thing that goes wrong. With For zero it lasts until the load ends.
+type Fault struct {
+	At    time.Duration `yaml:"at"`
+	Do    Action        `yaml:"do"`
+	Nodes []Node        `yaml:"nodes"`
+	For   time.Duration `yaml:"for"`
+
+	OneWay       bool           `yaml:"one_way"`
+	Sync         time.Duration  `yaml:"sync"`
+	MiBPerSecond float64        `yaml:"mib_per_s"`
+	CopiedAt     *time.Duration `yaml:"copied_at"`
+	InPlace      bool           `yaml:"in_place"`
+	Proxies      []int          `yaml:"proxies"`
+}
+
+// Action is a kind of fault.
+type Action string
+
+// The actions.
+const (
+	Kill            Action = "kill"
+	PowerLoss       Action = "power_loss"
+	Pause           Action = "pause"
+	Isolate         Action = "isolate"
+	SlowDisk        Action = "disk"
+	DiskFull        Action = "disk_full"
+	Wipe            Action = "wipe"
+	OldDisk         Action = "old_disk"
+	Corrupt         Action = "corrupt"
+	KillProxy       Action = "kill_proxy"
+	Restart         Action = "restart"
+	MoveLeader      Action = "move_leader"
+	AddValidator    Action = "add_validator"
+	RemoveValidator Action = "remove_validator"
+)
+
+// keys lists what an action needs and what else it takes, besides at and do.
+type keys struct{ required, optional []string }
+
+var (
+	onNodes    = keys{[]string{"nodes"}, []string{"for"}}
+	actionKeys = map[Action]keys{
+		Kill: onNodes, PowerLoss: onNodes, Pause: onNodes, DiskFull: onNodes,
+		Wipe: onNodes, Corrupt: onNodes, Restart: onNodes,
+		Isolate:         {[]string{"nodes"}, []string{"for", "one_way"}},
+		SlowDisk:        {[]string{"nodes"}, []string{"for", "sync", "mib_per_s"}},
+		OldDisk:         {[]string{"nodes", "copied_at"}, []string{"for", "in_place"}},
+		KillProxy:       {[]string{"proxies"}, []string{"for"}},
+		MoveLeader:      {nil, []string{"nodes"}},
+		AddValidator:    {},
+		RemoveValidator: {[]string{"nodes"}, nil},
+	}
+)
+
+// Node picks validators: one by its number from 1, or by one of the roles below.
+type Node int
+
+// The roles that a Node can name.
+const (
+	Leader Node = -1 - iota
+	Follower
+	All
+)
+
+var roles = map[string]Node{"leader": Leader, "follower": Follower, "all": All}
+
+// UnmarshalYAML reads a role or a number.
+func (n *Node) UnmarshalYAML(node *yaml.Node) error {
+	if role, ok := roles[node.Value]; ok {
+		*n = role
+		return nil
+	}
+	number, err := strconv.Atoi(node.Value)
+	if err != nil || number < 1 {
+		return lineError(node, "nodes: %q is not leader, follower, all or a validator's number from 1", node.Value)
+	}
+	*n = Node(number)
+	return nil
+}
+
+// Disk is the disk that a SlowDisk fault gives. What it leaves out stays as usual.
+func (f *Fault) Disk(usual Disk) Disk {
+	return Disk{Sync: cmp.Or(f.Sync, usual.Sync), MiBPerSecond: cmp.Or(f.MiBPerSecond, usual.MiBPerSecond)}
+}

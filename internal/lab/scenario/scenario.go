@@ -1,0 +1,192 @@
+// Package scenario reads the files that `weir bench` runs: a cluster, the
+// traffic sent to it and the faults that hit it.
+package scenario
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// RecordOverhead is what the disk limit assumes a record adds to its payload.
+const RecordOverhead = 90
+
+// Scenario is one file, with its defaults filled in.
+type Scenario struct {
+	Name           string    `yaml:"name"`
+	Seed           uint64    `yaml:"seed"`
+	Cluster        Cluster   `yaml:"cluster"`
+	Proxies        int       `yaml:"proxies"`
+	Proxy          string    `yaml:"proxy"`
+	Interface      Interface `yaml:"interface"`
+	Readers        int       `yaml:"readers"`
+	ReplayReaders  int       `yaml:"replay_readers"`
+	StalledReaders int       `yaml:"stalled_readers"`
+	Gateways       []Group   `yaml:"gateways"`
+	Phases         []Phase   `yaml:"phases"`
+	Faults         []Fault   `yaml:"faults"`
+}
+
+// Interface is the protocol that gateways and readers speak.
+type Interface string
+
+// The interfaces.
+const (
+	HTTP Interface = "http"
+	GRPC Interface = "grpc"
+)
+
+// Cluster describes the validators.
+type Cluster struct {
+	Validators int           `yaml:"validators"`
+	MaxBacklog int64         `yaml:"max_backlog"`
+	Signatures api.Scheme    `yaml:"signatures"`
+	Disk       Disk          `yaml:"disk"`
+	RoundTrip  time.Duration `yaml:"round_trip"`
+	RetainMiB  float64       `yaml:"retain_mib"`
+}
+
+// Disk is the model of a slow disk. The zero value is the bare disk.
+type Disk struct {
+	Sync         time.Duration `yaml:"sync"`
+	MiBPerSecond float64       `yaml:"mib_per_s"`
+}
+
+// Group is a set of like gateways. Pointers mark the keys whose default is not
+// zero; none is nil after Load.
+type Group struct {
+	Name          string         `yaml:"name"`
+	Count         *int           `yaml:"count"`
+	Share         *float64       `yaml:"share"`
+	Zipf          float64        `yaml:"zipf"`
+	Arrivals      Arrivals       `yaml:"arrivals"`
+	PayloadBytes  *Range         `yaml:"payload_bytes"`
+	Batch         *int           `yaml:"batch"`
+	IDs           IDs            `yaml:"ids"`
+	Timeout       *time.Duration `yaml:"timeout"`
+	Retry         Retry          `yaml:"retry"`
+	Resend        Resend         `yaml:"resend"`
+	Conflicts     float64        `yaml:"conflicts"`
+	BadSignatures float64        `yaml:"bad_signatures"`
+	Via           []int          `yaml:"via"`
+	ReadBack      float64        `yaml:"read_back"`
+}
+
+// IDs is how a group chooses its IDs.
+type IDs string
+
+// The kinds of ID.
+const (
+	Ordered IDs = "ordered"
+	Random  IDs = "random"
+)
+
+// Resend sends some acknowledged writes again.
+type Resend struct {
+	Fraction float64       `yaml:"fraction"`
+	After    time.Duration `yaml:"after"`
+}
+
+// Phase is a stretch of steady load.
+type Phase struct {
+	Name         string             `yaml:"name"`
+	For          time.Duration      `yaml:"for"`
+	Rate         float64            `yaml:"rate"`
+	Shares       map[string]float64 `yaml:"shares"`
+	UntilSettled bool               `yaml:"until_settled"`
+}
+
+// RecordBytes is the mean size of the group's records, as the disk limit counts it.
+func (g *Group) RecordBytes() float64 {
+	return float64(g.PayloadBytes.Min+g.PayloadBytes.Max)/2 + RecordOverhead
+}
+
+func (p *Phase) share(g *Group) float64 {
+	if share, ok := p.Shares[g.Name]; ok {
+		return share
+	}
+	return *g.Share
+}
+
+func (s *Scenario) totalShare(p *Phase) (total float64) {
+	for i := range s.Gateways {
+		total += p.share(&s.Gateways[i])
+	}
+	return total
+}
+
+// Rate is how many writes a second a group offers in a phase.
+func (s *Scenario) Rate(phase, group int) float64 {
+	p := &s.Phases[phase]
+	if p.Rate == 0 {
+		return 0
+	}
+	return p.Rate * p.share(&s.Gateways[group]) / s.totalShare(p)
+}
+
+// PeakRequests is how many full requests the busiest phase offers within a
+// window of time, which may differ between groups.
+func (s *Scenario) PeakRequests(window func(*Group) time.Duration) (peak float64) {
+	for p := range s.Phases {
+		var requests float64
+		for i := range s.Gateways {
+			g := &s.Gateways[i]
+			requests += s.Rate(p, i) / float64(*g.Batch) * window(g).Seconds()
+		}
+		peak = max(peak, requests)
+	}
+	return peak
+}
+
+// Duration is how long the phases take if none ends early.
+func (s *Scenario) Duration() (total time.Duration) {
+	for _, phase := range s.Phases {
+		total += phase.For
+	}
+	return total
+}
+
+// GatewayCount is the number of gateways in all groups.
+func (s *Scenario) GatewayCount() (total int) {
+	for i := range s.Gateways {
+		total += *s.Gateways[i].Count
+	}
+	return total
+}
+
+// DiskLimit is the disk's byte rate over the mean size of the records offered,
+// in writes a second. It is zero for a disk with no set rate.
+func (s *Scenario) DiskLimit() float64 {
+	var writes, bytes float64
+	for p, phase := range s.Phases {
+		for g := range s.Gateways {
+			n := s.Rate(p, g) * phase.For.Seconds()
+			writes += n
+			bytes += n * s.Gateways[g].RecordBytes()
+		}
+	}
+	if writes == 0 {
+		return 0
+	}
+	return s.Cluster.Disk.MiBPerSecond * (1 << 20) * writes / bytes
+}
+
+// Scaled returns a copy whose rates, gateway counts and disk rates are
+// multiplied by factor. A group keeps at least one gateway.
+func (s *Scenario) Scaled(factor float64) *Scenario {
+	c := *s
+	c.Gateways, c.Phases, c.Faults = slices.Clone(s.Gateways), slices.Clone(s.Phases), slices.Clone(s.Faults)
+	c.Cluster.Disk.MiBPerSecond *= factor
+	for i := range c.Gateways {
+		c.Gateways[i].Count = new(max(1, int(math.Round(float64(*c.Gateways[i].Count)*factor))))
+	}
+	for i := range c.Phases {
+		c.Phases[i].Rate *= factor
+	}
+	for i := range c.Faults {
+		c.Faults[i].MiBPerSecond *= factor
+	}
+	return &c
+}
