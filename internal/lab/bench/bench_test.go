@@ -1,0 +1,289 @@
+package bench_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/bench"
+	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/load"
+	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+func options(t *testing.T, text string, remote *bench.Remote) bench.Options {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bench.Options{Scenario: s, Scale: 1, Remote: remote, Progress: io.Discard, Cluster: cluster.Options{Dir: t.TempDir()}}
+}
+
+func run(t *testing.T, o bench.Options) *report.Report {
+	t.Helper()
+	r, err := bench.Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func wantClean(t *testing.T, r *report.Report) {
+	t.Helper()
+	if len(r.Violations) > 0 {
+		t.Errorf("violations: %q", r.Violations)
+	}
+	if r.Acknowledged == 0 || r.RereadRecords == 0 || r.Drain == nil {
+		t.Errorf("acknowledged %d, read %d again, drained in %v", r.Acknowledged, r.RereadRecords, r.Drain)
+	}
+}
+
+// total undoes a figure's "a second".
+func total(phase report.Phase, perSecond float64) int { return int(perSecond*phase.Seconds + 0.5) }
+
+const everyKindOfGateway = `
+name: mixed
+interface: %s
+readers: 2
+replay_readers: 1
+stalled_readers: 1
+gateways:
+  - {name: plain, count: 50, zipf: 0.9, timeout: 1m, read_back: 0.2, conflicts: 0.1, resend: {fraction: 0.2, after: 50ms}}
+  - {name: batched, count: 2, batch: 20, ids: random, timeout: 1m, arrivals: {every: 200ms}, payload_bytes: [0, 2000]}
+  - {name: blind, count: 5, timeout: 1m, retry: {after: 5ms, times: 3, double: true}, via: [1]}
+  - {name: forgers, count: 5, timeout: 1m, retry: none, bad_signatures: 1, share: 0.2}
+phases:
+  - {name: rush, for: 1s, rate: 1600}
+  - {name: after, for: 10m, rate: 0, until_settled: true}
+`
+
+func TestAnHonestClusterPasses(t *testing.T) {
+	for _, over := range []scenario.Interface{scenario.HTTP, scenario.GRPC} {
+		t.Run(string(over), func(t *testing.T) {
+			t.Parallel()
+			log := newFakeLog()
+			log.capacity = rate.NewLimiter(600, 20)
+			r := run(t, options(t, fmt.Sprintf(everyKindOfGateway, over), log.start(t)))
+			wantClean(t, r)
+			rush := r.Phases["rush"]
+			if rush.Refused == 0 || r.Settle == nil || r.ReadBacks == 0 {
+				t.Errorf("refused %v a second, settled in %v, read back %d", rush.Refused, r.Settle, r.ReadBacks)
+			}
+			if forgers := rush.Groups["forgers"]; forgers.Invalid == 0 || forgers.Goodput > 0 {
+				t.Errorf("forgers: %+v", forgers)
+			}
+			if r.Acknowledged != int64(len(log.records)) {
+				t.Errorf("%d writes acknowledged, and %d in the log", r.Acknowledged, len(log.records))
+			}
+		})
+	}
+}
+
+const steady = `
+name: steady
+readers: 3
+gateways: [{name: g, count: 20, timeout: 1m, retry: none, %s}]
+phases: [{name: load, for: 1s, rate: 300}]
+`
+
+// victim is the position at which bugs are planted.
+const victim = 7
+
+// once runs a bug in place of the write that would get the victim's position.
+func (l *fakeLog) once(bug func(w *api.Write) api.Result) {
+	l.answer = func(w *api.Write) api.Result {
+		if len(l.records) != victim-1 {
+			return l.honest(w)
+		}
+		l.answer = l.honest
+		return bug(w)
+	}
+}
+
+func isVictim(r api.Record) bool { return r.Position == victim }
+
+func TestPlantedBugsAreReported(t *testing.T) {
+	cases := []struct {
+		name, keys string
+		want       check.Kind
+		plant      func(l *fakeLog)
+	}{
+		{"lost write", "", check.LostWrite, func(l *fakeLog) {
+			l.once(func(*api.Write) api.Result { return api.Result{Outcome: api.Committed, Position: victim} })
+		}},
+		{"duplicate", "", check.Duplicate, func(l *fakeLog) {
+			l.once(func(w *api.Write) api.Result { defer l.append(w); return l.append(w) })
+		}},
+		{"committed refusal", "", check.CommittedRefusal, func(l *fakeLog) {
+			l.once(func(w *api.Write) api.Result { l.append(w); return refusal })
+		}},
+		{"changed bytes", "", check.ChangedBytes, func(l *fakeLog) {
+			l.once(func(w *api.Write) api.Result { w.Payload[0]++; return l.append(w) })
+		}},
+		{"gap", "", check.Gap, func(l *fakeLog) {
+			l.serve = func(_ int, records []api.Record) []api.Record { return slices.DeleteFunc(records, isVictim) }
+		}},
+		{"reordering", "", check.WrongPosition, func(l *fakeLog) {
+			l.once(func(w *api.Write) api.Result {
+				first := *w
+				first.Gateway, first.Payload, first.Signature = strings.Clone(w.Gateway), slices.Clone(w.Payload), slices.Clone(w.Signature)
+				l.answer = func(second *api.Write) api.Result {
+					l.answer = l.honest
+					l.append(second)
+					return l.append(&first)
+				}
+				return api.Result{Outcome: api.Committed, Position: victim}
+			})
+		}},
+		{"one validator's copy differs", "", check.ReadersDisagree, func(l *fakeLog) {
+			l.serve = func(validator int, records []api.Record) []api.Record {
+				if i := slices.IndexFunc(records, isVictim); i >= 0 && validator == 2 {
+					records[i].Payload = nil
+				}
+				return records
+			}
+		}},
+		{"changed after every reader saw it", "", check.ReadersDisagree, func(l *fakeLog) {
+			reads := map[int]int{}
+			l.serve = func(validator int, records []api.Record) []api.Record {
+				if i := slices.IndexFunc(records, isVictim); i >= 0 {
+					if reads[validator]++; reads[validator] > 1 {
+						records[i].Payload = nil
+					}
+				}
+				return records
+			}
+		}},
+		{"resend committed again", "resend: {fraction: 1}", check.BadResend, func(l *fakeLog) { l.answer = l.append }},
+		{"conflict committed", "conflicts: 1", check.BadConflict, func(l *fakeLog) { l.answer = l.append }},
+		{"own write not found", "read_back: 1", check.BadReadBack, func(l *fakeLog) {
+			l.once(func(w *api.Write) api.Result { defer clear(l.positions); return l.append(w) })
+		}},
+		{"backlog over the bound", "", check.OverBound, func(l *fakeLog) {
+			var asked atomic.Int64
+			l.backlog = func() int64 {
+				if asked.Add(1) <= 3 {
+					return fakeBound + 1
+				}
+				return 0
+			}
+		}},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			log := newFakeLog()
+			c.plant(log)
+			r := run(t, options(t, fmt.Sprintf(steady, c.keys), log.start(t)))
+			if !slices.ContainsFunc(r.Violations, func(v string) bool { return strings.HasPrefix(v, string(c.want)) }) {
+				t.Errorf("want %s, got %q", c.want, r.Violations)
+			}
+		})
+	}
+}
+
+func TestAWriteInDoubtIsRetriedUnderItsID(t *testing.T) {
+	t.Parallel()
+	log := newFakeLog()
+	log.once(func(w *api.Write) api.Result {
+		log.append(w)
+		return api.Result{Outcome: api.Unknown, Reason: api.LeaderLost}
+	})
+	r := run(t, options(t, `
+name: doubt
+gateways: [{name: g, timeout: 1m}]
+phases: [{name: load, for: 500ms, rate: 100}, {for: 2s}]`, log.start(t)))
+	wantClean(t, r)
+	phase := r.Phases["load"]
+	if offered := total(phase, phase.Offered); total(phase, phase.Unknown) != 1 || len(log.records) != offered || r.Acknowledged != int64(offered) {
+		t.Errorf("offered %d, with %d in the log and %d acknowledged: %+v", offered, len(log.records), r.Acknowledged, phase)
+	}
+}
+
+func TestADeadEndpointCostsNoWrite(t *testing.T) {
+	t.Parallel()
+	// A socket that is connected holds its port, and accepts nobody on it.
+	remote := newFakeLog().start(t)
+	held, err := net.Dial("tcp", remote.GRPC[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer held.Close()
+	remote.Endpoints = []string{"http://" + held.LocalAddr().String(), remote.Config.Endpoints[0]}
+	r := run(t, options(t, fmt.Sprintf(steady, ""), remote))
+	wantClean(t, r)
+	if phase := r.Phases["load"]; phase.Refused > 0 || phase.Unknown > 0 {
+		t.Errorf("failures: %v", phase.Reasons)
+	}
+}
+
+func TestPartsAddUpToTheWhole(t *testing.T) {
+	t.Parallel()
+	text := fmt.Sprintf(steady, "zipf: 1")
+	whole := run(t, options(t, text, newFakeLog().start(t)))
+
+	log := newFakeLog()
+	remote := log.start(t)
+	remote.StartAt = time.Now().Add(5 * time.Second)
+	parts := make([]*report.Run, 3)
+	var machines sync.WaitGroup
+	for i := range parts {
+		share := *remote
+		share.Part = load.Part{Index: i, Of: len(parts)}
+		o, path := options(t, text, &share), filepath.Join(t.TempDir(), "part.json")
+		machines.Go(func() {
+			r, err := bench.Run(t.Context(), o)
+			if err == nil {
+				err = r.WriteFile(path)
+			}
+			if err == nil {
+				parts[i], err = report.ReadPart(path)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if machines.Wait(); t.Failed() {
+		return
+	}
+	merged, err := report.Merge(parts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := report.Build(merged)
+	wantClean(t, r)
+	if got, want := r.Phases["load"].Offered, whole.Phases["load"].Offered; got != want || r.Acknowledged != int64(len(log.records)) {
+		t.Errorf("parts offered %v a second, and the whole %v; %d of %d acknowledged", got, want, r.Acknowledged, len(log.records))
+	}
+}
+
+func TestAnInterruptedRunCleansUp(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	log := newFakeLog()
+	log.once(func(w *api.Write) api.Result { cancel(); return log.append(w) })
+	o := options(t, "{name: long, gateways: [{}], phases: [{for: 1h, rate: 100}]}", log.start(t))
+	if _, err := bench.Run(ctx, o); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	if left, err := os.ReadDir(o.Cluster.Dir); err != nil || len(left) > 0 {
+		t.Errorf("left behind %v, %v", left, err)
+	}
+}
