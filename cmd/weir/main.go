@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a cluster",
 		newDevCommand(),
 		newInitCommand(),
+		newServeCommand(),
 		newCertsCommand(),
 		newFoundCommand(),
 	// one command a line

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/pki"
+	"github.com/weirlog/weir/internal/server"
+)
+
+func newServeCommand() *cobra.Command {
+	var path, format string
+	var check bool
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one validator",
+		Long: `Run one validator, logging to standard error, until SIGTERM or Ctrl-C stops it
+gracefully. With an empty data folder it joins its peers, or waits for "weir found".`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg, err := config.Load(path)
+			if err != nil {
+				return cli.Usage(err)
+			}
+			log, err := newLogger(cmd.ErrOrStderr(), format, cfg)
+			if err := cmp.Or(err, pki.Check(cfg)); err != nil {
+				return cli.Usage(err)
+			}
+			if check {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s and its certificates are in order\n", path)
+				return nil
+			}
+			slog.SetDefault(log)
+			go pki.WarnOfExpiry(cmd.Context(), log, cfg)
+			return server.Run(cmd.Context(), cfg, log)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&path, "config", layout.ConfigFile, "the validator's configuration `file`")
+	flags.StringVar(&format, "log-format", "text", "text or json")
+	flags.BoolVar(&check, "check", false, "check the configuration and the certificates, and exit")
+	return cmd
+}
+
+func newLogger(w io.Writer, format string, cfg *config.Validator) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: cfg.Level()}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is text or json, not %q", format)
+}

@@ -1,0 +1,56 @@
+package flow
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// typicalWrite turns the laws' counts of writes into bytes.
+	typicalWrite = 250.0
+	minFairRate  = 0.1 * typicalWrite
+
+	targetFullness = 0.7 // leaves room for light gateways at the top of each commit cycle
+	starvedPenalty = 12
+	// patience slows the controller when gateways write rarely, since a change
+	// then takes several of their writes to show. Halving it makes the rate swing.
+	patience = 4 * typicalWrite
+)
+
+// FairRate steers the byte rate that each gateway may have, so that the window
+// is nearly full but a write that is within its share always finds credit.
+type FairRate struct {
+	rate            float64 // zero while nobody is limited
+	fullness        float64
+	wanted, starved float64
+}
+
+// Rate is in bytes a second for a gateway of weight 1. Zero is no limit.
+func (f *FairRate) Rate() float64 { return f.rate }
+
+// Report adds an ingress's demand, and the part of it that found no credit.
+func (f *FairRate) Report(wanted, starved int64) {
+	f.wanted += float64(wanted)
+	f.starved += float64(starved)
+}
+
+// Skip forgets the reports so far. A stall says nothing about fair shares.
+func (f *FairRate) Skip() { f.wanted, f.starved = 0, 0 }
+
+// Steer takes one step. fullness is how full the ingresses' shares are, and
+// capacity is the byte rate that the window stands for.
+func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity float64) {
+	f.fullness += (fullness - f.fullness) * min(1, float64(step)/float64(horizon))
+	excess := targetFullness/max(f.fullness, 0.1) - 1 - starvedPenalty*f.starved/max(f.wanted, 1)
+	f.Skip()
+
+	top := 2 * capacity
+	rate := f.rate
+	if rate == 0 {
+		rate = top
+	}
+	lag := 2*horizon.Seconds() + patience/rate
+	if f.rate = max(rate*math.Exp(excess*step.Seconds()/lag), minFairRate); f.rate >= top {
+		f.rate = 0
+	}
+}

@@ -1,0 +1,128 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	burstBytes    = 8 * typicalWrite
+	longestQueue  = 2 * time.Second // of gateways told to come back for credit
+	longestHint   = time.Minute
+	gradingFactor = 4 // buckets shrink once less than a quarter of the credit is free
+)
+
+// Gate applies the fair rate at one ingress. Each gateway has a leaky bucket,
+// filled by its commits anywhere in the cluster and by its writes in flight
+// here. All buckets leak by one virtual clock, so idle ones cost nothing.
+// Amounts are bytes divided by the gateway's weight.
+type Gate struct {
+	random  *rand.Rand
+	rate    float64
+	horizon time.Duration
+
+	clock   float64
+	clockAt time.Time
+	buckets []bucket // by gateway number
+
+	lastReturn time.Time
+}
+
+type bucket struct {
+	emptyAt  float64 // on the virtual clock
+	inFlight float32
+	last     float32 // the latest charge, which may exceed the depth
+}
+
+// NewGate returns a gate that limits nobody.
+func NewGate(random *rand.Rand) *Gate { return &Gate{random: random, horizon: DefaultTarget} }
+
+// Set takes the leader's latest figures.
+func (g *Gate) Set(now time.Time, fairRate float64, horizon time.Duration) {
+	g.Advance(now)
+	g.rate, g.horizon = fairRate, horizon
+}
+
+// Advance leaks the buckets up to now.
+func (g *Gate) Advance(now time.Time) {
+	if elapsed := now.Sub(g.clockAt); elapsed > 0 {
+		g.clock += g.rate * elapsed.Seconds()
+		g.clockAt = now
+	}
+}
+
+// Limiting reports whether any gateway is being held to a share.
+func (g *Gate) Limiting() bool { return g.rate > 0 }
+
+func (g *Gate) depth() float64 { return burstBytes + g.rate*g.horizon.Seconds() }
+
+func (g *Gate) bucket(gateway uint32) *bucket {
+	if missing := int(gateway) + 1 - len(g.buckets); missing > 0 {
+		g.buckets = append(g.buckets, make([]bucket, missing)...)
+	}
+	return &g.buckets[gateway]
+}
+
+func (g *Gate) level(gateway uint32) float64 {
+	b := g.bucket(gateway)
+	// A debt run up at a high fair rate must not take hours to repay at a low one.
+	b.emptyAt = clamp(b.emptyAt, g.clock, g.clock+2*g.depth()+float64(b.last))
+	return b.emptyAt - g.clock + float64(b.inFlight)
+}
+
+// Passes reports whether a gateway is within its share, counting ahead as
+// already taken. free is the unused fraction of the ingress's credit: the less
+// there is, the lighter a gateway must be to get it.
+func (g *Gate) Passes(gateway uint32, ahead, free float64) bool {
+	return !g.Limiting() || g.level(gateway)+ahead <= g.depth()*clamp(gradingFactor*free, 0, 1)
+}
+
+// Hold counts a write as in flight here, until Release.
+func (g *Gate) Hold(gateway uint32, amount float32) { g.bucket(gateway).inFlight += amount }
+
+// Release undoes Hold.
+func (g *Gate) Release(gateway uint32, amount float32) {
+	b := g.bucket(gateway)
+	if b.inFlight -= amount; b.inFlight < amount/64 { // rounding must not build up
+		b.inFlight = 0
+	}
+}
+
+// Charge fills a gateway's bucket.
+func (g *Gate) Charge(gateway uint32, amount float32) {
+	if g.Limiting() {
+		b := g.bucket(gateway)
+		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
+		b.last = amount
+	}
+}
+
+// Pace is how many writes of this amount a gateway may send in a second.
+// Zero is no limit.
+func (g *Gate) Pace(amount float32) float64 { return g.rate / float64(amount) }
+
+// Wait is how long a refused gateway should stay away: until its bucket is
+// three quarters empty, and a little more so that gateways do not return together.
+func (g *Gate) Wait(gateway uint32) time.Duration {
+	spread, drain := g.horizon.Seconds(), 0.0
+	if g.Limiting() {
+		drain = max(0, g.level(gateway)-g.depth()/4) / g.rate
+		spread += typicalWrite / g.rate
+	}
+	return min(time.Duration((drain+g.random.Float64()*spread)*float64(time.Second)), longestHint)
+}
+
+// WaitForCredit is Wait for a gateway that was within its share but found no
+// credit. After a burst there are many, so each gets its own time to return,
+// spaced at the rate that the ingress's share can take.
+func (g *Gate) WaitForCredit(now time.Time, gateway uint32, bytes int, share float64) time.Duration {
+	spacing := time.Duration(float64(g.horizon) * min(float64(bytes)/max(share, 1), 1))
+	queue := min(max(g.lastReturn.Sub(now), 0)+spacing, longestQueue)
+	g.lastReturn = now.Add(queue)
+	return max(g.Wait(gateway), queue)
+}
+
+// Jitter spreads a fixed wait over half to one and a half times its length.
+func (g *Gate) Jitter(wait time.Duration) time.Duration {
+	return time.Duration(float64(wait) * (0.5 + g.random.Float64()))
+}

@@ -1,0 +1,128 @@
+// Package flow holds the laws of flow control: the window that follows the
+// commit rate, its split among the validators, the fair rate, and the gate and
+// hints that apply that rate to gateways. It is pure logic, fed with commits,
+// demand and the time, and knows nothing of disks or of a configured capacity.
+package flow
+
+import "time"
+
+const (
+	// DefaultTarget is how much work the window holds, in time, beyond what the
+	// round trip and the fixed cost of a sync require.
+	DefaultTarget = 70 * time.Millisecond
+
+	minWindow   = 32 << 10
+	startWindow = 1 << 20
+
+	baseMultiple   = 4  // an acknowledgement spans two round trips and up to two syncs
+	periodHorizons = 40 // the base delay is measured again after this many horizons
+	slackRate      = 0.8
+)
+
+// Window is the leader's limit on admitted but uncommitted bytes. It moves
+// toward what the cluster commits in one horizon.
+type Window struct {
+	target time.Duration
+	size   float64
+
+	// The least commit delay in this period and the last. Group commit makes
+	// every delay grow with the window, so only a probe of an empty pipeline
+	// shows the true floor.
+	least, leastBefore time.Duration
+	periodStart        time.Time
+
+	round round
+	delay time.Duration // the mean of the last round
+
+	// While the cluster gives slack, size is frozen and scale steers the commit
+	// rate to slackRate of what size stands for.
+	slack bool
+	scale float64
+}
+
+// round measures the commit rate over time in which there was work to commit.
+type round struct {
+	start     time.Time
+	busy      time.Duration
+	bytes     float64
+	byteDelay float64 // the sum of bytes times seconds of delay
+}
+
+// NewWindow starts from the delay of the leader's first, empty entry.
+func NewWindow(now time.Time, target, firstDelay time.Duration) *Window {
+	w := &Window{
+		target: target, scale: 1,
+		least: firstDelay, leastBefore: firstDelay, periodStart: now,
+		round: round{start: now},
+	}
+	w.size = startWindow
+	return w
+}
+
+// Size is the window in bytes.
+func (w *Window) Size() float64 { return max(w.size*w.scale, minWindow) }
+
+// Horizon is how long the window lasts at the commit rate.
+func (w *Window) Horizon() time.Duration {
+	return w.target + baseMultiple*min(w.least, w.leastBefore)
+}
+
+// Delay is the recent mean time from proposal to commit.
+func (w *Window) Delay() time.Duration { return w.delay }
+
+// Slack reports whether the window is holding back.
+func (w *Window) Slack() bool { return w.slack }
+
+// SetSlack gives up part of the commit rate, or takes it back.
+func (w *Window) SetSlack(slack bool) {
+	if w.slack = slack; !slack {
+		w.scale = 1
+	}
+}
+
+// StartProbe reports whether it is time to measure an empty pipeline, and if
+// so begins a new period.
+func (w *Window) StartProbe(now time.Time) bool {
+	if now.Sub(w.periodStart) < min(periodHorizons*w.Horizon(), 10*time.Second) {
+		return false
+	}
+	w.periodStart = now
+	return true
+}
+
+// Probed records the delay of a probe.
+func (w *Window) Probed(delay time.Duration) { w.leastBefore, w.least = w.least, delay }
+
+// Commit records an entry that was proposed at one time and committed at
+// another. busy is how long the log has had uncommitted entries since the last
+// call.
+func (w *Window) Commit(proposed, now time.Time, busy time.Duration, bytes int) {
+	delay := now.Sub(proposed)
+	w.least = min(w.least, delay)
+	w.round.busy += busy
+	w.round.bytes += float64(bytes)
+	w.round.byteDelay += float64(bytes) * delay.Seconds()
+}
+
+// Adjust ends the round if it is long enough and has seen its own effect: an
+// entry proposed in it has committed. It is called after a group of commits,
+// with the time at which the last of them was proposed.
+func (w *Window) Adjust(now, lastProposed time.Time, limit float64) {
+	horizon := w.Horizon()
+	if w.round.busy < horizon || w.round.bytes == 0 || lastProposed.Before(w.round.start) {
+		return
+	}
+	want := w.round.bytes / w.round.busy.Seconds() * horizon.Seconds()
+	w.delay = time.Duration(w.round.byteDelay / w.round.bytes * float64(time.Second))
+	w.round = round{start: now}
+
+	switch {
+	case w.slack && w.delay < horizon:
+		w.scale = clamp(w.scale*clamp(slackRate*w.size/want, 0.7, 1.3), minWindow/w.size, 1)
+	case want > w.size || w.delay > horizon/2:
+		// A low rate with a short delay is low demand, and says nothing of capacity.
+		w.size = clamp(w.size+(want-w.size)/2, minWindow, limit)
+	}
+}
+
+func clamp(x, lo, hi float64) float64 { return max(lo, min(x, hi)) }

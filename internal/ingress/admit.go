@@ -1,0 +1,209 @@
+package ingress
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/state"
+)
+
+const (
+	// WriteTimeout is the longest that a write waits for its answer. It is well
+	// under a proxy's usual timeout.
+	WriteTimeout = 5 * time.Second
+
+	outageWait  = 150 * time.Millisecond // about one election
+	noSpaceWait = 2 * time.Second
+)
+
+// candidate is a write that nothing has yet ruled out.
+type candidate struct {
+	at      int // its place in the request
+	gateway *state.Gateway
+	record  record.Record
+	size    int
+}
+
+// scratch is the working memory of one Submit.
+type scratch struct {
+	candidates []candidate
+	signed     []byte
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+// Submit is service.Service's. Admission is tried twice: before the signature
+// check, so that a refusal is cheap, and after it, so that an unverified write
+// holds no credit and charges no gateway.
+func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func()) {
+	s := scratchPool.Get().(*scratch)
+	clear(results)
+	in.identify(s, writes, results)
+	identified := len(s.candidates)
+
+	in.mu.Lock()
+	in.screen(s, results)
+	waiting := false
+	if len(s.candidates) > 0 {
+		in.mu.Unlock()
+		in.verify(s, results)
+		in.mu.Lock()
+		waiting = in.accept(s, results, done)
+	}
+	in.tally.countFailures(results)
+	in.mu.Unlock()
+
+	clear(s.candidates[:identified])
+	s.candidates = s.candidates[:0]
+	scratchPool.Put(s)
+	if !waiting {
+		done()
+	}
+}
+
+// identify checks each write's form and finds its gateway and key.
+func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
+	refreshed, current := false, false
+	for i := range writes {
+		w := &writes[i]
+		if !wellFormed(w, &results[i]) {
+			continue
+		}
+		version := max(w.KeyVersion, 1)
+		g := in.State.Gateways.ByName(w.Gateway)
+		if (g == nil || g.Key(version) == nil) && !refreshed {
+			refreshed, current = true, in.Refresh()
+			g = in.State.Gateways.ByName(w.Gateway)
+		}
+		switch {
+		case g != nil && g.Key(version) != nil:
+			r := record.Record{
+				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version,
+				Signature: w.Signature, Payload: w.Payload,
+			}
+			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size()})
+		case !current:
+			results[i] = refusal(api.CatchingUp, outageWait, 0)
+		case g == nil:
+			results[i] = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered")
+		default:
+			results[i] = invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions()))
+		}
+	}
+}
+
+func wellFormed(w *api.Write, result *api.Result) bool {
+	switch {
+	case !api.ValidName(w.Gateway):
+		*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
+	case w.ID == api.ID{}:
+		*result = invalid(api.Malformed, "id", "must be a UUID other than all zeros")
+	case len(w.Payload) > api.MaxPayloadBytes:
+		*result = invalid(api.TooLarge, "payload", fmt.Sprintf("is %d bytes, and the limit is %d", len(w.Payload), api.MaxPayloadBytes))
+	case len(w.Signature) == 0:
+		*result = invalid(api.BadSignature, "signature", "is missing")
+	case len(w.Signature) != api.SignatureBytes:
+		*result = invalid(api.BadSignature, "signature", fmt.Sprintf("is %d bytes, and must be %d", len(w.Signature), api.SignatureBytes))
+	default:
+		return true
+	}
+	return false
+}
+
+// screen refuses the candidates that would not be admitted now.
+func (in *Ingress) screen(s *scratch, results []api.Result) {
+	now := in.Now()
+	in.gate.Advance(now)
+	var ahead amount
+	var ownAhead float64 // of the present run of one gateway's writes
+	kept := s.candidates[:0]
+	for _, c := range s.candidates {
+		if len(kept) > 0 && kept[len(kept)-1].gateway != c.gateway {
+			ownAhead = 0
+		}
+		if in.admits(now, &c, ahead, ownAhead, results) {
+			kept = append(kept, c)
+			ahead = ahead.plus(amount{1, int64(c.size)})
+			ownAhead += float64(weighted(c.size, c.gateway))
+		}
+	}
+	s.candidates = kept
+}
+
+// admits applies the session, the fair share, the credit and the ceiling to one
+// write, and fills in its refusal if it fails any.
+func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead float64, results []api.Result) bool {
+	session, number := in.session, c.gateway.Number
+	var reason api.Reason
+	var wait time.Duration
+	switch {
+	case session == nil || in.draining:
+		reason, wait = in.closedReason, in.gate.Jitter(outageWait)
+	case session.grant.Stop == string(api.NoSpace):
+		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
+	case session.grant.Stop != "":
+		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(outageWait)
+	case !in.gate.Passes(number, ownAhead, session.free(ahead)):
+		reason, wait = api.OverShare, in.gate.Wait(number)
+	case !session.fits(ahead, c.size):
+		session.wanted += int64(c.size)
+		session.starved += int64(c.size)
+		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))
+	default:
+		return true
+	}
+	results[c.at] = refusal(reason, wait, in.gate.Pace(weighted(c.size, c.gateway)))
+	in.tally.refused.note(number)
+	return false
+}
+
+func (in *Ingress) verify(s *scratch, results []api.Result) {
+	cluster := in.State.Cluster()
+	log, scheme := api.LogID(cluster.LogId), api.Scheme(cluster.Signatures)
+	kept := s.candidates[:0]
+	for _, c := range s.candidates {
+		s.signed = api.AppendSigned(s.signed[:0], log, c.gateway.Name, c.record.ID, c.record.Payload)
+		if api.Verify(scheme, c.gateway.Key(c.record.KeyVersion), s.signed, c.record.Signature) {
+			kept = append(kept, c)
+			continue
+		}
+		results[c.at] = invalid(api.BadSignature, "signature",
+			"does not match this log's identity, the gateway, the ID and the payload under that key version")
+	}
+	s.candidates = kept
+}
+
+// accept takes credit for the candidates that still fit, and reports whether any did.
+func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
+	now := in.Now()
+	var r *request
+	for i := range s.candidates {
+		c := &s.candidates[i]
+		if !in.admits(now, c, amount{}, 0, results) {
+			continue
+		}
+		if r == nil {
+			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
+		}
+		r.unanswered++
+		charge := weighted(c.size, c.gateway)
+		in.gate.Hold(c.gateway.Number, charge)
+		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: charge}) {
+			in.Wake()
+		}
+		in.tally.accepted++
+		in.tally.peak = max(in.tally.peak, in.session.backlog().writes)
+	}
+	return r != nil
+}
+
+func refusal(reason api.Reason, wait time.Duration, pace float64) api.Result {
+	return api.Result{Outcome: api.Refused, Reason: reason, RetryAfterMS: wait.Milliseconds() + 1, Pace: pace}
+}
+
+func invalid(reason api.Reason, field, message string) api.Result {
+	return api.Result{Outcome: api.Invalid, Reason: reason, Field: field, Message: message}
+}

@@ -1,0 +1,132 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+const (
+	// A batch goes at once when it is this large, or when nothing is in flight.
+	// Otherwise it gathers for linger, which keeps the leader's message rate down.
+	fullBatch = 256 << 10
+	linger    = 500 * time.Microsecond
+
+	busyReport = 10 * time.Millisecond
+	idleReport = 50 * time.Millisecond
+)
+
+// session is the ingress's end of its one session with the leader. Its credit
+// dies with it.
+type session struct {
+	id     uint64
+	leader Leader
+	grant  *wire.Grant // the latest
+	heard  time.Time
+
+	// slots holds write number first and those after it. The first forwarded of
+	// them have gone to the leader; the rest are in unsent.
+	slots     []slot
+	first     uint64
+	forwarded int
+	unsent    []batch
+	expired   uint64 // the writes before this number need no timeout
+	held      amount // accepted, and not sealed
+
+	sentAt          time.Time
+	wanted, starved int64 // bytes, since the last report
+}
+
+// slot is an accepted write.
+type slot struct {
+	request *request // nil once answered, which a timeout does without sealing
+	at      int32
+	gateway uint32
+	size    int32
+	charge  float32
+	sealed  bool
+}
+
+type batch struct {
+	records []byte
+	count   int
+}
+
+// backlog is what counts against the validator's ceiling.
+func (s *session) backlog() amount { return s.held.plus(amountOf(s.grant.Carried)) }
+
+// fits reports whether one more write may be accepted after those ahead. The
+// ceiling is exact. Credit may be passed by one write, so that the largest fits
+// the smallest window.
+func (s *session) fits(ahead amount, size int) bool {
+	after := s.backlog().plus(ahead).plus(amount{1, int64(size)})
+	ceiling := amountOf(s.grant.Ceiling)
+	return s.held.bytes+ahead.bytes < s.grant.CreditBytes && after.writes <= ceiling.writes && after.bytes <= ceiling.bytes
+}
+
+// used is how full the tightest of the limits is, counting those ahead.
+func (s *session) used(ahead amount, creditBytes int64) float64 {
+	backlog, ceiling := s.backlog().plus(ahead), amountOf(s.grant.Ceiling)
+	return min(1, max(
+		float64(s.held.bytes+ahead.bytes)/float64(max(creditBytes, 1)),
+		float64(backlog.writes)/float64(max(ceiling.writes, 1)),
+		float64(backlog.bytes)/float64(max(ceiling.bytes, 1))))
+}
+
+func (s *session) free(ahead amount) float64 { return 1 - s.used(ahead, s.grant.CreditBytes) }
+
+// take accepts a write, and reports whether the loop has something new to do.
+func (s *session) take(r *record.Record, accepted slot) (wake bool) {
+	if n := len(s.unsent); n == 0 || len(s.unsent[n-1].records) >= fullBatch {
+		s.unsent = append(s.unsent, batch{})
+		wake = true
+	}
+	open := &s.unsent[len(s.unsent)-1]
+	open.records = r.Append(open.records)
+	open.count++
+	s.slots = append(s.slots, accepted)
+	s.held = s.held.plus(amount{1, int64(accepted.size)})
+	s.wanted += int64(accepted.size)
+	return wake
+}
+
+// sendAt is when the next Forward is due.
+func (s *session) sendAt() time.Time {
+	switch {
+	case len(s.unsent) > 1 || len(s.unsent) == 1 && s.forwarded == 0:
+		return s.sentAt
+	case len(s.unsent) == 1:
+		return s.sentAt.Add(linger)
+	case s.wanted > 0 || s.held.writes > 0:
+		return s.sentAt.Add(busyReport)
+	}
+	return s.sentAt.Add(idleReport)
+}
+
+// forward returns the oldest unsent batch, if any, with a report.
+func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
+	var next batch
+	if len(s.unsent) > 0 {
+		next, s.unsent[0] = s.unsent[0], batch{}
+		s.unsent = s.unsent[1:]
+	}
+	message = &wire.Forward{
+		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
+		GrantSeen: s.grant.Number, WantedBytes: s.wanted, StarvedBytes: s.starved,
+		Held:     &wire.Amount{Writes: s.held.writes, Bytes: s.held.bytes},
+		Fullness: float32(s.used(amount{}, s.grant.ShareBytes)),
+	}
+	s.forwarded += next.count
+	s.sentAt, s.wanted, s.starved = now, 0, 0
+	return message, next.count
+}
+
+// forget drops the sealed slots at the front.
+func (s *session) forget() {
+	sealed := 0
+	for sealed < s.forwarded && s.slots[sealed].sealed {
+		sealed++
+	}
+	s.slots, s.first, s.forwarded = s.slots[sealed:], s.first+uint64(sealed), s.forwarded-sealed
+}

@@ -1,0 +1,105 @@
+package ingress
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// tally counts outcomes, since none is ever logged.
+type tally struct {
+	accepted, forwarded, committed, duplicates, sessions uint64
+
+	peak    int64
+	failed  map[api.Reason]uint64
+	refused mostRefused
+}
+
+func (t *tally) count(r *api.Result) {
+	switch {
+	case r.Duplicate:
+		t.duplicates++
+	case r.Outcome == api.Committed:
+		t.committed++
+	default:
+		t.failed[r.Reason]++
+	}
+}
+
+// countFailures counts the results of a request that are known so far.
+func (t *tally) countFailures(results []api.Result) {
+	for i := range results {
+		if results[i].Outcome != "" {
+			t.count(&results[i])
+		}
+	}
+}
+
+const (
+	refusedPeriod = 2 * time.Second
+	refusedShown  = 10
+)
+
+// mostRefused finds the gateways refused most, in fixed memory. Each cell keeps
+// the gateway that has a majority of the refusals hashed to it.
+type mostRefused struct {
+	cells [512]refusedCell
+	since time.Time
+	last  []refusedCell // the top of the last period
+}
+
+type refusedCell struct{ gateway, lead, count uint32 }
+
+func (m *mostRefused) note(gateway uint32) {
+	switch cell := &m.cells[gateway%uint32(len(m.cells))]; {
+	case cell.gateway == gateway:
+		cell.lead++
+		cell.count++
+	case cell.lead > 0:
+		cell.lead--
+	default:
+		*cell = refusedCell{gateway, 1, 1}
+	}
+}
+
+func (m *mostRefused) age(now time.Time) {
+	if now.Sub(m.since) < refusedPeriod {
+		return
+	}
+	top := slices.DeleteFunc(slices.Clone(m.cells[:]), func(c refusedCell) bool { return c.count == 0 })
+	slices.SortFunc(top, func(a, b refusedCell) int { return cmp.Compare(b.count, a.count) })
+	*m = mostRefused{since: now, last: top[:min(len(top), refusedShown)]}
+}
+
+// Status reports on this ingress, and on the cluster as the leader last told it.
+func (in *Ingress) Status() (api.IngressStatus, api.FlowStatus) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	t := &in.tally
+	status := api.IngressStatus{
+		Unresolved: in.unresolved.writes, BacklogPeak: t.peak, Sessions: t.sessions,
+		Accepted: t.accepted, Forwarded: t.forwarded, Committed: t.committed, Duplicates: t.duplicates,
+		Failed: maps.Clone(t.failed),
+	}
+	for _, cell := range t.refused.last {
+		status.MostRefused = append(status.MostRefused, api.RefusedGateway{
+			Name: in.State.Gateways.ByNumber(cell.gateway).Name, PerSecond: float64(cell.count) / refusedPeriod.Seconds(),
+		})
+	}
+	s := in.session
+	if s == nil {
+		return status, api.FlowStatus{}
+	}
+	grant, backlog := s.grant, s.backlog()
+	status.Backlog, status.BacklogBytes = backlog.writes, backlog.bytes
+	status.Ceiling, status.CeilingBytes = grant.Ceiling.GetWrites(), grant.Ceiling.GetBytes()
+	status.CreditBytes = max(grant.CreditBytes-s.held.bytes, 0)
+	return status, api.FlowStatus{
+		OverCapacity: grant.FairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: grant.FairRate,
+		CommitsPerSecond: float64(grant.CommitRate), CommitDelayMS: float64(grant.CommitDelayMicros) / 1000,
+		Backlog: grant.Backlog.GetWrites(), BacklogBytes: grant.Backlog.GetBytes(), Slack: grant.Slack,
+	}
+}

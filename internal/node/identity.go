@@ -1,0 +1,153 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/logstore"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+const (
+	localFormat    = 1
+	saveNotesEvery = time.Second
+	// stragglerWait is how long a starting validator waits for the notes of the
+	// peers beyond a majority.
+	stragglerWait = 300 * time.Millisecond
+)
+
+// identity is the life of the Raft ID. An ID belongs to one life of one folder:
+// a validator that may have forgotten something takes a new one, and joins as a
+// learner.
+type identity struct {
+	// minted is set if the ID was made in this run. Only such an ID may join, since
+	// an older one that the roster lacks may have voted before it was replaced.
+	minted  bool
+	wantsIn bool
+	// checked is set once notes have been compared with a majority.
+	checked    bool
+	majorityAt time.Time
+	savedAt    time.Time
+	// asideKept is set while files that the log store set aside may exist.
+	asideKept bool
+}
+
+func (n *Node) loadIdentity(found logstore.Recovery) error {
+	var local wire.Local
+	if err := proto.Unmarshal(found.State.Local, &local); err != nil {
+		return fmt.Errorf("reading this validator's identity: %w", err)
+	}
+	if local.Format > localFormat {
+		return fmt.Errorf("the data folder has format %d, and this release reads format %d", local.Format, localFormat)
+	}
+	if local.Name != "" && local.Name != n.options.Name && found.Suspect == "" {
+		return fmt.Errorf("the data folder belongs to %s, not to %s", local.Name, n.options.Name)
+	}
+	n.peers.Notes.Restore(local.Notes)
+	n.peers.Self.RaftID, n.identity.asideKept = local.RaftId, true
+	switch {
+	case found.Suspect != "":
+		n.options.Log.Warn("retiring this validator's Raft ID; it will rejoin as a learner", "why", found.Suspect)
+		n.mint(true, math.MaxUint64)
+	case local.RaftId == 0:
+		n.mint(false, math.MaxUint64)
+	}
+	return nil
+}
+
+func (n *Node) local(id uint64) []byte {
+	local, err := proto.Marshal(&wire.Local{Format: localFormat, Name: n.options.Name, RaftId: id, Notes: n.peers.Notes.All()})
+	if err != nil {
+		n.fail(err)
+	}
+	n.peers.Notes.Changed = false
+	return local
+}
+
+func (n *Node) retire(why string) { n.retireKeeping(why, math.MaxUint64) }
+
+// retireKeeping gives up the Raft ID, and treats no entry after an index as committed.
+func (n *Node) retireKeeping(why string, through uint64) {
+	n.peers.Forgot = false
+	if n.peers.Self.RaftID != 0 {
+		n.options.Log.Warn("retiring this validator's Raft ID; it will rejoin as a learner", "why", why)
+		n.mint(false, through)
+	}
+}
+
+// mint makes a Raft ID, and says nothing to anyone until it is on disk. The log
+// is kept: Raft reuses what matches the leader's.
+func (n *Node) mint(suspect bool, committedThrough uint64) {
+	n.stopRaft()
+	n.peers.Self.RaftID = 0
+	n.peers.DropAll()
+	n.identity = identity{minted: true, asideKept: n.identity.asideKept}
+
+	id := n.options.Random.Uint64()>>1 | 1 // Raft reserves zero and the highest IDs
+	hard := n.writer.State()
+	n.writer.SetLocal(n.local(id))
+	n.writer.Save(hard.Term, 0, min(hard.Commit, committedThrough), func() {
+		adopt := func() { n.peers.Self.RaftID = id }
+		if suspect {
+			n.writer.Alone(n.log.ClearSuspect, adopt)
+		} else {
+			adopt()
+		}
+	})
+}
+
+// tendIdentity saves the notes, and follows the ID into and out of the roster.
+func (n *Node) tendIdentity(now time.Time) {
+	id, me := n.peers.Self.RaftID, &n.identity
+	if id == 0 {
+		return
+	}
+	if now.Sub(me.savedAt) >= saveNotesEvery {
+		me.savedAt = now
+		n.writer.Flush()
+		if n.peers.Notes.Changed {
+			n.writer.SetLocal(n.local(id))
+		}
+	}
+	member := n.peers.Roster().Member(n.options.Name)
+	if member.Has(id) {
+		me.minted = false
+	} else if me.checked && member != nil && !me.minted {
+		n.retire("the cluster no longer lists it")
+		return
+	}
+	me.wantsIn = me.checked && me.minted
+}
+
+// checkNotes reports whether the validator may speak in Raft: it has compared
+// notes with enough intact voters to make a majority, and briefly waited for the rest.
+func (n *Node) checkNotes(now time.Time) bool {
+	me, roster := &n.identity, n.peers.Roster()
+	if me.checked {
+		return true
+	}
+	intact := n.intactVoters(now)
+	if intact < roster.Majority() {
+		me.majorityAt = time.Time{}
+		return false
+	}
+	if me.majorityAt.IsZero() {
+		me.majorityAt = now
+	}
+	me.checked = me.minted || intact == roster.Voters() || now.Sub(me.majorityAt) >= stragglerWait
+	return me.checked
+}
+
+// intactVoters counts the voters in reach under their own IDs, this one included.
+func (n *Node) intactVoters(now time.Time) int {
+	intact := len(n.peers.Voters(now))
+	if n.votes() {
+		intact++
+	}
+	return intact
+}
+
+func (n *Node) votes() bool { return n.peers.Votes(n.options.Name, n.peers.Self.RaftID) }

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// changeMembers proposes the next step, if any, that brings Raft's configuration
+// in line with the roster and with the IDs that the members now run under.
+func (n *Node) changeMembers(now time.Time) {
+	cluster := n.State.Cluster()
+	if n.applied.Index < n.reign.memberChange {
+		return
+	}
+	if len(cluster.Conf.VotersOutgoing) > 0 {
+		// Raft leaves a joint configuration when it next applies an entry.
+		if n.raft.Last().Index == n.applied.Index {
+			n.reign.memberChange, _ = n.raft.Propose(nil)
+		}
+		return
+	}
+	for _, m := range cluster.Roster.Members {
+		step, learner, due := n.nextStep(now, m)
+		if !due {
+			continue
+		}
+		change, err := state.ConfChange(step, m, learner)
+		if err != nil {
+			n.fail(err)
+			return
+		}
+		if index, ok := n.raft.ProposeConfChange(change); ok {
+			n.reign.memberChange = index
+			n.options.Log.Info("changing members", "step", step.String(), "validator", m.Name)
+		}
+		return
+	}
+}
+
+func (n *Node) nextStep(now time.Time, m *wire.Member) (step wire.MemberChange_Step, learner uint64, due bool) {
+	p := n.peers.Named(m.Name)
+	if !n.peers.Reachable(now, p) {
+		p = nil
+	}
+	// By naming the roster that it has seen, a join names the IDs that it replaces.
+	joining := p != nil && p.Pulse.WantsIn && !m.Has(p.Pulse.RaftId) && p.Pulse.RosterIndex == n.State.Cluster().Roster.Index
+	switch {
+	case m.Learner != 0 && (joining || m.Leaving):
+		return wire.MemberChange_DROP_LEARNER, m.Learner, true
+	case m.Leaving:
+		return wire.MemberChange_REMOVE, 0, m.Name != n.options.Name && n.majorityWithout(now, m)
+	case joining:
+		return wire.MemberChange_ADD_LEARNER, p.Pulse.RaftId, true
+	case m.Learner != 0 && !m.Replica && p != nil && p.Pulse.RaftId == m.Learner:
+		applied := p.Pulse.Applied.GetIndex()
+		return wire.MemberChange_PROMOTE, m.Learner, applied >= n.State.Cluster().Roster.Index && !n.progress.behind(applied)
+	}
+	return 0, 0, false
+}
+
+// majorityWithout reports whether the cluster would go on committing without a member.
+func (n *Node) majorityWithout(now time.Time, m *wire.Member) bool {
+	if m.Voter == 0 {
+		return true
+	}
+	current := 1 // this leader
+	for _, p := range n.peers.Voters(now) {
+		if p.Name != m.Name && !n.progress.behind(p.Pulse.Applied.GetIndex()) {
+			current++
+		}
+	}
+	return current > (n.State.Cluster().Roster.Voters()-1)/2
+}

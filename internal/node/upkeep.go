@@ -1,0 +1,194 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/ids"
+	"github.com/weirlog/weir/internal/logstore"
+	"github.com/weirlog/weir/internal/state"
+)
+
+const (
+	inspectEvery = 250 * time.Millisecond
+	scrubBytes   = 1 << 20 // at each inspection
+
+	// A checkpoint bounds the replay at start-up.
+	checkpointEvery = 256 << 20
+	checkpointQuiet = time.Second // after a command
+
+	// In a rush the index gets small steps, and a fixed part of the log's bytes:
+	// a little more than flushing needs, or than sealing does.
+	indexStep                = 128 << 10
+	flushShare, sealingShare = 0.03, 0.14
+	largestStep              = 4 << 20
+	slowestStep              = 500 * time.Millisecond
+	// Otherwise it rests this many times as long as it worked, while writes arrive.
+	restRatio    = 3
+	troublePause = time.Second
+)
+
+// upkeep is the disk work that no write waits for. One job runs at a time.
+type upkeep struct {
+	working bool
+
+	inspectedAt time.Time
+	free        int64
+	measured    bool
+	damaged     int
+
+	saved        state.Snapshot
+	unsavedBytes int
+	changed      uint64 // the index of the last command seen
+	changedAt    time.Time
+
+	indexBudget float64 // bytes earned since the last step
+	steppedAt   time.Time
+	restUntil   time.Time
+	indexRoomAt time.Time // when the index last had room
+
+	// wantsTrim is an index that waits for a checkpoint and sealed IDs, or zero.
+	wantsTrim       uint64
+	rotatedAt       time.Time
+	rotatedPosition uint64
+	trouble         error
+}
+
+func (u *upkeep) onApplied(bytes int) {
+	u.unsavedBytes += bytes
+	if u.wantsTrim != 0 {
+		u.indexBudget += sealingShare * float64(bytes)
+	} else {
+		u.indexBudget += flushShare * float64(bytes)
+	}
+}
+
+// shortOfSpace is true if the disk could not take the whole backlog and still
+// keep its spare.
+func (n *Node) shortOfSpace() bool {
+	return n.upkeep.measured && n.upkeep.free < n.options.SpareBytes+n.State.Cluster().GetMaxBacklogBytes()
+}
+
+func (n *Node) keepUp(now time.Time) {
+	u := &n.upkeep
+	// A validator that the majority can do without keeps half its spare, for the
+	// index and the checkpoint that a trim needs.
+	n.writer.Hold = u.measured && u.free < n.options.SpareBytes/2 && n.votersWithRoom(now) >= n.peers.Roster().Majority()
+	if n.index != nil && !n.index.Full() {
+		u.indexRoomAt = now
+	}
+	switch {
+	case u.working:
+	case now.Sub(u.inspectedAt) >= inspectEvery:
+		n.inspect(now)
+	case n.index == nil || n.recovery.held || now.Before(u.restUntil):
+	case n.checkpointDue(now):
+		n.checkpoint()
+	case n.indexDue(now):
+		n.stepIndex(now)
+	}
+}
+
+func (n *Node) runUpkeep(what string, work func() error, succeeded func()) {
+	u := &n.upkeep
+	u.working = true
+	var err error
+	n.options.Host.Go(host.Upkeep, func() { err = work() }, func() {
+		u.working = false
+		switch {
+		case errors.Is(err, logstore.ErrUnrepairable):
+			n.fail(fmt.Errorf("%s: %w; once started again, the validator will rejoin by itself", what, err))
+		case err != nil:
+			if u.trouble == nil {
+				n.options.Log.Warn("disk work failed, and will be tried again", "work", what, "error", err)
+			}
+			u.trouble, u.restUntil = fmt.Errorf("%s: %w", what, err), n.options.Now().Add(troublePause)
+		default:
+			succeeded()
+		}
+	})
+}
+
+// inspect measures the free space, looks for damage, and trims what it may.
+func (n *Node) inspect(now time.Time) {
+	u := &n.upkeep
+	u.inspectedAt = now
+	dropAside := n.identity.asideKept && n.votes() && n.raft != nil && n.raft.CaughtUp()
+	trimThrough := n.trimmable(now)
+	var free int64
+	n.runUpkeep("inspecting the log", func() (err error) {
+		if trimThrough != 0 {
+			err = n.log.TrimThrough(trimThrough)
+		}
+		if err == nil && dropAside {
+			err = n.log.DropAside()
+		}
+		if err == nil {
+			free, err = n.options.Disk.Free()
+		}
+		return errors.Join(err, n.log.Scrub(scrubBytes))
+	}, func() {
+		u.free, u.measured, u.damaged = free, true, len(n.log.Damaged())
+		n.identity.asideKept = n.identity.asideKept && !dropAside
+		if n.raft != nil {
+			n.raft.Trimmed(n.log.Base())
+		}
+	})
+	n.rotateForAge(now)
+}
+
+func (n *Node) checkpointDue(now time.Time) bool {
+	u := &n.upkeep
+	if n.State.Index() <= u.saved.Checkpoint.Index {
+		return false
+	}
+	commanded := n.State.Changed() > u.saved.Checkpoint.Index
+	if u.changed != n.State.Changed() {
+		u.changed, u.changedAt = n.State.Changed(), now
+	}
+	return u.unsavedBytes >= checkpointEvery || u.saved.Checkpoint.Index < u.wantsTrim ||
+		commanded && now.Sub(u.changedAt) >= checkpointQuiet
+}
+
+func (n *Node) checkpoint() {
+	u := &n.upkeep
+	snapshot, previous := n.State.Snapshot(), u.saved
+	n.runUpkeep("saving a checkpoint", func() error { return snapshot.Save(n.options.Disk, previous) }, func() {
+		u.saved, u.unsavedBytes, u.trouble = snapshot, 0, nil
+	})
+}
+
+func (n *Node) indexDue(now time.Time) bool {
+	u, urgency := &n.upkeep, n.index.Urgency()
+	switch {
+	case urgency == ids.Idle:
+		u.indexBudget = min(u.indexBudget, indexStep)
+		return false
+	case urgency == ids.Pressing || !n.Ingress.Limiting():
+		return true
+	}
+	return urgency == ids.Due && (u.indexBudget >= indexStep || now.Sub(u.steppedAt) >= slowestStep)
+}
+
+func (n *Node) stepIndex(now time.Time) {
+	u := &n.upkeep
+	spare, pressing := !n.Ingress.Limiting(), n.index.Urgency() == ids.Pressing
+	// On a fast disk a step of the usual size would be all sync and no bytes.
+	step := min(max(indexStep, int(u.indexBudget)), largestStep)
+	var written int
+	n.runUpkeep("writing the ID index", func() (err error) {
+		written, err = n.index.Work(step, spare)
+		return err
+	}, func() {
+		if u.trouble = nil; written == 0 {
+			return
+		}
+		ended := n.options.Now()
+		if spare && !pressing && u.indexBudget > 0 {
+			u.restUntil = ended.Add(min(restRatio*ended.Sub(now), slowestStep))
+		}
+		u.indexBudget, u.steppedAt = max(u.indexBudget-float64(written), 0), ended
+	})
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/peers"
+)
+
+const (
+	// slowDisk is a sync delay that no healthy disk under this flow control shows.
+	slowDisk = 500 * time.Millisecond
+	// A disk counts as the cause only if it is this many times slower than others.
+	slowerBy = 4
+
+	sessionsDue   = 2 * time.Second
+	linksStall    = time.Second
+	handoverDrain = 150 * time.Millisecond
+	handoverPause = 2 * time.Second // after one that failed
+)
+
+// handover is a leader's way out. Credit stops first, so that what is in flight
+// gets its receipts instead of being left unknown.
+type handover struct {
+	to       uint64 // zero while there is none
+	began    time.Time
+	askedAt  time.Time
+	notUntil time.Time
+}
+
+func (h *handover) active() bool { return h.to != 0 }
+
+// watch hands over when the leader itself is what holds the cluster back, and a
+// current voter is free of that fault. While it waits for a slow majority, it stays.
+func (n *Node) watch(now time.Time) {
+	h := &n.reign.handover
+	if !h.active() && !now.Before(h.notUntil) {
+		if why, fit := n.ownFault(now); why != "" {
+			n.handOver(now, why, fit)
+		}
+	}
+	switch drained := n.reign.sequencer == nil || n.reign.sequencer.Drained(); {
+	case !h.active():
+	case !h.askedAt.IsZero():
+		if now.Sub(h.askedAt) > 2*n.peers.Timeout() { // Raft has given up by now
+			*h = handover{notUntil: now.Add(handoverPause)}
+		}
+	case drained && now.After(h.began) || now.Sub(h.began) > handoverDrain+2*n.peers.RoundTrip():
+		h.askedAt = now
+		n.raft.TransferTo(h.to)
+	}
+}
+
+// ownFault says what is wrong with this leader, and which peers would do better.
+func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) {
+	r, anyone := n.reign, func(*peers.Peer) bool { return true }
+	stalled := n.writer.Stalled()
+	switch {
+	case !n.stopping.IsZero():
+		return "it is shutting down", anyone
+	case n.State.Cluster().Roster.Member(n.options.Name).GetLeaving():
+		return "it is being removed", anyone
+	case stalled > slowDisk && n.raft.Durable() < n.raft.Last().Index:
+		matches := n.raft.Matches()
+		return "its disk is stalled", func(p *peers.Peer) bool {
+			return slowerBy*p.SyncDelay() < stalled && matches[p.Pulse.RaftId] > n.raft.Durable()
+		}
+	case n.index.Damaged() || n.index.Full() && now.Sub(n.upkeep.indexRoomAt) > sessionsDue:
+		return "its ID index is damaged or behind", anyone
+	case r.sequencer == nil && n.raft.Established() && now.Sub(r.began) > sessionsDue && stalled <= slowDisk:
+		return "it is too far behind to open sessions", anyone
+	case r.sequencer != nil && r.sequencer.Stalled(now) > linksStall:
+		links := uint32(len(n.peers.Voters(now)))
+		return "it reaches too few voters", func(p *peers.Peer) bool { return p.Pulse.Links > links }
+	}
+	return "", nil
+}
+
+// handOver picks the fit voter with the longest log, and reports whether there was one.
+func (n *Node) handOver(now time.Time, why string, fit func(*peers.Peer) bool) bool {
+	var best *peers.Peer
+	matches := n.raft.Matches()
+	for _, p := range n.peers.Voters(now) {
+		able := p.Pulse.CanLead && !p.Pulse.Ailing && !n.peers.Roster().Member(p.Name).Leaving
+		if able && !n.progress.behind(p.Pulse.Applied.GetIndex()) && fit(p) &&
+			(best == nil || matches[p.Pulse.RaftId] > matches[best.Pulse.RaftId]) {
+			best = p
+		}
+	}
+	if best != nil {
+		n.reign.handover = handover{to: best.Pulse.RaftId, began: now}
+		n.options.Log.Info("handing over", "to", best.Name, "why", why)
+	}
+	return best != nil
+}
+
+// ailment says why this validator would make a poor leader, if it would.
+func (n *Node) ailment(now time.Time) string {
+	delay := n.writer.Delay()
+	switch {
+	case delay > slowDisk && delay > slowerBy*n.peers.MedianSyncDelay(now, delay):
+		return "its disk is slow"
+	case n.shortOfSpace() && n.votersWithRoom(now) > 0:
+		return "its disk is nearly full"
+	case n.upkeep.damaged > 0 || n.index != nil && n.index.Damaged():
+		return "it is repairing damage"
+	case n.index != nil && n.index.Full():
+		return "its ID index is behind"
+	}
+	return ""
+}

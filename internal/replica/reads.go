@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const maxWaitingReads = 16384
+
+// reads batches read indexes. One request is in flight, and a reader shares
+// only a request that was issued after it arrived.
+type reads struct {
+	queued  []reader // for the next request
+	asked   []reader
+	context []byte // of the request in flight
+	askedAt time.Time
+	// answered readers wait for their index to be applied.
+	answered []reader
+	sweptAt  time.Time
+
+	// caughtUp is set once a read index obtained in this life has been applied.
+	caughtUp bool
+}
+
+type reader struct {
+	index    uint64
+	deadline time.Time // zero for none
+	done     func(ok bool)
+}
+
+// Barrier calls done(true) once every write acknowledged before the call has
+// been applied here, or done(false) at the deadline.
+func (r *Replica) Barrier(deadline time.Time, done func(ok bool)) {
+	q := &r.reads
+	if len(q.queued)+len(q.asked)+len(q.answered) >= maxWaitingReads {
+		done(false)
+		return
+	}
+	q.queued = append(q.queued, reader{deadline: deadline, done: done})
+}
+
+// CaughtUp reports whether this node has applied all that was committed when it started.
+func (r *Replica) CaughtUp() bool { return r.reads.caughtUp }
+
+func (q *reads) advance(now time.Time, r *Replica) {
+	q.onApplied(r.Applied.Index)
+	if now.Sub(q.sweptAt) >= 20*time.Millisecond {
+		q.sweptAt = now
+		q.fail(func(waiting reader) bool { return !waiting.deadline.IsZero() && now.After(waiting.deadline) })
+	}
+	// Raft drops a request without a word when there is no leader, or a new one.
+	inFlight := len(q.asked) > 0 && now.Sub(q.askedAt) < r.Peers.Timeout()/4+r.Peers.RoundTrip()*2
+	canAnswer := r.leader != raft.None && (!r.Leading() || r.Established())
+	if inFlight || !canAnswer || len(q.queued)+len(q.asked) == 0 {
+		return
+	}
+	q.asked, q.queued = append(q.asked, q.queued...), nil
+	q.context, q.askedAt = binary.LittleEndian.AppendUint64(nil, r.Random.Uint64()), now
+	r.node.ReadIndex(q.context)
+}
+
+func (q *reads) onLeaderChange() { q.askedAt = time.Time{} }
+
+func (q *reads) onIndexes(states []raft.ReadState) {
+	for _, state := range states {
+		if bytes.Equal(state.RequestCtx, q.context) {
+			for _, waiting := range q.asked {
+				waiting.index = state.Index
+				q.answered = append(q.answered, waiting)
+			}
+			q.asked = nil
+		}
+	}
+}
+
+func (q *reads) onApplied(applied uint64) {
+	for len(q.answered) > 0 && q.answered[0].index <= applied {
+		q.answered[0].done(true)
+		q.answered = q.answered[1:]
+	}
+}
+
+func (q *reads) failAll() { q.fail(func(reader) bool { return true }) }
+
+func (q *reads) fail(which func(reader) bool) {
+	for _, list := range []*[]reader{&q.queued, &q.asked, &q.answered} {
+		*list = slices.DeleteFunc(*list, func(waiting reader) bool {
+			if !which(waiting) {
+				return false
+			}
+			waiting.done(false)
+			return true
+		})
+	}
+}

@@ -1,0 +1,168 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/flow"
+	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// amount is a quantity of work.
+type amount struct{ writes, bytes int64 }
+
+func (a amount) plus(b amount) amount  { return amount{a.writes + b.writes, a.bytes + b.bytes} }
+func (a amount) minus(b amount) amount { return amount{a.writes - b.writes, a.bytes - b.bytes} }
+func (a amount) most(b amount) amount  { return amount{max(a.writes, b.writes), max(a.bytes, b.bytes)} }
+func (a amount) least(b amount) amount { return amount{min(a.writes, b.writes), min(a.bytes, b.bytes)} }
+func (a amount) wire() *wire.Amount    { return &wire.Amount{Writes: a.writes, Bytes: a.bytes} }
+
+// account is one validator's unsealed work. It outlives the validator's sessions.
+type account struct {
+	name    string
+	held    amount
+	session *session // nil while there is none
+}
+
+// session is the leader's end of a session.
+type session struct {
+	id      uint64
+	account *account
+	heard   time.Time
+	next    uint64 // the number of the next write
+	held    amount
+	claim   flow.Claim
+
+	// From the latest report.
+	reported amount
+	fullness float64
+
+	// ceiling was last granted in grant number ceilingSince. reserved is the most
+	// that the ingress may hold, which stays higher until it confirms a cut.
+	ceiling, reserved amount
+	ceilingSince      uint64
+
+	grants    uint64
+	grantedAt time.Time
+	receipts  []*wire.Receipt
+}
+
+func (s *session) open() bool { return s.account.session == s }
+
+// carried is what the validator's earlier sessions left uncommitted.
+func (s *session) carried() amount { return s.account.held.minus(s.held) }
+
+// OnOpen starts a session, which fences the validator's last one: nothing that
+// is left of it will be proposed.
+func (s *Sequencer) OnOpen(now time.Time, from string, id uint64) {
+	i := slices.IndexFunc(s.accounts, func(a *account) bool { return a.name == from })
+	if i < 0 {
+		i = len(s.accounts)
+		s.accounts = append(s.accounts, &account{name: from})
+	}
+	if a := s.accounts[i]; a.session == nil || a.session.id != id {
+		s.close(a)
+		a.session = &session{id: id, account: a, heard: now}
+	}
+}
+
+// OnClose ends a session at the ingress's word.
+func (s *Sequencer) OnClose(from string, id uint64) {
+	if session := s.sessionOf(from); session != nil && session.id == id {
+		session.account.session = nil
+	}
+}
+
+// OnLinkDown ends the session that ran over a link.
+func (s *Sequencer) OnLinkDown(peer string) {
+	if session := s.sessionOf(peer); session != nil {
+		session.account.session = nil
+	}
+}
+
+func (s *Sequencer) sessionOf(name string) *session {
+	for _, a := range s.accounts {
+		if a.name == name {
+			return a.session
+		}
+	}
+	return nil
+}
+
+func (s *Sequencer) close(a *account) {
+	if a.session != nil {
+		s.Send(a.name, host.Control, &wire.Message{Close: &wire.Close{Session: a.session.id}})
+		a.session = nil
+	}
+}
+
+// closeSilent also closes the sessions of validators that have been removed.
+func (s *Sequencer) closeSilent(now time.Time, timeout time.Duration) {
+	roster := s.State.Cluster().Roster
+	for _, a := range s.accounts {
+		if a.session != nil && (now.Sub(a.session.heard) > timeout || roster.Member(a.name) == nil) {
+			s.close(a)
+		}
+	}
+}
+
+// OnForward takes a batch and a report. A batch of any other session is ignored:
+// its writes have been answered as unknown, or soon will be.
+func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
+	session := s.sessionOf(from)
+	if session == nil || session.id != f.Session || f.First < session.next {
+		return
+	}
+	writes, err := cutWrites(session, f)
+	if err != nil || f.First > session.next {
+		s.close(session.account) // a batch is missing, and would never get its receipt
+		return
+	}
+	taken := amount{int64(len(writes)), int64(len(f.Records))}
+	session.next += uint64(len(writes))
+	session.held, session.account.held = session.held.plus(taken), session.account.held.plus(taken)
+	session.heard = now
+	s.onReport(now, session, f)
+	for i := range writes {
+		s.check(&writes[i])
+	}
+}
+
+func cutWrites(session *session, f *wire.Forward) ([]write, error) {
+	var r record.Record
+	writes := make([]write, 0, min(len(f.Records)/200+1, 2048))
+	for data := f.Records; len(data) > 0; {
+		rest, err := r.Cut(data)
+		if err != nil {
+			return nil, err
+		}
+		writes = append(writes, write{
+			session: session, number: f.First + uint64(len(writes)),
+			key: r.Key, keyVersion: r.KeyVersion,
+			encoded: data[:len(data)-len(rest)], payloadBytes: uint32(len(r.Payload)),
+		})
+		data = rest
+	}
+	return writes, nil
+}
+
+// seal frees a write's credit, and queues its receipt if its session lives.
+func (w *write) seal() {
+	session, size := w.session, amount{1, int64(len(w.encoded))}
+	session.held, session.account.held = session.held.minus(size), session.account.held.minus(size)
+	if !session.open() {
+		return
+	}
+	if n := len(session.receipts); n > 0 {
+		last := session.receipts[n-1]
+		run := uint64(last.Count)
+		if last.Verdict == w.verdict && last.First+run == w.number && last.Position+run == w.position {
+			last.Count++
+			return
+		}
+	}
+	session.receipts = append(session.receipts,
+		&wire.Receipt{First: w.number, Count: 1, Verdict: w.verdict, Position: w.position})
+}

@@ -1,0 +1,165 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/node"
+	"github.com/weirlog/weir/internal/transport"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+const (
+	queuedEvents = 1024
+	// eventsPerTurn lets the node batch its work without starving its timers.
+	eventsPerTurn = 256
+	// queuedJobs is far more than the node ever has outstanding.
+	queuedJobs    = 256
+	readerWorkers = 6
+)
+
+type linkEvent = transport.Event[*wire.Message]
+
+// loop is the goroutine that owns the node, and the node's host.Host.
+type loop struct {
+	node  *node.Node
+	links *transport.Transport[*wire.Message]
+
+	events  chan linkEvent
+	calls   chan func()
+	done    chan func() // of jobs; apart from calls, so that clients cannot delay the disk
+	wakeUp  chan struct{}
+	stopped chan struct{}
+	stop    func()
+
+	jobs    [3]chan func() // by host.Worker
+	workers sync.WaitGroup
+}
+
+func newLoop() *loop {
+	l := &loop{
+		events: make(chan linkEvent, queuedEvents), calls: make(chan func(), queuedEvents),
+		done: make(chan func(), 3*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
+	}
+	l.stop = sync.OnceFunc(func() { close(l.stopped) })
+	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers} {
+		l.jobs[worker] = make(chan func(), queuedJobs)
+		for range count {
+			l.workers.Go(func() { l.work(l.jobs[worker]) })
+		}
+	}
+	return l
+}
+
+func (l *loop) work(jobs <-chan func()) {
+	for {
+		select {
+		case job := <-jobs:
+			job()
+		case <-l.stopped:
+			return
+		}
+	}
+}
+
+func (l *loop) Send(peer string, lane host.Lane, m *wire.Message) {
+	l.links.Send(peer, transport.Lane(lane), m)
+}
+func (l *loop) Drop(peer string)                     { l.links.Drop(peer) }
+func (l *loop) SetPeers(addresses map[string]string) { l.links.SetPeers(addresses) }
+
+func (l *loop) Go(worker host.Worker, work, done func()) {
+	l.jobs[worker] <- func() {
+		work()
+		l.done <- done
+	}
+}
+
+func (l *loop) deliver(event linkEvent) {
+	select {
+	case l.events <- event:
+	case <-l.stopped:
+	}
+}
+
+func (l *loop) wake() {
+	select {
+	case l.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+// ask runs start on the loop, and waits for the answer that it is to give once,
+// then or later.
+func ask[T any](ctx context.Context, l *loop, start func(answer func(T))) (value T, ok bool) {
+	answer := make(chan T, 1)
+	call := func() { start(func(value T) { answer <- value }) }
+	for calls := l.calls; ; {
+		select {
+		case calls <- call:
+			calls = nil
+		case value = <-answer:
+			return value, true
+		case <-ctx.Done():
+			return value, false
+		case <-l.stopped:
+			return value, false
+		}
+	}
+}
+
+// run drives the node until it fails, or has drained after ctx ends.
+func (l *loop) run(ctx context.Context) error {
+	defer l.stop()
+	defer l.node.Ingress.Close()
+	timer := time.NewTimer(0)
+	var due time.Time
+	for shutdown := ctx.Done(); l.node.Err() == nil && !l.node.Drained(); {
+		select {
+		case event := <-l.events:
+			l.handle(event)
+		case done := <-l.done:
+			done()
+		case call := <-l.calls:
+			call()
+		case <-l.wakeUp:
+		case <-timer.C:
+			due = time.Time{}
+		case <-shutdown:
+			shutdown = nil
+			l.node.Shutdown()
+		}
+		l.drain()
+		if next := l.node.Advance(); !next.Equal(due) {
+			due = next
+			timer.Reset(time.Until(next))
+		}
+	}
+	return l.node.Err()
+}
+
+// drain takes what else is waiting. Only the loop receives, so none of it blocks.
+func (l *loop) drain() {
+	for range len(l.done) {
+		(<-l.done)()
+	}
+	for range min(len(l.events), eventsPerTurn) {
+		l.handle(<-l.events)
+	}
+	for range min(len(l.calls), eventsPerTurn) {
+		(<-l.calls)()
+	}
+}
+
+func (l *loop) handle(event linkEvent) {
+	switch event.Kind {
+	case transport.Up:
+		l.node.OnLinkUp(event.Peer)
+	case transport.Down:
+		l.node.OnLinkDown(event.Peer)
+	case transport.Received:
+		l.node.OnMessage(event.Peer, host.Lane(event.Lane), event.Message)
+	}
+}

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/grpcapi"
+	"github.com/weirlog/weir/internal/httpapi"
+	"github.com/weirlog/weir/internal/limits"
+	"github.com/weirlog/weir/internal/metrics"
+	"github.com/weirlog/weir/internal/pki"
+	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/statuspage"
+)
+
+type frontEnd interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+}
+
+// clientPorts is the running front ends.
+type clientPorts struct {
+	frontEnds []frontEnd
+	serving   errgroup.Group
+}
+
+// openClientPorts calls stopped if a front end stops serving.
+func openClientPorts(cfg *config.Validator, core service.Service, log *slog.Logger, stopped func()) (*clientPorts, error) {
+	var secure *tls.Config
+	var err error
+	if cfg.ClientTLS.Cert != "" {
+		if secure, err = pki.ServerConfig(cfg.ClientTLS.Cert, cfg.ClientTLS.Key); err != nil {
+			return nil, err
+		}
+	}
+	budget, measures := limits.New(cfg.Limits), metrics.New(core)
+	ports := &clientPorts{}
+	start := func(f frontEnd, listener net.Listener) {
+		ports.frontEnds = append(ports.frontEnds, f)
+		ports.serving.Go(func() error {
+			defer stopped()
+			return f.Serve(listener)
+		})
+	}
+
+	listener, err := net.Listen("tcp", cfg.Listen.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	start(httpapi.New(core, httpapi.Options{Budget: budget, Metrics: measures, Page: statuspage.Files, Log: log}), listener)
+	if cfg.Listen.GRPC == "" {
+		return ports, nil
+	}
+	if listener, err = net.Listen("tcp", cfg.Listen.GRPC); err != nil {
+		return nil, errors.Join(err, ports.close())
+	}
+	start(grpcapi.New(core, grpcapi.Options{Budget: budget, Metrics: measures, TLS: secure, Log: log}), listener)
+	return ports, nil
+}
+
+func (p *clientPorts) close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), closeWait)
+	defer cancel()
+	for _, f := range p.frontEnds {
+		_ = f.Shutdown(ctx) // every write has been answered, and a reader that is cut off resumes elsewhere
+	}
+	return p.serving.Wait()
+}

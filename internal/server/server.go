@@ -1,0 +1,114 @@
+// Package server is the shell around a node: its goroutines, sockets and files.
+package server
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/disk"
+	"github.com/weirlog/weir/internal/disk/labdisk"
+	"github.com/weirlog/weir/internal/node"
+	"github.com/weirlog/weir/internal/transport"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// Version is set when a release is built.
+var Version = "dev"
+
+// closeWait is how long a stopping validator waits for its clients, and then for its disk.
+const closeWait = 2 * time.Second
+
+// Run serves until ctx ends or the validator fails. At the end of ctx it
+// answers what it has accepted, and hands over if it leads.
+func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
+	foundingToken, err := hex.DecodeString(cfg.FoundingTokenSHA256)
+	if err != nil {
+		return err
+	}
+	dir, err := disk.OpenDir(cfg.Data)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+
+	l := newLoop()
+	l.links, err = transport.Listen(transport.Options[*wire.Message]{
+		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log,
+		New: func() *wire.Message { return new(wire.Message) }, Deliver: l.deliver,
+	})
+	if err != nil {
+		l.stop()
+		return err
+	}
+	defer l.links.Close()
+	defer l.stop()
+
+	v := &validator{loop: l, foundingToken: foundingToken}
+	options := node.Options{
+		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
+		Disk: dir, Host: l, Now: time.Now, Random: secureRandom(), Log: log, Wake: l.wake, Refresh: l.refresh,
+	}
+	if cfg.Lab != nil {
+		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {
+			return err
+		}
+	}
+	if l.node, err = node.Open(options); err != nil {
+		return err
+	}
+	v.Reader = l.node.Reader
+	return v.serve(ctx, cfg, log)
+}
+
+func (v *validator) serve(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ports, err := openClientPorts(cfg, v, log, cancel)
+	if err == nil {
+		log.Info("serving", "validator", cfg.Name, "http", cfg.Listen.HTTP, "grpc", cfg.Listen.GRPC, "peer", cfg.Listen.Peer)
+		err = v.run(ctx)
+		v.links.Close() // so that peers need not wait to notice
+		err = errors.Join(err, ports.close())
+	}
+	v.stop()
+
+	closed := make(chan error, 1)
+	go func() {
+		v.workers.Wait()
+		closed <- v.node.Close()
+	}()
+	select {
+	case closeErr := <-closed:
+		return errors.Join(err, closeErr)
+	case <-time.After(closeWait):
+		return errors.Join(err, errors.New("the disk did not finish its work; the next start will recover"))
+	}
+}
+
+// addFaultHooks puts the lab's disk under the node, where flow control cannot see it.
+func (v *validator) addFaultHooks(lab *config.Lab, options *node.Options) error {
+	slowed, err := labdisk.Wrap(options.Disk, lab.Journal)
+	if err != nil {
+		return err
+	}
+	v.setFaults = func(f api.Faults) {
+		slowed.Set(time.Duration(f.SyncMicros)*time.Microsecond, f.MiBPerSecond, f.DiskFull, f.FailSyncs)
+		v.links.SetFaults(time.Duration(f.DelayMicros)*time.Microsecond, f.Mute, f.MuteBulk)
+	}
+	v.setFaults(lab.Faults())
+	options.Disk, options.Lab, options.SegmentBytes, options.IndexSpan = slowed, true, lab.SegmentBytes, lab.IndexSpan
+	return nil
+}
+
+func secureRandom() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // it never fails
+	return rand.New(rand.NewChaCha8(seed))
+}

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/disk"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// A saved snapshot is one file for the checkpoint, and one for each page of
+// gateways. A page's name holds its version, so saving a later snapshot writes
+// only what changed, and the old one stays whole until the checkpoint is replaced.
+const (
+	format         = 1
+	checkpointFile = "state-checkpoint"
+	pagePrefix     = "state-gateways-"
+)
+
+// ErrNoCheckpoint means that the folder holds no whole snapshot.
+var ErrNoCheckpoint = errors.New("no usable checkpoint")
+
+func pageFile(number int, version uint64) string {
+	return fmt.Sprintf("%s%05d-%d", pagePrefix, number, version)
+}
+
+// Load reads the saved snapshot.
+func Load(folder disk.FS) (Snapshot, error) {
+	snapshot := Snapshot{Checkpoint: &wire.Checkpoint{}}
+	if err := readMessage(folder, checkpointFile, snapshot.Checkpoint); err != nil {
+		return Snapshot{}, err
+	}
+	if err := CheckFormat(snapshot.Checkpoint); err != nil {
+		return Snapshot{}, err
+	}
+	for number, version := range snapshot.Checkpoint.PageVersions {
+		var encoded wire.GatewayPage
+		if err := readMessage(folder, pageFile(number, version), &encoded); err != nil {
+			return Snapshot{}, err
+		}
+		page, err := DecodePage(number, &encoded)
+		if err != nil {
+			return Snapshot{}, err
+		}
+		snapshot.Pages = append(snapshot.Pages, page)
+	}
+	return snapshot, nil
+}
+
+// CheckFormat fails for a checkpoint that this release cannot use.
+func CheckFormat(c *wire.Checkpoint) error {
+	if c.GetFormat() != format {
+		return fmt.Errorf("the checkpoint has format %d, and this release reads format %d", c.GetFormat(), format)
+	}
+	return nil
+}
+
+func readMessage(folder disk.FS, name string, into proto.Message) error {
+	data, err := disk.ReadChecked(folder, name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrNoCheckpoint, err)
+	}
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, into)
+}
+
+// Save stores the snapshot. previous is the one that the folder holds, if any.
+func (s Snapshot) Save(folder disk.FS, previous Snapshot) error {
+	current := make(map[string]bool, len(s.Pages))
+	for number, page := range s.Pages {
+		name := pageFile(number, page.Version)
+		current[name] = true
+		if number < len(previous.Pages) && previous.Pages[number].Version == page.Version {
+			continue
+		}
+		if err := writeMessage(folder, name, page.Encode()); err != nil {
+			return err
+		}
+	}
+	if err := writeMessage(folder, checkpointFile, s.Checkpoint); err != nil {
+		return err
+	}
+	names, err := folder.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, pagePrefix) && !current[name] {
+			err = errors.Join(err, folder.Remove(name))
+		}
+	}
+	return err
+}
+
+func writeMessage(folder disk.FS, name string, m proto.Message) error {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return disk.WriteChecked(folder, name, data)
+}

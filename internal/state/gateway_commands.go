@@ -1,0 +1,94 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/weirlog/weir/api"
+)
+
+const maxKeyVersions = 256
+
+func (s *State) addGateways(requested []api.NewGateway) (api.CommandResult, error) {
+	var added []Gateway
+	keys := make(map[string][]byte, len(requested))
+	for _, r := range requested {
+		key, known := keys[r.Name]
+		if g := s.Gateways.ByName(r.Name); g != nil {
+			key, known = g.Key(1)[:], true
+		}
+		if known && !bytes.Equal(key, r.PublicKey) {
+			return reject("gateway %q already has another first key; rotate it instead", r.Name)
+		}
+		if known {
+			continue
+		}
+		if r.Weight == 0 {
+			r.Weight = 1
+		}
+		keys[r.Name] = r.PublicKey
+		number := uint32(s.Gateways.Count() + len(added) + 1)
+		added = append(added, Gateway{Name: r.Name, Number: number, Weight: r.Weight, keys: r.PublicKey})
+	}
+	s.Gateways.put(s.index, added...)
+	return done("added %d gateways; %d were already registered", len(added), len(requested)-len(added))
+}
+
+// changeGateway runs change on a copy of a gateway, and stores it unless that fails.
+func (s *State) changeGateway(name string, change func(*Gateway) (api.CommandResult, error)) (api.CommandResult, error) {
+	current := s.Gateways.ByName(name)
+	if current == nil {
+		return reject("no gateway is named %q", name)
+	}
+	changed := *current
+	result, err := change(&changed)
+	if err == nil {
+		s.Gateways.put(s.index, changed)
+	}
+	return result, err
+}
+
+func (g *Gateway) rotate(r *api.RotateGateway) (api.CommandResult, error) {
+	repeated := g.Retired < g.Versions() && bytes.Equal(g.Key(g.Versions())[:], r.PublicKey)
+	if !repeated {
+		// The version is not signed, so an old signature would pass under the new one.
+		for key := range slices.Chunk(g.keys, api.KeyBytes) {
+			if bytes.Equal(key, r.PublicKey) {
+				return reject("gateway %q has had this key before; make a new one", g.Name)
+			}
+		}
+		if g.Versions() == maxKeyVersions {
+			return reject("gateway %q has had %d keys, which is the limit", g.Name, maxKeyVersions)
+		}
+		g.keys = slices.Concat(g.keys, r.PublicKey)
+	}
+	if !r.KeepOld {
+		g.Retired = g.Versions() - 1
+	}
+	message := fmt.Sprintf("gateway %s signs with key version %d", g.Name, g.Versions())
+	return api.CommandResult{Message: message, KeyVersion: g.Versions()}, nil
+}
+
+func (g *Gateway) retireOldKeys() (api.CommandResult, error) {
+	g.Retired = max(g.Retired, g.Versions()-1)
+	return done("gateway %s has no key older than version %d", g.Name, g.Versions())
+}
+
+func (g *Gateway) revoke() (api.CommandResult, error) {
+	g.Retired = g.Versions()
+	return done("gateway %s is revoked", g.Name)
+}
+
+// Retires names the gateway that a command may take a key from, if any.
+func Retires(c *api.Command) string {
+	switch {
+	case c.RotateGateway != nil && !c.RotateGateway.KeepOld:
+		return c.RotateGateway.Name
+	case c.RetireKeys != nil:
+		return c.RetireKeys.Name
+	case c.RevokeGateway != nil:
+		return c.RevokeGateway.Name
+	}
+	return ""
+}

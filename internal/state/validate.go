@@ -1,0 +1,102 @@
+package state
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"reflect"
+
+	"github.com/weirlog/weir/api"
+)
+
+const minWeight, maxWeight = 0.001, 1_000_000
+
+// Validate checks a command's form, which needs no state.
+func Validate(c *api.Command) error {
+	set := 0
+	for _, field := range reflect.ValueOf(c).Elem().Fields() {
+		if !field.IsZero() && (field.Kind() != reflect.Slice || field.Len() > 0) {
+			set++
+		}
+	}
+	switch {
+	case set != 1:
+		return malformed("command", "exactly one field must be set, not %d", set)
+	case len(c.AddGateways) > api.MaxImport:
+		return malformed("add_gateways", "%d gateways are more than the %d that one command holds", len(c.AddGateways), api.MaxImport)
+	case len(c.AddGateways) > 0:
+		return validateNewGateways(c.AddGateways)
+	case c.RotateGateway != nil:
+		return validateLength("rotate_gateway.public_key", c.RotateGateway.PublicKey, api.KeyBytes)
+	case c.SetWeight != nil:
+		return validateWeight("set_weight.weight", c.SetWeight.Weight)
+	case c.AddToken != nil:
+		return validateToken(c.AddToken)
+	case c.AddValidator != nil:
+		if _, _, err := net.SplitHostPort(c.AddValidator.Address); err != nil || len(c.AddValidator.Address) > 255 {
+			return malformed("add_validator.address", "must be host:port")
+		}
+		return validateName("add_validator.name", c.AddValidator.Name)
+	case c.SetRetention != nil && min(c.SetRetention.MaxBytes, c.SetRetention.MaxSeconds) < 0:
+		return malformed("set_retention", "must not be negative")
+	case c.Found != nil && c.Found.Signatures != "" && c.Found.Signatures != api.Ed25519 && c.Found.Signatures != api.Synthetic:
+		return malformed("found.signatures", "must be %s or %s", api.Ed25519, api.Synthetic)
+	case c.Found != nil && c.Found.Signatures == api.Synthetic && !c.Found.Lab:
+		return malformed("found.signatures", "only a lab may use synthetic signatures")
+	}
+	return nil
+}
+
+func validateNewGateways(gateways []api.NewGateway) error {
+	for i, g := range gateways {
+		err := validateName("name", g.Name)
+		if err == nil {
+			err = validateLength("public_key", g.PublicKey, api.KeyBytes)
+		}
+		if err == nil && g.Weight != 0 {
+			err = validateWeight("weight", g.Weight)
+		}
+		if bad, ok := err.(*api.Error); ok { //nolint:errorlint // made just above, never wrapped
+			bad.Field = fmt.Sprintf("add_gateways[%d].%s", i, bad.Field)
+			return bad
+		}
+	}
+	return nil
+}
+
+func validateToken(t *api.AddToken) error {
+	if t.Role != api.RoleRead && t.Role != api.RoleAdmin {
+		return malformed("add_token.role", "must be %s or %s", api.RoleRead, api.RoleAdmin)
+	}
+	if err := validateName("add_token.name", t.Name); err != nil {
+		return err
+	}
+	return validateLength("add_token.sha256", t.SHA256, sha256.Size)
+}
+
+func validateName(field, name string) error {
+	if !api.ValidName(name) {
+		return malformed(field, "must be %s", api.NameRule)
+	}
+	return nil
+}
+
+func validateLength(field string, value []byte, want int) error {
+	if len(value) != want {
+		return malformed(field, "must be %d bytes, not %d", want, len(value))
+	}
+	return nil
+}
+
+func validateWeight(field string, weight float64) error {
+	if weight >= minWeight && weight <= maxWeight {
+		return nil
+	}
+	return malformed(field, "must be from %g to %d", minWeight, maxWeight)
+}
+
+func malformed(field, format string, args ...any) error {
+	err := api.Errorf(api.Malformed, format, args...)
+	err.Field = field
+	return err
+}
