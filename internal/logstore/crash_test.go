@@ -217,3 +217,19 @@ func TestAFullDiskCanBeTrimmedAndThenWritten(t *testing.T) {
 		t.Fatalf("Bytes() = %d, but the files have %d", f.log.Bytes(), f.disk.Used())
 	}
 }
+
+// A real disk may have taken some of the refused bytes already. memdisk keeps
+// only the latest version of a block, so no power loss there would show them.
+func TestAnAppendThatFitsInPartIsDurablyUndone(t *testing.T) {
+	d := memdisk.New()
+	m := &meter{FS: d}
+	l, _ := mustOpen(t, m, Options{})
+	used, syncs := d.Used(), m.syncs.Load()
+	d.SetCapacity(used + 5)
+	if err := l.Append(nil, State{Term: 1}); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Append to a full disk: %v", err)
+	}
+	if d.Used() != used || m.syncs.Load() != syncs+1 {
+		t.Fatalf("%d bytes were left, after %d syncs", d.Used()-used, m.syncs.Load()-syncs)
+	}
+}

@@ -24,6 +24,8 @@ type meter struct {
 	open, reads, bytesRead, writes, syncs, dirSyncs atomic.Int64
 	// duringSync, if set, runs inside each sync of a file.
 	duringSync func()
+	// duringRead, if set, runs inside the next read.
+	duringRead func()
 }
 
 type meteredFile struct {
@@ -48,6 +50,10 @@ func (m *meter) SyncDir() error {
 }
 
 func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	if act := f.meter.duringRead; act != nil {
+		f.meter.duringRead = nil
+		act()
+	}
 	f.meter.reads.Add(1)
 	f.meter.bytesRead.Add(int64(len(p)))
 	return f.File.ReadAt(p, offset)
@@ -248,6 +254,26 @@ func TestReadsDoNotWaitForASync(t *testing.T) {
 	fill(t, l, 1, 1, nil)
 	if len(read) != 11 || l.Base().Index != 4 {
 		t.Fatalf("read %d entries during the sync, and trimmed through %d", len(read), l.Base().Index)
+	}
+}
+
+func TestAReadDuringAnOverrideSeesOneHistory(t *testing.T) {
+	for _, lo := range []uint64{1, 4} { // from a closed segment, and within the active one
+		m := &meter{FS: memdisk.New()}
+		l, _ := mustOpen(t, m, testOptions(800))
+		fill(t, l, 5, 1, make([]byte, 200)) // three entries to a segment
+		m.duringRead = func() {
+			for last := (record.Mark{Index: lo, Position: lo}); last.Index < 5; {
+				var e *raftpb.Entry
+				e, last = batchAfter(last, 2, 1, nil)
+				check(t, l.Append(entriesOf(e), State{Term: 2, Counter: 9}))
+			}
+		}
+		entries, err := l.Entries(lo, 6, math.MaxInt)
+		check(t, err)
+		if last := entries[len(entries)-1]; len(entries) < 2 || last.GetTerm() != 1 || len(l.Damaged()) > 0 {
+			t.Errorf("read %d entries from %d, ending in term %d, with damage %v", len(entries), lo, last.GetTerm(), l.Damaged())
+		}
 	}
 }
 

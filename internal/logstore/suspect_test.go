@@ -200,6 +200,34 @@ func TestVouchAnswersOnlyForAMove(t *testing.T) {
 	}
 }
 
+func TestASuspectLogKeepsTheNewestIdentityAndAPossibleCommit(t *testing.T) {
+	f := newFixture(t, 12, 0)
+	check(t, f.log.Append(nil, State{Term: 1, Commit: 7, Counter: 1, Local: []byte("old")}))
+	lost := f.log.writer.end
+	check(t, f.log.Append(nil, State{Term: 2, Counter: 2}))
+	newest := State{Term: 3, Vote: 4, Commit: 9, Counter: 3, Local: []byte("new")}
+	check(t, errors.Join(f.log.Append(nil, newest), f.log.Close(), f.disk.FlipByte(segmentName(1), lost, 1)))
+
+	newest.Commit = 0
+	if found := f.reopen(); found.Suspect == "" || !reflect.DeepEqual(found.State, newest) {
+		t.Fatalf("Open found %+v, want %+v", found, newest)
+	}
+}
+
+func TestATornTailInAMovedFolderIsNeverTakenForEntries(t *testing.T) {
+	f := newFixture(t, 13, 0)
+	f.write(5)
+	torn, mark := batchAfter(f.log.Last(), f.model.state.Term, 1, []byte("record"))
+	check(t, f.log.Append(entriesOf(torn), f.model.state))
+	flipData(t, f, mark.Index)
+	f.disk = f.disk.Copy()
+	check(t, Vouch(f.disk, f.options))
+
+	f.reopen()
+	spoilIndex(t, f.disk, f.log.segments[0])
+	check(t, f.model.differs(f.log))
+}
+
 // A copy of a running validator's folder has each file from a different moment.
 func TestACopyOfALiveFolderOpensAsAGoodPrefix(t *testing.T) {
 	for seed := range 100 {

@@ -12,6 +12,10 @@ import (
 const (
 	// recheckEvery is how soon a request in progress notices a new condition.
 	recheckEvery = 10 * time.Millisecond
+	// maxHeadStart bounds the spinning at the end of one request, and
+	// headStartStep is how fast the head start adapts.
+	maxHeadStart  = 250 * time.Microsecond
+	headStartStep = 5 * time.Microsecond
 	// forever keeps the sums for a hung disk from overflowing.
 	forever = 100_000 * time.Hour
 )
@@ -39,6 +43,9 @@ type device struct {
 	// turn holds the time at which the last request was due to end. To have
 	// received it is to have the device.
 	turn chan time.Time
+	// headStart follows the median time by which the kernel wakes a sleeper late.
+	// It belongs to whoever has the turn.
+	headStart time.Duration
 }
 
 func newDevice() *device {
@@ -83,7 +90,9 @@ func (d *device) serve(syncs int, bytes int64) {
 			d.turn <- later(end, c.since)
 			return
 		}
-		sleep(min(left, recheckEvery))
+		if left > d.headStart { // Otherwise spin.
+			d.sleep(min(left-d.headStart, recheckEvery))
+		}
 	}
 }
 
@@ -96,7 +105,12 @@ func later(a, b time.Time) time.Time {
 
 // sleep blocks in the kernel, as a real sync does. time.Sleep can overshoot by a
 // millisecond. A signal may end it early, so the caller checks the clock.
-func sleep(d time.Duration) {
-	timeout := unix.NsecToTimeval(d.Nanoseconds())
+func (d *device) sleep(wanted time.Duration) {
+	start, timeout := time.Now(), unix.NsecToTimeval(wanted.Nanoseconds())
 	_, _ = unix.Select(0, nil, nil, nil, &timeout)
+	if time.Since(start)-wanted > d.headStart {
+		d.headStart = min(d.headStart+headStartStep, maxHeadStart)
+	} else {
+		d.headStart = max(d.headStart-headStartStep, 0)
+	}
 }

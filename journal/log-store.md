@@ -1,0 +1,48 @@
+# The log store
+
+**Problem.** One log must serve Raft and readers on a disk whose byte rate is the product's limit, at 200 to 2,000 syncs a second.
+After a crash it must tell three things apart: a torn tail, which is cut; damage, which peers repair; and a folder that has forgotten something, whose Raft ID must retire.
+
+The options below were weighed on paper unless a measurement is given. [The format](../docs/format-log.md) has the current figures.
+
+## Choices
+
+| Question | Chosen | Passed over |
+| --- | --- | --- |
+| A library? | Our own. | By their documents, hashicorp/raft-wal and tidwall/wal check no checksum on a read, and etcd's and Pebble's logs cannot read by index. None was run. |
+| Replacing a suffix | A cut frame, with the position of the last entry kept. | Truncation costs a sync, and can take the vote back. Overriding by index alone would make the scan of one segment depend on the one before, for that position. |
+| A torn append | All or nothing: the state frame ends it. | Keeping whole entries without their state leaves entries of a term that was never stored. |
+| Frame headers | Uvarints: about 62 bytes for an entry and a state, 0.8% of a 15 MB/s disk at 2,000 appends a second. | Fixed fields would take 90. The synced offset stays fixed-width, so that a repair can rebuild a lost header at the same size. |
+| Rotation | The seal shares a data sync. The next segment has a temporary name until its first data sync. The extra cost is one folder sync. | Sealing, creating and naming in one go costs two more syncs. Creating under the final name makes a crash look like a destroyed segment. |
+| The index | In the segment, about 5 bytes an entry, loaded on first use. | A file of its own needs its own sync and doubles the names. |
+| A flipped byte outside the entries | Two copies of the header; the seal is rebuilt from the frames. | Peers cannot supply either, because their segments end elsewhere. |
+| Recording a trim | Rename an empty file, sync the folder, then remove segments in any order. | A manifest needs free space. With no record, removals that reach the disk out of order look like lost segments. |
+| A suspect tail | Seal it as it is and start a new segment. | Truncating destroys what an operator might need, and a copy needs 64 MiB. |
+
+Two names of one counter file can come only from copying a folder over another, since a rename is atomic.
+That catches one restore that the counter misses: after the log restarts from a checkpoint, the restored segments are void and the log looks whole, though the folder's other files have gone back.
+
+## What the tests can see
+
+The crash tests compare the log with a model, after a power loss at every operation of 40 seeded runs, and through 7,500 lives with failed syncs and full disks.
+To check the tests, 17 guards were removed one at a time. Six removals went unnoticed at first, and each now has a test.
+One of them, the sync after undoing a write that did not fit, can only be counted: the disk in memory keeps a single unsynced version of each block.
+
+## The lab's slow disk
+
+A simulated sync that ends late lowers the disk limit that every result is quoted against. Mean time for one sync, on a shared 32-core virtual machine:
+
+| Way to wait | For 0.5 ms | For 5 ms |
+| --- | --- | --- |
+| `time.Sleep` | 1.15 ms | 5.36 ms |
+| `select(2)` | 0.63 ms | 5.25 ms |
+| `select(2)`, ended early by its median lateness, then a spin (chosen) | 0.51 ms | 5.06 ms |
+
+The first guess was that a sleep in the kernel would be close enough. It was 5% to 25% late. The spin is at most 250 µs for a sync.
+
+The lab's power loss tears only bytes added since a file's last sync. It keeps overwrites and changes to names, which the disk in memory also loses.
+
+## Known gap
+
+If the only proof that a damaged entry was synced lies in a torn append, start-up lists the damage and cuts that proof off.
+A second crash before the next append then makes the entry look torn. The counter's file and the peers' notes remain to catch it, as they do for any damage to the last append.
