@@ -12,6 +12,7 @@ export function judge(status, reasons) {
 
   const behind = (status.validators ?? []).filter((peer) => !peer.current);
   const notes = [
+    status.waiting && `At ${status.validator}: ${status.waiting}`,
     behind.length > 0 && `Not current: ${behind.map((peer) => peer.name).join(", ")}`,
     status.flow.slack && "The cluster is holding back a little so that a validator catches up",
   ];
@@ -27,6 +28,7 @@ export function judge(status, reasons) {
     const who = behind.length === 1 ? "a validator" : `${behind.length} validators`;
     return verdict("warn", `Within capacity, with ${who} behind`, ...notes);
   }
+  if (status.waiting) return verdict("warn", `${status.validator} needs attention`, ...notes);
   return verdict("good", "Within capacity", "Every validator is current");
 }
 

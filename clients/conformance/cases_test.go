@@ -1,0 +1,317 @@
+package conformance
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+// narrow has so small a bound that one request of a few hundred writes passes it.
+var narrow = cluster.Options{Bound: api.Bound{MaxBacklog: 90}}
+
+var cases = []struct {
+	name    string
+	cluster cluster.Options
+	run     func(*fixture)
+}{
+	{name: "writes come back whole and signed", run: roundTrip},
+	{name: "reads by range and by ID", run: reads},
+	{name: "duplicates and conflicts", run: duplicates},
+	{name: "invalid writes fail alone", run: invalidWrites},
+	{name: "a rotated key", run: rotatedKey},
+	{name: "a refusal pauses the gateway", cluster: narrow, run: refusals},
+	{name: "a pace is kept", run: pacing},
+	{name: "a lost answer is retried under its ID", run: lostAnswer},
+	{name: "an earlier unknown is remembered", run: earlierUnknown},
+	{name: "writes outlast the leader", cluster: narrow, run: leaderKilled},
+	{name: "any endpoint will do", run: failover},
+	{name: "a tail resumes", run: tailResumes},
+	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
+	{name: "a new epoch stops the client", run: newEpoch},
+	{name: "it talks only to whom it expects", run: strangers},
+}
+
+func roundTrip(f *fixture) {
+	entries := append(transfers(1200),
+		entry{Payload: []byte{}},
+		entry{Payload: []byte("\x00\xff\"\n<é>")},
+		entry{Payload: bytes.Repeat([]byte{0xfb}, api.MaxPayloadBytes)})
+	entries = f.open(request{}).write(entries...)
+
+	for i, e := range entries {
+		if e.ID.Version() != 7 || e.ID.Variant() != uuid.RFC4122 || i > 0 && bytes.Compare(entries[i-1].ID[:], e.ID[:]) >= 0 {
+			f.Fatalf("ID %d, %s, is not the next of a rising run of UUIDv7s", i, e.ID)
+		}
+	}
+	public := f.key.Signer().PublicKey()
+	for _, r := range f.wantLog(entries) {
+		if !api.Verify(api.Ed25519, &public, api.AppendSigned(nil, f.cluster.LogID(), r.Gateway, r.ID, r.Payload), r.Signature) {
+			f.Fatalf("the signature read at position %d does not verify", r.Position)
+		}
+	}
+}
+
+func reads(f *fixture) {
+	s := f.open(request{})
+	if page := s.want(none, request{Op: opRead}); len(page.Records) != 0 || page.Last != 0 {
+		f.Fatalf("an empty log reads as %+v", page)
+	}
+	entries := s.write(transfers(10)...)
+
+	page := s.want(none, request{Op: opRead, From: 4, Limit: 3, MinPosition: 10})
+	if len(page.Records) != 3 || page.Records[0].Position != 4 || page.Next != 7 || page.Last != 10 {
+		f.Fatalf("three records from position 4 read as %+v", page)
+	}
+	e := entries[6]
+	if r := s.want(none, request{Op: opLookup, ID: e.ID}).Records[0]; r.Position != e.Result.Position || !bytes.Equal(r.Payload, e.Payload) {
+		f.Fatalf("looked up %+v, want %+v", r, e)
+	}
+	s.want(failure(api.NotFound), request{Op: opLookup, ID: uuid.New()})
+}
+
+func duplicates(f *fixture) {
+	first := f.open(request{}).write(transfers(1)...)
+	original := first[0]
+
+	s := f.open(request{})
+	if again := s.write(original)[0]; !again.Result.Duplicate || again.Result.Position != original.Result.Position {
+		f.Fatalf("the retry got %+v after %+v", again.Result, original.Result)
+	}
+	clash := s.want(uncommitted, request{Op: opWrite, Entries: []entry{{ID: original.ID, Payload: []byte("other")}}}).Entries[0]
+	f.wantResult(clash, api.Invalid, api.Conflict)
+	if original.Result.Duplicate || clash.Result.Position != original.Result.Position {
+		f.Fatalf("the conflict got %+v after %+v", clash.Result, original.Result)
+	}
+	f.wantLog(first)
+}
+
+func invalidWrites(f *fixture) {
+	entries := append(transfers(2), entry{Payload: make([]byte, api.MaxPayloadBytes+1)})
+	entries = f.open(request{}).want(uncommitted, request{Op: opWrite, Entries: entries}).Entries
+	f.wantResult(entries[2], api.Invalid, api.TooLarge)
+
+	for reason, key := range map[api.Reason]client.Key{
+		api.BadSignature:   {Gateway: gatewayName, Secret: client.GenerateKey().Secret},
+		api.UnknownGateway: {Gateway: "nobody", Secret: f.key.Secret},
+		api.UnknownKey:     {Gateway: gatewayName, Secret: f.key.Secret, Version: 9},
+	} {
+		answer := f.open(request{KeyFile: f.save(key)}).want(uncommitted, request{Op: opWrite, Entries: transfers(1)})
+		f.wantResult(answer.Entries[0], api.Invalid, reason)
+	}
+	f.wantLog(entries[:2])
+}
+
+func rotatedKey(f *fixture) {
+	key := client.GenerateKey()
+	result, err := f.cluster.Admin(f.Context(), api.Command{RotateGateway: &api.RotateGateway{Name: gatewayName, PublicKey: key.PublicKey()}})
+	must(f.T, err)
+	key.Gateway, key.Version = gatewayName, result.KeyVersion
+
+	answer := f.open(request{}).want(uncommitted, request{Op: opWrite, Entries: transfers(1)})
+	f.wantResult(answer.Entries[0], api.Invalid, api.RetiredKey)
+	if records := f.wantLog(f.open(request{KeyFile: f.save(key)}).write(transfers(1)...)); records[0].KeyVersion != 2 {
+		f.Fatalf("the record names key %d, want 2", records[0].KeyVersion)
+	}
+}
+
+func refusals(f *fixture) {
+	tap := f.tap(0, edits{})
+	f.wantLog(f.open(tap.only()).write(transfers(300)...))
+
+	seen := tap.seen()
+	var hintMS int64
+	for _, result := range seen[0].results {
+		hintMS = max(hintMS, result.RetryAfterMS)
+	}
+	if len(seen[0].results) != 300 || hintMS == 0 {
+		f.Fatalf("the first request held %d writes and got a hint of %d ms", len(seen[0].results), hintMS)
+	}
+	for _, later := range seen[1:] {
+		if waited := later.arrived.Sub(seen[0].answered); waited.Milliseconds() < hintMS {
+			f.Fatalf("it came back after %v, having been told %d ms", waited, hintMS)
+		}
+	}
+	if !slices.ContainsFunc(seen, func(e exchange) bool { return len(e.results) == 1 }) {
+		f.Fatal("it did not come back with a single write")
+	}
+}
+
+// The tap sets the hints here, because the cluster's own vary from run to run.
+func pacing(f *fixture) {
+	const writes, pace, hint = 30, 50, 100 * time.Millisecond
+	tap := f.tap(0, edits{results: func(n int, results []api.Result) error {
+		for i := range results {
+			if n == 0 {
+				results[i] = api.Result{Outcome: api.Unknown, Reason: api.TimedOut, RetryAfterMS: hint.Milliseconds()}
+			}
+			results[i].Pace = pace
+		}
+		return nil
+	}})
+	f.wantLog(f.open(tap.only()).write(transfers(writes)...))
+
+	seen := tap.seen()
+	last := slices.MaxFunc(seen, func(a, b exchange) int { return a.arrived.Compare(b.arrived) })
+	// No gap is under half of the mean.
+	if took, least := last.arrived.Sub(seen[0].answered), hint+(writes-1)*time.Second/pace/2; took < least {
+		f.Fatalf("%d writes at %d a second took %v, want at least %v", writes, pace, took, least)
+	}
+	if slices.ContainsFunc(seen[1:], func(e exchange) bool { return len(e.results) != 1 }) {
+		f.Fatal("it sent writes in groups at a slow pace")
+	}
+}
+
+func loseFirstAnswer(n int, _ []api.Result) error {
+	if n == 0 {
+		return errors.New("lost")
+	}
+	return nil
+}
+
+func lostAnswer(f *fixture) {
+	entries := f.open(f.tap(0, edits{results: loseFirstAnswer}).only()).write(transfers(5)...)
+	if slices.ContainsFunc(entries, func(e entry) bool { return !e.Result.Duplicate }) {
+		f.Fatalf("not every retry was a duplicate: %+v", entries)
+	}
+	f.wantLog(entries)
+}
+
+func earlierUnknown(f *fixture) {
+	tap := f.tap(0, edits{results: func(n int, results []api.Result) error {
+		for i := range results {
+			results[i] = api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: patience.Milliseconds()}
+		}
+		return loseFirstAnswer(n, results)
+	}})
+	s := f.open(tap.only())
+	const untilTheSecondAnswer = 3 * time.Second
+	doubted := s.want(uncommitted, request{Op: opWrite, Entries: transfers(1), DeadlineMS: untilTheSecondAnswer.Milliseconds()}).Entries[0]
+	f.wantResult(doubted, api.Unknown, api.OverShare)
+
+	sent := len(tap.seen())
+	held := s.want(uncommitted, request{Op: opTryWrite, Entries: append(transfers(1), doubted)}).Entries
+	f.wantResult(held[0], api.Refused, client.Paused)
+	f.wantResult(held[1], api.Unknown, client.Paused)
+	if held[0].InDoubt || held[0].Result.RetryAfterMS == 0 || len(tap.seen()) != sent {
+		f.Fatalf("during a pause a write ended as %+v, after %d more requests", held[0], len(tap.seen())-sent)
+	}
+	f.wantLog(f.open(request{}).write(doubted))
+}
+
+func leaderKilled(f *fixture) {
+	const writes = 2000
+	leader := f.leader()
+	finish := f.open(request{}).start(request{Op: opWrite, Entries: transfers(writes)})
+	var status api.Status
+	f.await("some writes have committed", func() bool {
+		status, _ = f.cluster.Status(f.Context(), leader)
+		return status.LastPosition > 0
+	})
+	must(f.T, f.cluster.Kill(leader))
+	if status.LastPosition == writes {
+		f.Fatal("the writes were over before the leader died")
+	}
+	f.wantLog(finish(none).Entries)
+}
+
+// Whichever validator the client is using, it is killed in one of the rounds.
+func failover(f *fixture) {
+	s := f.open(request{})
+	entries := s.write(transfers(1)...)
+	for i := range f.cluster.Size() {
+		must(f.T, f.cluster.Kill(i))
+		entries = append(entries, s.write(transfers(1)...)...)
+		f.wantRecords(s.want(none, request{Op: opRead}).Records, entries)
+		must(f.T, f.cluster.Restart(i))
+		must(f.T, f.cluster.WaitReady(f.Context()))
+	}
+	must(f.T, f.cluster.Kill(0, 1, 2))
+	f.open(request{}).want(unreachable, request{Op: opRead})
+	unsent := f.open(request{}).want(uncommitted, request{Op: opTryWrite, Entries: transfers(1)})
+	f.wantResult(unsent.Entries[0], api.Refused, client.Unreachable)
+}
+
+func tailResumes(f *fixture) {
+	const each = 50
+	writer := f.open(request{})
+	entries := writer.write(transfers(each)...)
+	finish := f.open(request{}).start(request{Op: opTail, Limit: each * (1 + f.cluster.Size())})
+	for i := range f.cluster.Size() {
+		must(f.T, f.cluster.Kill(i))
+		must(f.T, f.cluster.Restart(i))
+		must(f.T, f.cluster.WaitReady(f.Context()))
+		entries = append(entries, writer.write(transfers(each)...)...)
+	}
+	f.wantRecords(finish(none).Records, entries)
+
+	if r := writer.want(none, request{Op: opTail, From: 77, Limit: 1}).Records[0]; r.Position != 77 {
+		f.Fatalf("a tail from position 77 began at %d", r.Position)
+	}
+}
+
+func tailCutOff(f *fixture) {
+	cutOff := (f.leader() + 1) % f.cluster.Size()
+	rest := (cutOff + 1) % f.cluster.Size()
+	// The second tap stays shut until the tail has settled on the first.
+	first := f.tap(cutOff, edits{})
+	second := f.tap(rest, edits{response: func(*http.Response) error {
+		if !first.tailing() {
+			return errors.New("shut")
+		}
+		return nil
+	}})
+	reader := f.open(request{Endpoints: []string{first.url, second.url}, CAFile: first.caFile, TimeoutMS: 2000})
+	finish := reader.start(request{Op: opTail, From: 1, Limit: 3})
+	f.await("the tail has begun", first.tailing)
+
+	must(f.T, f.cluster.Isolate(f.Context(), []int{cutOff}, false))
+	entries := f.open(request{Endpoints: []string{f.cluster.URL(rest)}}).write(transfers(3)...)
+	f.wantRecords(finish(none).Records, entries)
+}
+
+// The tap raises the epoch that answers state, as a forced recovery does.
+func newEpoch(f *fixture) {
+	var epoch atomic.Uint64
+	epoch.Store(1)
+	tap := f.tap(0, edits{response: func(response *http.Response) error {
+		response.Header.Set(api.HeaderEpoch, strconv.FormatUint(epoch.Load(), 10))
+		return nil
+	}})
+	writer, reader := f.open(tap.only()), f.open(tap.only())
+	entries := writer.write(transfers(1)...)
+	reader.want(none, request{Op: opRead})
+
+	epoch.Store(2)
+	reader.want(epochRose, request{Op: opLookup, ID: uuid.New()})
+	reader.want(epochRose, request{Op: opTail, Limit: 1})
+	entries = append(entries, writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries...)
+	held := writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries[0]
+	f.wantResult(held, api.Refused, client.Paused)
+
+	writer.want(none, request{Op: opAcceptEpoch, Epoch: 2})
+	f.wantLog(append(entries, writer.write(held)...))
+}
+
+func strangers(f *fixture) {
+	elsewhere := f.open(request{LogID: uuid.New()})
+	elsewhere.want(wrongLog, request{Op: opWrite, Entries: transfers(1)})
+	elsewhere.want(wrongLog, request{Op: opTail, Limit: 1})
+
+	f.open(request{Endpoints: []string{f.tap(0, edits{}).url}}).want(unreachable, request{Op: opRead})
+
+	outsider := f.open(request{Token: "not-the-token"})
+	for _, op := range []op{opRead, opLookup, opTail} {
+		outsider.want(failure(api.Unauthorized), request{Op: op, ID: uuid.New(), Limit: 1})
+	}
+	f.wantLog(outsider.write(transfers(1)...))
+}

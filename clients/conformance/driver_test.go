@@ -1,0 +1,67 @@
+package conformance
+
+import "github.com/weirlog/weir/api"
+
+// A driver holds one client. It answers one request at a time, the first of
+// which is opOpen. Outside Go, both travel as one line of JSON each.
+type driver func(request) response
+
+type op string
+
+const (
+	opOpen        op = "open"
+	opWrite       op = "write"
+	opTryWrite    op = "try_write"
+	opRead        op = "read"
+	opLookup      op = "lookup"
+	opTail        op = "tail" // until it has Limit records
+	opAcceptEpoch op = "accept_epoch"
+)
+
+type request struct {
+	Op         op    `json:"op"`
+	DeadlineMS int64 `json:"deadline_ms"`
+
+	Endpoints []string  `json:"endpoints,omitempty"`
+	Token     string    `json:"token,omitempty"`
+	CAFile    string    `json:"ca_file,omitempty"`
+	KeyFile   string    `json:"key_file,omitempty"`
+	LogID     api.LogID `json:"log_id,omitzero"`
+	Epoch     uint64    `json:"epoch,omitempty"`
+	TimeoutMS int64     `json:"timeout_ms,omitempty"`
+
+	Entries     []entry `json:"entries,omitempty"`
+	From        uint64  `json:"from,omitempty"`
+	Limit       int     `json:"limit,omitempty"`
+	MinPosition uint64  `json:"min_position,omitempty"`
+	ID          api.ID  `json:"id,omitzero"`
+}
+
+type entry struct {
+	ID      api.ID     `json:"id,omitzero"`
+	Payload []byte     `json:"payload"`
+	InDoubt bool       `json:"in_doubt,omitempty"`
+	Result  api.Result `json:"result,omitzero"`
+}
+
+type response struct {
+	// Failure is empty, one of the constants below, or the reason of an api.Error.
+	Failure failure `json:"failure"`
+	Message string  `json:"message"`
+
+	Entries []entry      `json:"entries"`
+	Records []api.Record `json:"records"`
+	Next    uint64       `json:"next"`
+	Last    uint64       `json:"last"`
+}
+
+type failure string
+
+const (
+	none        failure = ""
+	uncommitted failure = "uncommitted"
+	epochRose   failure = "epoch_rose"
+	wrongLog    failure = "wrong_log"
+	unreachable failure = "unreachable"
+	other       failure = "other"
+)

@@ -1,0 +1,107 @@
+// This client's driver for clients/conformance, where driver_test.go defines the requests.
+
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import * as weir from "../src/index.js";
+
+interface Request {
+  op: string;
+  deadline_ms: number;
+  endpoints: string[];
+  token?: string;
+  ca_file?: string;
+  key_file: string;
+  log_id?: string;
+  epoch: number;
+  timeout_ms?: number;
+  entries: { id?: string; payload: string | null; in_doubt?: boolean }[];
+  from?: number;
+  limit?: number;
+  min_position?: number;
+  id: string;
+}
+
+interface Response {
+  failure?: string;
+  message?: string;
+  entries?: object[];
+  records: object[];
+  next?: number;
+  last?: number;
+}
+
+let key: weir.Key;
+let client: weir.Client;
+let gateway: weir.Gateway;
+
+async function call(request: Request, response: Response): Promise<void> {
+  const { op, from, limit } = request;
+  const options = { signal: AbortSignal.timeout(request.deadline_ms) };
+  switch (op) {
+    case "open": {
+      const { endpoints, token, epoch, ca_file } = request;
+      const tls = ca_file ? { ca: readFileSync(ca_file) } : undefined;
+      client = new weir.Client({ endpoints, token, epoch, tls, logId: request.log_id, timeoutMs: request.timeout_ms });
+      key = await weir.Key.load(request.key_file);
+      gateway = client.gateway(key);
+      return;
+    }
+    case "write":
+    case "try_write": {
+      const entries = request.entries.map(
+        ({ id, payload, in_doubt }) => new weir.Entry(Buffer.from(payload ?? "", "base64"), { id, inDoubt: in_doubt }),
+      );
+      return gateway[op === "write" ? "write" : "tryWrite"](entries, options).finally(() => {
+        response.entries = entries.map(entryJson);
+      });
+    }
+    case "read": {
+      const page = await client.read({ from, limit, minPosition: request.min_position }, options);
+      Object.assign(response, page, { records: page.records.map(recordJson) });
+      return;
+    }
+    case "lookup": {
+      const record = await client.lookup(key.gateway, request.id, options);
+      if (record) response.records.push(recordJson(record));
+      else response.failure = "not_found";
+      return;
+    }
+    case "tail":
+      for await (const record of client.tail(from, options)) {
+        if (response.records.push(recordJson(record)) === limit) break;
+      }
+      return;
+    case "accept_epoch":
+      client.acceptEpoch(request.epoch);
+  }
+}
+
+const entryJson = ({ id, payload, inDoubt, result }: weir.Entry) => ({
+  id,
+  payload: payload.toString("base64"),
+  in_doubt: inDoubt,
+  result: { ...result, retry_after_ms: result.retryAfterMs },
+});
+
+const recordJson = (record: weir.LogRecord) => ({
+  ...record,
+  key_version: record.keyVersion,
+  payload: record.payload.toString("base64"),
+  signature: record.signature.toString("base64"),
+});
+
+function classify(error: unknown): string {
+  if (error instanceof weir.EpochError) return "epoch_rose";
+  if (error instanceof weir.WrongLogError) return "wrong_log";
+  if (error instanceof weir.WriteError) return "uncommitted";
+  if (error instanceof weir.ApiError) return error.reason;
+  return error instanceof weir.UnreachableError ? "unreachable" : "other";
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const response: Response = { records: [] };
+  await call(JSON.parse(line) as Request, response).catch((error: unknown) => {
+    Object.assign(response, { failure: classify(error), message: String(error) });
+  });
+  console.log(JSON.stringify(response));
+}
