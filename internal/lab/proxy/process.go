@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -37,8 +38,8 @@ type Options struct {
 	Dir string
 	// Upstreams are host:port addresses.
 	Upstreams []string
-	// Threads defaults to 1, which is the cheapest for each request.
-	// Nginx always has one.
+	// Threads defaults to an eighth of the cores, from 1 to 3. One carries about
+	// 18,000 requests a second, and each one more makes every request dearer.
 	Threads int
 }
 
@@ -46,9 +47,16 @@ type Options struct {
 type Process struct {
 	address string
 	ports   ports.Set
-	program *child.Program
+	workers []worker
 	// failed ends, with the reason as its cause, if the process exits unasked.
 	failed context.Context
+}
+
+// worker is one of a proxy's processes. Only nginx has more than one.
+type worker struct {
+	*child.Program
+	// bound is a file that the worker writes once it listens, if it shares its port.
+	bound string
 }
 
 // Start runs a proxy on a free loopback port, and waits until it listens.
@@ -60,67 +68,81 @@ func Start(ctx context.Context, o Options) (*Process, error) {
 		return nil, err
 	}
 	p.address = ports.Address(port)
-	spec, err := o.prepare(p.address)
-	if err != nil {
-		p.ports.Release()
-		return nil, err
+	if err = p.prepare(o); err == nil {
+		err = p.Restart(ctx)
 	}
-	p.failed, spec.Crashed = context.WithCancelCause(context.Background())
-	p.program = child.New(spec)
-	if err := p.Restart(ctx); err != nil {
+	if err != nil {
 		p.Close()
 		return nil, err
 	}
 	return p, nil
 }
 
-// prepare writes the proxy's configuration and says how to run it.
-func (o Options) prepare(listen string) (child.Spec, error) {
+// prepare writes the proxy's configuration and sets up its workers.
+func (p *Process) prepare(o Options) error {
 	if len(o.Upstreams) == 0 {
-		return child.Spec{}, errNoUpstreams
+		return errNoUpstreams
 	}
 	dir, err := filepath.Abs(o.Dir)
 	if err := cmp.Or(err, os.MkdirAll(dir, 0o700)); err != nil {
-		return child.Spec{}, err
+		return err
 	}
-	kind, threads := cmp.Or(o.Kind, Builtin), max(o.Threads, 1)
-	spec := child.Spec{Name: fmt.Sprintf("the %s proxy at %s", kind, listen), Log: filepath.Join(dir, "proxy.log")}
+	kind, threads := cmp.Or(o.Kind, Builtin), cmp.Or(o.Threads, min(max(runtime.GOMAXPROCS(0)/8, 1), 3))
+	spec := child.Spec{Name: fmt.Sprintf("the %s proxy at %s", kind, p.address), Path: string(kind), Log: filepath.Join(dir, "proxy.log")}
+	p.failed, spec.Crashed = context.WithCancelCause(context.Background())
+	add := func(bound string, args ...string) {
+		spec.Args = args
+		p.workers = append(p.workers, worker{child.New(spec), bound})
+	}
+
 	path, config := filepath.Join(dir, "proxy.conf"), ""
 	switch kind {
 	case Builtin:
 		spec.Path, spec.Env = o.Binary, []string{fmt.Sprint("GOMAXPROCS=", threads)}
-		spec.Args = []string{"proxy", "--listen", listen, "--upstreams", strings.Join(o.Upstreams, ",")}
-		return spec, nil
+		add("", "proxy", "--listen", p.address, "--upstreams", strings.Join(o.Upstreams, ","))
+		return nil
 	case Nginx:
-		spec.Args, config = []string{"-p", dir, "-c", path, "-e", "stderr"}, nginxConfig(listen, o.Upstreams)
+		config = nginxConfig(p.address, o.Upstreams)
+		for i := range threads {
+			name := fmt.Sprintf("nginx-%d.pid", i)
+			add(filepath.Join(dir, name), "-p", dir, "-c", path, "-e", "stderr", "-g", "pid "+name+";")
+		}
 	case HAProxy:
-		spec.Args, config = []string{"-db", "-f", path}, haproxyConfig(listen, o.Upstreams, threads)
+		config = haproxyConfig(p.address, o.Upstreams, threads)
+		add("", "-db", "-f", path)
 	default:
-		return child.Spec{}, fmt.Errorf("unknown proxy %q; want %s, %s or %s", kind, Builtin, Nginx, HAProxy)
+		return fmt.Errorf("unknown proxy %q; want %s, %s or %s", kind, Builtin, Nginx, HAProxy)
 	}
-	if spec.Path, err = exec.LookPath(string(kind)); err != nil {
-		return child.Spec{}, fmt.Errorf("install %s, or use the builtin proxy: %w", kind, err)
+	if _, err := exec.LookPath(spec.Path); err != nil {
+		return fmt.Errorf("install %s, or use the builtin proxy: %w", kind, err)
 	}
-	return spec, os.WriteFile(path, []byte(config), 0o600)
+	return os.WriteFile(path, []byte(config), 0o600)
 }
 
 // Addr is the host:port that gateways dial.
 func (p *Process) Addr() string { return p.address }
 
-// Kill sends SIGKILL and waits until the process is gone.
-func (p *Process) Kill() { child.Kill(p.program) }
+// Kill sends SIGKILL and waits until the proxy is gone.
+func (p *Process) Kill() {
+	for _, w := range p.workers {
+		child.Kill(w.Program)
+		os.Remove(w.bound)
+	}
+}
 
-// Restart starts the process if it is down, and waits until it listens.
+// Restart starts the proxy if it is down, and waits until it listens.
 func (p *Process) Restart(ctx context.Context) error {
-	if err := p.program.Start(); err != nil {
-		return err
+	for _, w := range p.workers {
+		if err := w.Start(); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
+		err := p.probe(ctx)
 		if err == nil {
-			return conn.Close()
+			return nil
 		}
 		select {
 		case <-p.failed.Done():
@@ -132,8 +154,29 @@ func (p *Process) Restart(ctx context.Context) error {
 	}
 }
 
+func (p *Process) probe(ctx context.Context) error {
+	for _, w := range p.workers {
+		if _, err := os.Stat(w.bound); w.bound != "" && err != nil {
+			return err
+		}
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
 // Usage is what the proxy has used over all its runs.
-func (p *Process) Usage() child.Usage { return p.program.Usage() }
+func (p *Process) Usage() (total child.Usage) {
+	for _, w := range p.workers {
+		usage := w.Usage()
+		total.CPU += usage.CPU
+		total.PeakRSSBytes += usage.PeakRSSBytes
+		total.LogBytes = usage.LogBytes // they share the file
+	}
+	return total
+}
 
 // Err is not nil once the process has exited without being asked to.
 func (p *Process) Err() error { return context.Cause(p.failed) }

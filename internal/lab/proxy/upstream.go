@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	dialTimeout = 500 * time.Millisecond
+	dialTimeout = 2 * time.Second
 	// skipFor is how long an upstream is left alone after it took no connection.
 	skipFor = 100 * time.Millisecond
 	maxIdle = 4096

@@ -1,0 +1,35 @@
+package ports
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+)
+
+func TestReservationKeepsOutOtherSetsButNotTheListener(t *testing.T) {
+	var first, second Set
+	defer first.Release()
+	defer second.Release()
+	port, err := first.Reserve(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectTaken := func() {
+		t.Helper()
+		if _, err := second.Reserve(port); !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	expectTaken()
+	listener, err := net.Listen("tcp", Address(port))
+	if err != nil {
+		t.Fatal(err)
+	}
+	first.Release()
+	expectTaken()
+	listener.Close()
+	if _, err := second.Reserve(port); err != nil {
+		t.Fatal(err)
+	}
+}

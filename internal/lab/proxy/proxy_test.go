@@ -1,0 +1,310 @@
+package proxy
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/ports"
+)
+
+func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+
+// installed lists those of the kinds that this machine has.
+func installed(t testing.TB, kinds ...Kind) (found []Kind) {
+	for _, kind := range kinds {
+		if _, err := exec.LookPath(string(kind)); err == nil || kind == Builtin {
+			found = append(found, kind)
+		} else {
+			t.Logf("%s is not installed, so its configuration goes untested", kind)
+		}
+	}
+	return found
+}
+
+// eachKind holds the shipped configurations to the same rules as the builtin proxy.
+func eachKind(t *testing.T, test func(*testing.T, Kind)) {
+	for _, kind := range installed(t, Builtin, Nginx, HAProxy) {
+		t.Run(string(kind), func(t *testing.T) { test(t, kind) })
+	}
+}
+
+func start(t testing.TB, o Options) *Process {
+	o.Binary, o.Dir = clustertest.Binary(t), t.TempDir()
+	p, err := Start(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if p.Close(); p.Err() != nil {
+			t.Error(p.Err())
+		}
+	})
+	return p
+}
+
+// fake is an upstream that counts what it gets, health checks apart.
+type fake struct {
+	address         string
+	requests, conns atomic.Int64
+}
+
+func newFake(t *testing.T, handle http.HandlerFunc) *fake {
+	f := new(fake)
+	var seen sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathReady {
+			return
+		}
+		f.requests.Add(1)
+		if _, known := seen.LoadOrStore(r.RemoteAddr, true); !known {
+			f.conns.Add(1)
+		}
+		handle(w, r)
+	}))
+	t.Cleanup(server.Close)
+	f.address = server.Listener.Addr().String()
+	return f
+}
+
+func echo(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	w.Header().Set("Content-Length", fmt.Sprint(len(body)))
+	w.Write(body)
+}
+
+// post returns status 0 if the connection failed.
+func post(address, body string) (status int, answer string, header http.Header) {
+	response, err := http.Post("http://"+address+api.PathWrite, "text/plain", strings.NewReader(body))
+	if err != nil {
+		return 0, err.Error(), nil
+	}
+	defer response.Body.Close()
+	raw, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(raw), response.Header
+}
+
+func expectEcho(t *testing.T, address, body string) {
+	t.Helper()
+	if status, answer, _ := post(address, body); status != http.StatusOK || answer != body {
+		t.Errorf("sent %.40q, got %d %.80q", body, status, answer)
+	}
+}
+
+func TestRequestsTakeTurnsOnPooledConnections(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		a, b := newFake(t, echo), newFake(t, echo)
+		p := start(t, Options{Kind: kind, Upstreams: []string{a.address, b.address}, Threads: 1})
+		for i := range 99 {
+			expectEcho(t, p.Addr(), fmt.Sprint("write ", i))
+		}
+		expectEcho(t, p.Addr(), strings.Repeat("x", api.MaxRequestBytes))
+		for _, f := range []*fake{a, b} {
+			if f.requests.Load() != 50 || f.conns.Load() > 2 {
+				t.Errorf("an upstream got %d requests on %d connections", f.requests.Load(), f.conns.Load())
+			}
+		}
+	})
+}
+
+func TestManyInFlightGetTheirOwnAnswers(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		const inFlight = 100
+		var arrived, clients sync.WaitGroup
+		arrived.Add(inFlight)
+		f := newFake(t, func(w http.ResponseWriter, r *http.Request) {
+			arrived.Done()
+			arrived.Wait()
+			echo(w, r)
+		})
+		p := start(t, Options{Kind: kind, Upstreams: []string{f.address}})
+		for i := range inFlight {
+			clients.Go(func() { expectEcho(t, p.Addr(), fmt.Sprint("write ", i)) })
+		}
+		clients.Wait()
+	})
+}
+
+func TestRefusedConnectionGoesToTheNextUpstream(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		var reserved ports.Set
+		defer reserved.Release()
+		dead, err := reserved.Reserve(0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p := start(t, Options{Kind: kind, Upstreams: []string{ports.Address(dead), newFake(t, echo).address}})
+		for range 10 {
+			expectEcho(t, p.Addr(), "write")
+		}
+	})
+}
+
+func TestNothingIsResentAndNoUpstreamIsShunned(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		handle := func(w http.ResponseWriter, r *http.Request) {
+			switch body, _ := io.ReadAll(r.Body); string(body) {
+			case "die":
+				panic(http.ErrAbortHandler)
+			case "refuse":
+				w.Header().Set("Retry-After", "3")
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}
+		a, b := newFake(t, handle), newFake(t, handle)
+		p := start(t, Options{Kind: kind, Upstreams: []string{a.address, b.address}})
+		const rounds = 4
+		for range rounds {
+			if status, _, header := post(p.Addr(), "refuse"); status != http.StatusServiceUnavailable || header.Get("Retry-After") != "3" {
+				t.Errorf("a refusal came back as %d %v", status, header)
+			}
+			// HAProxy may pass a closed connection on as just that.
+			if status, _, _ := post(p.Addr(), "die"); status != http.StatusBadGateway && (kind != HAProxy || status != 0) {
+				t.Errorf("a dead upstream came back as %d", status)
+			}
+			expectEcho(t, p.Addr(), "")
+		}
+		if got := a.requests.Load() + b.requests.Load(); got != 3*rounds {
+			t.Errorf("the upstreams got %d requests for %d", got, 3*rounds)
+		}
+	})
+}
+
+func TestKilledProxyReturnsAtItsAddress(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		p := start(t, Options{Kind: kind, Upstreams: []string{newFake(t, echo).address}})
+		p.Kill()
+		if status, _, _ := post(p.Addr(), "write"); status != 0 {
+			t.Errorf("a killed proxy answered %d", status)
+		}
+		if err := p.Restart(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		expectEcho(t, p.Addr(), "write")
+	})
+}
+
+func TestTailsStreamOrAreRefusedByName(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		f := newFake(t, func(w http.ResponseWriter, r *http.Request) {
+			fmt.Fprintln(w, "record")
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+		})
+		p := start(t, Options{Kind: kind, Upstreams: []string{f.address}})
+		response, err := http.Get("http://" + p.Addr() + api.PathTail + "?from=1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		want := "record\n"
+		if kind == Builtin {
+			want = "upstream: " + errNoLength.Error() + "\n"
+		}
+		if line, err := bufio.NewReader(response.Body).ReadString('\n'); line != want {
+			t.Errorf("got %q, %v", line, err)
+		}
+	})
+}
+
+// talk sends raw bytes to a builtin proxy.
+func talk(t *testing.T, handle http.HandlerFunc, raw string) net.Conn {
+	conn, err := net.Dial("tcp", start(t, Options{Upstreams: []string{newFake(t, handle).address}}).Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	if _, err := io.WriteString(conn, raw); err != nil {
+		t.Fatal(err)
+	}
+	return conn
+}
+
+func TestPipelinedRequestsAreAnsweredInOrder(t *testing.T) {
+	conn := talk(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, r.URL.Path)
+	}, "POST /1 HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\ncontent-LENGTH: 2\r\n\r\nhi"+
+		"HEAD /2 HTTP/1.1\r\nHost: a\r\n\r\n"+
+		"GET /3 HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+	answers := bufio.NewReader(conn)
+	for _, want := range [][2]string{{http.MethodPost, "/1"}, {http.MethodHead, ""}, {http.MethodGet, "/3"}} {
+		response, err := http.ReadResponse(answers, &http.Request{Method: want[0]})
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK || string(body) != want[1] {
+			t.Errorf("%s got %d %q", want[0], response.StatusCode, body)
+		}
+	}
+	if _, err := answers.ReadByte(); err != io.EOF {
+		t.Errorf("the connection stayed open: %v", err)
+	}
+}
+
+func TestRequestsThatCannotBeCarriedAreRefused(t *testing.T) {
+	for raw, want := range map[string]string{
+		"hello\r\n\r\n": "400",
+		"POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n": "400",
+		"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n":             "411",
+		"POST / HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n":              "413",
+	} {
+		if answer, _ := io.ReadAll(talk(t, echo, raw)); !bytes.HasPrefix(answer, []byte("HTTP/1.1 "+want)) {
+			t.Errorf("%q got %q", raw, answer)
+		}
+	}
+}
+
+func TestClientThatLeavesFreesItsUpstreamConnection(t *testing.T) {
+	arrived, freed := make(chan struct{}), make(chan struct{})
+	conn := talk(t, func(_ http.ResponseWriter, r *http.Request) {
+		close(arrived)
+		<-r.Context().Done()
+		close(freed)
+	}, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+	<-arrived
+	conn.Close()
+	select {
+	case <-freed:
+	case <-time.After(30 * time.Second):
+		t.Fatal("the upstream connection stayed open")
+	}
+}
+
+// FuzzReader checks that messages are exactly the stream's bytes, in order.
+func FuzzReader(f *testing.F) {
+	f.Add([]byte("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nhiGET / HTTP/1.1\r\n\r\n"))
+	f.Add([]byte("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: -1\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		r := reader{from: bytes.NewReader(stream)}
+		for {
+			h, err := r.head()
+			if err != nil {
+				return
+			}
+			message, err := r.message(h)
+			if err != nil {
+				return
+			}
+			var ok bool
+			if stream, ok = bytes.CutPrefix(stream, message); !ok || len(message) == 0 {
+				t.Fatalf("got %q where %q was next", message, stream)
+			}
+		}
+	})
+}
