@@ -106,8 +106,8 @@ func (r *readers) delivered(t *tailReader, position uint64) {
 	var delay time.Duration // none, if the reader has it before the gateway
 	if slot := &r.acks[position/timedEvery%timedSlots]; slot.position.Load() >= position {
 		delay = r.now() - time.Duration(slot.at.Load())
-	} else if r.Remote != nil {
-		return // it may be someone else's write
+	} else if r.site.part.Of > 1 {
+		return // it may be another part's write
 	}
 	t.delay.AddWait(delay)
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -125,7 +124,7 @@ func (r *run) route(ctx context.Context) error {
 		for i := range proxies {
 			p, err := proxy.Start(ctx, proxy.Options{
 				Kind: proxy.Kind(r.scenario.Proxy), Binary: r.Cluster.Binary,
-				Dir: filepath.Join(s.dir, "proxy"+strconv.Itoa(i)), Upstreams: upstreams, Threads: proxyThreads(r.scenario),
+				Dir: filepath.Join(s.dir, "proxy"+strconv.Itoa(i)), Upstreams: upstreams,
 			})
 			if err != nil {
 				return fmt.Errorf("start proxy %d: %w", i, err)
@@ -141,14 +140,6 @@ func (r *run) route(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// proxyThreads is enough for a proxy's part of the busiest phase, so that the
-// proxies are not what a run measures.
-func proxyThreads(s *scenario.Scenario) int {
-	const requestsPerThread = 30_000
-	peak := s.PeakRequests(func(*scenario.Group) time.Duration { return time.Second })
-	return int(peak/float64(s.Proxies*requestsPerThread)) + 1
 }
 
 func (r *run) closeSite() (err error) {

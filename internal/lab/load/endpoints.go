@@ -26,12 +26,18 @@ func newEndpoints(list []Endpoint) *endpoints {
 	return e
 }
 
-// pick spreads turns evenly over the endpoints in via, or over all if that is
-// empty. It reports false if all are shunned.
-func (e *endpoints) pick(via []int, turn int) (endpoint int, ok bool) {
+// among returns the endpoints that a group's via allows.
+func (e *endpoints) among(via []int) []int {
 	if len(via) == 0 {
-		via = e.all
+		return e.all
 	}
+	return via
+}
+
+// pick spreads turns evenly over the allowed endpoints. It reports false if all
+// are shunned.
+func (e *endpoints) pick(via []int, turn int) (endpoint int, ok bool) {
+	via = e.among(via)
 	// Hashed, so that a shunned endpoint's turns do not all fall to its neighbour.
 	for try := range 4 {
 		if endpoint = via[mix(uint64(4*turn+try))%uint64(len(via))]; !e.shunned[endpoint].Load() {

@@ -23,6 +23,7 @@ type gateway struct {
 	told     bool          // the next attempt answers a refusal's hint
 	stirred  bool
 
+	heavy   bool // its requests may be too many for one shard to sign and send
 	lane    *lane
 	ownLane lane
 }

@@ -45,17 +45,24 @@ type Options struct {
 	Observer    Observer
 }
 
-// maxShards is enough for a few million writes a second, since signing and
-// I/O happen outside the shards.
-const maxShards = 4
+// shardCount leaves some cores to readers. Eight shards send a few hundred
+// thousand requests a second; real signatures double the work.
+func shardCount(scheme api.Scheme) int {
+	most := 8
+	if scheme == api.Ed25519 {
+		most = 12
+	}
+	return min(max(runtime.GOMAXPROCS(0)*3/4, 1), most)
+}
 
 // Generator runs a Population's load. It is safe for concurrent use.
 type Generator struct {
-	options   Options
-	endpoints *endpoints
-	shards    []*shard
-	start     time.Time
-	schedule  atomic.Pointer[schedule] // changes only while every shard is locked
+	options    Options
+	endpoints  *endpoints
+	shards     []*shard
+	busyShards atomic.Int32
+	start      time.Time
+	schedule   atomic.Pointer[schedule] // changes only while every shard is locked
 }
 
 // New prepares a generator. Call Close when done with it.
@@ -63,18 +70,19 @@ func New(options Options) (*Generator, error) {
 	s := options.Population.scenario
 	g := &Generator{options: options, endpoints: newEndpoints(options.Endpoints)}
 	g.schedule.Store(fullSchedule(s))
-	count := min(max(runtime.GOMAXPROCS(0)/2, 1), maxShards)
+	count := shardCount(options.Population.scheme)
+	g.busyShards.Store(int32(count))
 	for i := range count {
 		shard := newShard(g, i, count)
+		var err error
 		if s.Interface == scenario.GRPC {
-			streams, err := newStreamSet(shard)
-			if err != nil {
-				g.Close()
-				return nil, err
-			}
-			shard.transport = streams
+			shard.transport, err = newStreamSet(shard)
 		} else {
-			shard.transport = newPool(shard, max(options.Connections/count, 1))
+			shard.transport, err = newPool(shard, max(options.Connections/count, 1))
+		}
+		if err != nil {
+			g.Close()
+			return nil, err
 		}
 		g.shards = append(g.shards, shard)
 	}

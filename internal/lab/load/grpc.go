@@ -13,12 +13,8 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 )
 
-const (
-	// streamQueue bounds the requests that wait for one stream's sender.
-	streamQueue = 1024
-	// sweepEvery is how late a request on a stream may time out.
-	sweepEvery = 10 * time.Millisecond
-)
+// streamQueue bounds the requests that wait for one stream's sender.
+const streamQueue = 1024
 
 // DialGRPC returns a client connection that comes back quickly after a fault.
 func DialGRPC(to Endpoint) (*grpc.ClientConn, error) {
@@ -45,7 +41,7 @@ type streamSet struct {
 	workers sync.WaitGroup
 }
 
-func newStreamSet(s *shard) (*streamSet, error) {
+func newStreamSet(s *shard) (transport, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	set := &streamSet{stop: stop}
 	for i, endpoint := range s.endpoints.list {
@@ -69,6 +65,9 @@ func (set *streamSet) send(r *request) bool {
 		return false
 	}
 }
+
+// poll has nothing to do, since each stream has its own goroutines.
+func (*streamSet) poll() bool { return false }
 
 func (set *streamSet) warm(int) {
 	for _, sender := range set.senders {
@@ -112,10 +111,10 @@ func (e *sender) run(ctx context.Context) {
 
 func (e *sender) send(ctx context.Context, r *request) {
 	if e.shard.now() >= r.deadline || !e.open(ctx) {
-		e.shard.reroute(r)
+		e.shard.carry(r)
 		return
 	}
-	writes := e.scribe.sign(e.shard, r)
+	writes := e.scribe.sign(r)
 	for i := range writes {
 		if i == len(e.writes) {
 			e.writes = append(e.writes, &weirpb.Write{})
@@ -167,7 +166,7 @@ func (t *stream) send(r *request, message *weirpb.WriteRequest) {
 	t.mu.Lock()
 	if t.pending == nil {
 		t.mu.Unlock()
-		t.shard.reroute(r)
+		t.shard.carry(r)
 		return
 	}
 	r.sent = t.shard.now()
@@ -194,12 +193,12 @@ func (t *stream) receive() {
 		switch {
 		case r == nil: // it timed out
 		case len(response.GetResults()) != len(r.results):
-			t.shard.finishAll(r, proxyError)
+			r.finishAll(proxyError)
 		default:
 			for i, result := range response.GetResults() {
 				r.results[i] = result.API()
 			}
-			t.shard.finish(r)
+			r.finish()
 		}
 	}
 	t.cancel()
@@ -208,7 +207,7 @@ func (t *stream) receive() {
 	t.pending = nil
 	t.mu.Unlock()
 	for _, r := range pending {
-		t.shard.finishAll(r, closed)
+		r.finishAll(closed)
 	}
 }
 
@@ -232,7 +231,7 @@ func (t *stream) sweep() {
 		}
 		t.mu.Unlock()
 		for _, r := range expired {
-			t.shard.finishAll(r, timedOut)
+			r.finishAll(timedOut)
 		}
 	}
 }

@@ -3,88 +3,241 @@ package load
 import (
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/weirlog/weir/api"
 )
 
-// pool is a shard's HTTP connections, each with one request in flight.
-type pool struct {
-	shard   *shard
-	limit   int
-	all     []*connection // grown only by the shard's loop, or before it starts
-	workers sync.WaitGroup
+const (
+	// pollBatch is the most answers read before the shard looks for due writes again.
+	pollBatch = 64
+	// maxDials is how many connections a pool may be making to one endpoint. A
+	// dial costs several requests' worth of CPU. With no limit, one stall sets
+	// off thousands, which delay every answer, which calls for more.
+	maxDials = 2
+	// plenty of idle connections to one endpoint make one fair game for another.
+	plenty = 16
+)
 
-	mu   sync.Mutex
-	idle [][]*connection // by endpoint; the last one used is used next, while it is warm
+// pool is a shard's HTTP connections, driven from the shard's loop. A goroutine
+// for each connection costs three times the CPU.
+type pool struct {
+	shard  *shard
+	poller *poller
+	codec  codec
+	limit  int
+	count  int // connections, made or being made
+
+	byFD      []*connection
+	deadlines []time.Duration // by descriptor; zero with no request in flight
+	nextSweep time.Duration
+	idle      [][]*connection // by endpoint; the last one used is used next, while it is warm
+	clogged   []*connection   // those with bytes unsent
+
+	dialing []int // by endpoint
+	dialed  chan dialResult
+
+	ready  []int
+	buffer []byte
 }
 
-func newPool(s *shard, limit int) *pool {
-	return &pool{shard: s, limit: limit, idle: make([][]*connection, len(s.endpoints.list))}
+type dialResult struct {
+	endpoint   int
+	connection *connection // nil if the dial failed
+}
+
+func newPool(s *shard, limit int) (transport, error) {
+	poller, err := newPoller()
+	count := len(s.endpoints.list)
+	return &pool{
+		shard: s, poller: poller, limit: limit, idle: make([][]*connection, count),
+		dialing: make([]int, count), dialed: make(chan dialResult, count*maxDials),
+	}, err
 }
 
 func (p *pool) send(r *request) bool {
-	c := p.take(r.endpoint)
-	if c != nil {
-		c.next <- r
+	c := p.take(r)
+	if c == nil {
+		return false
 	}
-	return c != nil
+	c.request, p.deadlines[c.socket.fd] = r, r.deadline
+	wire := p.codec.encode(r, p.shard.endpoints.list[c.endpoint].Address)
+	r.sent = p.shard.now()
+	if _, err := c.stream.Write(wire); err != nil {
+		p.drop(c, closed)
+	} else if len(c.socket.unsent) > 0 {
+		p.clogged = append(p.clogged, c)
+	}
+	return true
 }
 
-// take finds a free connection. At the limit it gives one that leads elsewhere,
-// which then dials anew.
-func (p *pool) take(endpoint int) *connection {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.idle[endpoint]) == 0 {
-		if len(p.all) < p.limit {
-			return p.add()
-		}
-		if endpoint = slices.IndexFunc(p.idle, func(idle []*connection) bool { return len(idle) > 0 }); endpoint < 0 {
-			return nil
+// take finds a connection for a request, at another endpoint if need be.
+func (p *pool) take(r *request) *connection {
+	// Dialing a little ahead of need keeps requests from waiting for it.
+	if len(p.idle[r.endpoint]) <= maxDials {
+		p.grow(r.endpoint)
+	}
+	if len(p.idle[r.endpoint]) > 0 {
+		return pop(&p.idle[r.endpoint])
+	}
+	for _, endpoint := range p.shard.endpoints.among(r.group.Via) {
+		if len(p.idle[endpoint]) > 0 && !p.shard.endpoints.shunned[endpoint].Load() {
+			r.endpoint = endpoint
+			return pop(&p.idle[endpoint])
 		}
 	}
-	last := len(p.idle[endpoint]) - 1
-	c := p.idle[endpoint][last]
-	p.idle[endpoint] = p.idle[endpoint][:last]
-	return c
+	return nil
 }
 
-func (p *pool) add() *connection {
-	c := &connection{shard: p.shard, next: make(chan *request, 1)}
-	p.all = append(p.all, c)
-	p.workers.Go(func() {
-		defer c.hangUp()
-		for r := range c.next {
-			c.exchange(r)
-			p.release(c)
+func pop[T any](stack *[]T) T {
+	last := (*stack)[len(*stack)-1]
+	*stack = (*stack)[:len(*stack)-1]
+	return last
+}
+
+func (p *pool) grow(endpoint int) {
+	if p.dialing[endpoint] == maxDials {
+		return
+	}
+	if p.count >= p.limit {
+		rich := slices.IndexFunc(p.idle, func(idle []*connection) bool { return len(idle) > plenty })
+		if rich < 0 {
+			return
 		}
+		p.drop(p.idle[rich][0], closed)
+	}
+	p.count++
+	p.dialing[endpoint]++
+	go func() { p.dialed <- p.dial(endpoint, false) }()
+}
+
+// dial shuns an endpoint that it cannot reach. It is safe for concurrent use.
+func (p *pool) dial(endpoint int, greet bool) dialResult {
+	began := time.Now()
+	c, err := dial(p.shard.endpoints.list[endpoint], greet)
+	if err != nil {
+		p.shard.endpoints.shun(endpoint, time.Since(began))
+		return dialResult{endpoint: endpoint}
+	}
+	c.endpoint = endpoint
+	return dialResult{endpoint, c}
+}
+
+// adopt takes a connection that count already includes.
+func (p *pool) adopt(c *connection) {
+	if c == nil {
+		p.count--
+		return
+	}
+	for len(p.byFD) <= c.socket.fd {
+		p.byFD, p.deadlines = append(p.byFD, nil), append(p.deadlines, 0)
+	}
+	p.byFD[c.socket.fd], p.idle[c.endpoint] = c, append(p.idle[c.endpoint], c)
+	if p.poller.add(c.socket.fd) != nil {
+		p.drop(c, closed)
+	}
+}
+
+func (p *pool) adoptDialed() {
+	result := <-p.dialed
+	p.dialing[result.endpoint]--
+	p.adopt(result.connection)
+}
+
+// drop closes a connection, and gives its request, if it has one, a result.
+func (p *pool) drop(c *connection, result api.Result) {
+	if c.request != nil {
+		c.request.finishAll(result)
+	} else if at := slices.Index(p.idle[c.endpoint], c); at >= 0 {
+		p.idle[c.endpoint] = slices.Delete(p.idle[c.endpoint], at, at+1)
+	}
+	p.byFD[c.socket.fd], p.deadlines[c.socket.fd], c.socket.unsent = nil, 0, nil
+	p.count--
+	unix.Close(c.socket.fd)
+}
+
+func (p *pool) poll() (more bool) {
+	for len(p.dialed) > 0 {
+		p.adoptDialed()
+	}
+	p.clogged = slices.DeleteFunc(p.clogged, func(c *connection) bool {
+		if len(c.socket.unsent) > 0 && c.socket.flush() != nil {
+			p.drop(c, closed)
+		}
+		return len(c.socket.unsent) == 0
 	})
-	return c
+	p.ready = p.poller.appendReady(p.ready[:0])
+	for _, fd := range p.ready {
+		// A child between fork and exec can keep a dropped socket in the poller.
+		if c := p.byFD[fd]; c != nil {
+			p.receive(c)
+		}
+	}
+	if now := p.shard.now(); now >= p.nextSweep {
+		p.nextSweep = now + sweepEvery
+		for fd, deadline := range p.deadlines {
+			if deadline != 0 && deadline <= now {
+				p.drop(p.byFD[fd], timedOut)
+			}
+		}
+	}
+	return len(p.ready) == pollBatch
 }
 
-func (p *pool) release(c *connection) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
+func (p *pool) receive(c *connection) {
+	var err error
+	p.buffer, err = c.read(append(p.buffer[:0], c.partial...))
+	c.partial = c.partial[:0]
+	r := c.request
+	switch {
+	case r != nil && p.codec.parse(p.buffer):
+		c.request, p.deadlines[c.socket.fd] = nil, 0
+		p.codec.finish(r)
+		if err != nil || len(c.socket.unsent) > 0 || p.codec.response.ConnectionClose() {
+			p.drop(c, closed)
+		} else {
+			p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
+		}
+	case err != nil, r == nil && len(p.buffer) > 0, len(p.buffer) > maxAnswerBytes:
+		p.drop(c, closed)
+	default:
+		c.partial = append(c.partial, p.buffer...)
+	}
 }
 
 func (p *pool) warm(inFlight int) {
 	const spare = 4
 	each := min(inFlight/len(p.idle)+spare, p.limit*3/4/len(p.idle))
-	for endpoint := range p.idle {
-		for range each {
-			c := p.add()
-			connected := c.dial(endpoint) && c.greet()
-			p.release(c)
-			if !connected {
-				break
+	made := make([][]*connection, len(p.idle))
+	var dialers sync.WaitGroup
+	for endpoint := range made {
+		dialers.Go(func() {
+			for range each {
+				c := p.dial(endpoint, true).connection
+				if c == nil {
+					return
+				}
+				made[endpoint] = append(made[endpoint], c)
 			}
-		}
+		})
+	}
+	dialers.Wait()
+	for _, c := range slices.Concat(made...) {
+		p.count++
+		p.adopt(c)
 	}
 }
 
 func (p *pool) close() {
-	for _, c := range p.all {
-		c.hangUp()
-		close(c.next)
+	for slices.Max(p.dialing) > 0 {
+		p.adoptDialed()
 	}
-	p.workers.Wait()
+	for fd, c := range p.byFD {
+		if c != nil {
+			unix.Close(fd)
+		}
+	}
+	unix.Close(p.poller.fd)
 }

@@ -51,6 +51,7 @@ type identity struct {
 type Population struct {
 	scenario   *scenario.Scenario
 	part       Part
+	scheme     api.Scheme
 	groups     []group
 	groupNames map[string]*group
 	identities []identity // every part.Of-th of all the scenario's
@@ -59,7 +60,7 @@ type Population struct {
 // NewPopulation derives the gateways. Their keys come from the secret, so that
 // nobody else can sign for them, and a later run registers the same keys.
 func NewPopulation(s *scenario.Scenario, part Part, scheme api.Scheme, secret string) *Population {
-	p := &Population{scenario: s, part: part, groups: make([]group, len(s.Gateways)), groupNames: map[string]*group{}}
+	p := &Population{scenario: s, part: part, scheme: scheme, groups: make([]group, len(s.Gateways)), groupNames: map[string]*group{}}
 	var index uint32
 	for i := range p.groups {
 		g := &p.groups[i]

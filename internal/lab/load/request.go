@@ -30,7 +30,10 @@ var (
 
 // request is writes of one group that travel together.
 type request struct {
-	group    *group
+	owner *shard
+	group *group
+	// spread is true until a heavy gateway's request has gone to any shard to be sent.
+	spread   bool
 	lane     *lane
 	writes   []write
 	results  []api.Result
@@ -57,12 +60,15 @@ func (g *group) batchLimit() int {
 
 func (s *shard) pack(l *lane, w *write) {
 	if l.open == nil {
-		if last := len(s.spare) - 1; last >= 0 {
-			l.open, s.spare = s.spare[last], s.spare[:last]
+		if len(s.spare) > 0 {
+			l.open = pop(&s.spare)
 		} else {
 			l.open = &request{}
 		}
-		*l.open = request{group: w.gateway.group, lane: l, writes: l.open.writes[:0], results: l.open.results[:0]}
+		*l.open = request{
+			owner: s, group: w.gateway.group, spread: w.gateway.heavy, lane: l,
+			writes: l.open.writes[:0], results: l.open.results[:0],
+		}
 		s.out++
 	}
 	r := l.open
@@ -98,7 +104,8 @@ type scribe struct {
 }
 
 // sign returns a request's writes, which are valid until the next call.
-func (c *scribe) sign(s *shard, r *request) []api.Write {
+func (c *scribe) sign(r *request) []api.Write {
+	s := r.owner
 	c.writes, c.bytes = c.writes[:0], c.bytes[:0]
 	for i := range r.writes {
 		w, gw, start := &r.writes[i], r.writes[i].gateway, len(c.bytes)
@@ -123,16 +130,17 @@ func (c *scribe) sign(s *shard, r *request) []api.Write {
 }
 
 // finishAll gives all of a request's writes the same result.
-func (s *shard) finishAll(r *request, result api.Result) {
+func (r *request) finishAll(result api.Result) {
 	for i := range r.results {
 		r.results[i] = result
 	}
-	s.finish(r)
+	r.finish()
 }
 
-// finish takes back a request whose results are filled in. It keeps none of
-// their strings.
-func (s *shard) finish(r *request) {
+// finish returns a request, whose results are filled in, to its owner. That
+// keeps none of their strings.
+func (r *request) finish() {
+	s := r.owner
 	now := s.now()
 	if r.signed == 0 {
 		r.signed = now

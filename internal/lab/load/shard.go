@@ -7,24 +7,35 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/weirlog/weir/internal/lab/report"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
-// tick is how often a shard looks for work that has come due.
-const tick = 200 * time.Microsecond
+const (
+	// tick is how long a shard rests when it has nothing to do. Polling on a tick
+	// is far cheaper than waking for each answer.
+	tick = 150 * time.Microsecond
+	// sendBatch is the most requests sent before a shard reads answers again.
+	sendBatch = 32
+	// sweepEvery is how late a request may time out.
+	sweepEvery = 10 * time.Millisecond
+)
 
-// transport carries a shard's requests, and gives each back once, to the
-// shard's finish or reroute.
+// transport carries requests for a shard's loop. It finishes each one, or gives
+// it back to the shard to carry again if nothing of it was sent.
 type transport interface {
 	// send reports false if there is no room for the request now.
 	send(r *request) bool
+	// poll takes in answers, and reports whether more may be waiting.
+	poll() bool
 	warm(inFlight int)
 	close()
 }
 
-// shard decides what some of the gateways send and when. It does no signing
-// and no I/O, so its lock is held only briefly.
+// shard is a loop that runs some of the gateways. It signs and does its I/O
+// outside its lock.
 type shard struct {
 	*Generator
 	transport transport
@@ -68,6 +79,8 @@ func newShard(g *Generator, index, count int) *shard {
 		gw.lane = &gw.ownLane
 		if groupLanes != nil {
 			gw.lane = &groupLanes[gw.group.index]
+		} else {
+			gw.heavy = gw.weight > 0.5/float64(count)
 		}
 		gw.unborn.mark = gw.gap(0)
 		gw.unsent = gw.unborn
@@ -77,38 +90,57 @@ func newShard(g *Generator, index, count int) *shard {
 }
 
 func (s *shard) run(ctx context.Context) {
+	for ctx.Err() == nil && s.now() < 0 {
+		time.Sleep(min(-s.now(), sweepEvery))
+	}
 	// Requests wait here only while the transport is full, and no longer than
 	// their timeout.
 	var waiting []*request
-	for ctx.Err() == nil {
+	// A shard whose own gateways are done may still have to carry another's requests.
+	for done := false; ctx.Err() == nil && s.busyShards.Load() > 0; {
+		more := s.transport.poll()
 		s.mu.Lock()
 		now := s.now()
 		s.step(now)
-		waiting = append(waiting, s.ready...)
-		s.ready = s.ready[:0]
-		done := s.out == 0 && now >= s.schedule.Load().end()
-		s.mu.Unlock()
-		if done {
-			return
+		waiting, s.ready = append(waiting, s.ready...), s.ready[:0]
+		if !done && s.out == 0 && now >= s.schedule.Load().end() {
+			done = true
+			s.busyShards.Add(-1)
 		}
+		s.mu.Unlock()
+
 		handed := 0
-		for handed < len(waiting) && s.handOver(waiting[handed]) {
+		for handed < min(len(waiting), sendBatch) && s.handOver(waiting[handed]) {
 			handed++
 		}
 		waiting = slices.Delete(waiting, 0, handed)
-		time.Sleep(max(tick-(s.now()-now), min(-now, 100*time.Millisecond)))
+		if !more && handed < sendBatch {
+			rest()
+		}
 	}
+}
+
+// rest is time.Sleep(tick), which an idle Go runtime would round up to a
+// millisecond and add to every wait measured.
+func rest() {
+	wait := unix.NsecToTimeval(tick.Nanoseconds())
+	_, _ = unix.Select(0, nil, nil, nil, &wait) // a signal only shortens the rest
 }
 
 // handOver reports false if the request must wait for room.
 func (s *shard) handOver(r *request) bool {
 	s.turn++
+	if r.spread {
+		r.spread = false
+		s.shards[mix(uint64(s.turn))%uint64(len(s.shards))].carry(r)
+		return true
+	}
 	endpoint, up := s.endpoints.pick(r.group.Via, s.turn)
 	switch {
 	case s.now() >= r.deadline:
-		s.finishAll(r, timedOut)
+		r.finishAll(timedOut)
 	case !up:
-		s.finishAll(r, unreachable)
+		r.finishAll(unreachable)
 	default:
 		r.endpoint = endpoint
 		return s.transport.send(r)
@@ -116,8 +148,8 @@ func (s *shard) handOver(r *request) bool {
 	return true
 }
 
-// reroute takes back a request of which nothing was sent.
-func (s *shard) reroute(r *request) {
+// carry queues a request for this shard to send.
+func (s *shard) carry(r *request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ready = append(s.ready, r)
