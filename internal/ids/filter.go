@@ -1,16 +1,13 @@
 package ids
 
-import "sync/atomic"
-
 // filterBitsPerKey gives about one false hit in a hundred.
 const filterBitsPerKey = 10
 
 // filter is a split-block Bloom filter of hashes. A key sets one bit in each
-// word of one block, so a test touches one cache line. One goroutine may add
-// while others test.
+// word of one block, so a test touches one cache line.
 type filter []filterBlock
 
-type filterBlock [8]atomic.Uint64
+type filterBlock [8]uint64
 
 func filterBytes(keys uint64) uint64 { return keys * filterBitsPerKey / 8 }
 
@@ -26,7 +23,7 @@ func (f filter) locate(hash uint64) (block *filterBlock, bits uint64) {
 func (f filter) add(hash uint64) {
 	block, bits := f.locate(hash)
 	for i := range block {
-		block[i].Or(1 << (bits & 63))
+		block[i] |= 1 << (bits & 63)
 		bits >>= 6
 	}
 }
@@ -35,7 +32,7 @@ func (f filter) mayHold(hash uint64) bool {
 	block, bits := f.locate(hash)
 	all := uint64(1)
 	for i := range block {
-		all &= block[i].Load() >> (bits & 63)
+		all &= block[i] >> (bits & 63)
 		bits >>= 6
 	}
 	return all != 0

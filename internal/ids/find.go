@@ -120,6 +120,7 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	if c.err != nil {
 		l.failures = append(l.failures, c.err)
 	}
+	l.vainReads.Add(1)
 	return Match{}
 }
 

@@ -47,7 +47,7 @@ func (g *group) joined(next *group) *group {
 }
 
 // groups covers the positions from 1 on, in order. Like the groups in it, it is
-// replaced and not changed, except that the last filter gains bits.
+// replaced and not changed.
 type groups []*group
 
 func (gs groups) end() uint64 {
@@ -67,7 +67,7 @@ func (gs groups) absorb(t *table, span uint64) groups {
 	g := &group{extent: extent{end + 1, t.last}, summary: t.summary, loaded: true}
 	if n := len(gs) - 1; n >= 0 && gs[n].filter != nil && t.last-gs[n].first < gs[n].capacity {
 		g = gs[n].joined(g)
-		g.capacity, g.filter = gs[n].capacity, gs[n].filter
+		g.capacity, g.filter = gs[n].capacity, slices.Clone(gs[n].filter)
 		gs = gs[:n]
 	} else {
 		g.capacity = min(end/span+1, filteredSpans) * span // small while the log is

@@ -76,6 +76,8 @@ type Index struct {
 	active *table        // the loop's own; nil until the next Add
 	added  atomic.Uint64 // the last position put in a table
 	target atomic.Uint64 // the highest position that Seal asked for
+	// vainReads counts the runs that Find has read for nothing since the last merge.
+	vainReads atomic.Uint64
 
 	updating sync.Mutex // serialises changes to view; never held across I/O
 	view     atomic.Pointer[view]
@@ -134,6 +136,7 @@ func (x *Index) Add(position uint64, key record.Key) {
 }
 
 func (x *Index) freeze() {
+	x.active.settle()
 	x.active = nil
 	x.update(func(v *view) { v.frozen++ })
 }
@@ -152,7 +155,7 @@ func (x *Index) IsNew(key record.Key) bool {
 		}
 	}
 	for _, t := range v.tables {
-		for range t.candidates(p.hash) {
+		if t.mayHold(p) {
 			return false
 		}
 	}
@@ -191,15 +194,12 @@ func (x *Index) Stats() Stats {
 	covered := x.Covered()
 	toSeal := max(min(x.target.Load(), covered), v.sealed)
 	toFlush := covered - max(v.chain.end(), toSeal)
-	s := Stats{
+	return Stats{
+		Bytes:        v.chain.bytes(),
 		BytesWritten: x.written.Load(),
 		BytesOwed:    sealed.estimate(toSeal-v.sealed) + derived.estimate(toFlush),
+		Runs:         len(v.chain.runs()),
 	}
-	for _, r := range v.chain.runs() {
-		s.Bytes += r.size
-		s.Runs++
-	}
-	return s
 }
 
 // Close gives up unfinished work. Nothing that Sealed reported is lost.

@@ -146,6 +146,7 @@ func (c *derivedCollector) add(position uint64, r *record.Record) {
 }
 
 func (c *derivedCollector) finish() (stream, summary) {
+	c.table.settle()
 	return c.table.entries(c.table.first), c.table.summary
 }
 
@@ -171,14 +172,16 @@ func (c *sealedCollector) add(position uint64, r *record.Record) {
 
 func (c *sealedCollector) finish() (stream, summary) {
 	slices.SortFunc(c.entries, func(a, b packedEntry) int {
-		if order := a.key().compare(b.key()); order != 0 {
-			return order
+		// The order of entry.compare, without its copies: sorting is most of a seal.
+		switch {
+		case a.gateway != b.gateway:
+			return cmp.Compare(a.gateway, b.gateway)
+		case a.high != b.high:
+			return cmp.Compare(a.high, b.high)
 		}
-		return cmp.Compare(a.offset, b.offset)
+		return cmp.Or(cmp.Compare(a.low, b.low), cmp.Compare(a.offset, b.offset))
 	})
 	return streamOf(c.entries, func(p packedEntry) entry {
-		return entry{p.key(), c.first + uint64(p.offset), p.digest}
+		return entry{sortKey{p.high, p.low, p.gateway}, c.first + uint64(p.offset), p.digest}
 	}), summary{}
 }
-
-func (p packedEntry) key() sortKey { return sortKey{p.high, p.low, p.gateway} }

@@ -10,6 +10,8 @@ const (
 	maxMergeRuns = 32
 	// harmfulRuns is how many runs, short of the last level, make merging due.
 	harmfulRuns = 512
+	// vainReadBytes is how many bytes of merging are worth one read in vain.
+	vainReadBytes = 32
 	// readAheadPages is shared by the runs of one merge.
 	readAheadPages = 256
 )
@@ -38,18 +40,19 @@ func (c chain) nextMerge(span uint64) chain {
 	return nil
 }
 
-// crowded reports that the number of runs has become harmful.
-func (c chain) crowded(span uint64) bool {
-	if len(c) <= harmfulRuns {
+// mergeDue reports that the number of runs has become harmful: there are very
+// many, or Find has wasted more on reading them than a merge would cost.
+func (x *Index) mergeDue(v *view) bool {
+	if v.toMerge == nil {
 		return false
 	}
 	small := 0
-	for _, p := range c {
-		if p.count() < 2*mergeRatio*span {
+	for _, p := range v.chain {
+		if p.count() < 2*mergeRatio*x.span {
 			small++
 		}
 	}
-	return small > harmfulRuns
+	return small > harmfulRuns || int64(x.vainReads.Load())*vainReadBytes > v.toMerge.bytes()
 }
 
 // A stream yields entries in order. One that is not wanted has only been passed

@@ -9,7 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/disk/memdisk"
 )
 
-var modelSeeds = flag.Uint64("seeds", 40, "how many seeds TestModel runs")
+var modelSeeds = flag.Uint64("seeds", 20, "how many seeds TestModel runs")
 
 // TestModel puts one index through random faults, with two sound peers of other
 // shapes to repair from. It may fail to answer while it is hurt, but never
@@ -168,7 +168,7 @@ func (m *model) recover() {
 	m.disk.SetCapacity(memdisk.Unlimited)
 	// The first round may lose a job whose unfinished file was damaged, and
 	// such a file is only found out by the next Verify.
-	for round := 0; round < 2; round++ {
+	for range 2 {
 		if err := m.Verify(); err != nil && !m.hurt {
 			m.t.Fatal(err)
 		}

@@ -2,6 +2,7 @@ package ids
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -9,19 +10,50 @@ import (
 // offsetBits is the part of a slot that holds 1 + position - first.
 const offsetBits = 64 - hashBits
 
+// batchSlots is how many keys go into the slots at once. Each is a cache miss,
+// and the processor can wait for them all together.
+const batchSlots = 16
+
 // table holds the hashes and positions of consecutive writes, by linear
 // probing. Any goroutine may look for candidates while one adds. The other
 // fields are that one's until the table is frozen.
 type table struct {
 	first, limit uint64
 	slots        []atomic.Uint64
+	// batch is the latest keys. Each stays until after it is in the slots, so a
+	// reader that looks here first cannot miss one.
+	batch [batchSlots]atomic.Uint64
 
-	last uint64
+	batched int // how many in batch are not yet in the slots
+	last    uint64
 	summary
+	// tops is the highest first half of a timed ID, by gateway, some of which
+	// share a place. It spares IDs that come in order the cache miss of a slot.
+	tops []uint64
 }
 
+const maxTops = 1 << 16
+
 func newTable(first, limit uint64) *table {
-	return &table{first: first, limit: limit, slots: make([]atomic.Uint64, (limit-first+1)*3/2+1)}
+	writes := limit - first + 1
+	return &table{
+		first: first, limit: limit,
+		slots: make([]atomic.Uint64, writes*3/2+1),
+		tops:  make([]uint64, min(1<<bits.Len64(writes), maxTops)),
+	}
+}
+
+func (t *table) top(gateway uint32) *uint64 { return &t.tops[int(gateway)&(len(t.tops)-1)] }
+
+// mayHold is for the goroutine that adds.
+func (t *table) mayHold(p probe) bool {
+	if p.cell < untimed && p.high > *t.top(p.gateway) {
+		return false
+	}
+	for range t.candidates(p.hash) {
+		return true
+	}
+	return false
 }
 
 // home keeps slots nearly in the order of hashes, which makes sorting cheap.
@@ -35,20 +67,43 @@ func (t *table) after(i int) int {
 }
 
 func (t *table) add(position uint64, p probe) {
-	i := t.home(p.hash)
-	for t.slots[i].Load() != 0 {
-		i = t.after(i)
+	t.batch[t.batched].Store(p.hash<<offsetBits | (position - t.first + 1))
+	if t.batched++; t.batched == batchSlots {
+		t.settle()
 	}
-	t.slots[i].Store(p.hash<<offsetBits | (position - t.first + 1))
 	t.last = position
 	t.note(p.gateway, p.cell)
+	if top := t.top(p.gateway); p.cell < untimed {
+		*top = max(*top, p.high)
+	}
+}
+
+// settle moves the batch into the slots. It must follow the last add.
+func (t *table) settle() {
+	for n := range t.batched {
+		t.slots[t.home(t.batch[n].Load()>>offsetBits)].Load() // only to start the fetch
+	}
+	for n := range t.batched {
+		slot := t.batch[n].Load()
+		i := t.home(slot >> offsetBits)
+		for t.slots[i].Load() != 0 {
+			i = t.after(i)
+		}
+		t.slots[i].Store(slot)
+	}
+	t.batched = 0
 }
 
 func (t *table) position(slot uint64) uint64 { return t.first + slot&(1<<offsetBits-1) - 1 }
 
-// candidates yields the positions whose keys have this hash.
+// candidates yields the positions whose keys have this hash, perhaps twice.
 func (t *table) candidates(hash uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
+		for n := range t.batch {
+			if slot := t.batch[n].Load(); slot>>offsetBits == hash && slot != 0 && !yield(t.position(slot)) {
+				return
+			}
+		}
 		for i := t.home(hash); ; i = t.after(i) {
 			slot := t.slots[i].Load()
 			if slot == 0 || slot>>offsetBits == hash && !yield(t.position(slot)) {

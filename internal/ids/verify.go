@@ -44,7 +44,7 @@ func (s *store) verifyRun(r *run) error {
 		if e.compare(previous) < 0 || !c.inPiece() {
 			return &damageError{r, "has an entry out of place"}
 		}
-		if at := cellOf(e.sortKey); r.kind == sealed && !(r.cover.holds(at) && fences.mayHold(e.gateway, at)) {
+		if at := cellOf(e.sortKey); r.kind == sealed && (!r.cover.holds(at) || !fences.mayHold(e.gateway, at)) {
 			return &damageError{r, "has an entry that its summary leaves out"}
 		}
 		previous = e

@@ -63,6 +63,14 @@ func (c chain) runs() []*run {
 	return runs
 }
 
+// bytes is the size of the chain's files.
+func (c chain) bytes() (total int64) {
+	for _, r := range c.runs() {
+		total += r.size
+	}
+	return total
+}
+
 func (c chain) hasFile(name string) bool {
 	return slices.ContainsFunc(c, func(p piece) bool { return p.run.name == name })
 }

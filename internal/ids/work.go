@@ -63,8 +63,7 @@ func (x *Index) Urgency() Urgency {
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span/2,
 		min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
-	case v.frozen > 0, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0,
-		v.toMerge != nil && v.chain.crowded(x.span):
+	case v.frozen > 0, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v):
 		return Due
 	case v.toMerge != nil:
 		return Spare
@@ -114,7 +113,7 @@ func (x *Index) step(maxBytes int, spare bool) (int, error) {
 		return 0, x.load(v)
 	case w.scanning != nil:
 		return x.advanceScan(maxBytes)
-	case v.toMerge != nil && (spare || v.chain.crowded(x.span)):
+	case v.toMerge != nil && spare, x.mergeDue(v):
 		return x.advanceMerge(v, maxBytes)
 	}
 	return 0, nil
@@ -135,15 +134,11 @@ func (x *Index) advanceScan(maxBytes int) (int, error) {
 func (x *Index) advanceMerge(v *view, maxBytes int) (int, error) {
 	w := &x.worker
 	if w.merging == nil {
-		var bytes int64
-		for _, r := range v.toMerge.runs() {
-			bytes += r.size
-		}
 		free, err := x.fs.Free()
 		if err != nil {
 			return 0, err
 		}
-		if free < 2*bytes { // a merge must not be what fills the disk
+		if free < 2*v.toMerge.bytes() { // a merge must not be what fills the disk
 			x.update(func(v *view) { v.cramped = true })
 			return 0, nil
 		}
@@ -151,7 +146,11 @@ func (x *Index) advanceMerge(v *view, maxBytes int) (int, error) {
 			return 0, err
 		}
 	}
-	return x.advance(&w.merging, maxBytes)
+	written, err := x.advance(&w.merging, maxBytes)
+	if w.merging == nil {
+		x.vainReads.Store(0)
+	}
+	return written, err
 }
 
 // fitToSpace stops sealing ahead on a nearly full disk, where only a trim can

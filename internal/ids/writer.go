@@ -94,7 +94,7 @@ func (w *writer) endLinks(level int) {
 // end encodes all that follows the last entry.
 func (w *writer) end() {
 	w.endLeaf()
-	for level := 0; level < len(w.links)-1; level++ {
+	for level := 0; level+1 < len(w.links); level++ { // this can add a level
 		w.endLinks(level)
 	}
 	r, fences := w.run, w.fences.encode()
