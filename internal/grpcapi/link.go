@@ -13,6 +13,9 @@ import (
 	"github.com/weirlog/weir/internal/limits"
 )
 
+// sweepInterval is how often a link looks for a stall.
+const sweepInterval = 5 * time.Second
+
 // linkListener makes every connection a link.
 type linkListener struct {
 	net.Listener
@@ -24,7 +27,7 @@ func (l linkListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLink(c, l.transit, limits.ReceiveTimeout), nil
+	return newLink(c, l.transit), nil
 }
 
 // link is a connection that accounts for what gRPC's transport holds on its
@@ -33,7 +36,6 @@ func (l linkListener) Accept() (net.Conn, error) {
 // link that overdraws its quota, or stalls either way, closes itself.
 type link struct {
 	net.Conn
-	patience time.Duration
 
 	mu     sync.Mutex
 	lease  limits.Lease
@@ -46,11 +48,11 @@ type link struct {
 	lastSent time.Time
 }
 
-func newLink(c net.Conn, transit *limits.Quota, patience time.Duration) *link {
-	l := &link{Conn: c, patience: patience, lease: transit.Lease(), meter: newMeter()}
+func newLink(c net.Conn, transit *limits.Quota) *link {
+	l := &link{Conn: c, lease: transit.Lease(), meter: newMeter()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sweep = time.AfterFunc(patience, l.closeIfStalled)
+	l.sweep = time.AfterFunc(sweepInterval, l.closeIfStalled)
 	return l
 }
 
@@ -140,9 +142,9 @@ func (l sentBuffers) Put(buffer *[]byte) {
 func (l *link) closeIfStalled() {
 	now := time.Now()
 	l.mu.Lock()
-	stalled := l.meter.begunBefore(now.Add(-l.patience)) || l.unsent > 0 && now.Sub(l.lastSent) > 2*l.patience
+	stalled := l.meter.begunBefore(now.Add(-limits.ReceiveTimeout)) || l.unsent > 0 && now.Sub(l.lastSent) > 2*limits.SendTimeout
 	if !stalled && !l.closed {
-		l.sweep.Reset(l.patience / 4)
+		l.sweep.Reset(sweepInterval)
 	}
 	l.mu.Unlock()
 	if stalled {

@@ -122,7 +122,7 @@ func (w *writeStream) take(r request) *api.Error {
 	w.unanswered += r.weight()
 	w.waitingWrites += r.weight()
 	w.waiting.push(newJob(w, r, now))
-	if w.workers == 0 || w.waitingWrites >= writesPerWorker*w.workers && w.workers < runtime.GOMAXPROCS(0) {
+	if w.workers == 0 || w.waitingWrites >= writesPerWorker && w.workers < runtime.GOMAXPROCS(0) {
 		w.workers++
 		go w.work()
 	}
@@ -136,11 +136,14 @@ func (r request) weight() int { return max(1, r.writes) }
 func (w *writeStream) work() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for j := w.waiting.pop(); j != nil; j = w.waiting.pop() {
+	for first := true; w.waiting.head != nil; first = false {
+		j := w.waiting.pop()
 		w.waitingWrites -= j.weight()
 		w.mu.Unlock()
 
-		if time.Since(j.arrived) > maxWait {
+		// A worker's first job never queued behind its others, so a stream makes
+		// progress however starved the process is.
+		if !first && time.Since(j.arrived) > maxWait {
 			j.refusal = errBusy
 			j.finishFunc()
 		} else {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"math"
 	"strconv"
 	"unsafe"
@@ -24,6 +25,10 @@ type parser struct {
 // decodedBytes is the room that a parser needs for the bytes in a body's base64.
 // The margin is for the decoder, which stores whole vector registers.
 func decodedBytes(text int) int { return base64.StdEncoding.DecodedLen(text) + 32 }
+
+// mostWrites is the room that a parser needs for a batch's writes. Each of them
+// opens a brace, and so does the batch.
+func mostWrites(text []byte) int { return min(bytes.Count(text, []byte("{"))-1, api.MaxRequestWrites) }
 
 // run parses text with single or batch. An error fails the whole request.
 func (p *parser) run(parse func(*parser), text, decoded []byte, into *submit.Batch) error {

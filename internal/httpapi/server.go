@@ -1,5 +1,5 @@
-// Package httpapi serves Weir's HTTP API. A write and a refusal allocate
-// nothing and log nothing, and everything that a client can make it hold counts
+// Package httpapi serves Weir's HTTP API. Its own code neither allocates nor logs
+// for a write or a refusal, and everything that a client can make it hold counts
 // against a limits.Budget.
 package httpapi
 
@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -109,7 +108,7 @@ func New(svc service.Service, o Options) *Server {
 	s.http = fasthttp.Server{
 		Handler:      s.serve,
 		ErrorHandler: s.unreadable,
-		Logger:       debugLog{o.Log},
+		Logger:       panicLog{o.Log},
 		// The listener enforces the limit. This only has to stay out of its way.
 		Concurrency:    2 * (int(o.Budget.Connections.Limit()) + surplusConnections),
 		ReadBufferSize: maxHeaderBytes,
@@ -119,7 +118,6 @@ func New(svc service.Service, o Options) *Server {
 		// Handlers read bodies themselves, so as to charge for bytes as they come.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
-		SecureErrorLogMessage:        true,
 		NoDefaultServerHeader:        true,
 		CloseOnShutdown:              true,
 		LazyRequestTime:              true,
@@ -206,6 +204,11 @@ func authorization(ctx *fasthttp.RequestCtx) string {
 // known, so it answers with an api.Result, whose fields include an api.Error's.
 // It never quotes them, as they may hold a token.
 func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
+	if !conn(ctx).Heard() {
+		// A client's pool would take an answer to nothing for the next request's.
+		conn(ctx).Close()
+		return
+	}
 	var overflow *fasthttp.ErrSmallBuffer
 	var timeout interface{ Timeout() bool }
 	switch {
@@ -234,12 +237,15 @@ func infallible(handle fasthttp.RequestHandler) func(*fasthttp.RequestCtx) error
 	}
 }
 
-// debugLog takes fasthttp's complaints. Clients cause them at will, so they
-// must not reach the log at its usual level.
-type debugLog struct{ log *slog.Logger }
+// panicLog takes fasthttp's complaints about connections, and keeps only the
+// panics that it recovered. Clients cause the rest at will, and those quote
+// malformed headers, tokens included, even with SecureErrorLogMessage.
+type panicLog struct{ log *slog.Logger }
 
-func (l debugLog) Printf(format string, args ...any) {
-	if l.log.Enabled(context.Background(), slog.LevelDebug) {
-		l.log.Debug("http connection failed", "cause", fmt.Sprintf(format, args...))
+func (l panicLog) Printf(_ string, args ...any) {
+	for _, arg := range args {
+		if cause, ok := arg.(*fasthttp.ErrBodyStreamWritePanic); ok {
+			l.log.Error("a read failed unexpectedly", "cause", cause)
+		}
 	}
 }

@@ -1,12 +1,10 @@
 package httpapi
 
 import (
-	"bytes"
 	"sync"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/limits"
 	"github.com/weirlog/weir/internal/submit"
 )
@@ -88,8 +86,7 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx, x *exchange, many bool) error 
 
 	parse, most := (*parser).single, 1
 	if many {
-		// Every write opens a brace, and so does the batch.
-		parse, most = (*parser).batch, min(bytes.Count(text, []byte("{"))-1, api.MaxRequestWrites)
+		parse, most = (*parser).batch, mostWrites(text)
 	}
 	if !x.lease.Grow(submit.Footprint(most)) {
 		return limits.ErrBytes

@@ -98,8 +98,19 @@ type Conn struct {
 	net.Conn
 	quota          *Quota
 	expiry         *time.Timer // nil unless it is surplus
+	heard          bool
 	linger, closed atomic.Bool
 }
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.heard = c.heard || n > 0
+	return n, err
+}
+
+// Heard reports whether the client has sent anything. Only the goroutine that
+// reads may ask.
+func (c *Conn) Heard() bool { return c.heard }
 
 // Surplus reports whether c came past the limit, and is to be turned away.
 func (c *Conn) Surplus() bool { return c.expiry != nil }

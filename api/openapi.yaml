@@ -1,0 +1,524 @@
+openapi: 3.0.3
+info:
+  title: Weir
+  version: "1"
+  description: |
+    A replicated write log that refuses what it cannot commit. Any validator takes any request.
+    docs/api.md describes the bytes that a gateway signs.
+
+    Every answer of a founded cluster has a Weir-Epoch header. An unknown route is answered with 404
+    and a wrong method with 405, both in JSON. An unknown or repeated field or query parameter is an error.
+  license:
+    name: Apache-2.0
+servers:
+  - url: /
+security:
+  - token: []
+
+paths:
+  /v1/write:
+    post:
+      operationId: write
+      summary: Submit one signed write
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Write"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "409": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+  /v1/writes:
+    post:
+      operationId: writeBatch
+      summary: Submit many signed writes
+      description: The writes are not atomic. Any status but 200 carries one result, which holds for every write.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+      responses:
+        "200":
+          description: A result for each write, in the same order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BatchResult"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/records:
+    get:
+      operationId: read
+      summary: Read a stretch of the log (read token)
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/min_position"
+      responses:
+        "200":
+          description: A page, which may be shorter than the limit. The reader is current once next is above last.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "410": {$ref: "#/components/responses/Trimmed"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/lookup:
+    get:
+      operationId: lookup
+      summary: Find a write by its ID (read token)
+      parameters:
+        - {name: gateway, in: query, required: true, schema: {$ref: "#/components/schemas/Name"}}
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/UUID"}}
+        - $ref: "#/components/parameters/min_position"
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/tail:
+    get:
+      operationId: tail
+      summary: Follow the log (read token)
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/min_position"
+      responses:
+        "200":
+          description: |
+            One JSON value a line. An empty line is a keep-alive. A tail that fails ends with a line that
+            holds an error. To resume, ask any validator for the position after the last whole record.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Record"
+                  - type: object
+                    required: [error]
+                    properties: {error: {$ref: "#/components/schemas/Error"}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "410": {$ref: "#/components/responses/Trimmed"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: This validator's view of itself and the cluster (read token)
+      responses:
+        "200":
+          description: The status. Counters run from the start of the process.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Later"}
+  /v1/info:
+    get:
+      operationId: info
+      summary: What a client must know before it can sign
+      security: []
+      responses:
+        "200":
+          description: The log's identity, which is all zeros until this validator has a log.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Info"}}}
+        "503": {$ref: "#/components/responses/Later"}
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the process serves
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether this validator can take writes, full or not
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Later"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Text"}
+  /v1/admin:
+    post:
+      operationId: admin
+      summary: Run one command (admin token)
+      description: Repeating a command that took effect is harmless.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Rejected"}
+        "413": {$ref: "#/components/responses/Malformed"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/admin/gateways:
+    get:
+      operationId: gateways
+      summary: List gateways in the order of their registration (admin token)
+      parameters:
+        - {name: name, in: query, description: Only this gateway., schema: {$ref: "#/components/schemas/Name"}}
+        - {name: after, in: query, description: The last page's next., schema: {$ref: "#/components/schemas/Uint32"}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page of gateways.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GatewayPage"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/admin/fetch:
+    post:
+      operationId: fetch
+      summary: One step of a backup (admin token)
+      description: The bytes are private to the weir command.
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The answer.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failed"}
+  /v1/lab:
+    post:
+      operationId: setFaults
+      summary: Replace this validator's faults (admin token; 404 unless the cluster is a lab)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Faults"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Later"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: An admin token may also read.}
+
+  parameters:
+    from:
+      name: from
+      in: query
+      description: The first position to read. Absent or 0 is the oldest record held.
+      schema: {$ref: "#/components/schemas/Count"}
+    limit:
+      name: limit
+      in: query
+      description: Absent or 0 is 1,000.
+      schema: {type: integer, minimum: 0, maximum: 10000}
+    min_position:
+      name: min_position
+      in: query
+      description: Absent or 0 makes the read linearizable. Otherwise the validator answers by itself once it has applied this position.
+      schema: {$ref: "#/components/schemas/Count"}
+
+  headers:
+    Retry-After:
+      description: retry_after_ms in whole seconds, rounded up, and at least 1.
+      required: true
+      schema: {type: integer, minimum: 1}
+
+  responses:
+    Committed:
+      description: Durable on a majority.
+      content: &result {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+    Refused:
+      description: This attempt will never commit. Retry after the hint.
+      headers: &retry {Retry-After: {$ref: "#/components/headers/Retry-After"}}
+      content: *result
+    Unknown:
+      description: The write may commit. Retry with the same ID.
+      headers: *retry
+      content: *result
+    Invalid:
+      description: Retrying cannot help.
+      content: *result
+    Failed:
+      description: The request failed.
+      content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Malformed: {description: The request is wrong; field and message say how., content: *error}
+    Unauthorized: {description: The token is missing or unknown., content: *error}
+    Forbidden: {description: The token's role is not enough., content: *error}
+    NotFound: {description: There is no such thing., content: *error}
+    Rejected: {description: The command does not fit the cluster's state., content: *error}
+    Trimmed: {description: The log now starts at first_position., content: *error}
+    Later: {description: "Ask again later, or ask another validator.", headers: *retry, content: *error}
+    Done:
+      description: It took effect.
+      content: {application/json: {schema: {$ref: "#/components/schemas/CommandResult"}}}
+    Text:
+      description: Plain text.
+      content: {text/plain: {schema: {type: string}}}
+
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
+    UUID: {type: string, format: uuid, pattern: "^[0-9A-Fa-f]{8}(-[0-9A-Fa-f]{4}){3}-[0-9A-Fa-f]{12}$"}
+    Bytes: {type: string, format: byte, description: "Base64, in the standard alphabet and with padding."}
+    Count: {type: integer, format: int64, minimum: 0}
+    Uint32: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+    Scheme: {type: string, enum: [ed25519, synthetic]}
+    Role: {type: string, enum: [read, admin]}
+    Phase: {type: string, enum: [empty, recovering, checking, joining, follower, leader, replica, removed]}
+
+    Write:
+      type: object
+      additionalProperties: false
+      required: [gateway, id, payload, signature]
+      properties:
+        gateway: {$ref: "#/components/schemas/Name"}
+        id: {$ref: "#/components/schemas/UUID"}
+        payload: {type: string, format: byte, nullable: true, description: "At most 262,144 bytes. It may be empty."}
+        signature: {type: string, format: byte, description: 64 bytes.}
+        key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
+    Batch:
+      type: object
+      additionalProperties: false
+      required: [writes]
+      properties:
+        writes: {type: array, maxItems: 4096, items: {$ref: "#/components/schemas/Write"}}
+    Result:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {type: string, enum: [committed, refused, unknown, invalid]}
+        position: {type: integer, format: int64, minimum: 1, description: "With a conflict, the position of the write that holds the ID."}
+        duplicate: {type: boolean, description: An earlier attempt had committed.}
+        reason:
+          type: string
+          enum: [over_capacity, over_share, no_leader, no_space, catching_up, leader_lost, timed_out,
+            malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
+        retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
+        pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}
+        field: {type: string}
+        message: {type: string}
+    BatchResult:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Record:
+      type: object
+      required: [position, gateway, id, payload, signature]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        gateway: {$ref: "#/components/schemas/Name"}
+        id: {$ref: "#/components/schemas/UUID"}
+        key_version: {$ref: "#/components/schemas/Uint32"}
+        payload: {$ref: "#/components/schemas/Bytes"}
+        signature: {$ref: "#/components/schemas/Bytes"}
+        trimmed: {type: boolean, description: "The write committed, but the log no longer holds its bytes."}
+    Page:
+      type: object
+      required: [records, next, last]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        next: {type: integer, format: int64, description: The position to read from next.}
+        last: {type: integer, format: int64, description: The newest position that the validator had applied.}
+    Error:
+      type: object
+      required: [reason, message]
+      properties:
+        reason: {type: string, example: not_found}
+        field: {type: string}
+        message: {type: string}
+        retry_after_ms: {$ref: "#/components/schemas/Count"}
+        first_position: {$ref: "#/components/schemas/Count"}
+    Info:
+      type: object
+      required: [log_id, epoch, signatures, validator, version]
+      properties:
+        log_id: {$ref: "#/components/schemas/UUID"}
+        epoch: {type: integer, format: int64, description: "Rises only when an operator forces a recovery, which may have lost writes."}
+        signatures: {type: string, enum: [ed25519, synthetic, ""], description: Empty until there is a log.}
+        validator: {type: string}
+        version: {type: string}
+
+    Status:
+      allOf:
+        - $ref: "#/components/schemas/Info"
+        - type: object
+          required: [phase, ready, raft_id, term, first_position, last_position, backed_up, gateways, bound, retention, flow, ingress, storage, validators]
+          properties:
+            lab: {type: boolean}
+            phase: {$ref: "#/components/schemas/Phase"}
+            waiting: {type: string, description: What keeps the validator from serving.}
+            ready: {type: boolean}
+            raft_id: {type: string}
+            term: {$ref: "#/components/schemas/Count"}
+            leader: {type: string}
+            first_position: {$ref: "#/components/schemas/Count"}
+            last_position: {$ref: "#/components/schemas/Count"}
+            backed_up: {$ref: "#/components/schemas/Count"}
+            gateways: {$ref: "#/components/schemas/Count"}
+            bound: {$ref: "#/components/schemas/Bound"}
+            retention: {$ref: "#/components/schemas/Retention"}
+            tokens: {type: object, additionalProperties: {$ref: "#/components/schemas/Role"}}
+            flow: {$ref: "#/components/schemas/FlowStatus"}
+            ingress: {$ref: "#/components/schemas/IngressStatus"}
+            storage: {$ref: "#/components/schemas/StorageStatus"}
+            validators: {type: array, nullable: true, items: {$ref: "#/components/schemas/PeerStatus"}}
+    FlowStatus:
+      type: object
+      description: The whole cluster's flow control, as the leader last told it.
+      properties:
+        over_capacity: {type: boolean}
+        window_bytes: &integer {type: integer, format: int64}
+        fair_bytes_per_s: {type: number, description: The share of a gateway of weight 1; 0 is no limit.}
+        commits_per_s: {type: number}
+        commit_delay_ms: {type: number}
+        backlog: *integer
+        backlog_bytes: *integer
+        slack: {type: boolean, description: The cluster holds back so that a validator catches up.}
+    IngressStatus:
+      type: object
+      description: The writes that entered through this validator.
+      properties:
+        backlog: *integer
+        backlog_bytes: *integer
+        unresolved: *integer
+        backlog_peak: *integer
+        ceiling: *integer
+        ceiling_bytes: *integer
+        credit_bytes: *integer
+        accepted: *integer
+        forwarded: *integer
+        committed: *integer
+        duplicates: *integer
+        failed: {type: object, nullable: true, description: Counts by reason., additionalProperties: *integer}
+        sessions: *integer
+        most_refused:
+          type: array
+          items: {type: object, properties: {name: {type: string}, per_s: {type: number}}}
+    StorageStatus:
+      type: object
+      properties:
+        log_bytes: *integer
+        free_bytes: *integer
+        syncs: *integer
+        sync_delay_ms: {type: number}
+        uncommitted_writes: *integer
+        index_bytes: *integer
+        index_bytes_written: *integer
+        index_bytes_owed: *integer
+        damaged: *integer
+        repairs: *integer
+        transfers: *integer
+    PeerStatus:
+      type: object
+      properties:
+        name: {type: string}
+        address: {type: string}
+        voter: {type: boolean}
+        replica: {type: boolean}
+        reachable: {type: boolean}
+        phase: {$ref: "#/components/schemas/Phase"}
+        lag: {type: integer, format: int64, description: Writes behind the most advanced validator.}
+        current: {type: boolean}
+        sync_delay_ms: {type: number}
+        round_trip_ms: {type: number}
+        why: {type: string, description: Why it is not current.}
+
+    Command:
+      type: object
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        found:
+          type: object
+          properties: {lab: {type: boolean}, signatures: {$ref: "#/components/schemas/Scheme"}, bound: {$ref: "#/components/schemas/Bound"}}
+        add_gateways:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            required: [name, public_key]
+            properties: {name: &name {$ref: "#/components/schemas/Name"}, public_key: &bytes {$ref: "#/components/schemas/Bytes"}, weight: {type: number}}
+        rotate_gateway:
+          type: object
+          required: [name, public_key]
+          properties: {name: *name, public_key: *bytes, keep_old: {type: boolean}}
+        retire_keys: {$ref: "#/components/schemas/Named"}
+        revoke_gateway: {$ref: "#/components/schemas/Named"}
+        set_weight:
+          type: object
+          required: [name, weight]
+          properties: {name: *name, weight: {type: number}}
+        add_token:
+          type: object
+          required: [name, role, sha256]
+          properties: {name: *name, role: {$ref: "#/components/schemas/Role"}, sha256: *bytes}
+        remove_token: {$ref: "#/components/schemas/Named"}
+        add_validator:
+          type: object
+          required: [name, address]
+          properties: {name: *name, address: {type: string}, replica: {type: boolean}}
+        remove_validator: {$ref: "#/components/schemas/Named"}
+        move_leader: {$ref: "#/components/schemas/Named"}
+        set_bound: {$ref: "#/components/schemas/Bound"}
+        set_retention: {$ref: "#/components/schemas/Retention"}
+        trim: {$ref: "#/components/schemas/Through"}
+        backed_up: {$ref: "#/components/schemas/Through"}
+    CommandResult:
+      type: object
+      required: [message]
+      properties: {message: {type: string}, key_version: {$ref: "#/components/schemas/Uint32"}}
+    Named: {type: object, properties: {name: {type: string}}}
+    Through: {type: object, required: [position], properties: {position: {$ref: "#/components/schemas/Count"}}}
+    Bound: {type: object, properties: {max_backlog: *integer, max_backlog_bytes: *integer}}
+    Retention: {type: object, properties: {max_bytes: *integer, max_seconds: *integer, only_backed_up: {type: boolean}}}
+    GatewayPage:
+      type: object
+      required: [gateways]
+      properties:
+        gateways:
+          type: array
+          items:
+            type: object
+            required: [name, weight, keys, retired]
+            properties:
+              name: *name
+              weight: {type: number}
+              keys: {type: array, items: *bytes, description: "Every key that it has had, version 1 first."}
+              retired: {type: integer, description: "How many keys, oldest first, sign no new writes."}
+        next: {type: integer, format: int64, description: The after of the next page; absent at the end.}
+    Faults:
+      type: object
+      additionalProperties: false
+      properties:
+        sync_micros: *integer
+        mib_per_s: {type: number}
+        disk_full: {type: boolean}
+        fail_syncs: {type: boolean}
+        delay_micros: *integer
+        mute: {type: array, items: *name}
+        mute_bulk: {type: array, items: *name}
