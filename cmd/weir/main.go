@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/server"
 )
 
 func main() {
@@ -18,6 +19,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
+	server.Version = version()
 	root, started := newRootCommand(), false
 	onStart(root, func() { started = true })
 	cmd, err := root.ExecuteContextC(ctx)
@@ -76,7 +78,6 @@ func newRootCommand() *cobra.Command {
 		newServeCommand(),
 		newCertsCommand(),
 		newFoundCommand(),
-	// one command a line
 	)
 	addGroup(root, "Administer a cluster",
 		newStatusCommand(),

@@ -1,19 +1,22 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/server"
 )
 
 // version is the release's, or what the Go toolchain recorded of the source.
 func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
+	if build, ok := debug.ReadBuildInfo(); ok && server.Version == "dev" && build.Main.Version != "(devel)" {
+		return cmp.Or(build.Main.Version, server.Version)
 	}
-	return "unknown"
+	return server.Version
 }
 
 func newVersionCommand() *cobra.Command {

@@ -71,6 +71,13 @@ func sendFound(ctx context.Context, cfg client.Config, settings api.Found) error
 			first = answer
 		}
 	}
+	// A validator with no log cannot call a token wrong, since a log that it has
+	// yet to join might know it. Its status needs nothing but the token.
+	brief := cfg
+	brief.Timeout = min(cfg.Timeout, time.Second)
+	if _, err := askOne(ctx, brief, first.Endpoint, (*client.Client).Status); client.HasReason(err, api.CatchingUp) && first.Value.LogID == (api.LogID{}) {
+		return WithCode(ExitDenied, fmt.Errorf("%s does not know this token; found the log with the profile that `weir init` wrote", first.Value.Validator))
+	}
 	_, err := askOne(ctx, cfg, first.Endpoint, func(c *client.Client, ctx context.Context) (api.CommandResult, error) {
 		return c.Admin(ctx, api.Command{Found: &settings})
 	})

@@ -104,7 +104,11 @@ func (o *Overview) Print(w io.Writer) error {
 	}
 	row("Seen from", fmt.Sprintf("%s, running %s", o.Validator, o.Version))
 	for _, endpoint := range slices.Sorted(maps.Keys(o.Silent)) {
-		row("No answer", o.Silent[endpoint])
+		why := o.Silent[endpoint]
+		if !strings.Contains(why, endpoint) {
+			why = endpoint + ": " + why
+		}
+		row("No answer", why)
 	}
 	fmt.Fprintln(table)
 	if err := table.Flush(); err != nil {

@@ -1,0 +1,195 @@
+// Package examples_test runs the examples against a real cluster, and kills them.
+package examples_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/ports"
+)
+
+func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitFor(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for ", what)
+		}
+	}
+}
+
+// site is a cluster with one gateway, and one example program that uses it.
+type site struct {
+	t       *testing.T
+	dir     string
+	cluster *cluster.Cluster
+	client  *client.Client
+	key     client.Key
+	running *exec.Cmd
+}
+
+func newSite(t *testing.T, example string, options cluster.Options) *site {
+	s := &site{t: t, dir: t.TempDir(), cluster: clustertest.Start(t, options), key: client.GenerateKey()}
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", filepath.Join(s.dir, "example"), "./"+example).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	s.key.Gateway = "shop"
+	must(t, client.SaveKey(filepath.Join(s.dir, "gateway.key"), s.key))
+	must(t, s.cluster.AddGateways(t.Context(), []api.NewGateway{{Name: "shop", PublicKey: s.key.PublicKey()}}))
+	var err error
+	s.client, err = client.New(client.Config{Endpoints: s.cluster.URLs(), Token: s.cluster.Token()})
+	must(t, err)
+	t.Cleanup(s.kill)
+	return s
+}
+
+// restart kills the example if it is running, and starts it.
+func (s *site) restart(args ...string) {
+	s.kill()
+	s.running = exec.Command("./example", append(args, "-endpoints", strings.Join(s.cluster.URLs(), ","))...)
+	s.running.Dir, s.running.Env, s.running.Stderr = s.dir, []string{"WEIR_TOKEN=" + s.cluster.Token()}, s.t.Output()
+	must(s.t, s.running.Start())
+}
+
+func (s *site) kill() {
+	if s.running == nil {
+		return
+	}
+	if err := errors.Join(s.running.Process.Kill(), s.running.Wait()); s.running.ProcessState.Exited() {
+		s.t.Errorf("the example stopped by itself: %v", err)
+	}
+	s.running = nil
+}
+
+func (s *site) killLeader() {
+	leader, err := s.cluster.Leader(s.t.Context())
+	must(s.t, err)
+	must(s.t, s.cluster.Kill(leader))
+}
+
+func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
+	const transfers, crashes = 300, 12
+	// Slow syncs mean that a kill usually finds writes in flight.
+	s := newSite(t, "gateway", cluster.Options{Lab: true, Disk: cluster.Disk{Sync: 20 * time.Millisecond}})
+	var reserved ports.Set
+	defer reserved.Release()
+	port, err := reserved.Reserve(0)
+	must(t, err)
+	put := func(reference string, cents int) int {
+		body := fmt.Sprintf(`{"from": "ann", "to": "shop", "cents": %d}`, cents)
+		request, _ := http.NewRequest(http.MethodPut, "http://"+ports.Address(port)+"/transfers/"+reference, strings.NewReader(body))
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+
+	// The till runs beside the kills, and at most one crash's worth ahead of them.
+	var accepted, allowed atomic.Int64
+	go func() {
+		for n := int64(0); n < transfers && t.Context().Err() == nil; n = accepted.Load() {
+			if n < allowed.Load() && put(fmt.Sprint("sale-", n), 100) == http.StatusAccepted {
+				accepted.Add(1)
+			} else {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}()
+	random := rand.New(rand.NewPCG(1, 2))
+	for crash := range crashes {
+		s.restart("-listen", ports.Address(port))
+		target := allowed.Add(transfers/crashes) - 1 - random.Int64N(10)
+		waitFor(t, "the till", func() bool { return accepted.Load() >= target })
+		if crash == crashes/2 {
+			s.killLeader()
+		}
+	}
+	s.restart("-listen", ports.Address(port))
+	waitFor(t, "the till", func() bool { return accepted.Load() == transfers })
+	waitFor(t, "an empty outbox", func() bool {
+		files, err := os.ReadDir(filepath.Join(s.dir, "outbox", "pending"))
+		return err == nil && len(files) == 0
+	})
+	waitFor(t, "a repeated transfer to be accepted", func() bool { return put("sale-0", 100) == http.StatusAccepted })
+	if status := put("sale-0", 999); status != http.StatusConflict {
+		t.Errorf("a reused reference got status %d", status)
+	}
+
+	page, err := s.client.Read(t.Context(), client.Query{})
+	must(t, err)
+	references := map[string]bool{}
+	for _, record := range page.Records {
+		var transfer struct{ Reference string }
+		must(t, json.Unmarshal(record.Payload, &transfer))
+		references[transfer.Reference] = true
+	}
+	if page.Last != transfers || len(references) != transfers {
+		t.Errorf("the log has %d records of %d transfers, want %d of each", page.Last, len(references), transfers)
+	}
+}
+
+func TestSettlementAppliesEachTransferOnceWhenKilled(t *testing.T) {
+	const rounds, perRound = 10, 200
+	s := newSite(t, "settlement", cluster.Options{})
+	gateway, err := s.client.Gateway(s.key)
+	must(t, err)
+	var books struct {
+		Position, Skipped uint64
+		Balances          map[string]int64
+	}
+	savedThrough := func(position int) func() bool {
+		return func() bool {
+			text, err := os.ReadFile(filepath.Join(s.dir, "books.json"))
+			if err == nil {
+				must(t, json.Unmarshal(text, &books))
+			}
+			return books.Position >= uint64(position)
+		}
+	}
+
+	random, want := rand.New(rand.NewPCG(3, 4)), map[string]int64{}
+	for round := range rounds {
+		s.restart("-save-every", "1ms")
+		entries := []*client.Entry{{Payload: []byte("not a transfer")}}
+		for len(entries) < perRound {
+			from, to, cents := fmt.Sprint("customer-", random.IntN(9)), fmt.Sprint("shop-", random.IntN(3)), 1+random.Int64N(10_000)
+			want[from] -= cents
+			want[to] += cents
+			entries = append(entries, &client.Entry{Payload: fmt.Appendf(nil, `{"from": %q, "to": %q, "cents": %d}`, from, to, cents)})
+		}
+		must(t, gateway.Write(t.Context(), entries...))
+		waitFor(t, "some of the round to be saved", savedThrough(round*perRound+1))
+		if round == rounds/2 {
+			s.killLeader()
+		}
+	}
+	waitFor(t, "the last save", savedThrough(rounds*perRound))
+	if !maps.Equal(books.Balances, want) || books.Skipped != rounds {
+		t.Errorf("the books skipped %d and have %v, want %d and %v", books.Skipped, books.Balances, rounds, want)
+	}
+}

@@ -1,0 +1,73 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
+)
+
+// describe lists an input's writes as line:payload, and then its error.
+func describe(format Format, input io.Reader) string {
+	var parts []string
+	for next, err := range format.items(input) {
+		if err != nil {
+			return strings.Join(append(parts, err.Error()), " | ")
+		}
+		parts = append(parts, fmt.Sprintf("%d:%s", next.line, next.payload))
+	}
+	return strings.Join(parts, " | ")
+}
+
+func TestInputsAsPeopleSaveThem(t *testing.T) {
+	const id = `"id": "019A3F5E-7C20-7000-8000-00000000000A"`
+	for _, test := range []struct {
+		format      Format
+		input, want string
+	}{
+		{Lines, "é\n b \n", "1:é | 2: b "},
+		{Lines, "\ufeffé\r\n\r\n \r\nb", "1:é | 4:b"},
+		{Lines, "\xff\xfe\xe9\x00\r\x00\n\x00b\x00", "1:é | 2:b"},
+		{Lines, "caf\xe9\n", "1:caf\xe9"},
+		{Whole, "\ufeffa\r\n\r\n", "1:\ufeffa\r\n\r\n"},
+		{JSONLines, "\ufeff{" + id + `, "text": ""}` + "\r\n\r\n{" + id + `, "payload": "aGk=", "position": 7}`, "1: | 3:hi"},
+	} {
+		if got := describe(test.format, strings.NewReader(test.input)); got != test.want {
+			t.Errorf("%s %q reads as %q, want %q", test.format, test.input, got, test.want)
+		}
+	}
+	for input, want := range map[string]string{
+		"{" + id + `, "txt": "a"}`:                     "line 1: want",
+		"{" + id + `, "text": "a", "payload": "aGk="}`: "line 1: want",
+		"\n{" + id + `, "payload": "not base64"}`:      "base64",
+		"{" + id + ", \"text\": \"caf\xe9\"}":          "not UTF-8",
+		`{"id": "17", "text": "a"}`:                    `"17" is not a UUID`,
+		strings.Repeat("x", maxJSONLine+1):             "line 1: over 262144 bytes",
+	} {
+		if got := describe(JSONLines, strings.NewReader(input)); !strings.Contains(got, want) {
+			t.Errorf("%.80q gives %q, want %q", input, got, want)
+		}
+	}
+}
+
+func TestAFailedReadYieldsNoHalfLine(t *testing.T) {
+	input := io.MultiReader(strings.NewReader("whole\nhal"), iotest.ErrReader(errors.New("bad disk")))
+	if got := describe(Lines, input); got != "1:whole | bad disk" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestIDsCountUpWithCarry(t *testing.T) {
+	first := uuid.MustParse("019a3f5e-7c20-7000-ffff-fffffffffffe")
+	for n, want := range map[uint64]api.ID{0: first, 3: uuid.MustParse("019a3f5e-7c20-7001-0000-000000000001")} {
+		if got := nthID(first, n); got != want {
+			t.Errorf("ID %d is %s, want %s", n, got, want)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+package cli
+
+import "testing"
+
+func TestNothingPrintableCanSteerATerminal(t *testing.T) {
+	for text, want := range map[string]string{
+		`café "日本" \ 🙂 �`:    `café "日本" \ 🙂 �`,
+		"\x1b]0;title\a":     `\x1b]0;title\a`,
+		"a\r\nb\tc\x00\x7f":  `a\r\nb\tc\x00\x7f`,
+		"\u009b2J\x9b2J":     `\u009b2J\x9b2J`,
+		"pay \u202e05\u2028": `pay \u202e05\u2028`,
+	} {
+		if got := Printable(text); got != want {
+			t.Errorf("%q became %q, want %q", text, got, want)
+		}
+	}
+	if got := PrintableLines("a\n\tb\rc"); got != "a\n\tb\\rc" {
+		t.Errorf("got %q", got)
+	}
+}
