@@ -27,7 +27,11 @@ const (
 	DefaultLogLevel      = "info"
 )
 
-const maxTargetDelay = time.Second
+const (
+	maxTargetDelay = time.Second
+	// minBufferedBytes fits the largest request while it is being parsed.
+	minBufferedBytes = 4 * api.MaxRequestBytes
+)
 
 // Load reads and checks a validator's file, fills in defaults and makes its
 // paths absolute. It opens none of the files that it names.
@@ -165,8 +169,8 @@ func (v *Validator) checkTuning(lines keyLines) error {
 	if v.TargetDelay != 0 && (v.TargetDelay < time.Millisecond || v.TargetDelay > maxTargetDelay) {
 		return lines.errorf("target_delay", "want 1ms to %v, found %v", maxTargetDelay, v.TargetDelay)
 	}
-	if v.Limits.BufferedBytes < api.MaxRequestBytes {
-		return lines.errorf("limits.buffered_bytes", "want at least %d, the largest request", api.MaxRequestBytes)
+	if v.Limits.BufferedBytes < minBufferedBytes {
+		return lines.errorf("limits.buffered_bytes", "want at least %d, to fit the largest request", minBufferedBytes)
 	}
 	lab := cmp.Or(v.Lab, &Lab{})
 	for _, amount := range []struct {

@@ -19,6 +19,8 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
+const program = "github.com/weirlog/weir/cmd/weir"
+
 // buildDir holds the program while Main runs.
 var buildDir string
 
@@ -39,11 +41,22 @@ var build = sync.OnceValues(func() (string, error) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")
 	}
-	if output, err := exec.Command("go", append(args, "github.com/weirlog/weir/cmd/weir")...).CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", append(args, program)...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build weir: %w\n%s", err, output)
 	}
-	return path, nil
+	return path, noteSources()
 })
+
+// noteSources lists the program's source folders. The go command watches what a
+// test opens, so it will not reuse a cached result once one of them has changed.
+func noteSources() error {
+	dirs, err := exec.Command("go", "list", "-deps", "-buildvcs=false", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", program).Output()
+	for dir := range strings.Lines(string(dirs)) {
+		_, readErr := os.ReadDir(strings.TrimSuffix(dir, "\n"))
+		err = cmp.Or(err, readErr)
+	}
+	return err
+}
 
 // Binary returns the path of the weir program. The first call builds it, with
 // the race detector if the test has it.
