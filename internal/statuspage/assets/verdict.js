@@ -24,12 +24,15 @@ export function judge(status, reasons) {
       `The cluster takes ${count(status.flow.commits_per_s)} writes a second. The rest are refused and wait at their gateways`,
       ...notes);
   }
+  if (reasons?.has("over_capacity") || reasons?.has("over_share")) {
+    notes.push("Some writes came in a burst and were refused");
+  }
   if (behind.length > 0) {
     const who = behind.length === 1 ? "a validator" : `${behind.length} validators`;
     return verdict("warn", `Within capacity, with ${who} behind`, ...notes);
   }
   if (status.waiting) return verdict("warn", `${status.validator} needs attention`, ...notes);
-  return verdict("good", "Within capacity", "Every validator is current");
+  return verdict("good", "Within capacity", "Every validator is current", ...notes);
 }
 
 /** Describes a validator that has stopped answering, or has yet to. */
