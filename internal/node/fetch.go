@@ -35,9 +35,7 @@ type fetcher struct {
 	failures int // each moves on to another peer
 	trouble  error
 
-	// The snapshot that is being put together.
-	checkpoint *wire.Checkpoint
-	pages      []*state.Page
+	assembly state.Assembly
 
 	serving            int
 	repairs, transfers uint64
@@ -121,18 +119,9 @@ func (n *Node) ask(now time.Time, request *wire.Fetch) {
 
 func (n *Node) askForState(now time.Time) {
 	f := &n.fetcher
-	if f.checkpoint == nil {
-		n.ask(now, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
-		return
-	}
-	for number, version := range f.checkpoint.PageVersions {
-		if page := f.pages[number]; page == nil || page.Version != version {
-			n.ask(now, &wire.Fetch{Piece: wire.Fetch_GATEWAY_PAGE, At: uint64(number)})
-			return
-		}
-	}
-	snapshot := state.Snapshot{Checkpoint: f.checkpoint, Pages: f.pages}
-	if f.checkpoint, f.pages = nil, nil; n.index == nil || snapshot.Checkpoint.Index > n.State.Index() {
+	if request := f.assembly.Next(); request != nil {
+		n.ask(now, request)
+	} else if snapshot := f.assembly.Take(); n.index == nil || snapshot.Checkpoint.Index > n.State.Index() {
 		n.replaceState(snapshot, n.fetchDone)
 	}
 }
@@ -168,7 +157,7 @@ func (n *Node) onFetched(peer string, answer *wire.Fetched) {
 	case asked.Piece == wire.Fetch_CHECKPOINT:
 		n.fetchDone(n.onCheckpoint(answer.Checkpoint))
 	case asked.Piece == wire.Fetch_GATEWAY_PAGE:
-		n.fetchDone(f.onPage(int(asked.At), answer.Page))
+		n.fetchDone(f.assembly.OnPage(int(asked.At), answer.Page))
 	case asked.Piece == wire.Fetch_IDS:
 		n.storePiece(func() error { return n.index.Accept(answer.Ids) }, n.fetchDone)
 	default:
@@ -177,7 +166,7 @@ func (n *Node) onFetched(peer string, answer *wire.Fetched) {
 }
 
 func (n *Node) onCheckpoint(checkpoint *wire.Checkpoint) error {
-	f, mine := &n.fetcher, n.State.Cluster()
+	mine := n.State.Cluster()
 	switch err := state.CheckFormat(checkpoint); {
 	case err != nil:
 		return err
@@ -186,25 +175,7 @@ func (n *Node) onCheckpoint(checkpoint *wire.Checkpoint) error {
 	case mine != nil && checkpoint.Index <= n.State.Index() || checkpoint.Index < n.log.Base().Index:
 		return errors.New("its checkpoint is too old")
 	}
-	pages := make([]*state.Page, len(checkpoint.PageVersions))
-	copy(pages, n.State.Snapshot().Pages)
-	for number, page := range f.pages[:min(len(f.pages), len(pages))] {
-		if page != nil {
-			pages[number] = page
-		}
-	}
-	f.checkpoint, f.pages = checkpoint, pages
-	return nil
-}
-
-func (f *fetcher) onPage(number int, encoded *wire.GatewayPage) error {
-	page, err := state.DecodePage(number, encoded)
-	if err != nil {
-		return err
-	}
-	if f.pages[number] = page; page.Version != f.checkpoint.PageVersions[number] {
-		f.checkpoint = nil // the peer has moved on; most pages will fit its next
-	}
+	n.fetcher.assembly.OnCheckpoint(checkpoint, n.State.Snapshot().Pages)
 	return nil
 }
 

@@ -1,18 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/logstore"
 	"github.com/weirlog/weir/internal/wire"
 )
 
 const (
-	localFormat    = 1
 	saveNotesEvery = time.Second
 	// stragglerWait is how long a starting validator waits for the notes of the
 	// peers beyond a majority.
@@ -33,21 +31,25 @@ type identity struct {
 	savedAt    time.Time
 	// asideKept is set while files that the log store set aside may exist.
 	asideKept bool
+	// movedID was retired only because the folder had moved.
+	movedID uint64
 }
 
 func (n *Node) loadIdentity(found logstore.Recovery) error {
-	var local wire.Local
-	if err := proto.Unmarshal(found.State.Local, &local); err != nil {
-		return fmt.Errorf("reading this validator's identity: %w", err)
-	}
-	if local.Format > localFormat {
-		return fmt.Errorf("the data folder has format %d, and this release reads format %d", local.Format, localFormat)
+	local, err := wire.DecodeLocal(found.State.Local)
+	if err != nil {
+		return err
 	}
 	if local.Name != "" && local.Name != n.options.Name && found.Suspect == "" {
 		return fmt.Errorf("the data folder belongs to %s, not to %s", local.Name, n.options.Name)
 	}
 	n.peers.Notes.Restore(local.Notes)
 	n.peers.Self.RaftID, n.identity.asideKept = local.RaftId, true
+	if found.OnlyMoved {
+		n.identity.movedID = cmp.Or(local.MovedId, local.RaftId)
+	} else if found.Suspect == "" {
+		n.identity.movedID = local.MovedId
+	}
 	switch {
 	case found.Suspect != "":
 		n.options.Log.Warn("retiring this validator's Raft ID; it will rejoin as a learner", "why", found.Suspect)
@@ -59,7 +61,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 }
 
 func (n *Node) local(id uint64) []byte {
-	local, err := proto.Marshal(&wire.Local{Format: localFormat, Name: n.options.Name, RaftId: id, Notes: n.peers.Notes.All()})
+	local, err := (&wire.Local{Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Notes: n.peers.Notes.All()}).Encode()
 	if err != nil {
 		n.fail(err)
 	}
@@ -74,6 +76,7 @@ func (n *Node) retireKeeping(why string, through uint64) {
 	n.peers.Forgot = false
 	if n.peers.Self.RaftID != 0 {
 		n.options.Log.Warn("retiring this validator's Raft ID; it will rejoin as a learner", "why", why)
+		n.identity.movedID = 0
 		n.mint(false, through)
 	}
 }
@@ -84,9 +87,9 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.stopRaft()
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.identity = identity{minted: true, asideKept: n.identity.asideKept}
+	n.identity = identity{minted: true, asideKept: n.identity.asideKept, movedID: n.identity.movedID}
 
-	id := n.options.Random.Uint64()>>1 | 1 // Raft reserves zero and the highest IDs
+	id := wire.RaftID(n.options.Random.Uint64())
 	hard := n.writer.State()
 	n.writer.SetLocal(n.local(id))
 	n.writer.Save(hard.Term, 0, min(hard.Commit, committedThrough), func() {
@@ -114,7 +117,7 @@ func (n *Node) tendIdentity(now time.Time) {
 	}
 	member := n.peers.Roster().Member(n.options.Name)
 	if member.Has(id) {
-		me.minted = false
+		me.minted, me.movedID = false, 0
 	} else if me.checked && member != nil && !me.minted {
 		n.retire("the cluster no longer lists it")
 		return

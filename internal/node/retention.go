@@ -28,7 +28,8 @@ func (n *Node) retain(now time.Time) {
 		kept -= segment.Bytes
 		tooMuch := cluster.RetainBytes > 0 && kept >= cluster.RetainBytes
 		tooOld := cluster.RetainSeconds > 0 && now.Sub(segment.Closed).Seconds() >= float64(cluster.RetainSeconds)
-		needed := cluster.RetainUntilBackedUp && segment.Last.Position > cluster.BackedUp
+		// A segment that ends with the backup's last record may hold later entries too.
+		needed := cluster.RetainUntilBackedUp && segment.Last.Position >= cluster.BackedUp
 		if segment.Closed.IsZero() || segment.Last.Index > n.applied.Index || needed || !tooMuch && !tooOld {
 			break
 		}

@@ -139,11 +139,14 @@ func (x *Mark) GetPosition() uint64 {
 
 // Local is what a validator stores about itself, beside its term and vote.
 type Local struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Notes         []*Note                `protobuf:"bytes,4,rep,name=notes,proto3" json:"notes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	RaftId uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Notes  []*Note                `protobuf:"bytes,4,rep,name=notes,proto3" json:"notes,omitempty"`
+	// An ID that was retired only because the folder had moved. An operator's
+	// vouch brings it back.
+	MovedId       uint64 `protobuf:"varint,5,opt,name=moved_id,json=movedId,proto3" json:"moved_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +207,13 @@ func (x *Local) GetNotes() []*Note {
 		return x.Notes
 	}
 	return nil
+}
+
+func (x *Local) GetMovedId() uint64 {
+	if x != nil {
+		return x.MovedId
+	}
+	return 0
 }
 
 // Note is the highest counter that a peer has announced under one Raft ID.
@@ -969,12 +979,13 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"s\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x8e\x01\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12%\n" +
-	"\x05notes\x18\x04 \x03(\v2\x0f.weir.wire.NoteR\x05notes\"y\n" +
+	"\x05notes\x18\x04 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x19\n" +
+	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\"y\n" +
 	"\x04Note\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +
