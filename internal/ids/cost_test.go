@@ -108,6 +108,17 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 	n.checkEvery(37)
 }
 
+func TestRunsStayFewAtSixtyBillionKeys(t *testing.T) {
+	const spans = 60_000_000_000 / DefaultSpan // here of one key each
+	n := newNode(t, newHistory(), Options{Span: 1})
+	for rng := seeded(1); n.history.last() < spans; n.settle(Idle) {
+		n.history.grow(rng, 8)
+	}
+	if files := len(n.files(filePrefix)); files > 256 {
+		t.Fatalf("%d files", files)
+	}
+}
+
 // A run of the default span has pages of links, which those of small tests lack.
 func TestFullSizedRuns(t *testing.T) {
 	log := newTraffic(35_000, upToSecondsLate)

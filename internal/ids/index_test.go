@@ -158,6 +158,11 @@ func TestSealedRunIsRebuiltWhileTheLogHasItsRecords(t *testing.T) {
 	if n.open(); !n.Damaged() || n.Sealed() != 0 {
 		t.Fatalf("damaged: %v, sealed through %d", n.Damaged(), n.Sealed())
 	}
+	n.failing = true
+	for range 3 {
+		_, _ = n.Work(1<<20, false) // a spell of failures must not end the attempts
+	}
+	n.failing = false
 	if n.settle(Spare); n.Damaged() || n.Sealed() != 128 {
 		t.Fatalf("damaged: %v, sealed through %d", n.Damaged(), n.Sealed())
 	}

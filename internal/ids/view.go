@@ -88,8 +88,8 @@ type view struct {
 	chain  chain
 	// garbage names the files that Work has yet to remove.
 	garbage []string
-	// trimmed is where the log is believed to start: a rebuild of anything at
-	// or below it would fail.
+	// trimmed is the position last passed to Want. Sealed runs up to there are
+	// repaired from peers, and later ones from the log.
 	trimmed uint64
 	// cramped holds off merges from a lack of space until the next new run.
 	cramped bool

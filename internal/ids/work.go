@@ -112,23 +112,13 @@ func (x *Index) step(maxBytes int, spare bool) (int, error) {
 	case v.toLoad != nil:
 		return 0, x.load(v)
 	case w.scanning != nil:
-		return x.advanceScan(maxBytes)
+		written, err := x.advance(&w.scanning, maxBytes)
+		w.scanFailed = err != nil
+		return written, err
 	case v.toMerge != nil && spare, x.mergeDue(v):
 		return x.advanceMerge(v, maxBytes)
 	}
 	return 0, nil
-}
-
-func (x *Index) advanceScan(maxBytes int) (int, error) {
-	w := &x.worker
-	j := w.scanning
-	written, err := x.advance(&w.scanning, maxBytes)
-	w.scanFailed = err != nil
-	if err != nil && j.entries == nil && j.repairs != nil && j.kind == sealed {
-		// The records are gone, most likely, so this one is left to Want.
-		x.update(func(v *view) { v.trimmed = max(v.trimmed, j.first) })
-	}
-	return written, err
 }
 
 func (x *Index) advanceMerge(v *view, maxBytes int) (int, error) {
