@@ -34,11 +34,11 @@ func write(t testing.TB, dir, text string) string {
 
 func TestLoadFillsDefaultsAndResolvesPaths(t *testing.T) {
 	dir := t.TempDir()
-	v, err := Load(write(t, dir, valid+"lab: {sync: 2ms, journal: j}\n"))
+	v, err := Load(write(t, dir, valid+"lab: {sync: 2ms}\n"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if v.Data != filepath.Join(dir, "data") || v.PeerTLS.Cert != "/etc/peer.crt" || v.Lab.Journal != filepath.Join(dir, "j") || v.ClientTLS.Cert != "" {
+	if v.Data != filepath.Join(dir, "data") || v.PeerTLS.Cert != "/etc/peer.crt" || v.Lab.Journal != v.Data+".journal" || v.ClientTLS.Cert != "" {
 		t.Errorf("paths: %+v", v)
 	}
 	if v.Limits != (Limits{DefaultConnections, DefaultBufferedBytes, DefaultReaders}) || v.Level() != slog.LevelInfo || v.Lab.Faults().SyncMicros != 2000 {

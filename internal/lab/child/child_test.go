@@ -2,6 +2,7 @@ package child
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -140,7 +141,7 @@ func TestChildDiesWithItsParent(t *testing.T) {
 	f := newFixture(t, "parent")
 	grandchild := f.connect()
 	Kill(f.Program)
-	if err := readWithin(grandchild, time.Minute); err != io.EOF {
+	if err := readWithin(grandchild, time.Minute); !errors.Is(err, io.EOF) {
 		t.Fatalf("got %v", err)
 	}
 }

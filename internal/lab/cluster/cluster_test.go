@@ -83,12 +83,12 @@ func (l *lab) awaitPosition(i int, position uint64) {
 	l.await(i, fmt.Sprint("ready at position ", position), func(s api.Status) bool { return s.Ready && s.LastPosition >= position })
 }
 
-func (l *lab) files(i int) map[string]string {
-	entries, err := os.ReadDir(l.DataDir(i))
+func (l *lab) files(dir string) map[string]string {
+	entries, err := os.ReadDir(dir)
 	l.check(err)
 	files := map[string]string{}
 	for _, entry := range entries {
-		contents, err := os.ReadFile(filepath.Join(l.DataDir(i), entry.Name()))
+		contents, err := os.ReadFile(filepath.Join(dir, entry.Name()))
 		l.check(err)
 		files[entry.Name()] = string(contents)
 	}
@@ -176,23 +176,24 @@ func TestFileFaultsChangeTheFolder(t *testing.T) {
 	l.write(2)
 	l.awaitPosition(2, l.write(2))
 	l.check(l.Stop(l.ctx, 2))
-	old := l.files(2)
+	dir := l.DataDir(2)
+	old := l.files(dir)
 	copied, err := l.CopyDisk(2)
 	l.check(err, l.Corrupt(2, 1))
-	if maps.Equal(l.files(2), old) {
+	if maps.Equal(l.files(dir), old) {
 		t.Error("Corrupt changed nothing")
 	}
 
-	l.check(os.WriteFile(filepath.Join(l.DataDir(2), "newer"), nil, 0o600), l.RestoreDisk(copied, true))
-	restored := l.files(2)
+	l.check(os.WriteFile(filepath.Join(dir, "newer"), nil, 0o600), l.RestoreDisk(copied, true))
+	restored := l.files(dir)
 	_, kept := restored["newer"]
 	if delete(restored, "newer"); !kept || !maps.Equal(restored, old) {
 		t.Errorf("restored in place: %v, newer file kept: %v", slices.Sorted(maps.Keys(restored)), kept)
 	}
-	if l.check(l.RestoreDisk(copied, false)); !maps.Equal(l.files(2), old) {
+	if l.check(l.RestoreDisk(copied, false)); !maps.Equal(l.files(dir), old) {
 		t.Error("the replaced folder differs from the copy")
 	}
-	if l.check(l.Wipe(2)); len(l.files(2)) > 0 {
+	if l.check(l.Wipe(2)); len(l.files(dir)) > 0 {
 		t.Error("Wipe left files")
 	}
 

@@ -53,6 +53,6 @@ func haproxyConfig(listen string, upstreams []string, threads int) string {
 		edit{`(?:^ *server \S+ \S+\.example\.com:7401\n)+`, servers.String()},
 		edit{`bind :443 ssl .*`, "bind " + listen},
 		edit{`^ *default-server ssl .*\n`, ""},
-		edit{`^defaults`, fmt.Sprintf("global\n    nbthread %d\n\ndefaults", threads)},
+		edit{`^global$`, fmt.Sprintf("global\n    nbthread %d", threads)},
 	)
 }

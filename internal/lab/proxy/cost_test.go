@@ -17,26 +17,27 @@ import (
 //
 //	go test ./internal/lab/proxy -run '^$' -bench Cost -benchtime 100000x
 func BenchmarkCost(b *testing.B) {
-	const rate = 25_000
-	for _, threads := range []int{1, 2, 3} {
-		for _, kind := range append([]Kind{"direct"}, installed(b, Builtin, Nginx, HAProxy)...) {
+	b.Run("direct", func(b *testing.B) { measure(b, slowUpstream(b), func() time.Duration { return 0 }) })
+	for _, kind := range installed(b, Builtin, Nginx, HAProxy) {
+		for threads := 1; threads <= 3; threads++ {
 			b.Run(fmt.Sprintf("%s/threads=%d", kind, threads), func(b *testing.B) {
-				address, cpu := slowUpstream(b), func() time.Duration { return 0 }
-				if kind != "direct" {
-					p := start(b, Options{Kind: kind, Upstreams: []string{address}, Threads: threads})
-					address, cpu = p.Addr(), func() time.Duration { return p.Usage().CPU }
-				}
-				g := newGenerator(b, address, rate)
-				g.offer(rate) // fills the pools
-				before := cpu()
-				b.ResetTimer()
-				waits := g.offer(b.N)
-				b.ReportMetric(float64((cpu()-before).Microseconds())/float64(b.N), "cpu-µs/req")
-				b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
-				b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
+				p := start(b, Options{Kind: kind, Upstreams: []string{slowUpstream(b)}, Threads: threads})
+				measure(b, p.Addr(), func() time.Duration { return p.Usage().CPU })
 			})
 		}
 	}
+}
+
+func measure(b *testing.B, address string, cpu func() time.Duration) {
+	const rate = 25_000
+	g := newGenerator(b, address, rate)
+	g.offer(rate) // fills the pools
+	before := cpu()
+	b.ResetTimer()
+	waits := g.offer(b.N)
+	b.ReportMetric(float64((cpu()-before).Microseconds())/float64(b.N), "cpu-µs/req")
+	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
 }
 
 const commitDelay = 50 * time.Millisecond

@@ -95,7 +95,8 @@ func (p *Process) prepare(o Options) error {
 		p.workers = append(p.workers, worker{child.New(spec), bound})
 	}
 
-	path, config := filepath.Join(dir, "proxy.conf"), ""
+	path := filepath.Join(dir, "proxy.conf")
+	var config string
 	switch kind {
 	case Builtin:
 		spec.Path, spec.Env = o.Binary, []string{fmt.Sprint("GOMAXPROCS=", threads)}

@@ -83,7 +83,7 @@ func newFake(t *testing.T, handle http.HandlerFunc) *fake {
 func echo(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	w.Header().Set("Content-Length", fmt.Sprint(len(body)))
-	w.Write(body)
+	_, _ = w.Write(body)
 }
 
 // post returns status 0 if the connection failed.
