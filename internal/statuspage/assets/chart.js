@@ -14,7 +14,7 @@ export function drawChart(figure, samples, key, format, now) {
   const runs = unbrokenRuns(samples.filter((sample) => now - sample.at <= span), key);
   const peak = Math.max(0, ...runs.flat().map((sample) => sample[key]));
   const x = (sample) => (SIZE * (1 - (now - sample.at) / span)).toFixed(2);
-  const y = (sample) => (SIZE * (1 - sample[key] / (peak * 1.1 || 1))).toFixed(2);
+  const y = (sample) => (SIZE * (1 - sample[key] / Math.max(peak * 1.1, 1))).toFixed(2);
 
   const chart = svg("svg", { viewBox: `0 0 ${SIZE} ${SIZE}`, preserveAspectRatio: "none", "aria-hidden": true });
   for (const run of runs) {

@@ -1,9 +1,9 @@
 // Numbers as people read them.
 
 const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
-const small = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+const tenths = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 
-export const count = (n) => (n < 10 ? small : whole).format(n);
+export const count = (n) => (n < 10 ? tenths : whole).format(n);
 
 const withUnit = (n, unit) => `${count(n)}\u00a0${unit}`;
 

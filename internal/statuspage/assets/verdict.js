@@ -21,7 +21,7 @@ export function judge(status, reasons) {
   }
   if (status.flow.over_capacity) {
     return verdict("warn", "Over capacity",
-      `The cluster takes ${count(status.flow.commits_per_s)} writes a second. The rest are refused and wait at their gateways`,
+      `The cluster takes ${count(status.flow.commits_per_s)} writes a second. The rest are told to wait at their gateways`,
       ...notes);
   }
   if (reasons?.has("over_capacity") || reasons?.has("over_share")) {

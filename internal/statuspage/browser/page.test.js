@@ -119,6 +119,18 @@ test("it does not pass off a former leader's figures as current", async (t) => {
   assert.equal(await page.locator("#commits-chart .line").count(), 0);
 });
 
+test("a quiet cluster is within capacity, and its decaying rate reads zero", async (t) => {
+  const page = await open(t);
+  await editAnswers(page, (status) => {
+    Object.assign(status.flow, { over_capacity: false, fair_bytes_per_s: 0, commits_per_s: 1.6e-16 });
+    for (const peer of status.validators) peer.current = true;
+  });
+  await signIn(page);
+  await sees(page, "#verdict.good", "Within capacity");
+  await sees(page, "#commits", /^0$/);
+  await sees(page, "#share", "None");
+});
+
 test("behind a proxy it never subtracts one validator's counter from another's", async (t) => {
   const page = await open(t);
   let polls = 0;
