@@ -3,6 +3,7 @@ package bench_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"slices"
@@ -107,10 +108,9 @@ func (l *fakeLog) start(t *testing.T) *bench.Remote {
 		t.Cleanup(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 			defer cancel()
-			if err := server.Shutdown(ctx); err != nil {
+			if err := errors.Join(server.Shutdown(ctx), <-served); err != nil {
 				t.Error(err)
 			}
-			<-served
 		})
 		return listener.Addr().String()
 	}

@@ -2,20 +2,29 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
-	"fmt"
+	"errors"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/google/uuid"
+	"github.com/segmentio/asm/base64"
 	"github.com/segmentio/encoding/json"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 )
+
+// A general decoder takes 2 µs a record, which would make the bench's readers
+// slower than the cluster that they check. So both forms are taken apart here.
+
+var errNoRecord = errors.New("the tail holds something that is no record")
 
 func tailPath(from uint64) string { return api.PathTail + "?from=" + strconv.FormatUint(from, 10) }
 
@@ -32,63 +41,143 @@ func (v *validator) tail(ctx context.Context, from uint64, visit func(*api.Recor
 	defer body.Close()
 	lines := bufio.NewScanner(body)
 	lines.Buffer(make([]byte, 64<<10), 2*api.MaxPayloadBytes)
-	var line tailLine
 	var record api.Record
 	for lines.Scan() {
 		if len(lines.Bytes()) == 0 {
 			continue
 		}
-		if err := line.decode(lines.Bytes(), &record); err != nil || !visit(&record) {
+		if err := decodeLine(lines.Bytes(), &record); err != nil || !visit(&record) {
 			return err
 		}
 	}
 	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
-// tailLine is a line as text, so that decoding it allocates nothing.
-type tailLine struct {
-	Position  uint64     `json:"position"`
-	Gateway   string     `json:"gateway"`
-	ID        string     `json:"id"`
-	Payload   base64Text `json:"payload"`
-	Signature base64Text `json:"signature"`
-	Error     *api.Error `json:"error"`
-}
-
-// base64Text is a []byte that reuses its room.
-type base64Text struct{ bytes []byte }
-
-func (b *base64Text) UnmarshalText(text []byte) (err error) {
-	b.bytes, err = base64.StdEncoding.AppendDecode(b.bytes[:0], text)
+// decodeLine reuses the record's room. No value of a record holds a quote or an
+// escape, so each ends at the next quote, comma or brace.
+func decodeLine(line []byte, r *api.Record) (err error) {
+	if bytes.HasPrefix(line, []byte(`{"error"`)) {
+		var failure struct{ Error api.Error }
+		return cmp.Or[error](json.Unmarshal(line, &failure), &failure.Error)
+	}
+	if line[len(line)-1] != '}' { // cut short by a validator's death
+		return errNoRecord
+	}
+	*r = api.Record{Payload: r.Payload[:0], Signature: r.Signature[:0]}
+	for rest := line[1:]; len(rest) > 0 && err == nil; {
+		var key, value []byte
+		key, rest, _ = bytes.Cut(rest, []byte(":"))
+		if text, quoted := bytes.CutPrefix(rest, []byte(`"`)); quoted {
+			value, rest, _ = bytes.Cut(text, []byte(`"`))
+		} else if end := bytes.IndexAny(rest, ",}"); end >= 0 {
+			value, rest = rest[:end], rest[end:]
+		}
+		if len(rest) == 0 {
+			return errNoRecord
+		}
+		switch rest = rest[1:]; string(key) {
+		case `"position"`:
+			r.Position, err = strconv.ParseUint(string(value), 10, 64)
+		case `"gateway"`:
+			r.Gateway = string(value)
+		case `"id"`:
+			r.ID, err = uuid.ParseBytes(value)
+		case `"payload"`:
+			r.Payload, err = decodeBase64(r.Payload, value)
+		case `"signature"`:
+			r.Signature, err = decodeBase64(r.Signature, value)
+		}
+	}
 	return err
 }
 
-func (l *tailLine) decode(text []byte, into *api.Record) error {
-	*l = tailLine{Payload: base64Text{l.Payload.bytes[:0]}, Signature: base64Text{l.Signature.bytes[:0]}}
-	if _, err := json.Parse(text, l, json.ZeroCopy); err != nil {
-		return fmt.Errorf("a line of the tail is no record: %w", err)
-	}
-	if l.Error != nil {
-		return l.Error
-	}
-	id, err := uuid.Parse(l.ID)
-	*into = api.Record{Position: l.Position, Gateway: l.Gateway, ID: id, Payload: l.Payload.bytes, Signature: l.Signature.bytes}
-	return err
+func decodeBase64(room, text []byte) ([]byte, error) {
+	room = slices.Grow(room, len(text))[:len(text)]
+	n, err := base64.StdEncoding.Decode(room, text)
+	return room[:n], err
 }
+
+// Field numbers in weirpb's Page and Record.
+const (
+	pageRecords     = 1
+	recordPosition  = 1
+	recordGateway   = 2
+	recordID        = 3
+	recordPayload   = 5
+	recordSignature = 6
+)
 
 func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func(*api.Record) bool) error {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.token))
 	defer cancel()
 	stream, err := weirpb.NewWeirClient(v.conn).Tail(ctx, &weirpb.TailRequest{From: from})
+	if err != nil {
+		return err
+	}
 	var record api.Record
-	for err == nil {
-		var page *weirpb.Page
-		page, err = stream.Recv()
-		for _, message := range page.GetRecords() {
-			if record, err = message.API(); err != nil || !visit(&record) {
+	for {
+		var page emptypb.Empty // which keeps every field's bytes, as unknown
+		if err := stream.RecvMsg(&page); err != nil {
+			return weirpb.APIError(err)
+		}
+		for rest := page.ProtoReflect().GetUnknown(); len(rest) > 0; {
+			var f field
+			if rest, err = f.cut(rest); err != nil {
+				return err
+			}
+			if f.number != pageRecords {
+				continue
+			}
+			if err := decodeMessage(f.bytes, &record); err != nil || !visit(&record) {
 				return err
 			}
 		}
 	}
-	return weirpb.APIError(err)
+}
+
+func decodeMessage(message []byte, r *api.Record) (err error) {
+	*r = api.Record{}
+	for len(message) > 0 && err == nil {
+		var f field
+		switch message, err = f.cut(message); f.number {
+		case recordPosition:
+			r.Position = f.varint
+		case recordGateway:
+			r.Gateway = string(f.bytes)
+		case recordID:
+			copy(r.ID[:], f.bytes)
+		case recordPayload:
+			r.Payload = f.bytes
+		case recordSignature:
+			r.Signature = f.bytes
+		}
+	}
+	return err
+}
+
+// field is one field of a protobuf message.
+type field struct {
+	number protowire.Number
+	varint uint64
+	bytes  []byte
+}
+
+func (f *field) cut(message []byte) (rest []byte, err error) {
+	number, kind, n := protowire.ConsumeTag(message)
+	if n < 0 {
+		return nil, errNoRecord
+	}
+	f.number, message = number, message[n:]
+	switch kind {
+	case protowire.VarintType:
+		f.varint, n = protowire.ConsumeVarint(message)
+	case protowire.BytesType:
+		f.bytes, n = protowire.ConsumeBytes(message)
+	default:
+		n = protowire.ConsumeFieldValue(number, kind, message)
+	}
+	if n < 0 {
+		return nil, errNoRecord
+	}
+	return message[n:], nil
 }

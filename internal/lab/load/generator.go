@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"crypto/tls"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,16 +44,6 @@ type Options struct {
 	Observer    Observer
 }
 
-// shardCount leaves some cores to readers. Eight shards send a few hundred
-// thousand requests a second; real signatures double the work.
-func shardCount(scheme api.Scheme) int {
-	most := 8
-	if scheme == api.Ed25519 {
-		most = 12
-	}
-	return min(max(runtime.GOMAXPROCS(0)*3/4, 1), most)
-}
-
 // Generator runs a Population's load. It is safe for concurrent use.
 type Generator struct {
 	options    Options
@@ -70,7 +59,7 @@ func New(options Options) (*Generator, error) {
 	s := options.Population.scenario
 	g := &Generator{options: options, endpoints: newEndpoints(options.Endpoints)}
 	g.schedule.Store(fullSchedule(s))
-	count := shardCount(options.Population.scheme)
+	count := options.Population.shardCount()
 	g.busyShards.Store(int32(count))
 	for i := range count {
 		shard := newShard(g, i, count)
@@ -92,13 +81,10 @@ func New(options Options) (*Generator, error) {
 // Warm opens the connections that the busiest phase should need, so that the
 // start of a rush does not measure handshakes.
 func (g *Generator) Warm() {
-	const typicalWait = 50 * time.Millisecond
-	peak := g.options.Population.scenario.PeakRequests(func(group *scenario.Group) time.Duration {
-		return max(typicalWait, group.Arrivals.Every)
-	})
+	inFlight := g.options.Population.requestsInFlight() / len(g.shards)
 	var shards sync.WaitGroup
 	for _, shard := range g.shards {
-		shards.Go(func() { shard.transport.warm(int(peak) / g.options.Population.part.Of / len(g.shards)) })
+		shards.Go(func() { shard.transport.warm(inFlight) })
 	}
 	shards.Wait()
 }

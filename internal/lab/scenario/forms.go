@@ -79,9 +79,9 @@ type Range struct{ Min, Max int }
 // UnmarshalYAML reads [MIN, MAX], or one number for both.
 func (r *Range) UnmarshalYAML(node *yaml.Node) error {
 	var ends []int
-	if node.Decode(&r.Min) == nil {
+	if config.DecodeNode(node, &r.Min) == nil {
 		r.Max = r.Min
-	} else if node.Decode(&ends) == nil && len(ends) == 2 {
+	} else if config.DecodeNode(node, &ends) == nil && len(ends) == 2 {
 		r.Min, r.Max = ends[0], ends[1]
 	} else {
 		return lineError(node, "payload_bytes must be a number or a range such as [128, 192]")

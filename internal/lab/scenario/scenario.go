@@ -126,16 +126,15 @@ func (s *Scenario) Rate(phase, group int) float64 {
 	return p.Rate * p.share(&s.Gateways[group]) / s.totalShare(p)
 }
 
-// PeakRequests is how many full requests the busiest phase offers within a
-// window of time, which may differ between groups.
-func (s *Scenario) PeakRequests(window func(*Group) time.Duration) (peak float64) {
+// Peak sums some need over the groups, given each one's rate, and returns the
+// highest sum of any phase.
+func (s *Scenario) Peak(need func(g *Group, rate float64) float64) (peak float64) {
 	for p := range s.Phases {
-		var requests float64
-		for i := range s.Gateways {
-			g := &s.Gateways[i]
-			requests += s.Rate(p, i) / float64(*g.Batch) * window(g).Seconds()
+		var sum float64
+		for g := range s.Gateways {
+			sum += need(&s.Gateways[g], s.Rate(p, g))
 		}
-		peak = max(peak, requests)
+		peak = max(peak, sum)
 	}
 	return peak
 }

@@ -1,0 +1,34 @@
+package bench_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+)
+
+func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+
+func TestFaultsOnRealProcesses(t *testing.T) {
+	o := options(t, `
+name: faults
+cluster: {validators: 3, disk: {sync: 1ms, mib_per_s: 1}}
+proxies: 2
+readers: 2
+gateways: [{count: 50, zipf: 0.9, read_back: 0.05, conflicts: 0.01, resend: {fraction: 0.05, after: 1s}}]
+phases: [{name: load, for: 4s, rate: 300}, {name: after, for: 5m, rate: 10, until_settled: true}]
+faults:
+  - {at: 500ms, do: kill_proxy, proxies: [0], for: 500ms}
+  - {at: 1s, do: power_loss, nodes: [leader], for: 500ms}
+  - {at: 5s, do: pause, nodes: [follower]}
+`, nil)
+	o.Cluster.Binary = clustertest.Binary(t)
+	r := run(t, o)
+	wantClean(t, r)
+	if len(r.Faults) != 3 || r.LeaderChanges == 0 || r.Settle == nil || r.CurrentVoters != 3 || r.PeakRSSMiB == nil {
+		t.Errorf("faults %+v, settled in %v, cluster %+v", r.Faults, r.Settle, r.Cluster)
+	}
+	if left, err := os.ReadDir(o.Cluster.Dir); err != nil || len(left) > 0 {
+		t.Errorf("left behind %v, %v", left, err)
+	}
+}

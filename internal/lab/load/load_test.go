@@ -1,0 +1,155 @@
+package load
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+func population(t *testing.T, text string) *Population {
+	t.Helper()
+	s, err := scenario.Parse([]byte("name: test\n" + text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewPopulation(s, Whole, api.Synthetic, "secret")
+}
+
+func arrivals(c *schedule, g *identity) (times []time.Duration) {
+	for next := (cursor{mark: g.gap(0)}); c.arrival(g.group, next.mark) != never; g.advance(&next) {
+		times = append(times, c.arrival(g.group, next.mark))
+	}
+	return times
+}
+
+func TestArrivalsFollowPhasesAndSkew(t *testing.T) {
+	p := population(t, `
+gateways: [{count: 3, zipf: 1}]
+phases: [{for: 10s, rate: 1100}, {for: 5s, rate: 0}, {for: 2s, rate: 11000}]`)
+	c := fullSchedule(p.scenario)
+	for rank, want := range [][3]float64{{6000, 0, 12000}, {3000, 0, 6000}, {2000, 0, 4000}} {
+		var got [3]float64
+		times := arrivals(c, &p.identities[rank])
+		for _, at := range times {
+			got[c.phase(at)]++
+		}
+		for phase := range got {
+			if math.Abs(got[phase]-want[phase]) > 4*math.Sqrt(want[phase]) || !slices.IsSorted(times) {
+				t.Errorf("rank %d offered %v, want about %v, in order", rank+1, got, want)
+			}
+		}
+	}
+}
+
+func TestCuttingAPhaseLeavesThePastAlone(t *testing.T) {
+	p := population(t, `
+gateways: [{name: smooth}, {name: bursts, arrivals: {every: 1s}}]
+phases: [{for: 10s, rate: 200}, {for: 1s, rate: 200}]`)
+	const cutAt = 2500 * time.Millisecond
+	full := fullSchedule(p.scenario)
+	cut := full.cut(0, cutAt)
+	if cut.end() != cutAt+time.Second {
+		t.Errorf("the load ends at %v", cut.end())
+	}
+	later := func(at time.Duration) bool { return at >= cutAt }
+	for i := range p.identities {
+		before, after := arrivals(full, &p.identities[i]), arrivals(cut, &p.identities[i])
+		if !slices.Equal(before[:slices.IndexFunc(before, later)], after[:slices.IndexFunc(after, later)]) {
+			t.Errorf("%s: arrivals before the cut changed", p.identities[i].name)
+		}
+	}
+	want := []time.Duration{0, time.Second, 2 * time.Second, cutAt}
+	if bursts := slices.Compact(arrivals(cut, &p.identities[1])); !slices.Equal(bursts, want) {
+		t.Errorf("bursts at %v", bursts)
+	}
+}
+
+func TestAnIDLeadsBackToItsWrite(t *testing.T) {
+	p := population(t, "gateways: [{name: a-1, count: 2}, {name: a, count: 2, ids: random}]\nphases: [{for: 1s}]")
+	arrived := time.UnixMilli(1_800_000_000_123)
+	for i := range p.identities {
+		g := &p.identities[i]
+		var previous api.ID
+		for _, seq := range []uint32{0, 1, 255, 256, 1 << 20, math.MaxUint32} {
+			id := g.id(seq, arrived)
+			if key, ours := p.Key(g.name, &id); !ours || key != (check.Key{Gateway: g.index, Seq: seq}) {
+				t.Errorf("write %d of %s came back as %v", seq, g.name, key)
+			}
+			if g.group.IDs == scenario.Random {
+				if id.Version() != 4 {
+					t.Errorf("%v is no UUIDv4", id)
+				}
+			} else if id.Version() != 7 || !time.Unix(id.Time().UnixTime()).Equal(arrived) || bytes.Compare(previous[:], id[:]) >= 0 {
+				t.Errorf("%v is no UUIDv7 of %v above %v", id, arrived, previous)
+			}
+			previous = id
+		}
+	}
+	for _, stranger := range []string{"", "a", "a-0", "a-3", "b-1", "-1"} {
+		if _, ours := p.Key(stranger, &api.ID{}); ours {
+			t.Errorf("%q passed for one of ours", stranger)
+		}
+	}
+}
+
+func TestPayloadsCoverTheirRange(t *testing.T) {
+	g := &population(t, "gateways: [{payload_bytes: [0, 9]}]\nphases: [{for: 1s}]").identities[0]
+	sizes := map[int]bool{}
+	for seq := range uint32(500) {
+		payload := g.appendPayload(nil, seq, false)
+		sizes[len(payload)] = true
+		if !bytes.Equal(g.appendPayload([]byte("before"), seq, false)[6:], payload) || bytes.Equal(g.appendPayload(nil, seq, true), payload) {
+			t.Fatalf("write %d: its payload must repeat, and its conflict differ", seq)
+		}
+	}
+	if len(sizes) != 10 {
+		t.Errorf("sizes %v", sizes)
+	}
+}
+
+func TestAppendWriteIsJSON(t *testing.T) {
+	want := api.Write{Gateway: "shop-1", ID: api.ID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}, Payload: []byte{0xff, 0xfe}, Signature: []byte("s")}
+	var got api.Write
+	if err := json.Unmarshal(appendWrite(nil, &want), &got); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAnAnswerIsWholeOnlyAtItsLastByte(t *testing.T) {
+	for _, answer := range []string{
+		"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}",
+		"HTTP/1.1 502 Bad Gateway\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nno\r\n0\r\n\r\n",
+	} {
+		var c codec
+		for cut := range len(answer) + 1 {
+			if c.parse([]byte(answer[:cut])) != (cut == len(answer)) {
+				t.Errorf("wrong about %q", answer[:cut])
+			}
+		}
+	}
+}
+
+func TestQueueSorts(t *testing.T) {
+	var q queue[int, int]
+	keys := rand.New(rand.NewPCG(1, 2)).Perm(1000)
+	for _, key := range keys {
+		q.push(key, -key)
+	}
+	for want := range keys {
+		if q.due(want-1) || !q.due(want) {
+			t.Fatalf("%d is not the next due", want)
+		}
+		if key, value := q.pop(); key != want || value != -want {
+			t.Fatalf("got %d, %d, want %d", key, value, want)
+		}
+	}
+}

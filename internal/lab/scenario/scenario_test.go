@@ -1,0 +1,109 @@
+package scenario
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestShippedScenariosLoad(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/*.yaml")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %v, %v", paths, err)
+	}
+	for _, path := range paths {
+		if _, err := Load(path); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestScalingKeepsTheShape(t *testing.T) {
+	full, err := Builtin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	small := full.Scaled(0.1)
+	if math.Round(full.DiskLimit()) != 46137 || math.Round(small.DiskLimit()) != 4614 {
+		t.Errorf("disk limits %v and %v", full.DiskLimit(), small.DiskLimit())
+	}
+	if full.GatewayCount() != 35000 || small.GatewayCount() != 3500 || small.Rate(1, 0) != 9000 {
+		t.Errorf("%d gateways became %d, with a rush of %v", full.GatewayCount(), small.GatewayCount(), small.Rate(1, 0))
+	}
+	if count := full.Scaled(1e-9).GatewayCount(); count != 1 {
+		t.Errorf("a tiny scale left %d gateways", count)
+	}
+}
+
+func TestDefaultsAndForms(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "saved-on-windows.yaml")
+	text := "\ufeffname: forms\r\n\r\ngateways:\r\n" +
+		"  - &like {name: a, share: 0, payload_bytes: 7, arrivals: {every: 1s}, retry: {after: 1ms, times: 2, double: true}}\r\n" +
+		"  - {<<: *like, name: b, share: 3, retry: none}\r\n  - {}\r\n" +
+		"phases: [{for: 1s, rate: 8}, {for: 1s, rate: 8, shares: {a: 4}}]\r\n" +
+		"faults: [{at: 1s, do: old_disk, nodes: [leader, 9], copied_at: 0s}]\r\n"
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s, err := Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, b, plain := s.Gateways[0], s.Gateways[1], s.Gateways[2]
+	if *a.PayloadBytes != (Range{7, 7}) || a.Retry != (Retry{Blind, time.Millisecond, 2, true}) || b.Arrivals.Every != time.Second || b.Retry.Policy != None {
+		t.Errorf("groups %+v and %+v", a, b)
+	}
+	if plain.Retry.Policy != Hint || *plain.Timeout != time.Second || *plain.Batch != 1 || plain.IDs != Ordered {
+		t.Errorf("defaults %+v", plain)
+	}
+	if got := [...]float64{s.Rate(0, 0), s.Rate(0, 1), s.Rate(0, 2), s.Rate(1, 0)}; got != [...]float64{0, 6, 2, 4} {
+		t.Errorf("rates %v", got)
+	}
+	if s.DiskLimit() != 0 || s.Faults[0].Nodes[0] != Leader {
+		t.Errorf("disk limit %v, fault %+v", s.DiskLimit(), s.Faults[0])
+	}
+}
+
+func TestMistakesNameTheirLineAndCause(t *testing.T) {
+	const name, group, phase = "name: x\n", "gateways: [{name: g}]\n", "phases: [{for: 9s, rate: 1}]\n"
+	for text, want := range map[string]string{
+		group + phase: "name is missing",
+		name + phase:  "gateways must list",
+		name + group:  "phases must list",
+
+		name + group + phase + "proxys: 2":                        `line 4: unknown key "proxys"`,
+		name + group + phase + "proxy: envoy":                     "line 4: proxy must be one of",
+		name + group + phase + "cluster: {validators: 0}":         "line 4: validators must be from 1 to 15",
+		name + group + phase + "cluster: {disk: {sync: 2}}":       "line 4: cluster.disk.sync",
+		name + group + phase + "cluster: {retain_mib: .inf}":      "line 4: retain_mib must be zero or more",
+		name + phase + "gateways: [{retry: {afer: 1s}}]":          `line 3: unknown key "afer"`,
+		name + phase + "gateways: [{retry: always}]":              "line 3: retry must be",
+		name + phase + "gateways: [{arrivals: {every: 0s}}]":      "line 3: every must be",
+		name + phase + "gateways: [{payload_bytes: [9, 1]}]":      "line 3: payload_bytes must go from low to high",
+		name + phase + "gateways: [{payload_bytes: [1.5, 2]}]":    "line 3: payload_bytes must be",
+		name + phase + "gateways: [{count: 0}]":                   "line 3: count must be from 1",
+		name + phase + "gateways: [{conflicts: .nan}]":            "line 3: conflicts must be from 0 to 1",
+		name + phase + "gateways: [{via: [9]}]":                   "line 3: via must be from 0 to 8",
+		name + phase + "gateways: [{name: a b}]":                  "line 3: name must be",
+		name + phase + "gateways:\n- {name: a}\n- {name: a}":      `line 5: name "a" is used`,
+		name + phase + "gateways: [{share: 0}]":                   "line 2: rate is above zero, but every group's share is zero",
+		name + group + "phases: [{rate: 1}]":                      "line 3: for must be",
+		name + group + "phases: [{for: 1s, shares: {h: 1}}]":      `line 3: shares names "h"`,
+		name + group + phase + "faults: [{do: flood}]":            "line 4: do must be one of",
+		name + group + phase + "faults: [{do: kill}]":             "line 4: nodes is needed by kill",
+		name + group + phase + "faults: [{do: kill, nodes: [0]}]": `line 4: nodes: "0" is not`,
+
+		name + group + phase + "faults: [{do: kill, nodes: [10]}]":                           "line 4: nodes lists 10",
+		name + group + phase + "faults: [{do: kill, nodes: [1], at: 10s}]":                   "line 4: at must be from 0s to 9s",
+		name + group + phase + "faults: [{do: kill, nodes: [1], one_way: true}]":             "line 4: one_way does not apply to kill",
+		name + group + phase + "faults: [{do: kill_proxy, proxies: [0]}]":                    "line 4: proxies lists 0",
+		name + group + phase + "faults: [{do: old_disk, nodes: [1], at: 1s, copied_at: 2s}]": "line 4: copied_at must be from 0s to 1s",
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q\n got %v\nwant %s", text, err, want)
+		}
+	}
+}
