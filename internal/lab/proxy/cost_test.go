@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -52,8 +53,8 @@ func slowUpstream(b *testing.B) string {
 	serve := func(conn net.Conn) {
 		defer conn.Close()
 		answer := []byte("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 48\r\n\r\n" + strings.Repeat("x", 48))
-		for requests := (reader{from: conn}); ; {
-			if _, err := readWhole(&requests); err != nil {
+		for buffer := make([]byte, 1024); ; {
+			if _, err := readWhole(conn, buffer); err != nil {
 				return
 			}
 			arrived := time.Now()
@@ -72,12 +73,17 @@ func slowUpstream(b *testing.B) string {
 	return listener.Addr().String()
 }
 
-func readWhole(r *reader) ([]byte, error) {
-	h, err := r.head()
-	if err != nil {
-		return nil, err
+// readWhole reads one small message into buffer.
+func readWhole(conn net.Conn, buffer []byte) ([]byte, error) {
+	for size := 0; ; {
+		n, err := conn.Read(buffer[size:])
+		if size += n; err == nil {
+			_, err = findRequest(buffer[:size]) // it also fits an answer with a Content-Length
+		}
+		if !errors.Is(err, errIncomplete) {
+			return buffer[:size], err
+		}
 	}
-	return r.message(h)
 }
 
 // generator has enough connections for twice its rate.
@@ -99,11 +105,11 @@ func newGenerator(b *testing.B, address string, rate int) *generator {
 		}
 		go func() {
 			defer conn.Close()
-			answers := reader{from: conn}
+			buffer := make([]byte, 1024)
 			for wait := range g.due {
 				sent := time.Now()
 				_, _ = conn.Write(request) // the read fails too
-				if answer, err := readWhole(&answers); err != nil || !strings.HasPrefix(string(answer), "HTTP/1.1 200") {
+				if answer, err := readWhole(conn, buffer); err != nil || !strings.HasPrefix(string(answer), "HTTP/1.1 200") {
 					g.failed.Do(func() { b.Errorf("got %.200q, %v", answer, err) })
 				} else {
 					*wait = time.Since(sent) - time.Duration(binary.BigEndian.Uint64(answer[len(answer)-8:]))

@@ -3,8 +3,8 @@ package proxy
 import (
 	"bytes"
 	"errors"
-	"io"
-	"slices"
+	"fmt"
+	"net/http"
 	"strconv"
 
 	"github.com/weirlog/weir/api"
@@ -15,77 +15,68 @@ const (
 	// maxBodyBytes leaves it to the validator to refuse a request just over its
 	// limit, and fits a page of records in base64.
 	maxBodyBytes = 4 * api.MaxRequestBytes
-
-	// A connection's buffer starts small, as there are thousands, and does not
-	// stay large after one large message.
-	smallBuffer = 1 << 10
-	keptBuffer  = 128 << 10
 )
 
 var (
-	errMalformed = errors.New("malformed HTTP")
-	errTooLarge  = errors.New("message too large")
-	errNoLength  = errors.New("the builtin proxy carries only bodies with a Content-Length")
+	errIncomplete = errors.New("the message is incomplete")
+	errMalformed  = errors.New("malformed HTTP")
+	errTooLarge   = errors.New("message too large")
+	errNoLength   = errors.New("the builtin proxy carries only bodies with a Content-Length")
 )
 
 // head is what the proxy must know of an HTTP/1 request or answer in order to
 // pass its bytes on unchanged.
 type head struct {
-	first  []byte // the request or status line, valid until the next read
+	first  []byte // the request or status line
 	size   int    // with the blank line
 	length int    // of the body, or -1 if not stated
 	closes bool
 }
 
-// reader cuts a connection's bytes into whole messages.
-type reader struct {
-	from     io.Reader
-	buffer   []byte
-	consumed int
+// end is the size of the whole message.
+func (h head) end() int { return h.size + max(h.length, 0) }
+
+// findHead parses the header that data starts with, or returns errIncomplete.
+func findHead(data []byte) (head, error) {
+	end := bytes.Index(data[:min(len(data), maxHeadBytes)], []byte("\r\n\r\n"))
+	switch {
+	case end >= 0:
+		return parseHead(data[:end+4])
+	case len(data) >= maxHeadBytes:
+		return head{}, errTooLarge
+	}
+	return head{}, errIncomplete
 }
 
-// head reads until the next message's header is complete.
-func (r *reader) head() (head, error) {
-	rest := r.buffer[r.consumed:]
-	if cap(r.buffer) > keptBuffer {
-		r.buffer = nil
+// findRequest returns the head of the whole request that data starts with.
+func findRequest(data []byte) (head, error) {
+	h, err := findHead(data)
+	if err == nil && len(data) < h.end() {
+		return h, errIncomplete
 	}
-	r.buffer, r.consumed = append(r.buffer[:0], rest...), 0
-	for {
-		if end := bytes.Index(r.buffer, []byte("\r\n\r\n")); end >= 0 && end <= maxHeadBytes {
-			return parseHead(r.buffer[:end+4])
-		}
-		if len(r.buffer) > maxHeadBytes {
-			return head{}, errTooLarge
-		}
-		if err := r.fill(); err != nil {
-			return head{}, err
-		}
-	}
+	return h, err
 }
 
-// message returns h's whole message, which is valid until the next read.
-func (r *reader) message(h head) ([]byte, error) {
-	size := h.size + max(h.length, 0)
-	for len(r.buffer) < size {
-		if err := r.fill(); err != nil {
-			return nil, err
-		}
+// findAnswer returns the whole final answer in data, after any interim ones.
+func findAnswer(data []byte, wantsBody bool) (answer []byte, closes bool, err error) {
+	h, err := findHead(data)
+	for err == nil && h.hasStatus("1") {
+		data = data[h.size:]
+		h, err = findHead(data)
 	}
-	r.consumed = size
-	return r.buffer[:size], nil
-}
-
-func (r *reader) fill() error {
-	if len(r.buffer) == cap(r.buffer) {
-		r.buffer = slices.Grow(r.buffer, max(len(r.buffer), smallBuffer))
+	switch {
+	case err != nil:
+		return nil, false, err
+	case !wantsBody || h.hasStatus("204") || h.hasStatus("304"):
+		h.length = 0
+	case h.length < 0:
+		return nil, false, errNoLength
 	}
-	n, err := r.from.Read(r.buffer[len(r.buffer):cap(r.buffer)])
-	r.buffer = r.buffer[:len(r.buffer)+n]
-	if n > 0 {
-		return nil
+	if len(data) < h.end() {
+		return nil, false, errIncomplete
 	}
-	return err
+	// Bytes past the answer belong to no request, so the connection is spoilt.
+	return data[:h.end()], h.closes || len(data) > h.end(), nil
 }
 
 func parseHead(raw []byte) (head, error) {
@@ -123,4 +114,21 @@ func is(b []byte, lower string) bool {
 func (h head) hasStatus(prefix string) bool {
 	_, code, _ := bytes.Cut(h.first, []byte(" "))
 	return bytes.HasPrefix(code, []byte(prefix))
+}
+
+// failure is an answer from the proxy itself.
+func failure(status int, why error) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: text/plain\r\nContent-Length: %d\r\n\r\n%s\n",
+		status, http.StatusText(status), len(why.Error())+1, why)
+}
+
+// refusal answers a request that cannot be carried.
+func refusal(why error) []byte {
+	switch {
+	case errors.Is(why, errNoLength):
+		return failure(http.StatusLengthRequired, why)
+	case errors.Is(why, errTooLarge):
+		return failure(http.StatusRequestEntityTooLarge, why)
+	}
+	return failure(http.StatusBadRequest, why)
 }

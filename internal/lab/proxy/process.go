@@ -99,8 +99,8 @@ func (p *Process) prepare(o Options) error {
 	var config string
 	switch kind {
 	case Builtin:
-		spec.Path, spec.Env = o.Binary, []string{fmt.Sprint("GOMAXPROCS=", threads)}
-		add("", "proxy", "--listen", p.address, "--upstreams", strings.Join(o.Upstreams, ","))
+		spec.Path, spec.Env = o.Binary, []string{fmt.Sprint("GOMAXPROCS=", threads+1)} // one to accept and dial
+		add("", "proxy", "--threads", fmt.Sprint(threads), "--listen", p.address, "--upstreams", strings.Join(o.Upstreams, ","))
 		return nil
 	case Nginx:
 		config = nginxConfig(p.address, o.Upstreams)

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -66,7 +67,7 @@ func newFake(t *testing.T, handle http.HandlerFunc) *fake {
 	f := new(fake)
 	var seen sync.Map
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == api.PathReady {
+		if r.URL.Path == api.PathReady || r.URL.Path == api.PathHealth {
 			return
 		}
 		f.requests.Add(1)
@@ -113,7 +114,7 @@ func TestRequestsTakeTurnsOnPooledConnections(t *testing.T) {
 		}
 		expectEcho(t, p.Addr(), strings.Repeat("x", api.MaxRequestBytes))
 		for _, f := range []*fake{a, b} {
-			if f.requests.Load() != 50 || f.conns.Load() > 2 {
+			if f.requests.Load() != 50 || f.conns.Load() > 2+maxDials {
 				t.Errorf("an upstream got %d requests on %d connections", f.requests.Load(), f.conns.Load())
 			}
 		}
@@ -212,7 +213,7 @@ func TestTailsStreamOrAreRefusedByName(t *testing.T) {
 		defer response.Body.Close()
 		want := "record\n"
 		if kind == Builtin {
-			want = "upstream: " + errNoLength.Error() + "\n"
+			want = errNoLength.Error() + "\n"
 		}
 		if line, err := bufio.NewReader(response.Body).ReadString('\n'); line != want {
 			t.Errorf("got %q, %v", line, err)
@@ -286,24 +287,18 @@ func TestClientThatLeavesFreesItsUpstreamConnection(t *testing.T) {
 	}
 }
 
-// FuzzReader checks that messages are exactly the stream's bytes, in order.
-func FuzzReader(f *testing.F) {
-	f.Add([]byte("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nhiGET / HTTP/1.1\r\n\r\n"))
-	f.Add([]byte("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: -1\r\n\r\n"))
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		r := reader{from: bytes.NewReader(stream)}
-		for {
-			h, err := r.head()
-			if err != nil {
-				return
-			}
-			message, err := r.message(h)
-			if err != nil {
-				return
-			}
-			var ok bool
-			if stream, ok = bytes.CutPrefix(stream, message); !ok || len(message) == 0 {
-				t.Fatalf("got %q where %q was next", message, stream)
+// FuzzMessages checks that a message is found within the bytes, and the same
+// however they were cut up on the way.
+func FuzzMessages(f *testing.F) {
+	f.Add([]byte("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nhiGET / HTTP/1.1\r\n\r\n"), uint(9))
+	f.Add([]byte("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nx"), uint(30))
+	f.Fuzz(func(t *testing.T, data []byte, cut uint) {
+		if answer, _, err := findAnswer(data, true); err == nil && !bytes.Contains(data, answer) {
+			t.Fatalf("found answer %q", answer)
+		}
+		if h, err := findRequest(data); err == nil {
+			if _, err := findRequest(data[:cut%uint(h.end())]); !errors.Is(err, errIncomplete) {
+				t.Fatalf("the start of request %q gave %v", data[:h.end()], err)
 			}
 		}
 	})

@@ -1,136 +1,168 @@
 package proxy
 
 import (
-	"errors"
+	"bufio"
+	"context"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/poll"
 )
 
 const (
 	dialTimeout = 2 * time.Second
 	// skipFor is how long an upstream is left alone after it took no connection.
 	skipFor = 100 * time.Millisecond
-	maxIdle = 4096
+	// maxDials bounds one loop's dials in progress to one upstream. A dial costs
+	// several requests' worth of CPU at both ends. With no bound, one stall sets
+	// off thousands, which delay every answer, which calls for more.
+	maxDials = 2
+	maxIdle  = 2048
 )
 
-// upstream is one validator and the pool of connections to it.
+// upstream is one loop's pool of connections to one validator. The loop reads
+// idle connections too, so one that the validator closes leaves the pool at once.
 type upstream struct {
-	address string
-
-	mu        sync.Mutex
-	idle      []*backend // most recently used last
+	address   string
+	idle      []*conn  // the last one used is used next, while it is in the CPU's cache
+	waiting   []waiter // oldest first, at most one for each client
+	dialing   int
 	skipUntil time.Time
 }
 
-// backend is one connection to an upstream. Its goroutine reads even while it is
-// idle, so a connection that the upstream closes leaves the pool at once.
-type backend struct {
-	upstream *upstream
-	conn     net.Conn
-
-	// These are guarded by upstream.mu.
-	client    *client // whose answer is awaited, if anyone's
-	abandoned bool
+// waiter is a request that waits for a connection.
+type waiter struct {
+	client  *conn
+	request []byte
 }
 
-// take returns a connection that now serves c, or nil if none can be had.
-func (u *upstream) take(s *server, c *client) *backend {
-	u.mu.Lock()
-	if last := len(u.idle) - 1; last >= 0 {
-		b := u.idle[last]
-		u.idle, b.client = u.idle[:last], c
-		u.mu.Unlock()
-		return b
-	}
-	skip := time.Now().Before(u.skipUntil)
-	u.mu.Unlock()
-	if skip {
-		return nil
-	}
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(s.ctx, "tcp", u.address)
-	if err != nil {
-		u.mu.Lock()
-		u.skipUntil = time.Now().Add(skipFor)
-		u.mu.Unlock()
-		return nil
-	}
-	b := &backend{upstream: u, conn: conn, client: c}
-	s.run(conn, b.relay)
-	return b
-}
-
-// relay passes answers on until the connection ends.
-func (b *backend) relay() {
-	answers := reader{from: b.conn}
-	for {
-		message, closes, err := b.next(&answers)
-		if err != nil {
-			if c, _ := b.finish(false); c != nil {
-				c.answer(failure(http.StatusBadGateway, "upstream: "+err.Error()), !c.wantsBody)
+// route sends a request to the next upstream in turn that is not being skipped.
+func (l *loop) route(c *conn, request []byte) {
+	for range l.upstreams {
+		l.turn = (l.turn + 1) % len(l.upstreams)
+		u := l.upstreams[l.turn]
+		if last := len(u.idle) - 1; last >= 0 {
+			b := u.idle[last]
+			u.idle = u.idle[:last]
+			l.forward(c, b, request)
+			// Dialling a little ahead of need keeps requests from waiting for it.
+			if last < maxDials {
+				l.grow(u)
 			}
 			return
 		}
-		c, pooled := b.finish(!closes)
-		c.answer(message, closes)
-		if !pooled {
+		if time.Now().After(u.skipUntil) {
+			u.waiting = append(u.waiting, waiter{c, slices.Clone(request)})
+			l.grow(u)
 			return
 		}
 	}
+	l.fail(c, errUnreachable)
 }
 
-// next reads the final answer to the request in flight.
-func (b *backend) next(answers *reader) (message []byte, closes bool, err error) {
-	for {
-		h, err := answers.head()
-		if err != nil {
-			return nil, false, err
-		}
-		b.upstream.mu.Lock()
-		c := b.client
-		b.upstream.mu.Unlock()
-		interim := h.hasStatus("1")
-		switch {
-		case c == nil:
-			return nil, false, errors.New("an answer to no request")
-		case interim || !c.wantsBody || h.hasStatus("204") || h.hasStatus("304"):
-			h.length = 0
-		case h.length < 0:
-			return nil, false, errNoLength
-		}
-		if message, err = answers.message(h); err != nil || !interim {
-			return message, h.closes, err
-		}
-	}
+func (l *loop) forward(c, b *conn, request []byte) {
+	c.peer, b.peer = b, c
+	l.write(b, request)
 }
 
-// finish frees b from its client, if it has one, and returns that. The
-// connection goes back to the pool if it is reusable and there is room.
-func (b *backend) finish(reusable bool) (c *client, pooled bool) {
+// release gives a free connection to the oldest waiting request, or to the pool.
+func (l *loop) release(b *conn) {
 	u := b.upstream
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	c, b.client = b.client, nil
-	if c == nil {
-		u.idle = slices.DeleteFunc(u.idle, func(other *backend) bool { return other == b })
-		return nil, false
+	for len(u.waiting) > 0 {
+		next := u.waiting[0]
+		u.waiting[0], u.waiting = waiter{}, u.waiting[1:]
+		if next.client.fd >= 0 {
+			l.forward(next.client, b, next.request)
+			return
+		}
 	}
-	if pooled = reusable && !b.abandoned && len(u.idle) < maxIdle; pooled {
+	if len(u.idle) < maxIdle {
 		u.idle = append(u.idle, b)
+	} else {
+		l.close(b)
 	}
-	return c, pooled
 }
 
-// abandon closes the connection if it still awaits an answer for c, which has
-// gone. So a stalled upstream holds no more connections than there are clients.
-func (b *backend) abandon(c *client) {
-	b.upstream.mu.Lock()
-	waiting := b.client == c
-	b.abandoned = b.abandoned || waiting
-	b.upstream.mu.Unlock()
-	if waiting {
-		b.conn.Close()
+func (l *loop) grow(u *upstream) {
+	if u.dialing < maxDials {
+		u.dialing++
+		go func() { l.hand(l.dial(u, false)) }()
 	}
+}
+
+// dialled takes a new connection to u, or nil if none could be made. Then the
+// waiting requests, of which nothing was sent, go to other upstreams.
+func (l *loop) dialled(u *upstream, b *conn, warmed bool) {
+	if !warmed {
+		u.dialing--
+	}
+	switch {
+	case b == nil:
+		stranded := u.waiting
+		u.waiting, u.skipUntil = nil, time.Now().Add(skipFor)
+		for _, w := range stranded {
+			if w.client.fd >= 0 {
+				l.route(w.client, w.request)
+				l.takeRequests(w.client, w.client.unread)
+			}
+		}
+	case warmed && len(u.waiting) == 0:
+		u.idle = slices.Insert(u.idle, 0, b)
+	default:
+		if l.release(b); len(u.waiting) > 0 {
+			l.grow(u)
+		}
+	}
+}
+
+// warm opens up to count connections, one after another.
+func (l *loop) warm(u *upstream, count int) {
+	for range count {
+		a := l.dial(u, true)
+		if a.err != nil {
+			return
+		}
+		l.hand(a)
+	}
+}
+
+// dial makes a first request on a connection that is opened ahead of need, since
+// a validator soon closes one that has made none.
+func (l *loop) dial(u *upstream, warmed bool) arrival {
+	a := arrival{upstream: u, warmed: warmed}
+	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
+	defer cancel()
+	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", u.address)
+	if a.err = err; err != nil {
+		return a
+	}
+	tcp := socket.(*net.TCPConn)
+	defer tcp.Close()
+	// A reset on close leaves no TIME_WAIT, so abandoned requests cannot use up the ports.
+	if a.err = tcp.SetLinger(0); a.err == nil && warmed {
+		defer context.AfterFunc(ctx, func() { tcp.Close() })()
+		a.err = greet(tcp, u.address)
+	}
+	if a.err == nil {
+		a.fd, a.err = poll.Detach(tcp)
+	}
+	return a
+}
+
+func greet(tcp net.Conn, host string) error {
+	if _, err := fmt.Fprintf(tcp, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", api.PathHealth, host); err != nil {
+		return err
+	}
+	answer, err := http.ReadResponse(bufio.NewReader(tcp), nil)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	_, err = io.Copy(io.Discard, answer.Body)
+	return err
 }
