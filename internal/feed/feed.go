@@ -89,10 +89,11 @@ func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err er
 
 func (r *Reader) appendPiece(ctx context.Context, dst *[]byte, limit int) (n int, err error) {
 	lane := r.budget.History
-	if last, _ := r.svc.Applied(); r.Next+liveRecords > last {
+	last, _ := r.svc.Applied()
+	if r.Next+liveRecords > last {
 		lane = r.budget.Live
 	}
-	if lane.Run(ctx, func() { n, err = r.scan(dst, min(limit, r.step)) }) != nil {
+	if lane.Run(ctx, last, func() { n, err = r.scan(dst, min(limit, r.step)) }) != nil {
 		return 0, ErrStopping
 	}
 	return n, err

@@ -14,7 +14,7 @@ const (
 
 	// A tail that is current pauses between sends, for longer the more readers
 	// there are, so that together they make a bounded number of system calls.
-	pausePerReader = 15 * time.Microsecond
+	pausePerReader = 50 * time.Microsecond
 	longestPause   = 25 * time.Millisecond
 )
 

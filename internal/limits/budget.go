@@ -28,17 +28,22 @@ type Budget struct {
 	Live, History *Lane
 }
 
+// historyShare gives competing replays a sixteenth of the cores while writes come
+// in. Their sockets and garbage cost about as much again outside the lane.
+const historyShare = 16
+
 // New returns a Budget for limits whose defaults have been filled in.
 func New(l config.Limits) *Budget {
 	cores := runtime.GOMAXPROCS(0)
+	slots := max(1, cores/4)
 	return &Budget{
 		Connections: Quota{limit: int64(l.Connections)},
 		Calls:       Quota{limit: int64(l.Connections)},
 		Bytes:       Quota{limit: l.BufferedBytes},
 		Transit:     Quota{limit: l.BufferedBytes},
 		Readers:     Quota{limit: int64(l.Readers)},
-		Live:        newLane(max(1, cores/4), false),
-		History:     newLane(max(1, cores/4), true),
+		Live:        newLane(slots, 0),
+		History:     newLane(slots, historyShare*slots/cores-1),
 	}
 }
 

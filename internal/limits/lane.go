@@ -2,55 +2,77 @@ package limits
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
-// shortestRest keeps rests long enough for a timer to honour.
-const shortestRest = time.Millisecond
+const (
+	// shortestRest keeps rests long enough for a timer to honour.
+	shortestRest = time.Millisecond
+	// quietAfter is how long the log must stand still before nobody rests.
+	quietAfter = 100 * time.Millisecond
+)
 
 // Lane bounds how many readers use a core at once. They take turns in the
 // order of their arrival, and Budget.Readers bounds how many wait.
 type Lane struct {
 	// slots holds, for each free slot, the rest that it is owed.
-	slots   chan time.Duration
-	rests   bool
-	waiting atomic.Int32
+	slots chan time.Duration
+	rest  time.Duration
+
+	mu      sync.Mutex
+	waiting int
+	last    uint64
+	grew    time.Time // when last was seen to change
 }
 
-// newLane returns a lane of n slots. If it rests, then while readers compete
-// for it each slot idles for as long as it works. Readers also spend CPU
-// outside the lane, on their sockets, so a crowd of them would otherwise take
-// about twice the cores that a lone reader can.
-func newLane(n int, rests bool) *Lane {
-	l := &Lane{slots: make(chan time.Duration, n), rests: rests}
+// newLane returns a lane of n slots. While writes are coming in and readers
+// compete, each slot idles for rest times as long as it works. A lone reader,
+// and any number on an idle log, run at full speed.
+func newLane(n, rest int) *Lane {
+	l := &Lane{slots: make(chan time.Duration, n), rest: time.Duration(rest)}
 	for range n {
 		l.slots <- 0
 	}
 	return l
 }
 
-// Run waits for a turn and calls work, unless ctx ends first.
-func (l *Lane) Run(ctx context.Context, work func()) error {
-	var owed time.Duration
-	l.waiting.Add(1)
+// Run waits for a turn and calls work, unless ctx ends first. Last is the log's
+// newest position, from which the lane tells whether writes are coming in.
+func (l *Lane) Run(ctx context.Context, last uint64, work func()) error {
+	l.join(last)
 	select {
-	case owed = <-l.slots:
-		l.waiting.Add(-1)
 	case <-ctx.Done():
-		l.waiting.Add(-1)
+		l.leave()
 		return ctx.Err()
+	case owed := <-l.slots:
+		start := time.Now()
+		work()
+		if l.leave() {
+			owed += l.rest * time.Since(start)
+		}
+		if owed < shortestRest {
+			l.slots <- owed
+		} else {
+			time.AfterFunc(owed, func() { l.slots <- 0 })
+		}
+		return nil
 	}
+}
 
-	start := time.Now()
-	work()
-	if l.rests && l.waiting.Load() > 0 {
-		owed += time.Since(start)
+func (l *Lane) join(last uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting++
+	if last > l.last {
+		l.last, l.grew = last, time.Now()
 	}
-	if owed < shortestRest {
-		l.slots <- owed
-	} else {
-		time.AfterFunc(owed, func() { l.slots <- 0 })
-	}
-	return nil
+}
+
+// leave reports whether other readers and writes both want the cores.
+func (l *Lane) leave() (contended bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting--
+	return l.waiting >= cap(l.slots) && time.Since(l.grew) < quietAfter
 }

@@ -61,22 +61,24 @@ func TestBuffersFitAndStayInTheirClass(t *testing.T) {
 func TestLaneBoundsItsWork(t *testing.T) {
 	const work = 10 * time.Millisecond
 	for name, c := range map[string]struct {
-		rests    bool
-		readers  int
-		min, max time.Duration
+		rest, readers int
+		writes        uint64 // between one turn and the next
+		min, max      time.Duration
 	}{
-		"slots share the work":   {false, 10, 50 * work, 50 * work},
-		"a crowd makes it rest":  {true, 10, 90 * work, 100 * work},
-		"a lone reader does not": {true, 1, 10 * work, 10 * work},
+		"slots share the work":         {0, 10, 1, 50 * work, 50 * work},
+		"a crowd rests for writes":     {3, 10, 1, 180 * work, 200 * work},
+		"but not on an idle log":       {3, 10, 0, 50 * work, 50 * work},
+		"and a lone reader never does": {3, 1, 1, 10 * work, 10 * work},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			lane, start := newLane(2, c.rests), time.Now()
+			lane, start := newLane(2, c.rest), time.Now()
 			var readers sync.WaitGroup
 			var running atomic.Int32
+			var last atomic.Uint64
 			for range c.readers {
 				readers.Go(func() {
 					for range 10 {
-						_ = lane.Run(t.Context(), func() {
+						_ = lane.Run(t.Context(), last.Add(c.writes), func() {
 							if running.Add(1) > 2 {
 								t.Errorf("%s: more readers than slots", name)
 							}
@@ -95,11 +97,11 @@ func TestLaneBoundsItsWork(t *testing.T) {
 }
 
 func TestLaneGivesUpWithItsContext(t *testing.T) {
-	lane := newLane(1, false)
+	lane := newLane(1, 0)
 	ctx, cancel := context.WithCancel(t.Context())
-	_ = lane.Run(ctx, func() {
+	_ = lane.Run(ctx, 0, func() {
 		cancel()
-		if err := lane.Run(ctx, func() { t.Error("ran without a slot") }); !errors.Is(err, context.Canceled) {
+		if err := lane.Run(ctx, 0, func() { t.Error("ran without a slot") }); !errors.Is(err, context.Canceled) {
 			t.Errorf("got %v", err)
 		}
 	})
