@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -64,6 +65,11 @@ type Client struct {
 	timeout time.Duration
 	pinned  api.LogID
 
+	// Large requests take turns among the validators, since one alone checks
+	// signatures more slowly than the cluster commits.
+	bulk     []*ring[Transport]
+	bulkTurn atomic.Uint64
+
 	mu       sync.Mutex
 	info     api.Info // zero until a validator of a founded log has answered
 	accepted uint64   // the epoch that the caller knows of
@@ -86,8 +92,10 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 	timeout := cmp.Or(cfg.Timeout, DefaultTimeout)
+	home := newRing(data, timeout, cfg.OnFailure)
 	return &Client{
-		data:     newRing(data, timeout, cfg.OnFailure),
+		data:     home,
+		bulk:     home.fanOut(),
 		control:  newRing(control, timeout, cfg.OnFailure),
 		timeout:  timeout,
 		pinned:   cfg.LogID,

@@ -22,6 +22,8 @@ const (
 	maxRequestBytes     = 1_000_000
 	// envelopeBytes is the most JSON around one payload.
 	envelopeBytes = 300
+	// bulkWrites is the size from which requests spread over the validators.
+	bulkWrites = 32
 )
 
 // outgoing is an entry within one call, which signs it only once.
@@ -144,10 +146,14 @@ func allSettled(group []outgoing) bool {
 // submit gives writes to the first validator that can be reached. It always
 // returns one result for each; the error is an *EpochError.
 func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.Result, err error) {
-	first := c.data.turn.Load()
-	for i := range uint64(len(c.data.endpoints)) {
+	route := c.data
+	if len(writes) >= bulkWrites {
+		route = c.bulk[c.bulkTurn.Add(1)%uint64(len(c.bulk))]
+	}
+	first := route.turn.Load()
+	for i := range uint64(len(route.endpoints)) {
 		var epoch uint64
-		err = c.data.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
+		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
 			results, epoch, err = t.Write(ctx, writes)
 			return err
 		})
@@ -167,7 +173,7 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 			return results, risen
 		}
 		if why := validatorFault(results); why != nil && ctx.Err() == nil {
-			c.data.leave(first+i, why)
+			route.leave(first+i, why)
 		}
 		if !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
 			break

@@ -210,6 +210,17 @@ func TestItLeavesAValidatorThatFailsButNotOneThatIsFull(t *testing.T) {
 	}
 }
 
+func TestOnlyLargeRequestsSpreadOverTheValidators(t *testing.T) {
+	for size, wantUsed := range map[int]int{1: 1, 100: 2} {
+		a, b := newFake(), newFake()
+		_, gateway := connect(t, client.Config{}, a, b)
+		err := errors.Join(gateway.Write(t.Context(), entries(size)...), gateway.Write(t.Context(), entries(size)...))
+		if used := min(len(a.attempts), 1) + min(len(b.attempts), 1); err != nil || used != wantUsed {
+			t.Errorf("requests of %d used %d validators, want %d; error %v", size, used, wantUsed, err)
+		}
+	}
+}
+
 func TestARisenEpochStopsWritesUntilItIsAccepted(t *testing.T) {
 	validator := newFake()
 	c, gateway := connect(t, client.Config{}, validator)

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,10 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 
 	"github.com/weirlog/weir/api"
 )
@@ -30,6 +32,9 @@ const (
 	maxRecordBytes = 2 * api.MaxPayloadBytes
 	maxErrorBytes  = 16 << 10
 )
+
+// buffers hold answers until they are decoded, which copies what it keeps.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // httpTransport speaks the HTTP API to one endpoint.
 type httpTransport struct {
@@ -127,9 +132,11 @@ func (t *httpTransport) call(ctx context.Context, target string, request, answer
 		return epoch, err
 	}
 	defer body.Close()
-	text, err := io.ReadAll(io.LimitReader(body, maxAnswerBytes))
-	if err == nil {
-		err = json.Unmarshal(text, answer)
+	text := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(text)
+	text.Reset()
+	if _, err = text.ReadFrom(io.LimitReader(body, maxAnswerBytes)); err == nil {
+		err = json.Unmarshal(text.Bytes(), answer)
 	}
 	if err != nil {
 		return epoch, fmt.Errorf("%s: unreadable answer: %w", t.base, err)

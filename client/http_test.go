@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -117,9 +118,7 @@ func TestTheTokenGoesOnlyWhereItIsNeeded(t *testing.T) {
 
 func TestTheClientLinksNoServerCode(t *testing.T) {
 	const module = "github.com/weirlog/weir/"
-	allowed := map[string]bool{
-		module + "api": true, module + "client": true, module + "client/pace": true, "github.com/google/uuid": true,
-	}
+	allowed := regexp.MustCompile(`^(` + module + `(api|client|client/pace)|github.com/google/uuid|github.com/segmentio/.*|golang.org/x/sys/cpu)$`)
 	dependencies := func(pkg string) []string {
 		out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", pkg).Output()
 		if err != nil || len(out) == 0 {
@@ -128,7 +127,7 @@ func TestTheClientLinksNoServerCode(t *testing.T) {
 		return strings.Fields(string(out))
 	}
 	for _, pkg := range dependencies(".") {
-		if !allowed[pkg] {
+		if !allowed.MatchString(pkg) {
 			t.Errorf("package client depends on %s", pkg)
 		}
 	}

@@ -29,6 +29,16 @@ func newRing[T io.Closer](endpoints []T, timeout time.Duration, onFailure func(e
 	return &ring[T]{endpoints: endpoints, timeout: timeout, onFailure: onFailure}
 }
 
+// fanOut returns a ring that starts at each endpoint, and fails over by itself.
+func (r *ring[T]) fanOut() []*ring[T] {
+	rings := make([]*ring[T], len(r.endpoints))
+	for i := range rings {
+		rings[i] = &ring[T]{endpoints: r.endpoints, timeout: r.timeout, onFailure: r.onFailure}
+		rings[i].turn.Store(uint64(i))
+	}
+	return rings
+}
+
 func (r *ring[T]) at(turn uint64) T { return r.endpoints[turn%uint64(len(r.endpoints))] }
 
 // leave moves on from the endpoint of a turn, once however many requests failed on it.

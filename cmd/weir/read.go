@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/cli/bulk"
@@ -114,22 +113,5 @@ func (r *readerFlags) readRange(ctx context.Context, c *client.Client, printer *
 			return err
 		}
 	}
-	left, end := cmp.Or(r.limit, r.last, math.MaxUint64), uint64(math.MaxUint64)
-	for left > 0 && query.From <= end {
-		query.Limit = int(min(left, api.MaxPageRecords))
-		page, err := c.Read(ctx, query)
-		if err != nil {
-			return err
-		}
-		for i := range page.Records {
-			if err := printer.Print(&page.Records[i]); err != nil {
-				return err
-			}
-		}
-		// The first page fixes the end, and later ones need no leader to reach it.
-		end = min(end, page.Last)
-		query.From, query.MinPosition = max(page.Next, 1), end
-		left = min(left-uint64(len(page.Records)), end+1-min(query.From, end+1))
-	}
-	return nil
+	return cli.ReadRange(ctx, c, query, cmp.Or(r.limit, r.last, math.MaxUint64), printer.Print)
 }

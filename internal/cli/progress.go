@@ -11,7 +11,7 @@ import (
 )
 
 // Progress shows describe's line until stop is called: in place on a terminal,
-// and otherwise every few seconds. Quick work shows nothing. describe runs on
+// and otherwise every few seconds if it has changed. Quick work shows nothing. describe runs on
 // another goroutine.
 func Progress(w io.Writer, describe func() string) (stop func()) {
 	terminal, every := IsTerminal(w), 5*time.Second
@@ -24,13 +24,14 @@ func Progress(w io.Writer, describe func() string) (stop func()) {
 	running.Go(func() {
 		ticker := time.NewTicker(every)
 		defer ticker.Stop()
-		for {
+		for shown := ""; ; {
 			select {
 			case <-ticker.C:
 				if line := Printable(describe()); terminal {
 					fmt.Fprint(w, wipe, fitWidth(w.(*os.File), line))
-				} else {
+				} else if line != shown {
 					fmt.Fprintln(w, line)
+					shown = line
 				}
 			case <-done:
 				if terminal {

@@ -2,12 +2,12 @@ package cli
 
 import (
 	"bufio"
-	"encoding/json"
 	"io"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/segmentio/encoding/json"
 	"github.com/spf13/pflag"
 
 	"github.com/weirlog/weir/api"

@@ -18,6 +18,14 @@ import (
 // not UTF-8.
 func AppendPrintable(dst, text []byte) []byte {
 	for len(text) > 0 {
+		plain := 0
+		for plain < len(text) && text[plain] >= ' ' && text[plain] <= '~' {
+			plain++
+		}
+		if plain > 0 {
+			dst, text = append(dst, text[:plain]...), text[plain:]
+			continue
+		}
 		r, size := utf8.DecodeRune(text)
 		if strconv.IsGraphic(r) && (r != utf8.RuneError || size > 1) {
 			dst = append(dst, text[:size]...)

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// stretchesAhead is how many stretches of the log are fetched while one is
+// visited. Each holds at most two pages.
+const stretchesAhead = 6
+
+type fetched struct {
+	records []api.Record
+	err     error
+}
+
+// ReadRange visits up to limit records in order, as far as the log reached when
+// it began.
+func ReadRange(ctx context.Context, c *client.Client, query client.Query, limit uint64, visit func(*api.Record) error) error {
+	query.Limit = int(min(limit, api.MaxPageRecords))
+	first, err := c.Read(ctx, query)
+	if err != nil || len(first.Records) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start := first.Records[0].Position
+	end := start + min(limit-1, first.Last-start)
+
+	stretches := make(chan chan fetched, stretchesAhead)
+	go func() {
+		defer close(stretches)
+		for from := first.Next; from <= end; from += api.MaxPageRecords {
+			pages := make(chan fetched, 1)
+			select {
+			case stretches <- pages:
+				go fetchStretch(ctx, c, from, min(from+api.MaxPageRecords-1, end), pages)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	visitPage := func(page fetched) error {
+		for i := range page.records {
+			if err := visit(&page.records[i]); err != nil {
+				return err
+			}
+		}
+		return cmp.Or(page.err, ctx.Err())
+	}
+	if err := visitPage(fetched{records: first.Records}); err != nil {
+		return err
+	}
+	for pages := range stretches {
+		for page := range pages {
+			if err := visitPage(page); err != nil {
+				return err
+			}
+		}
+		if ctx.Err() != nil { // the stretch may have been cut short
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// fetchStretch needs no leader, since the positions are known to be committed.
+func fetchStretch(ctx context.Context, c *client.Client, from, through uint64, pages chan<- fetched) {
+	defer close(pages)
+	for from <= through {
+		page, err := c.Read(ctx, client.Query{From: from, Limit: int(through - from + 1), MinPosition: through})
+		select {
+		case pages <- fetched{page.Records, err}:
+		case <-ctx.Done():
+			return
+		}
+		if from = page.Next; err != nil {
+			return
+		}
+	}
+}
