@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/disk/memdisk"
+	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// past is what has been done to a machine's data.
+type past struct {
+	backups []backup
+	flips   []flip
+	// mixed is set once the folder has held files of different ages.
+	mixed bool
+
+	// longest is the end of the log under each Raft ID that it has had.
+	longest map[uint64]record.Mark
+	// spoiled holds the IDs whose data was destroyed, and traceless those of them
+	// where the folder alone may not show it.
+	spoiled, traceless map[uint64]bool
+	amnesia            *amnesia
+}
+
+func newPast() past {
+	return past{longest: map[uint64]record.Mark{}, spoiled: map[uint64]bool{}, traceless: map[uint64]bool{}}
+}
+
+type backup struct {
+	disk  *memdisk.Disk
+	flips []flip
+}
+
+// flip is a byte that was made wrong.
+type flip struct {
+	file   string
+	offset int64
+	wrong  byte
+}
+
+func (p *past) notePulse(pulse *wire.Pulse) {
+	if compareLogs(pulse, p.longest[pulse.RaftId]) >= 0 {
+		p.longest[pulse.RaftId] = record.Mark{Index: pulse.LastIndex, Term: pulse.LastTerm}
+		p.amnesia = nil
+	}
+}
+
+func (p *past) onRename(from, to string) {
+	for i := range p.flips {
+		if p.flips[i].file == from {
+			p.flips[i].file = to
+		}
+	}
+}
+
+func (m *machine) byteAt(name string, offset int64) (value byte, exists bool) {
+	f, err := m.drive.disk.Open(name)
+	if err != nil {
+		return 0, false
+	}
+	defer f.Close()
+	var one [1]byte
+	n, _ := f.ReadAt(one[:], offset)
+	return one[0], n == 1
+}
+
+// rotten reports whether a flipped byte is still on the disk.
+func (m *machine) rotten() bool {
+	return slices.ContainsFunc(m.past.flips, func(f flip) bool {
+		value, exists := m.byteAt(f.file, f.offset)
+		return exists && value == f.wrong
+	})
+}
+
+// identity is the Raft ID that the folder can be trusted with, or zero, and the
+// commit index that it would restart from.
+func (m *machine) identity() (id, commit uint64) {
+	onDisk, trusted := m.durable()
+	var local wire.Local
+	if !trusted || proto.Unmarshal(onDisk.Local, &local) != nil || m.past.spoiled[local.RaftId] || m.rotten() {
+		return 0, 0
+	}
+	return local.RaftId, onDisk.Commit
+}
+
+// canSpare reports whether the design tolerates the loss of a machine's data. It
+// does while a majority of the seats stay whole, under a roster that they all know.
+func (w *world) canSpare(victim *machine) bool {
+	roster, whole, seats := w.ledger.roster(), 0, 0
+	for _, m := range w.machines {
+		member := roster.Member(m.name)
+		if member.GetReplica() || member == nil && !w.operator.adding[m.number] {
+			continue
+		}
+		seats++
+		if m == victim || member.GetVoter() == 0 || w.operator.removing[m.number] {
+			continue
+		}
+		if id, commit := m.identity(); id == member.Voter && commit >= roster.Index {
+			whole++
+		}
+	}
+	return whole > seats/2 && len(w.ledger.state.Cluster().Conf.VotersOutgoing) == 0
+}
+
+// spoil stops a machine whose data is about to be destroyed.
+func (m *machine) spoil(traceless bool) {
+	m.kill()
+	for id := range m.past.longest {
+		m.past.spoiled[id] = true
+		m.past.traceless[id] = traceless
+	}
+}
+
+func (m *machine) replaceDisk(with *memdisk.Disk) { m.drive.disk = with }
+
+func (m *machine) wipe() {
+	m.spoil(false)
+	m.replaceDisk(memdisk.New())
+	m.past.flips, m.past.mixed = nil, false
+}
+
+func (m *machine) backUp() {
+	const kept = 3
+	m.past.backups = append(m.past.backups, backup{m.drive.disk.Clone(), slices.Clone(m.past.flips)})
+	m.past.backups = m.past.backups[max(len(m.past.backups)-kept, 0):]
+}
+
+func (m *machine) oldBackup() *memdisk.Disk {
+	b := pick(m.random, m.past.backups...)
+	m.past.flips = append(m.past.flips, b.flips...)
+	return b.disk
+}
+
+func (m *machine) restoreIntoEmpty() {
+	m.spoil(false)
+	m.replaceDisk(m.oldBackup().Copy())
+}
+
+// restoreInPlace leaves no trace if the counter's copy in a name was lagging.
+func (m *machine) restoreInPlace() {
+	m.spoil(true)
+	m.drive.disk.Overwrite(m.oldBackup())
+	m.past.mixed = true
+}
+
+func (m *machine) rollBack() {
+	m.spoil(true)
+	m.replaceDisk(m.oldBackup().Clone())
+}
+
+// flipByte damages any file, most often a large one. At the very end of the log
+// that looks like a torn write, and so is a small rollback.
+func (m *machine) flipByte() {
+	names, err := m.drive.disk.List()
+	if err != nil || m.drive.disk.Used() == 0 {
+		return
+	}
+	offset := m.random.Int64N(m.drive.disk.Used())
+	if m.chance(0.3) {
+		names, offset = shuffled(m.random, names), m.random.Int64N(200)
+	}
+	for _, name := range names {
+		if value, exists := m.byteAt(name, offset); exists {
+			mask := byte(1) << m.random.IntN(8)
+			if err := m.drive.disk.FlipByte(name, offset, mask); err != nil {
+				m.failf("flipping a byte: %v", err)
+			}
+			m.tell("byte %d of %s is flipped on %s", offset, name, m)
+			m.past.flips = append(m.past.flips, flip{name, offset, value ^ mask})
+			for id := range m.past.longest {
+				m.past.traceless[id] = true
+			}
+			return
+		}
+		offset -= m.sizeOf(name)
+	}
+}
+
+func (m *machine) sizeOf(name string) (size int64) {
+	f, err := m.drive.disk.Open(name)
+	if err == nil {
+		defer f.Close()
+		size, err = f.Size()
+	}
+	if err != nil {
+		m.failf("measuring %s: %v", name, err)
+	}
+	return size
+}

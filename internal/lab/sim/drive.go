@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/internal/disk"
+	"github.com/weirlog/weir/internal/disk/memdisk"
+	"github.com/weirlog/weir/internal/logstore"
+)
+
+// drive gives a memdisk its timing, and knows what is not yet durable on it.
+type drive struct {
+	disk *memdisk.Disk
+
+	busyUntil, hungUntil time.Duration
+	slowUntil, slowBy    time.Duration
+	// fuse, if positive, counts the changes left until the power fails.
+	fuse int
+	blow func()
+
+	unsynced []*file
+}
+
+// folder is one process's disk.FS.
+type folder struct {
+	*memdisk.Disk
+	p *process
+}
+
+// file is an open file. It notes what each sync will make durable.
+type file struct {
+	disk.File
+	p    *process
+	name string
+
+	unsyncedFrom  int64
+	unsyncedBytes int
+	contents      []*content
+}
+
+func inLog(name string) bool { return strings.HasPrefix(name, "log-") }
+
+// change runs one operation that alters the disk.
+func (p *process) change(operation func() error) error {
+	d := &p.drive
+	if p.dead {
+		return memdisk.ErrCrashed
+	}
+	if d.fuse--; d.fuse == 0 {
+		d.disk.CrashAt(1)
+		p.diskFailed = true
+		p.after(0, d.blow)
+	}
+	return operation()
+}
+
+// sync makes the running task wait for the drive, and only then syncs.
+func (p *process) sync(bytes int, operation func() error) error {
+	if t, d := p.workers.running, &p.drive; t != nil && t.waits {
+		took := p.between(p.plan.syncDelay/2, p.plan.syncDelay*3/2) + time.Duration(bytes)*time.Second/time.Duration(p.plan.bytesPerSecond)
+		if p.now < d.slowUntil {
+			took += p.between(d.slowBy/2, d.slowBy)
+		}
+		d.busyUntil = max(d.busyUntil, p.now) + took
+		for until := d.busyUntil; p.now < until; until = d.hungUntil {
+			if p.resumeAt(until, t); !t.suspend() {
+				return memdisk.ErrCrashed
+			}
+		}
+	}
+	err := p.change(operation)
+	p.diskFailed = p.diskFailed || err != nil
+	return err
+}
+
+func (f folder) Create(name string) (created disk.File, err error) {
+	err = f.p.change(func() error {
+		created, err = f.Disk.Create(name)
+		return err
+	})
+	return f.wrap(name, created, err)
+}
+
+func (f folder) Open(name string) (disk.File, error) {
+	opened, err := f.Disk.Open(name)
+	return f.wrap(name, opened, err)
+}
+
+func (f folder) wrap(name string, inner disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: inner, p: f.p, name: name}, nil
+}
+
+func (f folder) Remove(name string) error {
+	return f.p.change(func() error { return f.Disk.Remove(name) })
+}
+
+func (f folder) Rename(from, to string) error {
+	err := f.p.change(func() error { return f.Disk.Rename(from, to) })
+	if err == nil {
+		f.p.past.onRename(from, to)
+	}
+	return err
+}
+
+func (f folder) SyncDir() error { return f.p.sync(0, f.Disk.SyncDir) }
+
+func (f *file) Truncate(size int64) error {
+	return f.p.change(func() error { return f.File.Truncate(size) })
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (n int, err error) {
+	err = f.p.change(func() error {
+		n, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	switch t, d := f.p.workers.running, &f.p.drive; {
+	case f.p.dead || n == 0:
+		return n, err
+	case inLog(f.name):
+		if f.unsyncedBytes == 0 {
+			f.unsyncedFrom, d.unsynced = offset, append(d.unsynced, f)
+		}
+		f.contents = append(f.contents, f.p.ledger.contentsIn(data[:n])...)
+	case t != nil:
+		t.waits = true
+	}
+	f.unsyncedBytes += n
+	return n, err
+}
+
+func (f *file) Sync() error {
+	if err := f.p.sync(f.unsyncedBytes, f.File.Sync); err != nil {
+		return err
+	}
+	f.p.ledger.onSynced(f.p.machine, f.contents)
+	f.contents, f.unsyncedBytes = nil, 0
+	f.p.drive.unsynced = slices.DeleteFunc(f.p.drive.unsynced, func(other *file) bool { return other == f })
+	return nil
+}
+
+// abandonUnsynced credits the machine with what a dead process had written,
+// since the next one syncs whatever it finds of that.
+func (m *machine) abandonUnsynced() {
+	for _, f := range m.drive.unsynced {
+		m.ledger.onSynced(m, f.contents)
+	}
+	m.drive.unsynced, m.drive.busyUntil = nil, 0
+}
+
+// durable reads the log's state from a copy of the disk that lacks every
+// unsynced append. It reports false if the folder is under suspicion.
+func (m *machine) durable() (state logstore.State, ok bool) {
+	image := m.drive.disk.Clone()
+	var err error
+	for _, f := range m.drive.unsynced {
+		if copied, missing := image.Open(f.name); missing == nil {
+			err = errors.Join(err, copied.Truncate(f.unsyncedFrom))
+		}
+	}
+	_, found, openErr := logstore.OpenReadOnly(image, logstore.Options{})
+	if err = errors.Join(err, openErr); err != nil {
+		m.failf("reading a copy of %s's disk: %v", m, err)
+	}
+	return found.State, found.Suspect == ""
+}

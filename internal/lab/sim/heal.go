@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/state"
+)
+
+const (
+	// patience is the promised time for a healthy majority to drain the backlog.
+	patience  = 60 * time.Second
+	pollEvery = 50 * ms
+)
+
+// await lets time pass until nothing is in the way of a goal.
+func (w *world) await(goal string, obstacle func() string) {
+	for deadline := w.now + patience; ; w.pass(pollEvery) {
+		why := obstacle()
+		if why == "" {
+			w.tell("DONE %s", goal)
+			return
+		}
+		if w.now > deadline {
+			w.failf("no success within %v: %s; %s\n%s", patience, goal, why, w.describe())
+		}
+	}
+}
+
+func (w *world) describe() string {
+	var text strings.Builder
+	for _, m := range w.machines {
+		if p := m.process; p != nil {
+			s := p.node.Status()
+			fmt.Fprintf(&text, "%s %s %s term %d leader %q last %d/%d applied {%v} base {%v} damaged %d: %s\n", m, s.RaftID, s.Phase,
+				s.Term, s.Leader, p.said.GetLastTerm(), p.said.GetLastIndex(), p.said.GetApplied(), p.said.GetBase(), s.Storage.Damaged, s.Waiting)
+		}
+	}
+	return fmt.Sprintf("%sthe log: %+v %v", &text, w.ledger.applied(), w.ledger.roster())
+}
+
+// firstObstacle asks of each machine in turn.
+func firstObstacle(machines []*machine, obstacle func(*process) string) string {
+	for _, m := range machines {
+		if m.process == nil {
+			return m.name + " is down"
+		}
+		if why := obstacle(m.process); why != "" {
+			return m.name + " " + why
+		}
+	}
+	return ""
+}
+
+func (w *world) notReady(machines []*machine) string {
+	return firstObstacle(machines, func(p *process) string {
+		if !p.node.Ingress.Ready() {
+			return "has no session"
+		}
+		return ""
+	})
+}
+
+// healMajority mends a bare majority, and takes the rest away.
+func (w *world) healMajority() {
+	var healthy, spare []*machine
+	ids, knownThrough := map[*machine]uint64{}, w.ledger.applied().Index
+	for _, m := range shuffled(w.random, w.machines) {
+		m.drive.fuse = 0
+		if id, commit := m.identity(); id != 0 {
+			spare, ids[m], knownThrough = append(spare, m), id, min(knownThrough, commit)
+		}
+		switch p := m.process; {
+		case w.chance(0.5):
+			w.separate([]*machine{m}, never)
+		case p != nil && w.chance(0.5):
+			p.pausedUntil = never
+		default:
+			m.kill()
+			m.downUntil = never
+		}
+	}
+	// While the members change, a majority means one of each configuration that a
+	// validator may still be in.
+	widen := func() {
+		configs := w.ledger.configs
+		for len(configs) > 1 && configs[1].index <= knownThrough {
+			configs = configs[1:]
+		}
+		for _, c := range slices.Backward(configs) {
+			for _, voters := range [][]uint64{c.Voters, c.VotersOutgoing} {
+				outside := func(m *machine) bool { return !slices.Contains(voters, ids[m]) }
+				lacking := len(voters)/2 + 1 - len(slices.DeleteFunc(slices.Clone(healthy), outside))
+				fit := slices.DeleteFunc(without(spare, healthy...), outside)
+				if fit = fit[:min(max(lacking, 0), len(fit))]; len(fit) > 0 {
+					healthy = append(healthy, fit...)
+					w.mend(healthy)
+				}
+			}
+		}
+	}
+	w.awaitService(func() []*machine {
+		widen()
+		return slices.DeleteFunc(slices.Clone(healthy), func(m *machine) bool { return w.operator.removing[m.number] })
+	})
+}
+
+// mend ends the faults of a group, and on the paths inside it.
+func (w *world) mend(group []*machine) {
+	w.tell("HEAL %v", group)
+	w.onPaths(group, group, func(p *path) { *p = path{} })
+	for _, m := range group {
+		m.downUntil = 0
+		m.start()
+		if p := m.process; p != nil {
+			p.pause(w.now)
+		}
+	}
+}
+
+// awaitService waits until the backlog has drained, all credit is back, and a
+// new write has committed and been read through each of a group.
+func (w *world) awaitService(group func() []*machine) {
+	probes := map[*machine]*probe{}
+	w.await("the backlog drains, and writes and reads pass", func() string {
+		members := group()
+		if why := firstObstacle(members, (*process).undrained); why != "" {
+			return why
+		}
+		var why string
+		for _, m := range members {
+			if probes[m] == nil {
+				probes[m] = &probe{content: w.newWrite(w.load.gateways[0])}
+			}
+			why = cmp.Or(probes[m].advance(m.process), why)
+		}
+		return why
+	})
+}
+
+func (p *process) undrained() string {
+	s := p.node.Status()
+	ceiling, _ := state.Ceiling(p.ledger.state.Cluster())
+	switch {
+	case !s.Ready:
+		return "has no session"
+	case p.load.waiting[p] > 0:
+		return "has not answered a request"
+	case s.Ingress.Backlog != 0 || s.Ingress.BacklogBytes != 0 || s.Ingress.Unresolved != 0 || s.Flow.Backlog != 0 || s.Storage.UncommittedWrites != 0:
+		return fmt.Sprintf("has a backlog: %+v %+v", s.Ingress, s.Flow)
+	case s.Ingress.Ceiling != ceiling || s.Ingress.CreditBytes <= 0:
+		return fmt.Sprintf("lacks credit: %+v %+v", s.Ingress, s.Flow)
+	case s.Ingress.Forwarded > s.Ingress.Accepted:
+		p.failf("%s has forwarded %d writes, and accepted %d", p, s.Ingress.Forwarded, s.Ingress.Accepted)
+	}
+	return ""
+}
+
+// probe is a new write, and then a read, through one validator.
+type probe struct {
+	*content
+	read bool
+}
+
+func (pr *probe) advance(p *process) (obstacle string) {
+	switch {
+	case pr.position == 0:
+		p.submit(p, pr.attempt())
+		return p.name + " has not committed a new write"
+	case !pr.read:
+		p.readLatest(p, func(served bool) { pr.read = pr.read || served })
+		return p.name + " has not served a read"
+	}
+	return ""
+}
+
+// healAll ends every fault. Each member must take its place again, and hold the whole log.
+func (w *world) healAll() {
+	w.mend(w.machines)
+	members := func() []*machine {
+		return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return w.ledger.roster().Member(m.name) == nil })
+	}
+	w.await("every member is current", func() string {
+		return cmp.Or(w.operator.busy(), firstObstacle(members(), (*process).outOfPlace))
+	})
+	w.awaitService(members)
+	next := map[*process]uint64{}
+	w.await("every member gives the whole log", func() string {
+		return firstObstacle(members(), func(p *process) string {
+			if next[p] = w.ledger.read(p, max(next[p], p.node.Reader.First()), api.MaxPageRecords); next[p] <= w.ledger.last {
+				return fmt.Sprintf("cannot read position %d", next[p])
+			}
+			return ""
+		})
+	})
+	if applied := w.ledger.applied().Position; applied != w.ledger.last {
+		w.failf("the log ends at position %d, and %d was acknowledged", applied, w.ledger.last)
+	}
+}
+
+func (p *process) outOfPlace() string {
+	member := p.ledger.roster().Member(p.name)
+	switch id := p.said.GetRaftId(); {
+	case member.Leaving:
+		return "has not been removed"
+	case member.Replica && member.Learner != id, !member.Replica && (member.Voter != id || member.Learner != 0):
+		return "has not taken its seat"
+	case p.said.GetApplied().GetPosition() < p.ledger.last || !p.node.Current():
+		return "is behind"
+	}
+	return ""
+}

@@ -1,0 +1,262 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// payloadTag starts every payload, and a serial number follows it. That lets the
+// checks follow a write through messages and disks without knowing their formats.
+var payloadTag = []byte("\xf7weir\x9d")
+
+// write is one gateway's ID.
+type write struct {
+	gateway *gateway
+	id      api.ID
+	// position is zero until something shows that the ID has committed. Winner may
+	// be known only later.
+	position uint64
+	winner   *content
+	// receipted is set once an attempt has been told that it was the one to commit.
+	receipted bool
+}
+
+// content is a payload sent under an ID.
+type content struct {
+	*write
+	serial  int
+	payload []byte
+
+	accepted []*attempt
+	// possible counts the attempts that have not been ruled out as the one to commit.
+	possible int
+	lost     bool // to another payload, by a validator's word
+
+	holders  uint32 // a bit for each machine that has ever synced it
+	majority time.Duration
+}
+
+// ledger is the truth: the one log, as far as any validator has applied it or
+// any receipt has claimed, and all that the gateways have sent.
+type ledger struct {
+	w        *world
+	contents []*content
+
+	// state and marks follow the committed entries, from index 0.
+	state   *state.State
+	marks   []record.Mark
+	configs []config
+	// quorum is the smallest majority that the cluster has had.
+	quorum int
+
+	at map[uint64]*write
+	// last is the highest position that is known to be committed.
+	last uint64
+
+	bounds []boundChange
+	// announced is the highest counter sent under each Raft ID.
+	announced map[uint64]uint64
+	leaders   map[uint64]uint64 // the run that led each term
+}
+
+// config is Raft's voters from an index on.
+type config struct {
+	index uint64
+	*raftpb.ConfState
+}
+
+func newLedger(w *world) ledger {
+	return ledger{
+		w: w, state: &state.State{}, marks: []record.Mark{{}}, quorum: math.MaxInt,
+		at: map[uint64]*write{}, announced: map[uint64]uint64{}, leaders: map[uint64]uint64{},
+	}
+}
+
+func (l *ledger) roster() *wire.Roster { return l.state.Cluster().GetRoster() }
+func (l *ledger) applied() record.Mark { return l.marks[len(l.marks)-1] }
+
+func (l *ledger) newContent(of *write, size int) *content {
+	c := &content{write: of, serial: len(l.contents)}
+	c.payload = binary.LittleEndian.AppendUint32(bytes.Clone(payloadTag), uint32(c.serial))
+	c.payload = append(c.payload, make([]byte, size)...)
+	l.contents = append(l.contents, c)
+	return c
+}
+
+// contentsIn finds the payloads in any bytes.
+func (l *ledger) contentsIn(data []byte) (found []*content) {
+	for {
+		if _, data, _ = bytes.Cut(data, payloadTag); len(data) < 4 {
+			return found
+		}
+		if serial := int(binary.LittleEndian.Uint32(data)); serial < len(l.contents) {
+			found = append(found, l.contents[serial])
+		}
+	}
+}
+
+func (l *ledger) onSynced(m *machine, contents []*content) {
+	for _, c := range contents {
+		c.holders |= 1 << m.number
+		if c.majority == 0 && bits.OnesCount32(c.holders) >= l.quorum {
+			c.majority = l.w.now
+		}
+	}
+}
+
+// place records that an ID holds a position.
+func (l *ledger) place(of *write, position uint64, witness string) {
+	if other := l.at[position]; other != nil && other != of || position == 0 {
+		l.w.failf("%s puts ID %s at position %d, which is not its place", witness, of.id, position)
+	}
+	if of.position != 0 && of.position != position {
+		l.w.failf("%s puts ID %s at position %d, and it is at %d already", witness, of.id, position, of.position)
+	}
+	of.position, l.at[position], l.last = position, of, max(l.last, position)
+}
+
+// commit records that a payload holds a position.
+func (l *ledger) commit(c *content, position uint64, witness string) {
+	l.place(c.write, position, witness)
+	if holders := bits.OnesCount32(c.holders); holders < l.quorum {
+		l.w.failf("%s shows position %d, which is durable on only %d disks", witness, position, holders)
+	}
+	if c.winner != nil && c.winner != c {
+		l.w.failf("%s shows another payload at position %d", witness, position)
+	}
+	c.winner = c
+	l.checkFate(c)
+}
+
+func (l *ledger) checkFate(c *content) {
+	if c.winner == c && (c.possible == 0 || c.lost) {
+		l.w.failf("position %d holds a write that was refused, invalid or a duplicate at every attempt", c.position)
+	}
+}
+
+// observe compares what a process has newly applied with the one log.
+func (l *ledger) observe(p *process) {
+	if l.state.Cluster() == nil {
+		if p.node.State.Cluster() == nil {
+			return
+		}
+		l.state.Restore(p.node.State.Snapshot())
+		l.onCluster()
+	}
+	for p.node.State.Index() > l.applied().Index {
+		entries := p.committedEntries(l.applied().Index + 1)
+		if len(entries) == 0 {
+			break // its copy is damaged, so another will have to show it
+		}
+		for _, e := range entries {
+			l.append(e)
+		}
+	}
+	if applied, _ := p.node.Reader.Applied(); applied != p.compared {
+		// What a process replays at its start is left to the readers.
+		if p.compared != 0 && applied > p.compared {
+			l.read(p, max(p.compared+1, p.node.Reader.First()), int(applied-p.compared))
+		}
+		p.compared = applied
+	}
+}
+
+// committedEntries asks as a backup would, but in no time.
+func (p *process) committedEntries(from uint64) (entries []*raftpb.Entry) {
+	var read job
+	p.workers.external = &read
+	p.node.Serve(&wire.Fetch{Piece: wire.Fetch_ENTRIES, At: from}, func(f *wire.Fetched) { entries = f.Entries })
+	if p.workers.external = nil; read.work != nil {
+		read.work()
+		read.done()
+	}
+	return entries
+}
+
+func (l *ledger) append(e *raftpb.Entry) {
+	mark := record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: l.applied().Position}
+	before := l.state.Cluster()
+	if _, err := l.state.Apply(e); err != nil {
+		l.w.failf("entry %d: %v", mark.Index, err)
+	}
+	if l.state.Cluster() != before {
+		l.onCluster()
+	}
+	batch, _ := record.BatchOf(e)
+	for position, r := range batch.All() {
+		if mark.Position++; position != mark.Position {
+			l.w.failf("position %d follows position %d", position, mark.Position-1)
+		}
+		g := l.state.Gateways.ByNumber(r.Gateway)
+		if r.KeyVersion <= g.Retired {
+			l.w.failf("position %d is signed with key %d of %s, which was retired earlier in the log", position, r.KeyVersion, g.Name)
+		}
+		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload}, "the log")
+	}
+	l.marks = append(l.marks, mark)
+}
+
+func (l *ledger) onCluster() {
+	cluster := l.state.Cluster()
+	l.quorum = min(l.quorum, cluster.Roster.Majority())
+	l.configs = append(l.configs, config{l.state.Index(), cluster.Conf})
+	l.bounds = append(l.bounds, boundChange{index: l.state.Index(), writes: cluster.MaxBacklog})
+}
+
+func (l *ledger) checkRecord(r *api.Record, witness string) {
+	found := l.contentsIn(r.Payload)
+	if len(found) != 1 || found[0].id != r.ID || found[0].gateway.name != r.Gateway || !bytes.Equal(found[0].payload, r.Payload) {
+		l.w.failf("%s shows a record at position %d that no gateway sent", witness, r.Position)
+	}
+	l.commit(found[0], r.Position, witness)
+}
+
+// read checks a stretch of a validator's log, and returns the position after it.
+func (l *ledger) read(p *process, from uint64, limit int) (next uint64) {
+	next = from
+	_, _, err := p.node.Reader.Scan(from, limit, func(r *api.Record) {
+		if r.Position != next {
+			l.w.failf("%s gives position %d in place of %d", p, r.Position, next)
+		}
+		next++
+		l.checkRecord(r, p.name)
+	})
+	l.checkReadError(p, err)
+	return next
+}
+
+// lookUp checks that a validator that has applied a write finds it, and reports
+// whether it could tell.
+func (l *ledger) lookUp(p *process, of *write) bool {
+	r, ok, err := p.node.Reader.Lookup(of.gateway.name, of.id)
+	switch {
+	case err != nil:
+		l.checkReadError(p, err)
+	case !ok:
+		l.w.failf("%s does not find the write at position %d", p, of.position)
+	case r.Trimmed:
+		l.w.reach("lookup below the trim point")
+		l.place(of, r.Position, p.name)
+	default:
+		l.checkRecord(&r, p.name)
+	}
+	return err == nil
+}
+
+func (l *ledger) checkReadError(p *process, err error) {
+	failure, _ := errors.AsType[*api.Error](err)
+	if err != nil && (failure == nil || failure.Reason != api.Trimmed && len(p.past.flips) == 0 && !p.past.mixed && !p.diskFailed) {
+		l.w.failf("%s cannot read from a sound disk: %v", p, err)
+	}
+}

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// network is the paths between machines, by sender and receiver.
+type network [maxMachines][maxMachines]path
+
+// path is one direction between two machines. Each fault lasts until its time.
+type path struct {
+	// A cut loses what is sent on a lane. A stall delivers it afterwards, as TCP does.
+	cutUntil   [2]time.Duration
+	stallUntil time.Duration
+
+	noiseUntil time.Duration
+	noise      noise
+}
+
+// noise goes beyond what TCP can do: it loses and reorders inside a lane.
+type noise struct {
+	loss, overtaking float64
+	delay            time.Duration
+}
+
+// socket is one end of a link.
+type socket struct {
+	owner  *process
+	far    *socket
+	closed bool
+	// lastArrival keeps what this end sends in order, by lane.
+	lastArrival [2]time.Duration
+}
+
+func (p *process) pathTo(other *machine) *path { return &p.network[p.number][other.number] }
+
+func (p *process) reaches(other *machine) bool {
+	path := p.pathTo(other)
+	return p.now >= max(path.cutUntil[host.Control], path.stallUntil)
+}
+
+// SetPeers implements host.Host.
+func (p *process) SetPeers(addresses map[string]string) {
+	for _, m := range p.machines {
+		p.dials[m.number] = m != p.machine && addresses[m.name] != ""
+	}
+}
+
+// Drop implements host.Host.
+func (p *process) Drop(peer string) { p.links[p.named(peer).number].close() }
+
+// dial makes the links that are missing, from now on.
+func (w *world) dial() {
+	w.after(w.between(5*ms, 40*ms), w.dial)
+	for _, from := range w.machines {
+		for _, to := range w.machines {
+			a, b := from.process, to.process
+			if a == nil || b == nil || !a.dials[to.number] || a.sockets[to.number] != nil {
+				continue
+			}
+			if !a.paused() && !b.paused() && a.reaches(to) && b.reaches(from) && w.chance(0.5) {
+				b.sockets[from.number].close()
+				near, far := &socket{owner: a}, &socket{owner: b}
+				near.far, far.far = far, near
+				near.open()
+				far.open()
+			}
+		}
+	}
+}
+
+func (s *socket) open() {
+	p, peer := s.owner, s.far.owner
+	p.sockets[peer.number] = s
+	p.after(0, func() {
+		p.onLoop(func() {
+			p.links[peer.number] = s
+			p.node.OnLinkUp(peer.name)
+		})
+	})
+}
+
+// close tells the owner at once, and the far end if the path allows.
+func (s *socket) close() {
+	if s == nil || s.closed {
+		return
+	}
+	p, peer := s.owner, s.far.owner
+	s.closed, p.sockets[peer.number] = true, nil
+	p.after(0, func() {
+		p.onLoop(func() {
+			p.links[peer.number], p.heard[peer.number] = nil, nil
+			p.node.OnLinkDown(peer.name)
+		})
+	})
+	if path := p.pathTo(peer.machine); p.now >= path.cutUntil[host.Control] {
+		p.at(max(p.now, path.stallUntil)+p.between(p.plan.latency, 3*p.plan.latency), s.far.close)
+	}
+}
+
+// Send implements host.Host.
+func (p *process) Send(peer string, lane host.Lane, m *wire.Message) {
+	to := p.named(peer)
+	p.trace(uint64(p.number), uint64(to.number), m.Counter, uint64(m.Raft.GetType()), m.Raft.GetIndex(), m.Pulse.GetRun())
+	s, path := p.links[to.number], p.pathTo(to)
+	if !p.mayLeave(m) || s == nil || s.closed || p.now < path.cutUntil[lane] {
+		return
+	}
+	arrival := max(p.now, path.stallUntil) + p.between(p.plan.latency, p.plan.latency*5/4)
+	noisy := p.now < path.noiseUntil
+	if noisy {
+		if p.chance(path.noise.loss) {
+			return
+		}
+		arrival += p.between(0, path.noise.delay)
+	}
+	if !noisy || !p.chance(path.noise.overtaking) {
+		arrival = max(arrival, s.lastArrival[lane])
+		s.lastArrival[lane] = arrival
+	}
+	p.at(arrival, func() { s.far.receive(lane, m) })
+}
+
+func (s *socket) receive(lane host.Lane, m *wire.Message) {
+	if s.closed {
+		return
+	}
+	p, peer := s.owner, s.far.owner
+	if p.plan.encode {
+		encoded, err := proto.Marshal(m)
+		if m = new(wire.Message); err != nil || proto.Unmarshal(encoded, m) != nil {
+			p.failf("a message from %s does not survive encoding", peer)
+		}
+	}
+	p.onLoop(func() {
+		if m.Pulse != nil {
+			p.heard[peer.number] = m.Pulse
+		}
+		p.node.OnMessage(peer.name, lane, m)
+	})
+}
+
+// cut loses all that one group sends to another on some lanes, for a time.
+func (w *world) cut(senders, receivers []*machine, until time.Duration, lanes ...host.Lane) {
+	w.onPaths(senders, receivers, func(p *path) {
+		for _, lane := range lanes {
+			p.cutUntil[lane] = until
+		}
+	})
+}
+
+// separate cuts every path between a group and the rest.
+func (w *world) separate(group []*machine, until time.Duration) {
+	rest := without(w.machines, group...)
+	w.cut(group, rest, until, host.Control, host.Bulk)
+	w.cut(rest, group, until, host.Control, host.Bulk)
+}
+
+func (w *world) onPaths(senders, receivers []*machine, change func(*path)) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			change(&w.network[from.number][to.number])
+		}
+	}
+}

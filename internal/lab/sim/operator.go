@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+const operatorPatience = time.Second
+
+// operator is the administration under way.
+type operator struct {
+	adding, removing [maxMachines]bool
+	// unfinished counts the commands that are being repeated until they are answered.
+	unfinished int
+}
+
+// found starts the machines, founds the log and registers the gateways.
+func (w *world) found() {
+	w.dial()
+	for _, m := range w.machines {
+		m.keepDown(w.between(0, 50*ms))
+	}
+	founded := false
+	w.await("the log is founded", func() string {
+		if p := w.machines[0].process; p != nil && !founded {
+			p.onLoop(func() {
+				p.node.Found(api.Found{Lab: true, Signatures: api.Synthetic, Bound: w.plan.bound},
+					func(_ api.CommandResult, err error) { founded = founded || err == nil })
+			})
+		}
+		if !founded {
+			return "the founder has not agreed"
+		}
+		return w.notReady(w.machines)
+	})
+	w.insist(&api.Command{AddGateways: w.newGateways()})
+	w.insist(&api.Command{SetRetention: &w.plan.retention})
+	w.await("the gateways are registered", w.operator.busy)
+}
+
+func (o *operator) busy() string {
+	if o.unfinished > 0 {
+		return fmt.Sprintf("%d commands are unanswered", o.unfinished)
+	}
+	return ""
+}
+
+// anyRunning returns a process, or nil if the machine drawn is down.
+func (w *world) anyRunning() *process { return pick(w.random, w.machines...).process }
+
+// order sends a command once. done may be nil, and may never be called.
+func (w *world) order(command *api.Command, done func(api.CommandResult, error)) {
+	stored, err := state.Encode(command)
+	if err != nil {
+		w.failf("encoding a command: %v", err)
+	}
+	if p := w.anyRunning(); p != nil {
+		p.send(stored, done)
+	}
+}
+
+func (p *process) send(command *wire.Command, done func(api.CommandResult, error)) {
+	p.onLoop(func() {
+		p.node.Order(command, func(result api.CommandResult, err error) {
+			p.tell("%s answers %.80s: %s %v", p, command.Json, result.Message, err)
+			if done != nil {
+				done(result, err)
+			}
+		})
+	})
+}
+
+// insist repeats a command until it is carried out or rejected.
+func (w *world) insist(command *api.Command) {
+	w.operator.unfinished++
+	answered := false
+	var try func()
+	try = func() {
+		if answered {
+			return
+		}
+		w.after(w.between(100*ms, operatorPatience), try)
+		w.order(command, func(_ api.CommandResult, err error) {
+			if failure, _ := errors.AsType[*api.Error](err); !answered && (err == nil || failure.Reason == api.Rejected) {
+				answered = true
+				w.operator.unfinished--
+			}
+		})
+	}
+	try()
+}
+
+func (w *world) changeKeys() {
+	g := pick(w.random, w.load.gateways[1:]...) // the first is kept for probes
+	switch w.random.IntN(5) {
+	case 0:
+		w.order(&api.Command{RevokeGateway: &api.Named{Name: g.name}}, nil)
+	case 1:
+		w.order(&api.Command{RetireKeys: &api.Named{Name: g.name}}, nil)
+	default:
+		signer, public := w.newKey()
+		rotation := &api.RotateGateway{Name: g.name, PublicKey: public, KeepOld: w.chance(0.3)}
+		w.order(&api.Command{RotateGateway: rotation}, func(result api.CommandResult, err error) {
+			if err == nil {
+				g.keys = append(g.keys, key{result.KeyVersion, signer})
+			}
+		})
+	}
+}
+
+func (w *world) trim() {
+	p := w.anyRunning()
+	if p == nil || p.paused() {
+		return
+	}
+	applied, _ := p.node.Reader.Applied()
+	if command, err := p.node.TrimOrder(applied - w.random.Uint64N(applied/4+1)); err == nil {
+		p.send(command, nil)
+	}
+}
+
+func (w *world) addValidator() {
+	if len(w.machines) == w.plan.validators+maxAdded {
+		return
+	}
+	m, replica := w.addMachine(), w.chance(0.3)
+	w.operator.adding[m.number] = !replica
+	m.keepDown(w.between(w.now, min(w.now+time.Second, w.faultsEnd)))
+	w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: replica}})
+}
+
+// removeValidator leaves the machine running, as a forgetful operator would.
+func (w *world) removeValidator(m *machine) {
+	if w.ledger.roster().Member(m.name) != nil && w.canSpare(m) {
+		w.operator.adding[m.number], w.operator.removing[m.number] = false, true
+		w.insist(&api.Command{RemoveValidator: &api.Named{Name: m.name}})
+	}
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/record"
+)
+
+const ms = time.Millisecond
+
+// plan is the shape of one run.
+type plan struct {
+	validators   int
+	bound        api.Bound
+	retention    api.Retention
+	segmentBytes int64
+	indexSpan    int
+
+	latency time.Duration // one way
+	// grain is the longest that a loop takes to get round to Advance.
+	grain time.Duration
+	// encode sends messages through their wire format, which is slow.
+	encode bool
+
+	syncDelay      time.Duration
+	bytesPerSecond int
+
+	payloadBytes int
+	requestGap   time.Duration // the mean, in a rush
+
+	storm    time.Duration
+	faultGap time.Duration
+	// faults is a random part of all the kinds, so that some runs go deep in a few.
+	faults []fault
+}
+
+func drawPlan(random *rand.Rand) plan {
+	p := plan{
+		validators:   pick(random, 3, 3, 3, 5, 5, 9),
+		segmentBytes: pick[int64](random, 2<<10, 8<<10, 8<<10, 32<<10, 1<<20),
+		indexSpan:    pick(random, 32, 128, 1024),
+		latency:      pick(random, ms/10, ms, 5*ms, 40*ms),
+		grain:        pick(random, ms/10, ms, 3*ms),
+		encode:       random.IntN(8) == 0,
+		syncDelay:    pick(random, ms, 4*ms, 10*ms, 30*ms),
+		payloadBytes: pick(random, 16, 16, 200, 2000),
+		faultGap:     pick(random, 150*ms, 300*ms, 700*ms),
+	}
+	p.storm = 36 * time.Second / time.Duration(p.validators)
+	p.requestGap = pick(random, 2*ms, 5*ms) * time.Duration(p.validators)
+	p.bytesPerSecond = pick(random, 100, 400, 100_000) * (p.payloadBytes + 200)
+	p.bound = drawBound(random, p.validators)
+	if random.IntN(2) == 0 {
+		p.retention = drawRetention(random)
+	}
+	share := pick(random, 0.25, 0.5, 1)
+	for len(p.faults) == 0 {
+		for _, f := range faults {
+			if random.Float64() < share {
+				p.faults = append(p.faults, f)
+			}
+		}
+	}
+	return p
+}
+
+func drawBound(random *rand.Rand, validators int) api.Bound {
+	seats := int64(validators + maxAdded)
+	return api.Bound{MaxBacklog: seats * pick[int64](random, 1, 3, 10, 1000), MaxBacklogBytes: seats * int64(record.MaxBytes)}
+}
+
+func drawRetention(random *rand.Rand) api.Retention {
+	return pick(random, api.Retention{MaxBytes: 1}, api.Retention{MaxBytes: 16 << 10}, api.Retention{MaxSeconds: 1})
+}

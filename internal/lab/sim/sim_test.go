@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const quickSeeds = 100
+
+var (
+	firstSeed = flag.Uint64("first", 1, "the first seed to run")
+	seedCount = flag.Uint64("seeds", quickSeeds, "how many seeds to run")
+	story     = flag.Bool("story", false, "print the faults and the validators' logs")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // a run makes much garbage and keeps little
+	os.Exit(m.Run())
+}
+
+func storyWriter() io.Writer {
+	if *story {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	var mu sync.Mutex
+	var elapsed time.Duration
+	reached := map[string]int{}
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range *seedCount {
+		runs.Go(func() error {
+			seed := *firstSeed + i
+			report, err := Run(seed, storyWriter())
+			if err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			elapsed += report.Elapsed
+			for path, count := range report.Reached {
+				reached[path] += count
+			}
+			return err
+		})
+	}
+	if runs.Wait() != nil {
+		t.Log("to replay one: go test ./internal/lab/sim -run TestSeeds -seeds 1 -story -first SEED")
+	}
+	t.Logf("%d seeds, %v of simulated time", *seedCount, elapsed.Round(time.Second))
+	for _, path := range slices.Sorted(maps.Keys(reached)) {
+		t.Logf("%9d %s", reached[path], path)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	seen := map[uint64]bool{}
+	for seed := range uint64(4) {
+		first, _ := Run(seed, nil)
+		second, _ := Run(seed, io.Discard)
+		if first.Trace != second.Trace || !maps.Equal(first.Reached, second.Reached) {
+			t.Errorf("seed %d left the traces %x and %x", seed, first.Trace, second.Trace)
+		}
+		if seen[first.Trace] {
+			t.Errorf("seed %d left the trace of another seed", seed)
+		}
+		seen[first.Trace] = true
+	}
+}

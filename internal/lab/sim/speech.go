@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// mayLeave checks what a validator says against the truth. It reports false only
+// for a message of the one case that the simulation leaves out.
+func (p *process) mayLeave(m *wire.Message) bool {
+	if m.Pulse != nil {
+		p.checkPulse(m.Pulse)
+	}
+	if id := p.said.GetRaftId(); id != 0 {
+		p.ledger.announced[id] = max(p.ledger.announced[id], m.Counter)
+	}
+	for _, c := range p.ledger.contentsIn(m.Forward.GetRecords()) {
+		if p.unforwarded[c]--; p.unforwarded[c] < 0 {
+			p.failf("%s forwarded ID %s more often than it accepted it", p, c.id)
+		}
+	}
+	if m.Raft == nil {
+		return true
+	}
+	switch m.Raft.GetType() {
+	case raftpb.MsgVote:
+		p.checkVote(m.Raft.GetTerm(), m.Raft.GetFrom())
+	case raftpb.MsgVoteResp:
+		if !m.Raft.GetReject() {
+			p.checkVote(m.Raft.GetTerm(), m.Raft.GetTo())
+		}
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		p.checkLeader(m.Raft.GetTerm())
+	default:
+	}
+	return p.past.amnesia == nil || p.checkAmnesiac(m.Raft)
+}
+
+func (p *process) checkPulse(pulse *wire.Pulse) {
+	if pulse.RaftId != p.said.GetRaftId() {
+		p.checkMemory(pulse)
+	}
+	p.said = pulse
+	p.past.notePulse(pulse)
+	if mark, marks := pulse.Applied.Value(), p.ledger.marks; mark.Index < uint64(len(marks)) && mark != marks[mark.Index] {
+		p.failf("%s has applied %+v, and the log holds %+v", p, mark, marks[mark.Index])
+	}
+}
+
+// checkVote holds a vote, a candidate's own included, to what is on the disk.
+func (p *process) checkVote(term, candidate uint64) {
+	if p.checkedTerm == term {
+		return
+	}
+	p.checkedTerm = term
+	onDisk, readable := p.durable()
+	if readable && !p.rotten() && (onDisk.Term < term || onDisk.Term == term && onDisk.Vote != candidate) {
+		p.failf("%s spoke of its vote in term %d before that was durable", p, term)
+	}
+}
+
+func (p *process) checkLeader(term uint64) {
+	if run, led := p.ledger.leaders[term]; led && run != p.said.Run {
+		p.failf("%s leads term %d, which has been won before", p, term)
+	}
+	p.ledger.leaders[term] = p.said.Run
+}
