@@ -55,7 +55,6 @@ func (r *run) readToEnd(ctx context.Context) bool {
 		r.violations.Add(check.Unreadable, "%v", err)
 		return false
 	}
-	r.result.Cluster.LastPosition = last
 	if last < seen {
 		r.violations.Add(check.LostWrite, "readers saw the log reach %d, and now it ends at %d", seen, last)
 		return false

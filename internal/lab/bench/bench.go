@@ -52,8 +52,7 @@ type run struct {
 // Run plays a scenario to its end and cleans up. Broken promises are in the
 // report. An error means that the lab itself failed, and may come with a report.
 func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
-	r := &run{Options: options, scenario: options.Scenario.Scaled(options.Scale)}
-	r.site = &site{}
+	r := &run{Options: options, scenario: options.Scenario.Scaled(options.Scale), site: &site{}}
 	defer func() { err = errors.Join(err, r.closeSite()) }()
 	if err := r.openSite(ctx); err != nil {
 		return nil, err
@@ -136,7 +135,7 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	defer cancel()
 	cpuBefore := ownCPU()
 
-	r.monitor = newMonitor(r.site.validators, r.start)
+	r.monitor = newMonitor(r.site, r.start)
 	faults := newFaults(r)
 	background.Go(func() { r.monitor.run(ctx) })
 	background.Go(func() { r.readBacks.run(ctx) })
@@ -172,6 +171,7 @@ func (r *run) measurements(faults *faults) *report.Run {
 	}
 	m.Faults, m.Activity, m.Chunks = faults.events(), r.generator.Activity(), r.log.Chunks()
 	r.monitor.fill(m)
+	m.Cluster.LastPosition = r.log.Next() - 1
 	r.readers.fill(m)
 	r.readBacks.fill(m)
 	r.site.fill(m)

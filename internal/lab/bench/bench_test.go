@@ -2,10 +2,15 @@ package bench_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -195,6 +200,31 @@ func TestPlantedBugsAreReported(t *testing.T) {
 				t.Errorf("want %s, got %q", c.want, r.Violations)
 			}
 		})
+	}
+}
+
+func TestLargeRequestsOverTLS(t *testing.T) {
+	t.Parallel()
+	log := newFakeLog()
+	remote := log.start(t)
+	upstream, err := url.Parse(remote.Config.Endpoints[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	secure := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(upstream))
+	defer secure.Close()
+	remote.Endpoints, remote.Config.TLS = []string{secure.URL}, &tls.Config{RootCAs: x509.NewCertPool()}
+	remote.Config.TLS.RootCAs.AddCert(secure.Certificate())
+
+	r := run(t, options(t, `
+name: large
+gateways:
+  - {name: long, batch: 64, payload_bytes: 262144, timeout: 1m, arrivals: {every: 1s}}
+  - {name: many, batch: 4096, payload_bytes: 1, timeout: 1m, arrivals: {every: 1s}, share: 100}
+phases: [{name: load, for: 1s, rate: 4000}, {for: 10m, until_settled: true}]`, remote))
+	wantClean(t, r)
+	if phase := r.Phases["load"]; total(phase, phase.Offered) != len(log.records) {
+		t.Errorf("the log has %d of %+v", len(log.records), phase)
 	}
 }
 

@@ -23,6 +23,7 @@ type sighting struct {
 // monitor keeps asking every validator for its status. It is safe for concurrent use.
 type monitor struct {
 	validators *fleet
+	fronts     *fleet
 	start      time.Time
 
 	mu           sync.Mutex
@@ -31,18 +32,24 @@ type monitor struct {
 	lastAccepted time.Time
 	samples      []report.Sample
 	cluster      report.Cluster
+	probes       report.Activity
 	loadEnded    time.Time // zero until it has
 }
 
-func newMonitor(validators *fleet, start time.Time) *monitor {
-	return &monitor{validators: validators, start: start, latest: map[string]sighting{}}
+func newMonitor(s *site, start time.Time) *monitor {
+	return &monitor{validators: &s.validators, fronts: &s.fronts, start: start, latest: map[string]sighting{}}
 }
 
 func (m *monitor) run(ctx context.Context) {
 	var pollers sync.WaitGroup
+	for _, front := range m.fronts.all() {
+		pollers.Go(func() {
+			m.poll(ctx, func(time.Time) { _ = front.get(ctx, api.PathHealth, new(struct{})) }) // only its timing matters
+		})
+	}
 	for polled := 0; ctx.Err() == nil; sleep(ctx, samplePeriod) {
 		for _, v := range m.validators.all()[polled:] {
-			pollers.Go(func() { m.poll(ctx, v) })
+			pollers.Go(func() { m.poll(ctx, func(now time.Time) { m.ask(ctx, v, now) }) })
 			polled++
 		}
 	}
@@ -50,13 +57,25 @@ func (m *monitor) run(ctx context.Context) {
 }
 
 // poll asks on the same ticks as the other pollers, so that their answers add
-// up to one moment.
-func (m *monitor) poll(ctx context.Context, v *validator) {
-	for sleep(ctx, time.Until(time.Now().Truncate(samplePeriod).Add(samplePeriod))) {
-		s := sighting{asked: time.Now()}
-		if v.get(ctx, api.PathStatus, &s.Status) == nil {
-			m.observe(s)
+// up to one moment, and notes when an answer is slow.
+func (m *monitor) poll(ctx context.Context, ask func(now time.Time)) {
+	for {
+		now := time.Now()
+		due := now.Add(now.Truncate(samplePeriod).Add(samplePeriod).Sub(now))
+		if !sleep(ctx, due.Sub(now)) {
+			return
 		}
+		ask(time.Now())
+		m.mu.Lock()
+		m.probes.Probed(due.Sub(m.start), time.Since(m.start))
+		m.mu.Unlock()
+	}
+}
+
+func (m *monitor) ask(ctx context.Context, v *validator, now time.Time) {
+	s := sighting{asked: now}
+	if v.get(ctx, api.PathStatus, &s.Status) == nil {
+		m.observe(s)
 	}
 }
 
@@ -182,7 +201,6 @@ func (m *monitor) allCurrent(after time.Time) bool {
 func (m *monitor) fill(run *report.Run) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	last := run.Cluster.LastPosition
 	run.Cluster = m.cluster
-	run.Cluster.LastPosition = last
+	run.Activity.Merge(&m.probes)
 }

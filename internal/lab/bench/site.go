@@ -23,7 +23,8 @@ type site struct {
 	info       api.Info
 	token      string
 	part       load.Part
-	validators *fleet
+	validators fleet
+	fronts     fleet // the proxies, whoever runs them
 	register   func(context.Context, []api.NewGateway) error
 
 	endpoints []load.Endpoint // where gateways send
@@ -46,7 +47,6 @@ func (r *run) openSite(ctx context.Context) (err error) {
 	if r.site.dir, err = filepath.Abs(r.site.dir); err != nil {
 		return err
 	}
-	r.site.validators = &fleet{}
 	if r.Remote != nil {
 		err = r.join(ctx)
 	} else {
@@ -90,46 +90,28 @@ func (r *run) watch(i int) error {
 }
 
 // route decides where gateways send, and starts the proxies.
-func (r *run) route(ctx context.Context) error {
-	s, proxies := r.site, r.scenario.Proxies
-	var upstreams []string
-	for _, v := range s.validators.all() {
-		upstreams = append(upstreams, v.http.Address)
-		if r.scenario.Interface == scenario.GRPC {
-			s.endpoints = append(s.endpoints, v.grpc)
-		} else {
-			s.endpoints = append(s.endpoints, v.http)
-		}
-	}
+func (r *run) route(ctx context.Context) (err error) {
+	s, overGRPC := r.site, r.scenario.Interface == scenario.GRPC
 	switch {
 	case r.Remote != nil && len(r.Remote.Endpoints) > 0:
-		s.endpoints = nil
-		for _, address := range r.Remote.Endpoints {
-			endpoint, err := parseEndpoint(address, r.Remote.Config.TLS)
-			if err != nil {
-				return err
-			}
-			s.endpoints = append(s.endpoints, endpoint)
-		}
-	case proxies == 0:
-		s.direct = true
-	case r.scenario.Interface == scenario.GRPC:
-		s.direct = true
+		err = each(r.Remote.Endpoints, func(url string) error { return s.fronts.add(url, "", r.Remote.Config.TLS, "") })
+	case r.scenario.Proxies > 0 && overGRPC:
 		r.note("the proxies carry only HTTP, so the gRPC streams went straight to the validators")
-	case s.endpoints[0].TLS != nil:
-		return errors.New("the lab's proxies speak plain HTTP, and this cluster needs TLS; give --proxies 0 or --endpoints")
-	default:
-		s.endpoints = nil
-		r.say("Starting %d %s proxies.", proxies, r.scenario.Proxy)
-		for i := range proxies {
-			p, err := proxy.Start(ctx, proxy.Options{
-				Kind: proxy.Kind(r.scenario.Proxy), Binary: r.Cluster.Binary,
-				Dir: filepath.Join(s.dir, "proxy"+strconv.Itoa(i)), Upstreams: upstreams,
-			})
-			if err != nil {
-				return fmt.Errorf("start proxy %d: %w", i, err)
-			}
-			s.proxies, s.endpoints = append(s.proxies, p), append(s.endpoints, load.Endpoint{Address: p.Addr()})
+	case r.scenario.Proxies > 0:
+		err = r.startProxies(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	targets := s.fronts.all()
+	if s.direct = len(targets) == 0; s.direct {
+		targets = s.validators.all()
+	}
+	for _, target := range targets {
+		if s.direct && overGRPC {
+			s.endpoints = append(s.endpoints, target.grpc)
+		} else {
+			s.endpoints = append(s.endpoints, target.http)
 		}
 	}
 	for _, group := range r.scenario.Gateways {
@@ -142,14 +124,39 @@ func (r *run) route(ctx context.Context) error {
 	return nil
 }
 
+func (r *run) startProxies(ctx context.Context) error {
+	s := r.site
+	var upstreams []string
+	for _, v := range s.validators.all() {
+		if v.http.TLS != nil {
+			return errors.New("the lab's proxies speak plain HTTP, and this cluster needs TLS; leave out --proxies, or give --endpoints")
+		}
+		upstreams = append(upstreams, v.http.Address)
+	}
+	r.say("Starting %d %s proxies.", r.scenario.Proxies, r.scenario.Proxy)
+	for i := range r.scenario.Proxies {
+		p, err := proxy.Start(ctx, proxy.Options{
+			Kind: proxy.Kind(r.scenario.Proxy), Binary: r.Cluster.Binary,
+			Dir: filepath.Join(s.dir, "proxy"+strconv.Itoa(i)), Upstreams: upstreams,
+		})
+		if err != nil {
+			return fmt.Errorf("start proxy %d: %w", i, err)
+		}
+		s.proxies = append(s.proxies, p)
+		if err := s.fronts.add("http://"+p.Addr(), "", nil, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *run) closeSite() (err error) {
 	s := r.site
 	for _, p := range s.proxies {
 		p.Close()
 	}
-	if s.validators != nil {
-		s.validators.close()
-	}
+	s.validators.close()
+	s.fronts.close()
 	if s.local != nil {
 		err = s.local.Close()
 	}

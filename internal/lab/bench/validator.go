@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -104,7 +105,7 @@ func final(err error) bool {
 	return status < http.StatusInternalServerError && status != http.StatusTooManyRequests
 }
 
-// fleet is the validators, which a fault may add to. It is safe for concurrent use.
+// fleet is a list of validators or proxies, which a fault may add to. It is safe for concurrent use.
 type fleet struct {
 	mu   sync.Mutex
 	list []*validator
@@ -115,7 +116,7 @@ func (f *fleet) add(url, grpcAddress string, security *tls.Config, token string)
 	if err != nil {
 		return err
 	}
-	v := &validator{url: url, token: token, http: endpoint, client: &http.Client{Transport: &http.Transport{
+	v := &validator{url: strings.TrimSuffix(url, "/"), token: token, http: endpoint, client: &http.Client{Transport: &http.Transport{
 		DialContext:     (&net.Dialer{Timeout: answerTimeout}).DialContext,
 		TLSClientConfig: endpoint.TLS, TLSHandshakeTimeout: answerTimeout,
 		MaxIdleConnsPerHost: readBackWorkers, IdleConnTimeout: 20 * time.Second, DisableCompression: true,

@@ -9,8 +9,11 @@ import (
 	"github.com/weirlog/weir/internal/lab/report"
 )
 
-// firstTryWithin is how soon after its arrival a first try must be acknowledged.
-const firstTryWithin = time.Second
+const (
+	// firstTryWithin is how soon after its arrival a first try must be acknowledged.
+	firstTryWithin    = time.Second
+	smallRequestBytes = 32 << 10
+)
 
 func (s *shard) tally(g *group, at time.Duration) *report.Tally {
 	slot := report.Slot{Second: int(at / time.Second), Phase: s.schedule.Load().phase(at), Group: g.index}
@@ -83,7 +86,10 @@ func (s *shard) countAnswer(r *request, w *write, result *api.Result, now time.D
 func (s *shard) countAck(r *request, w *write, result *api.Result, now time.Duration) {
 	s.activity.Acked.Set(now)
 	if !result.Duplicate {
-		s.activity.Committed(r.sent, now)
+		// A large request takes time to arrive and be verified, before it is accepted.
+		if len(r.writes)*int(r.group.RecordBytes()) <= smallRequestBytes {
+			s.activity.Committed(r.sent, now)
+		}
 		s.options.Observer.Acked(result.Position, s.start.Add(now))
 	}
 	if !w.Retry && now-w.arrived <= firstTryWithin {

@@ -44,6 +44,29 @@ type Activity struct {
 	// Held counts, at every heldStep, the writes that the cluster must have been
 	// holding: a lower bound on its backlog that owes nothing to its own counts.
 	Held []int64 `json:"held"`
+	// Slow marks the steps at which Held proves nothing, since requests may have
+	// been lying in a socket or a proxy.
+	Slow Marks `json:"slow"`
+}
+
+// Probed takes the timing of a request that needs no commit.
+func (a *Activity) Probed(sent, answered time.Duration) {
+	if answered-sent < heldSlack/4 {
+		return
+	}
+	for at := max(sent-heldSlack, 0).Truncate(heldStep); at <= answered+2*heldSlack; at += heldStep {
+		a.Slow.Set(at)
+	}
+}
+
+// mostHeld is the highest count that stands.
+func (a *Activity) mostHeld() (most int64) {
+	for step, held := range a.Held {
+		if !a.Slow.has(step * int(heldStep.Milliseconds())) {
+			most = max(most, held)
+		}
+	}
+	return most
 }
 
 // Committed takes an attempt that put a write into the log.
@@ -64,6 +87,7 @@ func (a *Activity) addHeld(step int, count int64) {
 func (a *Activity) Merge(other *Activity) {
 	a.Asked.merge(other.Asked)
 	a.Acked.merge(other.Acked)
+	a.Slow.merge(other.Slow)
 	for step, count := range other.Held {
 		a.addHeld(step, count)
 	}

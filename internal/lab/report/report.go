@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/lab/check"
-	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
 // A run is not valid if more than lateFraction of any phase's attempts were
@@ -168,18 +167,11 @@ func (r *Report) addGaps(run *Run) {
 	}
 }
 
-// addBacklog holds both accounts of the backlog to the bound. The gateways'
-// account says nothing while requests may lie unread in a paused validator's
-// sockets, or in a generator that is behind.
+// addBacklog holds both accounts of the backlog to the bound. A generator that
+// is behind reads its answers late, so its account does not count.
 func (r *Report) addBacklog(run *Run) {
-	for step, held := range run.Activity.Held {
-		at := time.Duration(step) * heldStep
-		paused := slices.ContainsFunc(run.Faults, func(f Event) bool {
-			return f.Do == string(scenario.Pause) && duration(f.At) <= at && at <= duration(f.Until)+faultEcho
-		})
-		if r.Valid && !paused {
-			r.BacklogSeen = max(r.BacklogSeen, held)
-		}
+	if r.Valid {
+		r.BacklogSeen = run.Activity.mostHeld()
 	}
 	r.BacklogMax = max(r.BacklogCounted, r.BacklogSeen)
 	if r.BacklogMax > r.BacklogBound {

@@ -106,9 +106,9 @@ func TestGatewaysCatchABacklogThatValidatorsHide(t *testing.T) {
 	if r := Build(run); r.BacklogMax != 3 || len(r.Violations) != 1 {
 		t.Errorf("backlog %d, violations %q", r.BacklogMax, r.Violations)
 	}
-	run.Faults = []Event{{Do: "pause", Until: 1}}
+	run.Activity.Probed(100*ms, 700*ms)
 	if r := Build(run); len(r.Violations) > 0 {
-		t.Errorf("requests unread by a paused validator gave %q", r.Violations)
+		t.Errorf("requests on a slow path gave %q", r.Violations)
 	}
 }
 
