@@ -53,11 +53,13 @@ func Load(path string) (*Validator, error) {
 	}
 	paths := []*string{&v.Data, &v.PeerTLS.CA, &v.PeerTLS.Cert, &v.PeerTLS.Key, &v.ClientTLS.Cert, &v.ClientTLS.Key}
 	if v.Lab != nil {
-		v.Lab.Journal = cmp.Or(v.Lab.Journal, filepath.Clean(v.Data)+".journal")
 		paths = append(paths, &v.Lab.Journal)
 	}
 	if err := resolve(path, paths...); err != nil {
 		return nil, err
+	}
+	if v.Lab != nil {
+		v.Lab.Journal = cmp.Or(v.Lab.Journal, filepath.Clean(v.Data)+".journal")
 	}
 	return v, nil
 }

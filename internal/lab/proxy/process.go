@@ -39,7 +39,7 @@ type Options struct {
 	// Upstreams are host:port addresses.
 	Upstreams []string
 	// Threads defaults to an eighth of the cores, from 1 to 3. One carries about
-	// 18,000 requests a second, and each one more makes every request dearer.
+	// 20,000 requests a second, and each one more makes every request dearer.
 	Threads int
 }
 

@@ -61,6 +61,7 @@ func start(t testing.TB, o Options) *Process {
 type fake struct {
 	address         string
 	requests, conns atomic.Int64
+	close           func()
 }
 
 func newFake(t *testing.T, handle http.HandlerFunc) *fake {
@@ -77,7 +78,7 @@ func newFake(t *testing.T, handle http.HandlerFunc) *fake {
 		handle(w, r)
 	}))
 	t.Cleanup(server.Close)
-	f.address = server.Listener.Addr().String()
+	f.address, f.close = server.Listener.Addr().String(), server.Close
 	return f
 }
 
@@ -180,6 +181,22 @@ func TestNothingIsResentAndNoUpstreamIsShunned(t *testing.T) {
 		}
 		if got := a.requests.Load() + b.requests.Load(); got != 3*rounds {
 			t.Errorf("the upstreams got %d requests for %d", got, 3*rounds)
+		}
+	})
+}
+
+func TestPooledConnectionsThatAnUpstreamClosedAreNotUsed(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		stops, stays := newFake(t, echo), newFake(t, echo)
+		p := start(t, Options{Kind: kind, Upstreams: []string{stops.address, stays.address}, Threads: 1})
+		for range 4 {
+			expectEcho(t, p.Addr(), "before")
+		}
+		stops.close()
+		// A request may race with the news, but then the whole pool is known to be dead.
+		time.Sleep(200 * time.Millisecond)
+		for range 10 {
+			expectEcho(t, p.Addr(), "after")
 		}
 	})
 }
