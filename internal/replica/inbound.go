@@ -71,12 +71,15 @@ func wellFormed(m *raftpb.Message) bool {
 }
 
 // announceBase does what Raft would after installing a snapshot: it tells the
-// leader where this log now starts, which the leader cannot find by probing
-// below the start of its own.
+// leader that their logs match where the later of them starts. The leader cannot
+// find that by probing, once what it knows to match is below the start of its own.
 func (r *Replica) announceBase(leader *peers.Peer, heartbeat *raftpb.Message) {
 	base := r.storage.base.Index
+	if theirs := leader.Pulse.Base.Value(); r.Holds(theirs) {
+		base = theirs.Index
+	}
 	leaderHoldsIt := leader.Pulse.GetApplied().GetIndex() >= base
-	if base == r.last.Index && heartbeat.GetCommit() < base && heartbeat.GetTerm() == r.term && leaderHoldsIt && r.Writer.Idle() {
+	if heartbeat.GetCommit() < base && heartbeat.GetTerm() == r.term && leaderHoldsIt && r.Writer.Idle() {
 		r.deliver(&raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: heartbeat.From, Term: new(r.term), Index: new(base),
 		})
