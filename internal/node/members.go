@@ -46,8 +46,10 @@ func (n *Node) nextStep(now time.Time, m *wire.Member) (step wire.MemberChange_S
 	}
 	// By naming the roster that it has seen, a join names the IDs that it replaces.
 	joining := p != nil && p.Pulse.WantsIn && !m.Has(p.Pulse.RaftId) && p.Pulse.RosterIndex == n.State.Cluster().Roster.Index
+	// The voter's own folder may come back after a learner was added in its place.
+	returned := p != nil && p.Pulse.RaftId == m.Voter
 	switch {
-	case m.Learner != 0 && (joining || m.Leaving):
+	case m.Learner != 0 && (joining || returned || m.Leaving):
 		return wire.MemberChange_DROP_LEARNER, m.Learner, true
 	case m.Leaving:
 		return wire.MemberChange_REMOVE, 0, m.Name != n.options.Name && n.majorityWithout(now, m)
