@@ -10,11 +10,13 @@ const (
 	typicalWrite = 250.0
 	minFairRate  = 0.1 * typicalWrite
 
-	targetFullness = 0.7 // leaves room for light gateways at the top of each commit cycle
-	starvedPenalty = 12
+	targetFullness = 0.7 // leaves room for the top of each commit cycle
+	starvedPenalty = 18
 	// patience slows the controller when gateways write rarely, since a change
 	// then takes several of their writes to show. Halving it makes the rate swing.
 	patience = 4 * typicalWrite
+	// Below this fullness the cluster is plainly underused, and patience fades.
+	underused = 0.75 * targetFullness
 )
 
 // FairRate steers the byte rate that each gateway may have, so that the window
@@ -49,7 +51,7 @@ func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity float64
 	if rate == 0 {
 		rate = top
 	}
-	lag := 2*horizon.Seconds() + patience/rate
+	lag := 2*horizon.Seconds() + patience/rate*min(1, math.Pow(f.fullness/underused, 4))
 	if f.rate = max(rate*math.Exp(excess*step.Seconds()/lag), minFairRate); f.rate >= top {
 		f.rate = 0
 	}

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -10,6 +11,12 @@ const (
 	longestQueue  = 2 * time.Second // of gateways told to come back for credit
 	longestHint   = time.Minute
 	gradingFactor = 4 // buckets shrink once less than a quarter of the credit is free
+
+	// reserve is the part of an ingress's credit that is kept for light gateways.
+	// Across it, the recent use allowed falls by a factor of e to the reserveSpan.
+	reserve, reserveSpan = 0.25, 9
+	// Recent use fades over two seconds.
+	recentStep, recentSteps = 125 * time.Millisecond, 16
 )
 
 // Gate applies the fair rate at one ingress. Each gateway has a leaky bucket,
@@ -23,6 +30,7 @@ type Gate struct {
 
 	clock   float64
 	clockAt time.Time
+	step    uint32   // of recentStep
 	buckets []bucket // by gateway number
 
 	lastReturn time.Time
@@ -32,6 +40,8 @@ type bucket struct {
 	emptyAt  float64 // on the virtual clock
 	inFlight float32
 	last     float32 // the latest charge, which may exceed the depth
+	recent   float32 // decayed use
+	recentAt uint32
 }
 
 // NewGate returns a gate that limits nobody.
@@ -48,6 +58,7 @@ func (g *Gate) Advance(now time.Time) {
 	if elapsed := now.Sub(g.clockAt); elapsed > 0 {
 		g.clock += g.rate * elapsed.Seconds()
 		g.clockAt = now
+		g.step = uint32(now.UnixNano() / int64(recentStep))
 	}
 }
 
@@ -70,11 +81,34 @@ func (g *Gate) level(gateway uint32) float64 {
 	return b.emptyAt - g.clock + float64(b.inFlight)
 }
 
-// Passes reports whether a gateway is within its share, counting ahead as
+// WithinShare reports whether a gateway is within its share, counting ahead as
 // already taken. free is the unused fraction of the ingress's credit: the less
-// there is, the lighter a gateway must be to get it.
-func (g *Gate) Passes(gateway uint32, ahead, free float64) bool {
-	return !g.Limiting() || g.level(gateway)+ahead <= g.depth()*clamp(gradingFactor*free, 0, 1)
+// there is, the smaller the burst that a gateway may make.
+func (g *Gate) WithinShare(gateway uint32, ahead, free float64) bool {
+	return !g.Limiting() || g.level(gateway)+ahead <= g.depth()*clamp(gradingFactor*Unreserved(free), 1.0/gradingFactor, 1)
+}
+
+// Unreserved converts the free fraction of all credit to that of the credit
+// outside the reserve.
+func Unreserved(free float64) float64 { return max(0, (free-reserve)/(1-reserve)) }
+
+// MayUse reports whether a gateway may have the credit that is left. The deeper
+// into the reserve, the less it must have written lately. That protects light
+// gateways at once, in the second or two that the fair rate takes to find its level.
+func (g *Gate) MayUse(gateway uint32, ahead, free float64) bool {
+	if free >= reserve {
+		return true
+	}
+	b := g.bucket(gateway)
+	return float64(g.recent(b)+b.inFlight)+ahead <= typicalWrite*math.Exp(reserveSpan*free/reserve)
+}
+
+func (g *Gate) recent(b *bucket) float32 {
+	if age := g.step - b.recentAt; age > 0 {
+		b.recent *= float32(math.Exp(-float64(age) / recentSteps))
+		b.recentAt = g.step
+	}
+	return b.recent
 }
 
 // Hold counts a write as in flight here, until Release.
@@ -90,8 +124,9 @@ func (g *Gate) Release(gateway uint32, amount float32) {
 
 // Charge fills a gateway's bucket.
 func (g *Gate) Charge(gateway uint32, amount float32) {
+	b := g.bucket(gateway)
+	b.recent = g.recent(b) + amount
 	if g.Limiting() {
-		b := g.bucket(gateway)
 		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
 		b.last = amount
 	}

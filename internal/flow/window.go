@@ -8,11 +8,18 @@ import "time"
 
 const (
 	// DefaultTarget is how much work the window holds, in time, beyond what the
-	// round trip and the fixed cost of a sync require.
-	DefaultTarget = 70 * time.Millisecond
+	// round trip and the fixed cost of a sync require. In a rush the window is
+	// about half full, and the slowest writes wait some three quarters of this.
+	DefaultTarget = 105 * time.Millisecond
+	// meanDelay is the part of the horizon that the mean commit delay may take.
+	// It holds the waits down under a flood that keeps the window full.
+	meanDelay  = 0.6
+	slowGrowth = 1.0 / 12 // of the shortfall, each round
 
-	minWindow   = 32 << 10
-	startWindow = 1 << 20
+	minWindow = 32 << 10
+	// startRate sizes the first window, in bytes a second. It only has to be
+	// within reach of the truth.
+	startRate = 6 << 20
 
 	baseMultiple   = 4  // an acknowledgement spans two round trips and up to two syncs
 	periodHorizons = 40 // the base delay is measured again after this many horizons
@@ -24,6 +31,7 @@ const (
 type Window struct {
 	target time.Duration
 	size   float64
+	limit  float64 // the bound
 
 	// The least commit delay in this period and the last. Group commit makes
 	// every delay grow with the window, so only a probe of an empty pipeline
@@ -49,13 +57,13 @@ type round struct {
 }
 
 // NewWindow starts from the delay of the leader's first, empty entry.
-func NewWindow(now time.Time, target, firstDelay time.Duration) *Window {
+func NewWindow(now time.Time, target, firstDelay time.Duration, limit float64) *Window {
 	w := &Window{
-		target: target, scale: 1,
+		target: target, scale: 1, limit: limit,
 		least: firstDelay, leastBefore: firstDelay, periodStart: now,
 		round: round{start: now},
 	}
-	w.size = startWindow
+	w.size = startRate * w.Horizon().Seconds()
 	return w
 }
 
@@ -99,6 +107,11 @@ func (w *Window) Probed(delay time.Duration) { w.leastBefore, w.least = w.least,
 func (w *Window) Commit(proposed, now time.Time, busy time.Duration, bytes int) {
 	delay := now.Sub(proposed)
 	w.least = min(w.least, delay)
+	if delay < w.Horizon()/4 && !w.slack {
+		// One entry's speed is a floor under the cluster's, so a fast disk need
+		// not wait for whole rounds.
+		w.size = max(w.size, min(float64(bytes)*float64(w.Horizon())/float64(delay+time.Millisecond), 2*w.size, w.limit))
+	}
 	w.round.busy += busy
 	w.round.bytes += float64(bytes)
 	w.round.byteDelay += float64(bytes) * delay.Seconds()
@@ -108,6 +121,7 @@ func (w *Window) Commit(proposed, now time.Time, busy time.Duration, bytes int) 
 // entry proposed in it has committed. It is called after a group of commits,
 // with the time at which the last of them was proposed.
 func (w *Window) Adjust(now, lastProposed time.Time, limit float64) {
+	w.limit = limit
 	horizon := w.Horizon()
 	if w.round.busy < horizon || w.round.bytes == 0 || lastProposed.Before(w.round.start) {
 		return
@@ -116,13 +130,23 @@ func (w *Window) Adjust(now, lastProposed time.Time, limit float64) {
 	w.delay = time.Duration(w.round.byteDelay / w.round.bytes * float64(time.Second))
 	w.round = round{start: now}
 
+	if !w.slack {
+		want = min(want, w.size*meanDelay*float64(horizon)/float64(w.delay))
+	}
 	switch {
+	case w.delay > horizon && !w.slack:
+		w.size = min(w.size, want)
 	case w.slack && w.delay < horizon:
 		w.scale = clamp(w.scale*clamp(slackRate*w.size/want, 0.7, 1.3), minWindow/w.size, 1)
+	case want > w.size && w.delay > horizon/3:
+		// Near the top it grows slowly, so that the first seconds of a rush, when
+		// the window is always full, are no slower than the rest.
+		w.size += (want - w.size) * slowGrowth
 	case want > w.size || w.delay > horizon/2:
 		// A low rate with a short delay is low demand, and says nothing of capacity.
-		w.size = clamp(w.size+(want-w.size)/2, minWindow, limit)
+		w.size += (want - w.size) / 2
 	}
+	w.size = clamp(w.size, minWindow, limit)
 }
 
 func clamp(x, lo, hi float64) float64 { return max(lo, min(x, hi)) }

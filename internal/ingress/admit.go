@@ -117,6 +117,9 @@ func wellFormed(w *api.Write, result *api.Result) bool {
 func (in *Ingress) screen(s *scratch, results []api.Result) {
 	now := in.Now()
 	in.gate.Advance(now)
+	if in.session != nil {
+		in.session.considerRequest(len(s.candidates))
+	}
 	var ahead amount
 	var ownAhead float64 // of the present run of one gateway's writes
 	kept := s.candidates[:0]
@@ -146,9 +149,9 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead fl
 		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
 	case session.grant.Stop != "":
 		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(outageWait)
-	case !in.gate.Passes(number, ownAhead, session.free(ahead)):
+	case !in.gate.WithinShare(number, ownAhead, session.free(ahead)):
 		reason, wait = api.OverShare, in.gate.Wait(number)
-	case !session.fits(ahead, c.size):
+	case !session.fits(ahead, c.size) || !in.gate.MayUse(number, ownAhead, session.free(ahead)):
 		session.wanted += int64(c.size)
 		session.starved += int64(c.size)
 		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))

@@ -88,7 +88,7 @@ func (in *Ingress) unlock() {
 func (in *Ingress) Committed(now time.Time, batch record.Batch) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.behind || !in.gate.Limiting() {
+	if in.behind {
 		return
 	}
 	in.gate.Advance(now)

@@ -3,6 +3,7 @@ package ingress
 import (
 	"time"
 
+	"github.com/weirlog/weir/internal/flow"
 	"github.com/weirlog/weir/internal/record"
 	"github.com/weirlog/weir/internal/wire"
 )
@@ -12,6 +13,9 @@ const (
 	// Otherwise it gathers for linger, which keeps the leader's message rate down.
 	fullBatch = 256 << 10
 	linger    = 500 * time.Microsecond
+
+	// idleRequestBytes holds api.MaxRequestWrites typical writes outside the reserve.
+	idleRequestBytes = 3 << 19
 
 	busyReport = 10 * time.Millisecond
 	idleReport = 50 * time.Millisecond
@@ -33,6 +37,8 @@ type session struct {
 	unsent    []batch
 	expired   uint64 // the writes before this number need no timeout
 	held      amount // accepted, and not sealed
+
+	idleCredit int64 // until the next batch goes
 
 	sentAt          time.Time
 	wanted, starved int64 // bytes, since the last report
@@ -56,13 +62,23 @@ type batch struct {
 // backlog is what counts against the validator's ceiling.
 func (s *session) backlog() amount { return s.held.plus(amountOf(s.grant.Carried)) }
 
+// considerRequest lets an idle cluster take a request of many writes whole. A
+// window that has seen no load yet says nothing of what the cluster can do.
+func (s *session) considerRequest(writes int) {
+	if s.held.writes == 0 && s.grant.Backlog.GetWrites() == 0 && s.grant.FairRate == 0 && writes > 1 {
+		s.idleCredit = idleRequestBytes
+	}
+}
+
+func (s *session) credit() int64 { return max(s.grant.CreditBytes, s.idleCredit) }
+
 // fits reports whether one more write may be accepted after those ahead. The
 // ceiling is exact. Credit may be passed by one write, so that the largest fits
 // the smallest window.
 func (s *session) fits(ahead amount, size int) bool {
 	after := s.backlog().plus(ahead).plus(amount{1, int64(size)})
 	ceiling := amountOf(s.grant.Ceiling)
-	return s.held.bytes+ahead.bytes < s.grant.CreditBytes && after.writes <= ceiling.writes && after.bytes <= ceiling.bytes
+	return s.held.bytes+ahead.bytes < s.credit() && after.writes <= ceiling.writes && after.bytes <= ceiling.bytes
 }
 
 // used is how full the tightest of the limits is, counting those ahead.
@@ -74,7 +90,7 @@ func (s *session) used(ahead amount, creditBytes int64) float64 {
 		float64(backlog.bytes)/float64(max(ceiling.bytes, 1))))
 }
 
-func (s *session) free(ahead amount) float64 { return 1 - s.used(ahead, s.grant.CreditBytes) }
+func (s *session) free(ahead amount) float64 { return 1 - s.used(ahead, s.credit()) }
 
 // take accepts a write, and reports whether the loop has something new to do.
 func (s *session) take(r *record.Record, accepted slot) (wake bool) {
@@ -115,10 +131,13 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
 		GrantSeen: s.grant.Number, WantedBytes: s.wanted, StarvedBytes: s.starved,
 		Held:     &wire.Amount{Writes: s.held.writes, Bytes: s.held.bytes},
-		Fullness: float32(s.used(amount{}, s.grant.ShareBytes)),
+		Fullness: float32(1 - flow.Unreserved(1-s.used(amount{}, s.grant.ShareBytes))),
 	}
 	s.forwarded += next.count
 	s.sentAt, s.wanted, s.starved = now, 0, 0
+	if next.count > 0 {
+		s.idleCredit = 0
+	}
 	return message, next.count
 }
 

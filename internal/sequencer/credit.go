@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"time"
 
 	"github.com/weirlog/weir/internal/flow"
@@ -124,7 +125,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		CreditBytes: int64(session.claim.Credit), ShareBytes: int64(session.claim.Share),
 		Ceiling: session.ceiling.wire(), Carried: session.carried().wire(), Stop: c.stop,
 		FairRate: c.fair.Rate(), HorizonMicros: c.window.Horizon().Microseconds(),
-		WindowBytes: int64(c.window.Size()), CommitRate: float32(c.commitRate),
+		WindowBytes: int64(c.window.Size()), CommitRate: float32(math.Round(c.commitRate)),
 		CommitDelayMicros: c.window.Delay().Microseconds(), Backlog: s.backlog().wire(), Slack: c.window.Slack(),
 	}
 	session.receipts = nil

@@ -70,7 +70,7 @@ func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
 		Options: o,
 		pending: map[record.Key]*write{}, waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
-		credit: credit{window: flow.NewWindow(now, o.Target, o.FirstDelay), steeredAt: now},
+		credit: credit{window: flow.NewWindow(now, o.Target, o.FirstDelay, float64(o.State.Cluster().MaxBacklogBytes)), steeredAt: now},
 	}
 }
 

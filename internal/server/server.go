@@ -14,6 +14,7 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/disk/labdisk"
+	"github.com/weirlog/weir/internal/folder"
 	"github.com/weirlog/weir/internal/node"
 	"github.com/weirlog/weir/internal/transport"
 	"github.com/weirlog/weir/internal/wire"
@@ -37,6 +38,9 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	defer dir.Close()
+	if err := folder.CheckServable(dir); err != nil {
+		return err
+	}
 
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{

@@ -1,0 +1,122 @@
+package rush
+
+import (
+	"cmp"
+	"testing"
+	"time"
+)
+
+const second = time.Second
+
+var (
+	normal = phase{length: 2 * second, rate: 25_000}
+	onset  = phase{length: 2 * second, rate: 90_000}
+	steady = phase{length: 4 * second, rate: 90_000}
+)
+
+func atLeast[T cmp.Ordered](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !(got >= want) { //nolint:staticcheck // so that NaN fails
+		t.Errorf("%s is %v, want at least %v", what, got, want)
+	}
+}
+
+func atMost[T cmp.Ordered](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !(got <= want) { //nolint:staticcheck // so that NaN fails
+		t.Errorf("%s is %v, want at most %v", what, got, want)
+	}
+}
+
+func TestRushRunsNearTheDiskLimitAndServesLightGateways(t *testing.T) {
+	for name, s := range map[string]scenario{
+		"hints ignored": {seed: 1},
+		"hints obeyed":  {seed: 2, obeysHints: true},
+		"one ingress":   {seed: 3, oneIngress: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.phases = []phase{normal, onset, steady}
+			f := run(t, s)
+			atMost(t, "refusals at normal load", f[0].refused, 0)
+			atMost(t, "p99 at normal load", f[0].wait(0.99), 25*time.Millisecond)
+			atLeast(t, "light first tries at the onset", f[1].lightFraction(), 0.85)
+			atLeast(t, "goodput", f[2].goodput(), 0.94*diskLimit)
+			atMost(t, "p99", f[2].wait(0.99), 100*time.Millisecond)
+			atLeast(t, "light first tries", f[2].lightFraction(), 0.99)
+		})
+	}
+}
+
+func TestNobodyIsLimitedJustUnderCapacity(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 4, phases: []phase{{length: 5 * second, rate: 39_000}}})
+	atMost(t, "refusals", f[0].refused, 0)
+}
+
+func TestOutboxesEmptyAtCapacityAfterARush(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 5, obeysHints: true, phases: []phase{normal, onset, steady, {length: 20 * second, rate: 25_000}}})
+	atLeast(t, "accepted on return", f[2].onReturn(), 0.95)
+	excess := (90_000 - f[2].goodput()) * (onset.length + steady.length).Seconds()
+	atMost(t, "seconds to settle", f[3].settledAfter.Seconds(), 1.2*excess/(f[2].goodput()-25_000))
+}
+
+func TestTenfoldFloodKeepsGoodputAndWaits(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{
+		seed: 6, diskRate: func(time.Duration) float64 { return referenceDisk / 4 },
+		phases: []phase{{length: second, rate: 6000}, {length: second, rate: 115_000}, {length: 5 * second, rate: 115_000}, {length: 2 * second, rate: 6000}},
+	})
+	atLeast(t, "goodput", f[2].goodput(), 0.92*diskLimit/4)
+	atMost(t, "p99", f[2].wait(0.99), 100*time.Millisecond)
+	atMost(t, "the last refusal after the flood", f[3].lastRefusalAt, second)
+}
+
+func TestRoguesTakeOnlyWhatIsLeft(t *testing.T) {
+	t.Parallel()
+	flood := phase{length: 3 * second, rate: 25_000, rogueRate: 75_000}
+	f := run(t, scenario{seed: 7, obeysHints: true, phases: []phase{normal, flood, flood}})
+	atLeast(t, "light first tries", f[2].lightFraction(), 0.99)
+	atLeast(t, "the merchants' commits a second", float64(f[2].committed-f[2].rogueCommitted)/f[2].seconds, 24_500)
+}
+
+func TestWindowFollowsADiskThatChangesSpeed(t *testing.T) {
+	t.Parallel()
+	slowFrom, slowUntil := 4*second, 8*second // the run starts after one idle second
+	f := run(t, scenario{
+		seed: 8,
+		diskRate: func(now time.Duration) float64 {
+			if now > slowFrom && now < slowUntil {
+				return referenceDisk / 4
+			}
+			return referenceDisk
+		},
+		phases: []phase{{length: 4 * second, rate: 90_000}, {length: 3 * second, rate: 90_000}, onset, onset},
+	})
+	atMost(t, "p99 on the slow disk", f[1].wait(0.99), 120*time.Millisecond)
+	atLeast(t, "goodput on the slow disk", f[1].goodput(), 0.9*diskLimit/4)
+	atLeast(t, "goodput two seconds after it recovers", f[3].goodput(), 0.92*diskLimit)
+}
+
+func TestDefaultsSuitOtherClusters(t *testing.T) {
+	for name, s := range map[string]scenario{
+		"80 ms round trip":   {seed: 9, roundTrip: 80 * time.Millisecond},
+		"small bound":        {seed: 10, bound: 1800},
+		"mixed record sizes": {seed: 11, largeEvery: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.phases = []phase{{length: second, rate: 10_000}, onset, steady}
+			f := run(t, s)
+			atLeast(t, "bytes a second", float64(f[2].bytes)/f[2].seconds, 0.85*referenceDisk)
+			atMost(t, "p99", f[2].wait(0.99), 100*time.Millisecond+4*s.roundTrip)
+		})
+	}
+}
+
+func TestSynchronizedBurstsClearBeforeTheNext(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 12, burst: true, obeysHints: true, phases: []phase{{length: 4 * second, rate: 25_000}, {length: 6 * second, rate: 25_000}}})
+	atLeast(t, "goodput", f[1].goodput(), 24_000)
+}
