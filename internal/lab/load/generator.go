@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/poll"
 	"github.com/weirlog/weir/internal/lab/report"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
@@ -81,6 +82,7 @@ func New(options Options) (*Generator, error) {
 // Warm opens the connections that the busiest phase should need, so that the
 // start of a rush does not measure handshakes.
 func (g *Generator) Warm() {
+	poll.GrowTable()
 	inFlight := g.options.Population.requestsInFlight() / len(g.shards)
 	var shards sync.WaitGroup
 	for _, shard := range g.shards {

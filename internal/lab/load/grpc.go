@@ -110,7 +110,7 @@ func (e *sender) run(ctx context.Context) {
 }
 
 func (e *sender) send(ctx context.Context, r *request) {
-	if e.shard.now() >= r.deadline || !e.open(ctx) {
+	if r.stale() || !e.open(ctx) {
 		e.shard.carry(r)
 		return
 	}

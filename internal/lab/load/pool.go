@@ -8,11 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/poll"
 )
 
 const (
-	// pollBatch is the most answers read before the shard looks for due writes again.
-	pollBatch = 64
 	// maxDials is how many connections a pool may be making to one endpoint. A
 	// dial costs several requests' worth of CPU. With no limit, one stall sets
 	// off thousands, which delay every answer, which calls for more.
@@ -22,10 +21,10 @@ const (
 )
 
 // pool is a shard's HTTP connections, driven from the shard's loop. A goroutine
-// for each connection costs three times the CPU.
+// for each connection costs twice the CPU.
 type pool struct {
 	shard  *shard
-	poller *poller
+	poller *poll.Poller
 	codec  codec
 	limit  int
 	count  int // connections, made or being made
@@ -49,7 +48,7 @@ type dialResult struct {
 }
 
 func newPool(s *shard, limit int) (transport, error) {
-	poller, err := newPoller()
+	poller, err := poll.New()
 	count := len(s.endpoints.list)
 	return &pool{
 		shard: s, poller: poller, limit: limit, idle: make([][]*connection, count),
@@ -135,7 +134,7 @@ func (p *pool) adopt(c *connection) {
 		p.byFD, p.deadlines = append(p.byFD, nil), append(p.deadlines, 0)
 	}
 	p.byFD[c.socket.fd], p.idle[c.endpoint] = c, append(p.idle[c.endpoint], c)
-	if p.poller.add(c.socket.fd) != nil {
+	if p.poller.Add(c.socket.fd) != nil {
 		p.drop(c, closed)
 	}
 }
@@ -168,7 +167,7 @@ func (p *pool) poll() (more bool) {
 		}
 		return len(c.socket.unsent) == 0
 	})
-	p.ready = p.poller.appendReady(p.ready[:0])
+	p.ready = p.poller.Ready(p.ready[:0], 0)
 	for _, fd := range p.ready {
 		// A child between fork and exec can keep a dropped socket in the poller.
 		if c := p.byFD[fd]; c != nil {
@@ -183,7 +182,7 @@ func (p *pool) poll() (more bool) {
 			}
 		}
 	}
-	return len(p.ready) == pollBatch
+	return len(p.ready) == poll.Batch
 }
 
 func (p *pool) receive(c *connection) {
@@ -239,5 +238,5 @@ func (p *pool) close() {
 			unix.Close(fd)
 		}
 	}
-	unix.Close(p.poller.fd)
+	p.poller.Close()
 }

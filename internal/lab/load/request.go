@@ -44,6 +44,11 @@ type request struct {
 	signed, sent time.Duration
 }
 
+// stale reports whether a request has spent half its timeout waiting to be sent.
+// Sent later still, it would time out and cost its connection, and a generator
+// that had once run short of connections would never recover.
+func (r *request) stale() bool { return r.owner.now() >= r.deadline-*r.group.Timeout/2 }
+
 // lane packs writes into requests.
 type lane struct {
 	open     *request

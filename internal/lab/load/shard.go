@@ -7,16 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/weirlog/weir/internal/lab/poll"
 	"github.com/weirlog/weir/internal/lab/report"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
 const (
-	// tick is how long a shard rests when it has nothing to do. Polling on a tick
-	// is far cheaper than waking for each answer.
-	tick = 150 * time.Microsecond
 	// sendBatch is the most requests sent before a shard reads answers again.
 	sendBatch = 32
 	// sweepEvery is how late a request may time out.
@@ -93,8 +89,7 @@ func (s *shard) run(ctx context.Context) {
 	for ctx.Err() == nil && s.now() < 0 {
 		time.Sleep(min(-s.now(), sweepEvery))
 	}
-	// Requests wait here only while the transport is full, and no longer than
-	// their timeout.
+	// Requests wait here only while the transport is full, until they are stale.
 	var waiting []*request
 	// A shard whose own gateways are done may still have to carry another's requests.
 	for done := false; ctx.Err() == nil && s.busyShards.Load() > 0; {
@@ -115,16 +110,9 @@ func (s *shard) run(ctx context.Context) {
 		}
 		waiting = slices.Delete(waiting, 0, handed)
 		if !more && handed < sendBatch {
-			rest()
+			poll.Rest()
 		}
 	}
-}
-
-// rest is time.Sleep(tick), which an idle Go runtime would round up to a
-// millisecond and add to every wait measured.
-func rest() {
-	wait := unix.NsecToTimeval(tick.Nanoseconds())
-	_, _ = unix.Select(0, nil, nil, nil, &wait) // a signal only shortens the rest
 }
 
 // handOver reports false if the request must wait for room.
@@ -137,7 +125,7 @@ func (s *shard) handOver(r *request) bool {
 	}
 	endpoint, up := s.endpoints.pick(r.group.Via, s.turn)
 	switch {
-	case s.now() >= r.deadline:
+	case r.stale():
 		r.finishAll(timedOut)
 	case !up:
 		r.finishAll(unreachable)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/poll"
 )
 
 // socket is a TCP connection that starts under Go's own poller, for the
@@ -106,13 +107,8 @@ func dial(to Endpoint, greet bool) (*connection, error) {
 			return nil, err
 		}
 	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	var dupErr error
-	err = raw.Control(func(fd uintptr) { c.socket.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return c, errors.Join(err, dupErr)
+	c.socket.fd, err = poll.Detach(tcp)
+	return c, err
 }
 
 // read appends what has arrived. The error is nil if the connection is still open.
