@@ -11,7 +11,7 @@ const (
 	minFairRate  = 0.1 * typicalWrite
 
 	targetFullness = 0.7 // leaves room for the top of each commit cycle
-	starvedPenalty = 18
+	starvedPenalty = 14
 	// patience slows the controller when gateways write rarely, since a change
 	// then takes several of their writes to show. Halving it makes the rate swing.
 	patience = 4 * typicalWrite
