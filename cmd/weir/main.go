@@ -89,6 +89,13 @@ func newRootCommand() *cobra.Command {
 		newRetentionCommand(),
 		newTrimCommand(),
 	)
+	addGroup(root, "Back up and recover",
+		newBackupCommand(),
+		newVerifyCommand(),
+		newRestoreCommand(),
+		newVouchCommand(),
+		newRecoverCommand(),
+	)
 	addGroup(root, "Measure", newBenchCommand())
 
 	return root

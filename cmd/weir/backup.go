@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/backup"
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/disk"
+	"github.com/weirlog/weir/internal/folder"
+	"github.com/weirlog/weir/internal/logstore"
+)
+
+const leastSegmentBytes = 4 << 10
+
+func newBackupCommand() *cobra.Command {
+	var a admin
+	options := backup.Options{SegmentBytes: logstore.DefaultSegmentBytes}
+	cmd := a.with(&cobra.Command{
+		Use:   "backup DIR",
+		Short: "Copy a running cluster into a folder, or bring that copy up to date",
+		Long: `Copy every write acknowledged so far into a folder, with the IDs, gateways and settings.
+Each run copies only what is new, and goes on from where an interrupted one stopped.
+The folder keeps its records when the cluster trims them, unless you give --prune.`,
+		Example: `  weir backup /mnt/backup/weir
+  weir backup /mnt/backup/weir --prune`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if options.SegmentBytes < leastSegmentBytes || options.SegmentBytes > logstore.MaxSegmentBytes {
+				return cli.Usagef("--file-size must be from 4KiB to 1GiB")
+			}
+			cfg, err := a.connection.Config()
+			if err != nil {
+				return err
+			}
+			dir, err := disk.OpenDir(args[0])
+			if err != nil {
+				return err
+			}
+			defer dir.Close()
+			result, err := withProgress(cmd, func(progress *folder.Progress) (backup.Result, error) {
+				return backup.Run(cmd.Context(), dir, cfg, options, progress)
+			})
+			if err != nil {
+				return err
+			}
+			text := fmt.Sprintf("copied %s; the backup holds %s through position %d, in %s",
+				cli.Count(result.Copied, "record"), cli.Count(result.Last+1-result.First, "record"), result.Last, cli.Bytes(result.LogBytes))
+			if options.Repair {
+				text += fmt.Sprintf("; entries repaired: %d", result.Repaired)
+			}
+			return a.print(cmd, result, text)
+		},
+	})
+	flags := cmd.Flags()
+	flags.BoolVar(&options.Prune, "prune", false, "delete the records that the cluster has trimmed, and keep their IDs")
+	flags.BoolVar(&options.Repair, "repair", false, "read the whole backup, and fetch again whatever is damaged")
+	flags.Var((*cli.Size)(&options.SegmentBytes), "file-size", "start a new file of records after about this much")
+	return cmd
+}
+
+// withProgress shows how a long job is going, on standard error.
+func withProgress[T any](cmd *cobra.Command, job func(*folder.Progress) (T, error)) (T, error) {
+	var progress folder.Progress
+	defer cli.Progress(cmd.ErrOrStderr(), progress.String)()
+	return job(&progress)
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/folder"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var (
+		o       offline
+		options folder.RecoveryOptions
+		yes     bool
+	)
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Start the cluster again from one validator, after losing a majority",
+		Long: `Force a recovery from one stopped validator's folder. This is the last resort, and may
+lose acknowledged writes: only what this folder holds is kept. The epoch rises, so that
+clients notice. The other validators then join with empty folders.
+
+Stop every validator first. Run it without --yes on each survivor to see what that holds,
+and choose the one with the highest last term, and then the highest last entry.`,
+		Example: `  weir recover --config v2/weir.yaml`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg, founder, err := o.load()
+			if err != nil {
+				return err
+			}
+			dir, err := openExisting(cfg.Data)
+			if err != nil {
+				return err
+			}
+			defer dir.Close()
+			options.Founder = founder
+			recovery, err := withProgress(cmd, func(progress *folder.Progress) (*folder.Recovery, error) {
+				return folder.PlanRecovery(cmd.Context(), dir, options, progress)
+			})
+			if err != nil {
+				return err
+			}
+			if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
+				return err
+			}
+			if !yes {
+				warning := fmt.Sprintf("Every write after position %d will be lost for good, even if it was acknowledged, "+
+					"and so will any other that this folder lacks.", recovery.End.Position)
+				if err := confirm(cmd, warning); err != nil {
+					return err
+				}
+			}
+			if err := recovery.Carry(); err != nil {
+				return err
+			}
+			return printNextSteps(cmd.OutOrStdout(), cfg.Name, recovery)
+		},
+	}
+	o.epochFlags(cmd, false)
+	flags := cmd.Flags()
+	flags.BoolVar(&options.NewAddresses, "new-addresses", false, "take the validators' addresses from the configuration's peers")
+	flags.BoolVar(&options.DropFromDamage, "drop-from-damage", false, "if the log is damaged, lose everything from the first damage on")
+	flags.BoolVar(&yes, "yes", false, "do not ask")
+	return cmd
+}

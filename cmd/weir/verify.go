@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/compare"
+	"github.com/weirlog/weir/internal/folder"
+)
+
+func newVerifyCommand() *cobra.Command {
+	var (
+		a             admin
+		cluster       bool
+		from, through uint64
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "verify {DIR | --cluster}",
+		Short: "Check a backup or a data folder, or compare the validators",
+		Long: `Check a backup, or a stopped validator's data folder: every checksum, position and
+signature, and the ID index. With --cluster, read the records of every validator in the
+profile and compare them. Neither changes anything. The exit code is 1 if there is a problem.`,
+		Example: `  weir verify /mnt/backup/weir
+  weir verify --cluster --from 1000000`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			switch {
+			case cluster == (len(args) == 1):
+				return cli.Usagef("give either a folder or --cluster")
+			case through != 0 && through < from:
+				return cli.Usagef("--through is before --from")
+			case cluster:
+				return verifyCluster(cmd, &a, from, through)
+			case from != 0 || through != 0:
+				return cli.Usagef("--from and --through go with --cluster; a folder is checked whole")
+			}
+			return verifyFolder(cmd, &a, args[0])
+		},
+	})
+	flags := cmd.Flags()
+	flags.BoolVar(&cluster, "cluster", false, "compare the validators of a running cluster")
+	flags.Uint64Var(&from, "from", 0, "the first `position` to compare (default the oldest)")
+	flags.Uint64Var(&through, "through", 0, "the last `position` to compare (default the newest)")
+	return cmd
+}
+
+func verifyFolder(cmd *cobra.Command, a *admin, path string) error {
+	dir, err := openExisting(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	verdict, err := withProgress(cmd, func(progress *folder.Progress) (folder.Verdict, error) {
+		return folder.Verify(cmd.Context(), dir, progress)
+	})
+	if err == nil && !a.json {
+		err = verdict.Print(cmd.OutOrStdout())
+	}
+	if err != nil {
+		return err
+	}
+	checked := fmt.Sprintf("checked %s, and looked up %s", cli.Count(verdict.Signatures, "signature"), cli.Count(verdict.Lookups, "ID"))
+	return conclude(cmd, a, verdict, checked, verdict.Problems, verdict.ProblemCount)
+}
+
+func verifyCluster(cmd *cobra.Command, a *admin, from, through uint64) error {
+	cfg, err := a.connection.Config()
+	if err != nil {
+		return err
+	}
+	verdict, err := withProgress(cmd, func(progress *folder.Progress) (compare.Verdict, error) {
+		return compare.Run(cmd.Context(), cfg, from, through, progress)
+	})
+	if err != nil {
+		return err
+	}
+	checked := fmt.Sprintf("compared %s through position %d on %s",
+		cli.Count(verdict.Compared, "record"), verdict.Last, strings.Join(verdict.Validators, ", "))
+	return conclude(cmd, a, verdict, checked, verdict.Problems, len(verdict.Problems))
+}
+
+// conclude prints a verdict, and fails if it has problems.
+func conclude(cmd *cobra.Command, a *admin, verdict any, checked string, listed []string, problems int) error {
+	if problems == 0 {
+		return a.print(cmd, verdict, checked+": all is in order")
+	}
+	if err := a.print(cmd, verdict, checked); err != nil {
+		return err
+	}
+	if !a.json {
+		for _, problem := range listed {
+			fmt.Fprintln(cmd.OutOrStdout(), "problem:", cli.Printable(problem))
+		}
+	}
+	return fmt.Errorf("found %s", cli.Count(problems, "problem"))
+}
