@@ -6,100 +6,124 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/weirlog/weir/internal/record"
 	"github.com/weirlog/weir/internal/wire"
 )
 
-// barLasts is the least time for which a starting validator holds out for the
-// best log in reach.
-const barLasts = 3 * time.Second
+const (
+	// barLasts is the least time for which a starting validator holds out for the
+	// best log in reach.
+	barLasts = 3 * time.Second
 
-// amnesia is a validator that runs under a Raft ID although its folder has gone
-// back in time, and left no local trace of that.
-type amnesia struct {
-	id uint64
-	// forgotten is where its log used to end.
-	forgotten record.Mark
+	leftOut = "left out: a rollback that cannot be detected"
+)
+
+// life is one Raft ID of a machine.
+type life struct {
+	promised promises
+	// forgotten is set if the ID came back with less than it had promised.
+	forgotten *promises
+
+	// spoiled is set once its data has been destroyed, and traceless if the folder
+	// alone may not show that.
+	spoiled, traceless bool
 }
 
-func compareLogs(pulse *wire.Pulse, m record.Mark) int {
-	return cmp.Or(cmp.Compare(pulse.GetLastTerm(), m.Term), cmp.Compare(pulse.GetLastIndex(), m.Index))
+// promises is the most that has been said under a Raft ID.
+type promises struct {
+	counter, term uint64
+	log           logEnd
 }
 
-// checkMemory sees whether an ID has come back with less than it had announced.
-func (p *process) checkMemory(pulse *wire.Pulse) {
-	past := &p.past
-	if past.amnesia != nil && past.amnesia.id != pulse.RaftId {
-		past.amnesia = nil
-	}
-	if pulse.StartCounter >= p.ledger.announced[pulse.RaftId] {
-		return
-	}
-	if !past.traceless[pulse.RaftId] {
-		p.failf("%s reuses Raft ID %x at counter %d, after announcing %d", p, pulse.RaftId, pulse.StartCounter, p.ledger.announced[pulse.RaftId])
-	}
-	p.reach("rollback with no local trace")
-	past.amnesia = &amnesia{id: pulse.RaftId, forgotten: past.longest[pulse.RaftId]}
+type logEnd struct{ term, index uint64 }
+
+func endOf(pulse *wire.Pulse) logEnd { return logEnd{pulse.GetLastTerm(), pulse.GetLastIndex()} }
+
+func (e logEnd) before(other logEnd) bool {
+	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index)) < 0
 }
 
-// checkAmnesiac lets such a validator do all that it likes, up to the one act that
-// no design can prevent: a vote for a log older than the one it forgot, when no
-// peer in reach has a newer note or a better log. That vote is left out, and counted.
-func (p *process) checkAmnesiac(m *raftpb.Message) (mayLeave bool) {
-	a := p.past.amnesia
+func (p *process) notePromises(m *wire.Message) {
+	promised, end := &p.life.promised, endOf(p.said)
+	promised.counter = max(promised.counter, m.Counter)
+	if kind := m.Raft.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
+		promised.term = max(promised.term, m.Raft.GetTerm())
+	}
+	if m.Raft.GetType() == raftpb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetIndex() > end.index {
+		end = logEnd{m.Raft.GetTerm(), m.Raft.GetIndex()}
+	}
+	if promised.log.before(end) {
+		promised.log = end
+	}
+}
+
+// assume checks the Raft ID that a process has begun to run under.
+func (p *process) assume(pulse *wire.Pulse) {
+	past, id := &p.past, pulse.RaftId
+	if old := past.lives[past.lastID]; id != past.lastID && old != nil && !old.spoiled && !old.traceless &&
+		p.ledger.roster().Member(p.name).GetVoter() == past.lastID {
+		p.failf("%s gave up its vote, though nothing happened to its data", p)
+	}
+	if past.lives[id] == nil {
+		past.lives[id] = &life{}
+	}
+	past.lastID, p.life = id, past.lives[id]
+	if promised := p.life.promised; pulse.StartCounter < promised.counter {
+		if !p.life.traceless {
+			p.failf("%s reuses Raft ID %x at counter %d, after announcing %d", p, id, pulse.StartCounter, promised.counter)
+		}
+		p.reach("rollback with no local trace")
+		p.life.forgotten = &promised
+	}
+}
+
+// checkAmnesiac lets a validator that has forgotten its promises do all that it
+// likes, up to the one act that no design can prevent: breaking one of them when
+// no peer in reach has a newer note or a better log. That is left out, and counted.
+func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) {
 	for _, pulse := range p.heard {
 		for _, note := range pulse.GetNotes() {
-			if note.RaftId == a.id && note.Run == p.said.Run && note.Earlier > p.said.StartCounter {
+			if note.RaftId == p.said.RaftId && note.Run == p.said.Run && note.Earlier > p.said.StartCounter {
 				p.failf("%s speaks in Raft, though a peer's note shows that it has forgotten something", p)
 			}
 		}
 	}
-	candidate := p.said
-	if kind := m.GetType(); kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
-		candidate = p.pulseOf(m.GetTo())
+	forgotten, kind := p.life.forgotten, m.GetType()
+	candidate := endOf(p.said)
+	if kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
+		candidate = p.asked[to.number]
 	}
-	if m.GetReject() || compareLogs(candidate, a.forgotten) >= 0 {
-		return true
-	}
-	switch m.GetType() {
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
-		if holder := p.holderInReach(); holder != "" && p.now-p.startedAt < barLasts && !p.followed {
-			p.failf("%s backs a log older than it had, while %s holds that and could lead", p, holder)
+	breaks := false
+	switch {
+	case m.GetReject():
+	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp:
+		if candidate.before(forgotten.log) && !p.followed && p.now-p.startedAt < barLasts && p.holderInReach() {
+			p.failf("%s backs a log older than it had, while a voter in reach holds that and could lead", p)
 		}
-	case raftpb.MsgVote, raftpb.MsgVoteResp:
+	case kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
+		breaks = candidate.before(forgotten.log) || m.GetTerm() <= forgotten.term
+	case kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp:
+		breaks, p.followed = m.GetTerm() < forgotten.term, true
+	}
+	if breaks {
 		p.after(0, func() { p.do(p.leaveOut) })
-		return false
-	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
-		p.followed = true
-	default:
 	}
-	return true
+	return !breaks
 }
 
-func (p *process) pulseOf(id uint64) *wire.Pulse {
-	for _, pulse := range p.heard {
-		if pulse.GetRaftId() == id {
-			return pulse
-		}
-	}
-	return nil
-}
-
-func (p *process) holderInReach() string {
+func (p *process) holderInReach() bool {
 	for _, peer := range p.node.Status().Validators {
 		pulse := p.heard[p.named(peer.Name).number]
-		if peer.Reachable && peer.Voter && pulse.GetCanLead() && compareLogs(pulse, p.past.amnesia.forgotten) >= 0 {
-			return peer.Name
+		if peer.Reachable && peer.Voter && pulse.GetCanLead() && !endOf(pulse).before(p.life.forgotten.log) {
+			return true
 		}
 	}
-	return ""
+	return false
 }
 
 // leaveOut turns the rollback into a restore that shows.
 func (p *process) leaveOut() {
 	p.reach(leftOut)
 	p.exit(nil)
-	p.replaceDisk(p.drive.disk.Copy())
+	p.spoil(false)
+	p.drive.disk = p.drive.disk.Copy()
 }
-
-const leftOut = "left out: a rollback that cannot be detected"

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/disk/memdisk"
-	"github.com/weirlog/weir/internal/record"
 	"github.com/weirlog/weir/internal/wire"
 )
 
@@ -17,16 +16,8 @@ type past struct {
 	// mixed is set once the folder has held files of different ages.
 	mixed bool
 
-	// longest is the end of the log under each Raft ID that it has had.
-	longest map[uint64]record.Mark
-	// spoiled holds the IDs whose data was destroyed, and traceless those of them
-	// where the folder alone may not show it.
-	spoiled, traceless map[uint64]bool
-	amnesia            *amnesia
-}
-
-func newPast() past {
-	return past{longest: map[uint64]record.Mark{}, spoiled: map[uint64]bool{}, traceless: map[uint64]bool{}}
+	lives  map[uint64]*life // by Raft ID
+	lastID uint64
 }
 
 type backup struct {
@@ -39,13 +30,6 @@ type flip struct {
 	file   string
 	offset int64
 	wrong  byte
-}
-
-func (p *past) notePulse(pulse *wire.Pulse) {
-	if compareLogs(pulse, p.longest[pulse.RaftId]) >= 0 {
-		p.longest[pulse.RaftId] = record.Mark{Index: pulse.LastIndex, Term: pulse.LastTerm}
-		p.amnesia = nil
-	}
 }
 
 func (p *past) onRename(from, to string) {
@@ -80,7 +64,10 @@ func (m *machine) rotten() bool {
 func (m *machine) identity() (id, commit uint64) {
 	onDisk, trusted := m.durable()
 	var local wire.Local
-	if !trusted || proto.Unmarshal(onDisk.Local, &local) != nil || m.past.spoiled[local.RaftId] || m.rotten() {
+	if !trusted || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
+		return 0, 0
+	}
+	if life := m.past.lives[local.RaftId]; life == nil || life.spoiled || life.forgotten != nil {
 		return 0, 0
 	}
 	return local.RaftId, onDisk.Commit
@@ -109,17 +96,14 @@ func (w *world) canSpare(victim *machine) bool {
 // spoil stops a machine whose data is about to be destroyed.
 func (m *machine) spoil(traceless bool) {
 	m.kill()
-	for id := range m.past.longest {
-		m.past.spoiled[id] = true
-		m.past.traceless[id] = traceless
+	for _, life := range m.past.lives {
+		life.spoiled, life.traceless = true, traceless
 	}
 }
 
-func (m *machine) replaceDisk(with *memdisk.Disk) { m.drive.disk = with }
-
 func (m *machine) wipe() {
 	m.spoil(false)
-	m.replaceDisk(memdisk.New())
+	m.drive.disk = memdisk.New()
 	m.past.flips, m.past.mixed = nil, false
 }
 
@@ -137,7 +121,7 @@ func (m *machine) oldBackup() *memdisk.Disk {
 
 func (m *machine) restoreIntoEmpty() {
 	m.spoil(false)
-	m.replaceDisk(m.oldBackup().Copy())
+	m.drive.disk = m.oldBackup().Copy()
 }
 
 // restoreInPlace leaves no trace if the counter's copy in a name was lagging.
@@ -149,7 +133,7 @@ func (m *machine) restoreInPlace() {
 
 func (m *machine) rollBack() {
 	m.spoil(true)
-	m.replaceDisk(m.oldBackup().Clone())
+	m.drive.disk = m.oldBackup().Clone()
 }
 
 // flipByte damages any file, most often a large one. At the very end of the log
@@ -171,8 +155,8 @@ func (m *machine) flipByte() {
 			}
 			m.tell("byte %d of %s is flipped on %s", offset, name, m)
 			m.past.flips = append(m.past.flips, flip{name, offset, value ^ mask})
-			for id := range m.past.longest {
-				m.past.traceless[id] = true
+			for _, life := range m.past.lives {
+				life.traceless = true
 			}
 			return
 		}

@@ -64,10 +64,8 @@ type ledger struct {
 	// last is the highest position that is known to be committed.
 	last uint64
 
-	bounds []boundChange
-	// announced is the highest counter sent under each Raft ID.
-	announced map[uint64]uint64
-	leaders   map[uint64]uint64 // the run that led each term
+	bounds  []boundChange
+	leaders map[uint64]uint64 // the run that led each term
 }
 
 // config is Raft's voters from an index on.
@@ -79,7 +77,7 @@ type config struct {
 func newLedger(w *world) ledger {
 	return ledger{
 		w: w, state: &state.State{}, marks: []record.Mark{{}}, quorum: math.MaxInt,
-		at: map[uint64]*write{}, announced: map[uint64]uint64{}, leaders: map[uint64]uint64{},
+		at: map[uint64]*write{}, leaders: map[uint64]uint64{},
 	}
 }
 

@@ -36,7 +36,7 @@ type machine struct {
 
 func (w *world) addMachine() *machine {
 	m := &machine{world: w, number: len(w.machines), name: fmt.Sprintf("v%d", len(w.machines)+1)}
-	m.drive.disk, m.past = memdisk.New(), newPast()
+	m.drive.disk, m.past = memdisk.New(), past{lives: map[uint64]*life{}}
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -74,11 +74,15 @@ type process struct {
 	// said is its latest pulse, and heard the latest from each peer.
 	said  *wire.Pulse
 	heard [maxMachines]*wire.Pulse
-	// diskFailed excuses an exit.
-	diskFailed  bool
-	compared    uint64 // the position through which its log has been checked
+
+	life *life // nil until it has spoken
+	// asked is the log with which each peer last asked for its vote.
+	asked       [maxMachines]logEnd
+	followed    bool   // a leader, in spite of amnesia
 	checkedTerm uint64 // of its last vote
-	followed    bool   // a leader, since it came back with amnesia
+	compared    uint64 // the position through which its log has been checked
+	// diskFailed excuses an exit.
+	diskFailed bool
 	// unforwarded counts the attempts at each content that it accepted and may forward.
 	unforwarded map[*content]int
 }

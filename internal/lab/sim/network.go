@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/host"
@@ -108,7 +109,7 @@ func (p *process) Send(peer string, lane host.Lane, m *wire.Message) {
 	to := p.named(peer)
 	p.trace(uint64(p.number), uint64(to.number), m.Counter, uint64(m.Raft.GetType()), m.Raft.GetIndex(), m.Pulse.GetRun())
 	s, path := p.links[to.number], p.pathTo(to)
-	if !p.mayLeave(m) || s == nil || s.closed || p.now < path.cutUntil[lane] {
+	if !p.mayLeave(to, m) || s == nil || s.closed || p.now < path.cutUntil[lane] {
 		return
 	}
 	arrival := max(p.now, path.stallUntil) + p.between(p.plan.latency, p.plan.latency*5/4)
@@ -140,6 +141,9 @@ func (s *socket) receive(lane host.Lane, m *wire.Message) {
 	p.onLoop(func() {
 		if m.Pulse != nil {
 			p.heard[peer.number] = m.Pulse
+		}
+		if kind := m.Raft.GetType(); kind == raftpb.MsgVote || kind == raftpb.MsgPreVote {
+			p.asked[peer.number] = logEnd{m.Raft.GetLogTerm(), m.Raft.GetIndex()}
 		}
 		p.node.OnMessage(peer.name, lane, m)
 	})

@@ -8,13 +8,14 @@ import (
 
 // mayLeave checks what a validator says against the truth. It reports false only
 // for a message of the one case that the simulation leaves out.
-func (p *process) mayLeave(m *wire.Message) bool {
+func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 	if m.Pulse != nil {
 		p.checkPulse(m.Pulse)
 	}
-	if id := p.said.GetRaftId(); id != 0 {
-		p.ledger.announced[id] = max(p.ledger.announced[id], m.Counter)
+	if p.life == nil {
+		return true
 	}
+	defer p.notePromises(m)
 	for _, c := range p.ledger.contentsIn(m.Forward.GetRecords()) {
 		if p.unforwarded[c]--; p.unforwarded[c] < 0 {
 			p.failf("%s forwarded ID %s more often than it accepted it", p, c.id)
@@ -34,15 +35,14 @@ func (p *process) mayLeave(m *wire.Message) bool {
 		p.checkLeader(m.Raft.GetTerm())
 	default:
 	}
-	return p.past.amnesia == nil || p.checkAmnesiac(m.Raft)
+	return p.life.forgotten == nil || p.checkAmnesiac(to, m.Raft)
 }
 
 func (p *process) checkPulse(pulse *wire.Pulse) {
 	if pulse.RaftId != p.said.GetRaftId() {
-		p.checkMemory(pulse)
+		p.assume(pulse)
 	}
 	p.said = pulse
-	p.past.notePulse(pulse)
 	if mark, marks := pulse.Applied.Value(), p.ledger.marks; mark.Index < uint64(len(marks)) && mark != marks[mark.Index] {
 		p.failf("%s has applied %+v, and the log holds %+v", p, mark, marks[mark.Index])
 	}
