@@ -14,7 +14,8 @@ ten listeners. `src/wait.ts` keeps a set behind a single listener.
 As Go functions over a driver they use the lab's cluster directly, and another language needs only a driver of about
 a hundred lines. Hints, lost answers and a raised epoch come from a proxy in the test where the cluster's own would vary
 between runs. Timing is asserted only as a least wait, which a slow machine cannot fail. The pacer is a port, rule for rule,
-so a change to `client/pace` must be made twice; the suite catches only gross drift.
+so a change to `client/pace` must be made twice. The suite catches only gross drift: it failed on each of four faults
+planted in the client (doubt forgotten, hint ignored, pace ignored, epoch ignored).
 
 **Measured.** One `write` call of 50,000 entries of 160 bytes took 3.4 s and 4.1 s in two runs, against three validators
 with TLS on one busy 32-core host, under Node 20.20. That is thousands of times a gateway's share at month-end,

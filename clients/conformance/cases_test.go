@@ -16,7 +16,10 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
-// narrow has so small a bound that one request of a few hundred writes passes it.
+// burst is the most writes of a batch that a client sends before any is answered.
+const burst = 256
+
+// narrow has so small a bound that one burst passes it.
 var narrow = cluster.Options{Bound: api.Bound{MaxBacklog: 90}}
 
 var cases = []struct {
@@ -30,11 +33,13 @@ var cases = []struct {
 	{name: "invalid writes fail alone", run: invalidWrites},
 	{name: "a rotated key", run: rotatedKey},
 	{name: "a refusal pauses the gateway", cluster: narrow, run: refusals},
+	{name: "a large outbox is not sent at once", run: ramp},
 	{name: "a pace is kept", run: pacing},
 	{name: "a lost answer is retried under its ID", run: lostAnswer},
 	{name: "an earlier unknown is remembered", run: earlierUnknown},
 	{name: "writes outlast the leader", cluster: narrow, run: leaderKilled},
 	{name: "any endpoint will do", run: failover},
+	{name: "large requests spread over the validators", run: spread},
 	{name: "a tail resumes", run: tailResumes},
 	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
 	{name: "a new epoch stops the client", run: newEpoch},
@@ -126,14 +131,14 @@ func rotatedKey(f *fixture) {
 
 func refusals(f *fixture) {
 	tap := f.tap(0, edits{})
-	f.wantLog(f.open(tap.only()).write(transfers(300)...))
+	f.wantLog(f.open(tap.only()).write(transfers(burst)...))
 
 	seen := tap.seen()
 	var hintMS int64
 	for _, result := range seen[0].results {
 		hintMS = max(hintMS, result.RetryAfterMS)
 	}
-	if len(seen[0].results) != 300 || hintMS == 0 {
+	if len(seen[0].results) != burst || hintMS == 0 {
 		f.Fatalf("the first request held %d writes and got a hint of %d ms", len(seen[0].results), hintMS)
 	}
 	for _, later := range seen[1:] {
@@ -143,6 +148,14 @@ func refusals(f *fixture) {
 	}
 	if !slices.ContainsFunc(seen, func(e exchange) bool { return len(e.results) == 1 }) {
 		f.Fatal("it did not come back with a single write")
+	}
+}
+
+func ramp(f *fixture) {
+	tap := f.tap(0, edits{})
+	f.wantLog(f.open(tap.only()).write(transfers(8 * burst)...))
+	if first := tap.seen()[0]; len(first.results) > burst {
+		f.Fatalf("the first request held %d writes, want at most %d", len(first.results), burst)
 	}
 }
 
@@ -239,6 +252,20 @@ func failover(f *fixture) {
 	f.open(request{}).want(unreachable, request{Op: opRead})
 	unsent := f.open(request{}).want(uncommitted, request{Op: opTryWrite, Entries: transfers(1)})
 	f.wantResult(unsent.Entries[0], api.Refused, client.Unreachable)
+}
+
+func spread(f *fixture) {
+	s := f.open(request{})
+	for range f.cluster.Size() {
+		s.write(transfers(100)...)
+	}
+	for i := range f.cluster.Size() {
+		status, err := f.cluster.Status(f.Context(), i)
+		must(f.T, err)
+		if status.Ingress.Accepted == 0 {
+			f.Fatalf("%s took no write", status.Validator)
+		}
+	}
 }
 
 func tailResumes(f *fixture) {

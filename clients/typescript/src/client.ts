@@ -5,7 +5,7 @@ import { Endpoint, type Request } from "./endpoint.js";
 import { ApiError } from "./errors.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
-import { Ring } from "./ring.js";
+import { Ring, shuffled } from "./ring.js";
 import { advance, tail } from "./tail.js";
 import type { CallOptions } from "./wait.js";
 
@@ -60,7 +60,7 @@ export class Client {
     // A token that was read from a file ends in a newline.
     this.#token = token?.trim();
     if (/[^!-~]/.test(this.#token ?? "")) throw new TypeError("the token is not one word of ASCII");
-    const ring = new Ring(endpoints.map((url) => new Endpoint(url, tls)), timeoutMs, onFailure);
+    const ring = new Ring(shuffled(endpoints.map((url) => new Endpoint(url, tls))), timeoutMs, onFailure);
     this.#cluster = new Cluster(ring, logId === undefined ? undefined : parseUuid(logId), epoch);
   }
 

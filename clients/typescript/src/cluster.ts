@@ -5,7 +5,12 @@ import type { Endpoint } from "./endpoint.js";
 import { ApiError, EpochError, WrongLogError } from "./errors.js";
 import type { Ring } from "./ring.js";
 
+/** The size from which requests spread over the validators. */
+const BULK_WRITES = 32;
+
 export class Cluster {
+  readonly #bulk: Ring<Endpoint>[];
+  #bulkTurn = 0;
   #logId: string | undefined;
   #info: Info | undefined;
   #accepted: number; // the epoch that the caller knows of
@@ -16,8 +21,14 @@ export class Cluster {
     logId: string | undefined,
     epoch: number,
   ) {
+    this.#bulk = ring.fanOut();
     this.#logId = logId;
     this.#accepted = this.#newest = epoch;
+  }
+
+  /** Large requests take turns among the validators, so that no one of them checks all their signatures. */
+  route(writes: number): Ring<Endpoint> {
+    return writes < BULK_WRITES ? this.ring : this.#bulk[this.#bulkTurn++ % this.#bulk.length]!;
   }
 
   get epoch(): number {

@@ -48,6 +48,11 @@ export class Pacer {
     return this.#pace;
   }
 
+  /** How many writes were taken and are not yet answered. */
+  get inFlight(): number {
+    return this.#inFlight;
+  }
+
   /** Returns how many of the waiting writes may be sent now. The caller owes one answer for each. */
   take(now: number, waiting: number, random: number): number {
     const due = this.next();
@@ -86,6 +91,14 @@ export class Pacer {
   /** Says that the gateway has nothing waiting, which ends its pacing. A pause still runs to its end. */
   idle(now: number): void {
     if (now >= this.#resume) this.#phase = "free";
+  }
+
+  /** Has a free gateway with a large outbox ramp up from a window of at least n, as it would after a failure. */
+  ramp(n: number): void {
+    if (this.#phase !== "free") return;
+    this.#phase = "flowing";
+    this.#window = Math.max(this.#window, n);
+    this.#gap = 0;
   }
 
   #room(): number {

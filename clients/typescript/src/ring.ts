@@ -2,20 +2,30 @@ import { randomInt } from "node:crypto";
 import { permanent, UnreachableError } from "./errors.js";
 import { pauseAfterRound } from "./wait.js";
 
-/**
- * A set of endpoints, of which one is in use. Each client shuffles its own, so
- * that those who leave a validator spread over the rest.
- */
+/** Each client shuffles its endpoints, so that those who leave a validator spread over the rest. */
+export function shuffled<T>(items: T[]): T[] {
+  const result: T[] = [];
+  for (const item of items) result.splice(randomInt(result.length + 1), 0, item);
+  return result;
+}
+
+/** A list of endpoints, of which one is in use. */
 export class Ring<T> {
-  readonly endpoints: T[] = [];
   #turn = 0;
 
   constructor(
-    endpoints: T[],
+    readonly endpoints: T[],
     readonly timeoutMs: number,
     readonly onFailure: (error: unknown) => void,
-  ) {
-    for (const endpoint of endpoints) this.endpoints.splice(randomInt(this.endpoints.length + 1), 0, endpoint);
+  ) {}
+
+  /** Returns a ring that starts at each endpoint, and fails over by itself. */
+  fanOut(): Ring<T>[] {
+    return this.endpoints.map((_, i) => {
+      const ring = new Ring(this.endpoints, this.timeoutMs, this.onFailure);
+      ring.#turn = i;
+      return ring;
+    });
   }
 
   /** Every endpoint once, from the one in use, each with its turn. */

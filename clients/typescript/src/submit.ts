@@ -14,11 +14,12 @@ export interface Attempt {
 /** Gives writes, each as JSON text, to the first validator that can be reached. */
 export async function submit(cluster: Cluster, writes: string[], signal: AbortSignal | undefined): Promise<Attempt> {
   let attempt: Attempt = { results: [] };
-  for (const { endpoint, turn } of cluster.ring.round()) {
+  const ring = cluster.route(writes.length);
+  for (const { endpoint, turn } of ring.round()) {
     attempt = await submitTo(cluster, endpoint, writes, signal);
     if (attempt.error instanceof EpochError || signal?.aborted) break;
     const fault = attempt.results.find(blamesValidator);
-    if (fault) cluster.ring.leave(turn, attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
+    if (fault) ring.leave(turn, attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
     if (!(attempt.error instanceof UnreachableError)) break;
   }
   return attempt;

@@ -9,6 +9,9 @@ import { onAbort } from "./wait.js";
  */
 const IDLE_AFTER_MS = 250;
 
+/** How many writes of batches go at once before any is answered. */
+const BURST = 256;
+
 /** A gateway's attempts, counted by their outcome. */
 export interface Stats extends Record<Outcome, number> {
   /** The cluster's latest limit in writes a second, or zero for none. */
@@ -40,11 +43,15 @@ export class Throttle {
     return Math.max(this.#pacer.next() - performance.now(), 0);
   }
 
-  /** Returns how many of the waiting writes may go now. It never goes ahead of a call that waits. */
-  try(waiting: number): number {
+  /**
+   * Returns how many of the waiting writes may go now. It never goes ahead of a
+   * call that waits. A patient caller is one that will wait for the rest.
+   */
+  try(waiting: number, patient = false): number {
     if (this.#waiters.size > 0) return 0;
     const now = performance.now();
     if (now > this.#heldUntil + IDLE_AFTER_MS) this.#pacer.idle(now);
+    if (patient && waiting > 1 && this.#pacer.inFlight + waiting > BURST) this.#pacer.ramp(BURST);
     return this.#take(waiting);
   }
 
@@ -52,7 +59,7 @@ export class Throttle {
   wait(waiting: number, signal: AbortSignal | undefined): Promise<number> {
     return new Promise((resolve, reject) => {
       signal?.throwIfAborted();
-      const n = this.try(waiting);
+      const n = this.try(waiting, true);
       if (n > 0) return resolve(n);
 
       const forget = onAbort(signal, () => {

@@ -72,7 +72,7 @@ test("one call holds a bounded number of writes in flight", async (t) => {
   const giveUp = new AbortController();
   const { gateway, seen } = await connect(t, () => void (seen.length === 16 && giveUp.abort()));
   const all = entries(9000);
-  await assert.rejects(gateway.write(all, { signal: giveUp.signal }), WriteError);
+  await assert.rejects(gateway.tryWrite(all, { signal: giveUp.signal }), WriteError);
   assert.equal(all.filter(({ inDoubt }) => inDoubt).length, 8192);
   assert.equal(all.at(-1)?.result.reason, "paused");
   assert.equal(gateway.stats().unknown, 0, "giving up paused the gateway");
