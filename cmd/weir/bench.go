@@ -17,9 +17,6 @@ import (
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
-// fullSizeCores is how many cores a month-end needs with room to spare.
-const fullSizeCores = 32
-
 type benchFlags struct {
 	options    bench.Options
 	outputs    benchOutputs
@@ -103,8 +100,9 @@ func (f *benchFlags) prepare(command *cobra.Command, args []string) (err error) 
 		return err
 	}
 	if cores := runtime.GOMAXPROCS(0); len(args) == 0 && !flags.Changed("scale") {
-		o.Scale = min(float64(cores)/fullSizeCores, 1)
-		fmt.Fprintf(o.Progress, "Month-end in about a minute, at %.0f%% of full size to suit this machine's %d cores.\n", 100*o.Scale, cores)
+		o.Scale = o.Scenario.FitTo(cores)
+		fmt.Fprintf(o.Progress, "Month-end in about a minute, scaled to this machine's %s: %.0f%% of the full load and disk speed, on %d validators.\n",
+			cli.Count(cores, "core"), 100*o.Scale, o.Scenario.Cluster.Validators)
 	}
 	if flags.Changed("seed") {
 		o.Scenario.Seed = f.seed

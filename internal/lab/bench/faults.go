@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -107,7 +106,7 @@ func (p *faults) play(ctx context.Context, f *fault) (err error) {
 
 	f.event = &report.Event{Do: string(f.Do), Targets: p.targets(f), At: report.Seconds(p.bench.now())}
 	defer func() { f.event.Until = report.Seconds(p.bench.now()) }()
-	p.bench.say("       at %v: %s %s", f.At, f.Do, strings.Join(f.event.Targets, ","))
+	p.bench.say("       at %v: %s", f.At, f.event)
 	undo, err := p.apply(ctx, f)
 	if err != nil || undo == nil {
 		return err

@@ -133,7 +133,7 @@ func (r *run) startProxies(ctx context.Context) error {
 		}
 		upstreams = append(upstreams, v.http.Address)
 	}
-	r.say("Starting %d %s proxies.", r.scenario.Proxies, r.scenario.Proxy)
+	r.say("Starting the proxies: %s, %d of them.", r.scenario.Proxy, r.scenario.Proxies)
 	for i := range r.scenario.Proxies {
 		p, err := proxy.Start(ctx, proxy.Options{
 			Kind: proxy.Kind(r.scenario.Proxy), Binary: r.Cluster.Binary,

@@ -168,7 +168,7 @@ func (c *canvas) backdrop(top, bottom float64) {
 	}
 	for _, f := range c.report.Faults {
 		c.printf(`<path d="M%.1f %.1fV%.1f" stroke="%s" stroke-dasharray="2 3"><title>%s</title></path>`,
-			c.x(f.At), top, bottom, red, html.EscapeString(f.Do+" "+strings.Join(f.Targets, ",")))
+			c.x(f.At), top, bottom, red, html.EscapeString(f.String()))
 	}
 }
 

@@ -3,6 +3,7 @@
 package report
 
 import (
+	"strings"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -74,6 +75,8 @@ type Event struct {
 	GapMS int64  `json:"gap_ms"`
 	Error string `json:"error,omitempty"`
 }
+
+func (e Event) String() string { return strings.TrimSpace(e.Do + " " + strings.Join(e.Targets, ",")) }
 
 // Sample is the cluster's own account of one second: the highest of each count,
 // and the latest of each setting.

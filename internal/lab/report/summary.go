@@ -51,14 +51,20 @@ func (r *Report) Summary(out io.Writer) error {
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	line("")
 	for _, f := range r.Faults {
-		line("fault       %s %s at %.1f s: longest gap %d ms", f.Do, strings.Join(f.Targets, ","), f.At, f.GapMS)
+		line("fault       %s at %.1f s: longest gap %d ms", f, f.At, f.GapMS)
 	}
-	line("backlog     at most %d of %d; drained in %s; outboxes settled in %s",
-		r.BacklogMax, r.BacklogBound, show("%.2f s", r.Drain), show("%.1f s", r.Settle))
+	line("backlog     at most %d of %d; drained in %s", r.BacklogMax, r.BacklogBound, show("%.2f s", r.Drain))
+	if r.Settle != nil {
+		line("outboxes    settled in %.1f s", *r.Settle)
+	} else if left := r.Seconds[len(r.Seconds)-1].Outboxes; left > 0 {
+		line("outboxes    held %d writes when the load ended", left)
+	}
 	line("leadership  %d changes; longest gap %d ms; %d of %d voters current at the end",
 		r.LeaderChanges, r.LongestGapMS, r.CurrentVoters, r.Voters)
-	line("cost        worst validator %s and %s of diagnostics; CPU: validators %s, proxies %.0f s, generator %.0f s",
-		show("%.0f MiB", r.PeakRSSMiB), show("%d bytes", r.LogBytes), show("%.0f s", r.CPU), r.ProxyCPU, r.GeneratorCPU)
+	if r.CPU != nil {
+		line("validators  %.0f s of CPU; the worst used %s of memory and logged %s", *r.CPU, show("%.0f MiB", r.PeakRSSMiB), show("%d bytes", r.LogBytes))
+	}
+	line("the lab     %.0f s of CPU in the generator and readers, %.0f s in its proxies", r.GeneratorCPU, r.ProxyCPU)
 	line("checked     %d acknowledged writes against a log of %d; %d read back, and %d more unavailable",
 		r.Acknowledged, r.LastPosition, r.ReadBacks, r.ReadBacksUnavailable)
 	for _, note := range r.Notes {

@@ -36,6 +36,17 @@ func Parse(text []byte) (*Scenario, error) {
 // Builtin returns a month-end of about a minute, at full size.
 func Builtin() (*Scenario, error) { return Parse(builtin) }
 
+// FitTo gives a full month-end fewer processes on a small machine, since each
+// costs CPU whatever the load, and returns a scale that leaves room to spare.
+func (s *Scenario) FitTo(cores int) (scale float64) {
+	const fullSizeCores, allValidatorsCores, coresPerProxy = 40, 8, 4
+	if cores < allValidatorsCores {
+		s.Cluster.Validators = 3
+	}
+	s.Proxies = min(s.Proxies, max(cores/coresPerProxy, 1))
+	return min(float64(cores)/fullSizeCores, 1)
+}
+
 // UnmarshalYAML decodes strictly, fills in the defaults and checks the result.
 func (s *Scenario) UnmarshalYAML(node *yaml.Node) error {
 	*s = Scenario{
