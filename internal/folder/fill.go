@@ -27,7 +27,7 @@ type Source interface {
 
 // FillLog extends the log through an index, and syncs it.
 func (f *Folder) FillLog(ctx context.Context, source Source, through *wire.Mark, progress *Progress) error {
-	unsynced := 0
+	var unsynced int64
 	for last := f.Log.Last(); last.Index < through.Index; last = f.Log.Last() {
 		progress.Set("copying records", last.Position, through.Position)
 		entries, err := source.Entries(ctx, last.Index+1)
@@ -39,15 +39,24 @@ func (f *Folder) FillLog(ctx context.Context, source Source, through *wire.Mark,
 			return err
 		}
 		for _, e := range entries {
-			unsynced += len(e.Data)
+			unsynced += int64(len(e.Data))
 		}
-		if unsynced >= syncEvery {
-			if unsynced, err = 0, f.Log.Sync(); err != nil {
+		if unsynced >= min(syncEvery, f.segmentBytes) {
+			if unsynced, err = 0, f.sync(); err != nil {
 				return err
 			}
 		}
 	}
 	f.reader.Publish(f.Log.Last())
+	return f.sync()
+}
+
+// sync closes a full segment at once. The log would leave that to the next
+// append of the same run, which for a small backup never comes.
+func (f *Folder) sync() error {
+	if segments := f.Log.Segments(); segments[len(segments)-1].Bytes >= f.segmentBytes {
+		return f.Log.Rotate()
+	}
 	return f.Log.Sync()
 }
 

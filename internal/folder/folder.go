@@ -4,6 +4,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -31,11 +32,12 @@ type Folder struct {
 	// Snapshot has no Checkpoint if the folder holds no whole one.
 	Snapshot state.Snapshot
 
-	dir     disk.FS
-	found   logstore.Recovery
-	noState error // why there is no Checkpoint
-	reader  *reader.Reader
-	index   *ids.Index // nil until the index's key is known
+	dir          disk.FS
+	segmentBytes int64
+	found        logstore.Recovery
+	noState      error // why there is no Checkpoint
+	reader       *reader.Reader
+	index        *ids.Index // nil until the index's key is known
 }
 
 // Inspect opens a folder, and changes nothing in it.
@@ -51,7 +53,7 @@ func Open(dir disk.FS, segmentBytes int64) (*Folder, error) {
 type logOpener func(disk.FS, logstore.Options) (*logstore.Log, logstore.Recovery, error)
 
 func open(dir disk.FS, openLog logOpener, segmentBytes int64) (f *Folder, err error) {
-	f = &Folder{dir: dir}
+	f = &Folder{dir: dir, segmentBytes: cmp.Or(segmentBytes, logstore.DefaultSegmentBytes)}
 	if f.Label, err = ReadLabel(dir); err != nil {
 		return nil, err
 	}

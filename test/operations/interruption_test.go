@@ -1,0 +1,116 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/backup"
+	"github.com/weirlog/weir/internal/disk/memdisk"
+	"github.com/weirlog/weir/internal/folder"
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+// interrupt cuts the power at each change that a job makes to a copy of a disk.
+// Each time it checks what is left, runs the job again and checks that too. It
+// returns the disk as the job leaves it when nothing goes wrong.
+func interrupt(t *testing.T, before *memdisk.Disk, job, left, finished func(*memdisk.Disk) error) *memdisk.Disk {
+	t.Helper()
+	whole := before.Clone()
+	changes := whole.Changes()
+	if err := job(whole); err != nil {
+		t.Fatal(err)
+	}
+	changes = whole.Changes() - changes
+	whole.PowerLoss(rand.New(rand.NewPCG(1, 0)))
+	if err := finished(whole); err != nil || changes == 0 {
+		t.Fatalf("with no interruption, after %d changes: %v", changes, err)
+	}
+	for change := 1; change <= changes; change++ {
+		d := before.Clone()
+		d.CrashAt(change)
+		steps := []func(*memdisk.Disk) error{left, job, finished}
+		if job(d) == nil {
+			steps = steps[2:] // it says that it has finished, so it must have
+		}
+		d.PowerLoss(rand.New(rand.NewPCG(1, uint64(change))))
+		for i, step := range steps {
+			if err := step(d); err != nil {
+				t.Fatalf("step %d of %d, after a power loss at change %d of %d: %v", i+1, len(steps), change, changes, err)
+			}
+		}
+	}
+	t.Logf("interrupted at each of %d changes", changes)
+	return whole
+}
+
+func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	ctx, progress := t.Context(), new(folder.Progress)
+	// sound checks a folder, which must reach a position in an epoch.
+	sound := func(last, epoch uint64) func(*memdisk.Disk) error {
+		return func(d *memdisk.Disk) error {
+			verdict, err := folder.Verify(ctx, d, progress)
+			if err == nil && (verdict.ProblemCount > 0 || verdict.Last < last || verdict.Epoch < epoch) {
+				return fmt.Errorf("want position %d in epoch %d, got %+v", last, epoch, verdict)
+			}
+			return err
+		}
+	}
+	backUp := func(d *memdisk.Disk) error {
+		_, err := backup.Run(ctx, d, s.config(), backup.Options{Prune: true, SegmentBytes: 16 << 10}, progress)
+		return err
+	}
+
+	s.write(400)
+	s.trim(300, 0)
+	unusable := func(d *memdisk.Disk) error {
+		if empty, err := folder.IsEmpty(d); empty || folder.CheckServable(d) != nil {
+			return err
+		}
+		return errors.New("a validator would run on it")
+	}
+	backed := interrupt(t, memdisk.New(), backUp, unusable, sound(400, 1))
+	s.write(200)
+	s.trim(400, 0)
+	backed = interrupt(t, backed, backUp, sound(400, 1), sound(600, 1))
+
+	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1", "v2": "v2:1"}, Now: time.UnixMilli(1000)}
+	restored := interrupt(t, memdisk.New(), func(d *memdisk.Disk) error {
+		_, err := folder.Restore(ctx, backed, d, folder.RestoreOptions{Founder: founder}, progress)
+		if err != nil && folder.CheckServable(d) == nil && sound(600, 1000)(d) == nil {
+			return nil // only the last sync was cut short
+		}
+		return err
+	}, func(d *memdisk.Disk) error {
+		if unusable(d) == nil {
+			return nil
+		}
+		return sound(600, 1000)(d)
+	}, sound(600, 1000))
+
+	// The clock has not moved, and the epoch must rise all the same.
+	recovered := interrupt(t, restored, func(d *memdisk.Disk) error {
+		recovery, err := folder.PlanRecovery(ctx, d, folder.RecoveryOptions{Founder: founder}, progress)
+		if err != nil {
+			return err
+		}
+		return recovery.Carry()
+	}, func(d *memdisk.Disk) error {
+		if folder.CheckServable(d) != nil {
+			return nil
+		}
+		return sound(600, 1000)(d)
+	}, sound(600, 1001))
+
+	interrupt(t, recovered.Copy(), func(d *memdisk.Disk) error { return folder.Vouch(d, "v1") }, sound(600, 1001), func(d *memdisk.Disk) error {
+		verdict, err := folder.Verify(ctx, d, progress)
+		if verdict.Suspect != "" {
+			return errors.New(verdict.Suspect)
+		}
+		return err
+	})
+}

@@ -1,0 +1,198 @@
+package operations
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+const (
+	payloadBytes = 200
+	// recordBytes is a little more than a record takes in the log.
+	recordBytes = 310
+	batchWrites = 20
+	loadPause   = 30 * time.Millisecond
+)
+
+// ledger numbers the writes that a test makes, and keeps the position given to each.
+type ledger struct {
+	mu      sync.Mutex
+	made    uint64
+	numbers map[uint64]uint64 // by position
+	end     uint64
+}
+
+func newLedger() *ledger { return &ledger{numbers: map[uint64]uint64{}} }
+
+// entryFor makes the write with a number, the same each time.
+func entryFor(number uint64) *client.Entry {
+	e := &client.Entry{Payload: make([]byte, payloadBytes)}
+	binary.BigEndian.PutUint64(e.ID[:], number)
+	var seed [32]byte
+	copy(seed[:], e.ID[:])
+	_, _ = rand.NewChaCha8(seed).Read(e.Payload) // it never fails
+	return e
+}
+
+func (l *ledger) newEntries(count int) (entries []*client.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for range count {
+		l.made++
+		entries = append(entries, entryFor(l.made))
+	}
+	return entries
+}
+
+// enter records committed writes, and fails for a position that was given before.
+func (l *ledger) enter(entries ...*client.Entry) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		position, number := e.Result.Position, binary.BigEndian.Uint64(e.ID[:])
+		if other := l.numbers[position]; other != 0 {
+			return fmt.Errorf("writes %d and %d both got position %d", other, number, position)
+		}
+		l.numbers[position], l.end = number, max(l.end, position)
+	}
+	return nil
+}
+
+func (l *ledger) last() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end
+}
+
+// at is the write that was given a position.
+func (l *ledger) at(position uint64) *client.Entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return entryFor(l.numbers[position])
+}
+
+// through is the ledger of a log that has lost all after a position.
+func (l *ledger) through(end uint64) *ledger {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	kept := &ledger{made: l.made, numbers: map[uint64]uint64{}, end: end}
+	for position := uint64(1); position <= end; position++ {
+		kept.numbers[position] = l.numbers[position]
+	}
+	return kept
+}
+
+func (s *site) writeBatch(ctx context.Context, g *client.Gateway) error {
+	entries := s.newEntries(batchWrites)
+	if err := g.Write(ctx, entries...); err != nil {
+		return err
+	}
+	return s.enter(entries...)
+}
+
+// write commits about count new writes, in many log entries.
+func (s *site) write(count int, nodes ...int) {
+	s.t.Helper()
+	g, ctx := s.gateway(s.key, nodes...), s.context()
+	for range count / batchWrites {
+		s.must(s.writeBatch(ctx, g))
+	}
+}
+
+// load writes until stop is called, which waits for the last answers.
+func (s *site) load(nodes ...int) (stop func()) {
+	done := make(chan struct{})
+	var writers sync.WaitGroup
+	for range 2 {
+		g := s.gateway(s.key, nodes...)
+		writers.Go(func() {
+			for {
+				ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+				err := s.writeBatch(ctx, g)
+				if cancel(); err != nil && s.t.Context().Err() == nil {
+					s.t.Errorf("under load: %v", err)
+					return
+				}
+				select {
+				case <-done:
+					return
+				case <-time.After(loadPause):
+				}
+			}
+		})
+	}
+	stop = sync.OnceFunc(func() {
+		close(done)
+		writers.Wait()
+	})
+	s.t.Cleanup(stop)
+	return stop
+}
+
+// awaitWrites waits until the load has had count more writes acknowledged.
+func (s *site) awaitWrites(count uint64) {
+	s.t.Helper()
+	for goal, deadline := s.last()+count, time.Now().Add(patience); s.last() < goal; time.Sleep(10 * time.Millisecond) {
+		if s.must(s.Err()); time.Now().After(deadline) {
+			s.t.Fatalf("the load has stalled at position %d", s.last())
+		}
+	}
+}
+
+// checkLog reads all that each validator holds, which must be exactly what was
+// acknowledged. No write may be under way.
+func (s *site) checkLog(nodes ...int) {
+	s.t.Helper()
+	for _, i := range nodes {
+		c, ctx := s.client(i), s.context()
+		for from := uint64(0); from <= s.last(); {
+			page, err := c.Read(ctx, client.Query{From: from, Limit: api.MaxPageRecords})
+			if client.HasReason(err, api.Trimmed) && from != 0 {
+				from = 0 // retention overtook the reader
+				continue
+			}
+			if s.must(err); page.Last != s.last() {
+				s.t.Fatalf("%s ends at position %d, but the last acknowledged is %d", s.Name(i), page.Last, s.last())
+			}
+			for _, r := range page.Records {
+				s.checkRecord(s.t, r)
+			}
+			from = page.Next
+		}
+	}
+}
+
+func (s *site) checkRecord(t *testing.T, r api.Record) {
+	t.Helper()
+	if want := s.at(r.Position); r.ID != want.ID || r.Gateway != s.key.Gateway || !bytes.Equal(r.Payload, want.Payload) {
+		t.Fatalf("position %d holds %s of %s, but was given to %s", r.Position, r.ID, r.Gateway, want.ID)
+	}
+}
+
+// checkRetries sends the writes at positions 1 through last again. Each must get its first answer.
+func (s *site) checkRetries(last uint64, nodes ...int) {
+	s.t.Helper()
+	var entries []*client.Entry
+	for position := uint64(1); position <= last; position++ {
+		entries = append(entries, s.at(position))
+	}
+	g := s.gateway(s.key, nodes...)
+	s.must(g.Write(s.context(), entries...))
+	for i, e := range entries {
+		if e.Result.Position != uint64(i+1) || !e.Result.Duplicate {
+			s.t.Fatalf("the retry of position %d got %+v", i+1, e.Result)
+		}
+	}
+	changed := &client.Entry{ID: s.at(1).ID, Payload: []byte("another payload")}
+	if err := g.Write(s.context(), changed); changed.Result.Reason != api.Conflict || changed.Result.Position != 1 {
+		s.t.Fatalf("the first ID with another payload got %+v, %v", changed.Result, err)
+	}
+}

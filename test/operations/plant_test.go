@@ -1,0 +1,90 @@
+package operations
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/weirlog/weir/internal/disk"
+	"github.com/weirlog/weir/internal/logstore"
+	"github.com/weirlog/weir/internal/record"
+)
+
+// withEntry opens a stopped folder's log, and finds the entry that holds a position.
+func (s *site) withEntry(path string, position uint64, use func(log *logstore.Log, stored logstore.State, index uint64) error) {
+	s.t.Helper()
+	dir, err := disk.OpenDir(path)
+	s.must(err)
+	defer dir.Close()
+	log, found, err := logstore.Open(dir, logstore.Options{})
+	s.must(err)
+	index, err := log.IndexOf(position)
+	s.must(err)
+	s.must(errors.Join(use(log, found.State, index), log.Close()))
+}
+
+// damage flips a bit of the entry that holds a position, as a bad disk would.
+func (s *site) damage(path string, position uint64) {
+	s.t.Helper()
+	s.withEntry(path, position, func(log *logstore.Log, _ logstore.State, index uint64) error {
+		extent, err := log.Locate(index)
+		if err != nil {
+			return err
+		}
+		return flipBit(filepath.Join(path, extent.File), extent.Offset+extent.Bytes-1)
+	})
+}
+
+// spoilSignature changes a record's signature under a good checksum, as a bug would.
+func (s *site) spoilSignature(path string, position uint64) {
+	s.t.Helper()
+	s.withEntry(path, position, func(log *logstore.Log, stored logstore.State, index uint64) error {
+		entries, err := log.Entries(index, log.Last().Index+1, 1<<30)
+		if err != nil {
+			return err
+		}
+		batch, _ := record.BatchOf(entries[0])
+		for at, r := range batch.All() {
+			if at == position {
+				r.Signature[0] ^= 1
+			}
+		}
+		return log.Append(entries, stored)
+	})
+}
+
+// damageSealedIDs flips a bit in the oldest run of sealed IDs.
+func (s *site) damageSealedIDs(path string) {
+	s.t.Helper()
+	s.must(flipBit(s.files(path, "ids-sealed-*")[0], 100))
+}
+
+// files lists at least one file.
+func (s *site) files(path, pattern string) []string {
+	s.t.Helper()
+	names, err := filepath.Glob(filepath.Join(path, pattern))
+	if s.must(err); len(names) == 0 {
+		s.t.Fatalf("%s holds no %s", path, pattern)
+	}
+	return names
+}
+
+func (s *site) copyOf(path string) string {
+	s.t.Helper()
+	copied := filepath.Join(s.t.TempDir(), "copy")
+	s.must(os.CopyFS(copied, os.DirFS(path)))
+	return copied
+}
+
+func flipBit(path string, offset int64) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	var b [1]byte
+	if _, err = file.ReadAt(b[:], offset); err == nil {
+		b[0] ^= 1
+		_, err = file.WriteAt(b[:], offset)
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,140 @@
+package operations
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+// move replaces stopped validators' folders by copies, as a move to new disks does.
+func (s *site) move(nodes ...int) {
+	s.t.Helper()
+	for _, i := range nodes {
+		copied, err := s.CopyDisk(i)
+		s.must(err)
+		s.must(s.RestoreDisk(copied, false))
+	}
+}
+
+func TestVouchingForMovedFolders(t *testing.T) {
+	t.Parallel()
+	s, all := start(t, cluster.Options{}), upTo(3)
+	s.write(300)
+	before := s.status(0)
+	vouch := func(nodes ...int) {
+		s.must(s.Stop(s.context(), nodes...))
+		for _, i := range nodes {
+			if output := s.weir("vouch", "--config", s.ConfigPath(i), "--yes"); !strings.Contains(output, "Vouched") {
+				t.Fatal(output)
+			}
+		}
+		s.must(s.Restart(nodes...))
+		s.awaitVoters(all...)
+		s.write(300)
+		s.checkLog(all...)
+		if after := s.status(0); after.RaftID != before.RaftID || after.Epoch != before.Epoch {
+			t.Fatalf("a vouch changed %s in epoch %d to %s in epoch %d", before.RaftID, before.Epoch, after.RaftID, after.Epoch)
+		}
+	}
+
+	// An operator who knows vouches before starting.
+	s.must(s.Stop(s.context(), all...))
+	if output := s.weir("vouch", "--config", s.ConfigPath(0)); !strings.Contains(output, "nothing to vouch for") {
+		t.Fatal(output)
+	}
+	s.move(all...)
+	s.refused("--yes", "vouch", "--config", s.ConfigPath(0))
+	vouch(all...)
+
+	// One who does not finds the cluster waiting. A majority is then enough.
+	s.must(s.Stop(s.context(), all...))
+	s.move(all...)
+	s.must(s.Restart(all...))
+	for _, i := range all {
+		s.await(i, "the reason for waiting", func(status api.Status) bool { return strings.Contains(status.Waiting, "only 0 of 3 voters") })
+	}
+	vouch(0, 1)
+}
+
+func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 5})
+	s.write(1000)
+	s.trim(600, 4)
+	s.checkLog(4)
+	s.must(s.Stop(s.context(), 4))
+	s.write(100, 0, 1, 2, 3) // these will be lost
+	lost := s.at(s.last())
+	old := s.client()
+	_, err := old.Read(s.context(), client.Query{})
+	s.must(err)
+	s.must(s.Kill(0))
+	s.must(s.Wipe(1, 2, 3))
+
+	s.refused("after position 1000 will be lost", "recover", "--config", s.ConfigPath(4))
+	s.weir("recover", "--config", s.ConfigPath(4), "--yes")
+	s.ledger = s.through(1000)
+	s.must(s.Restart(4, 3))
+	s.await(4, "two voters", func(status api.Status) bool {
+		return status.Leader != "" && status.Validators[3].Voter && strings.Contains(status.Waiting, "until a majority")
+	})
+	early := s.newEntries(1)[0]
+	if err := s.gateway(s.key, 4).TryWrite(s.context(), early); early.Result.Outcome != api.Refused {
+		t.Fatalf("two of five validators answered a write with %+v, %v", early.Result, err)
+	}
+	s.checkLog(4)
+
+	s.refused("recovered by force", "serve", "--config", s.ConfigPath(0))
+	s.must(s.Wipe(0))
+	s.must(s.Restart(0, 1, 2))
+	s.awaitVoters(upTo(5)...)
+
+	_, err = old.Read(s.context(), client.Query{})
+	rise, ok := errors.AsType[*client.EpochError](err)
+	if !ok || rise.Known != 1 {
+		t.Fatalf("a client of the old epoch got %v", err)
+	}
+	old.AcceptEpoch(rise.Now)
+	if _, err := old.Lookup(s.context(), "shop", lost.ID); !client.HasReason(err, api.NotFound) {
+		t.Fatalf("the lookup of a lost write gave %v", err)
+	}
+	s.must(s.gateway(s.key).Write(s.context(), lost))
+	s.must(s.enter(lost))
+
+	// The cluster no longer depends on the validator that it grew from.
+	s.must(s.Kill(4))
+	s.write(200)
+	s.checkRetries(s.last())
+	s.checkLog(0, 1, 2, 3)
+}
+
+func TestForcedRecoveryOfADamagedFolder(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.write(1600)
+	s.weir("gateway", "weight", "shop", "2") // the checkpoint will be past the damage
+	s.checkLog(0)
+	s.must(s.Stop(s.context(), 0))
+	s.must(s.Wipe(1, 2))
+	s.damage(s.DataDir(0), 310)
+
+	s.refused("(positions 301 to 320) is damaged", "recover", "--config", s.ConfigPath(0), "--yes")
+	s.weir("recover", "--config", s.ConfigPath(0), "--yes", "--drop-from-damage", "--new-addresses")
+	s.weir("verify", s.DataDir(0))
+	lost := s.at(1000)
+	s.ledger = s.through(300)
+
+	// With v3 gone for good, the operator removes it.
+	s.must(s.Restart(0, 1))
+	s.must(s.RemoveValidator(s.context(), 2))
+	s.awaitVoters(0, 1)
+	s.must(s.gateway(s.key, 0, 1).Write(s.context(), lost))
+	s.must(s.enter(lost))
+	s.write(1000, 0, 1)
+	s.checkRetries(s.last(), 0, 1)
+	s.checkLog(0, 1)
+}

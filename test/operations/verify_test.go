@@ -1,0 +1,86 @@
+package operations
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/weirlog/weir/internal/compare"
+	"github.com/weirlog/weir/internal/folder"
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+func equalJSON(a, b any) bool {
+	textA, errA := json.Marshal(a)
+	textB, errB := json.Marshal(b)
+	return errA == nil && errB == nil && bytes.Equal(textA, textB)
+}
+
+func TestVerifyFindsWhatWasPlantedInABackup(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(1000)
+	s.trim(600, 0)
+	for range 3 { // each leaves a closed file
+		s.backUp(dir)
+		s.write(200)
+	}
+	s.backUp(dir)
+
+	forged := s.copyOf(dir)
+	s.spoilSignature(forged, 777)
+	s.refused("position 777 has a bad signature", "verify", forged)
+
+	shortened := s.copyOf(dir)
+	s.must(os.Remove(s.files(shortened, "log-segment-*")[1]))
+	s.refused("weir:", "verify", shortened)
+	s.refused("may have lost something", "backup", shortened)
+	s.refused("may have lost something", "restore", shortened, "--config", start(t, cluster.Options{Validators: 1}).wiped())
+
+	rotten := s.copyOf(dir)
+	s.damage(rotten, 810)
+	s.refused("(positions 801 to 820) fails its checksum", "verify", rotten)
+	s.damageSealedIDs(rotten)
+	s.refused("IDs of trimmed records are missing or damaged", "verify", rotten)
+	if mended := s.backUp(rotten, "--repair"); mended.Repaired != 1 {
+		t.Fatalf("the repair gave %+v", mended)
+	}
+	s.weir("verify", rotten)
+	s.restore(rotten, s.ledger)
+	s.checkRetries(s.last())
+	s.checkLog(0)
+}
+
+// wiped stops and empties the first validator, and returns its configuration.
+func (s *site) wiped() string {
+	s.t.Helper()
+	s.must(s.Wipe(0))
+	return s.ConfigPath(0)
+}
+
+func TestVerifyFindsAValidatorThatDiffers(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	stop := s.load()
+	s.awaitWrites(1500)
+	if verdict := weirJSON[compare.Verdict](s, "verify", "--cluster"); verdict.Compared < 1500 || len(verdict.Validators) != 3 {
+		t.Fatalf("under load the comparison gave %+v", verdict)
+	}
+	stop()
+	s.checkLog(2)
+
+	s.must(s.Stop(s.context(), 2))
+	if verdict := weirJSON[folder.Verdict](s, "verify", s.DataDir(2)); verdict.Signatures != s.last() || verdict.Lookups == 0 {
+		t.Fatalf("of %d records, the check gave %+v", s.last(), verdict)
+	}
+	s.refused("v3 was not compared", "verify", "--cluster", "--timeout", "1s")
+
+	s.spoilSignature(s.DataDir(2), 42)
+	s.refused("position 42 has a bad signature", "verify", s.DataDir(2))
+	s.must(s.Restart(2))
+	s.awaitVoters(0, 1, 2)
+	s.refused("position 42 differs: v1, v2 against v3", "verify", "--cluster")
+	s.weir("verify", "--cluster", "--from", "43")
+}
