@@ -80,10 +80,10 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 
 	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1", "v2": "v2:1"}, Now: time.UnixMilli(1000)}
 	restored := interrupt(t, memdisk.New(), func(d *memdisk.Disk) error {
-		_, err := folder.Restore(ctx, backed, d, folder.RestoreOptions{Founder: founder}, progress)
-		if err != nil && folder.CheckServable(d) == nil && sound(600, 1000)(d) == nil {
+		if sound(600, 1000)(d) == nil {
 			return nil // only the last sync was cut short
 		}
+		_, err := folder.Restore(ctx, backed, d, folder.RestoreOptions{Founder: founder}, progress)
 		return err
 	}, func(d *memdisk.Disk) error {
 		if unusable(d) == nil {

@@ -1,0 +1,179 @@
+package formats
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+)
+
+// What every sample holds.
+const (
+	records   = 400
+	rotatedAt = 300 // later records are signed with the second key
+	trimmed   = 200
+	readToken = "a token for the samples, and no secret"
+)
+
+var write = flag.String("write", "", "first save new samples as testdata/`NAME`, in place of any of that name")
+
+func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+
+func TestSamplesStillOpen(t *testing.T) {
+	if *write != "" {
+		writeSamples(t, filepath.Join("testdata", *write))
+	}
+	sets, err := filepath.Glob("testdata/*")
+	if err != nil || len(sets) == 0 {
+		t.Fatal("there are no samples", err)
+	}
+	for _, set := range sets {
+		t.Run(filepath.Base(set)+"/data", func(t *testing.T) {
+			c := start(t)
+			must(t, c.Wipe(0))
+			must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
+			weir(t, "verify", c.DataDir(0))
+			weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
+			check(t, c)
+		})
+		t.Run(filepath.Base(set)+"/backup", func(t *testing.T) {
+			c, backup := start(t), t.TempDir()
+			must(t, c.Wipe(0))
+			must(t, os.CopyFS(backup, os.DirFS(filepath.Join(set, "backup"))))
+			weir(t, "verify", backup)
+			weir(t, "restore", backup, "--config", c.ConfigPath(0))
+			check(t, c)
+		})
+	}
+}
+
+// check starts the validator, which must read as it did and know every ID.
+func check(t *testing.T, c *cluster.Cluster) {
+	must(t, c.Restart(0))
+	reader, ctx := connect(t, c), t.Context()
+	awaitStatus(t, reader, func(status api.Status) bool { return status.Ready })
+
+	page, err := reader.Read(ctx, client.Query{})
+	if must(t, err); len(page.Records) != records-trimmed {
+		t.Fatalf("want %d records, got %d", records-trimmed, len(page.Records))
+	}
+	for i, r := range page.Records {
+		position := trimmed + 1 + i
+		if want := entryAt(position); r.Position != uint64(position) || r.ID != want.ID ||
+			string(r.Payload) != string(want.Payload) || r.KeyVersion != keyAt(position).Version {
+			t.Fatalf("position %d holds %+v", position, r)
+		}
+	}
+	for position := 1; position <= records+1; position++ {
+		if e := commit(t, reader, position); e.Result.Duplicate != (position <= records) {
+			t.Fatalf("the write for position %d got %+v", position, e.Result)
+		}
+	}
+}
+
+func writeSamples(t *testing.T, set string) {
+	c, ctx := start(t), t.Context()
+	admin := func(command api.Command) {
+		_, err := c.Admin(ctx, command)
+		must(t, err)
+	}
+	hash := sha256.Sum256([]byte(readToken))
+	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
+	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
+	reader := connect(t, c)
+	for position := 1; position <= records; position++ {
+		if position == rotatedAt+1 {
+			admin(api.Command{RotateGateway: &api.RotateGateway{Name: "shop", PublicKey: keyAt(position).PublicKey()}})
+			replica, err := c.AddValidator(ctx, true) // so that the log holds changes of members
+			must(t, err)
+			must(t, c.WaitReady(ctx, replica))
+			must(t, c.RemoveValidator(ctx, replica))
+			awaitStatus(t, reader, func(status api.Status) bool { return len(status.Validators) == 1 })
+			must(t, c.Kill(replica))
+		}
+		commit(t, reader, position)
+	}
+	before, err := reader.Status(ctx)
+	must(t, err)
+	admin(api.Command{Trim: &api.Through{Position: trimmed}})
+	awaitStatus(t, reader, func(status api.Status) bool { return status.Storage.LogBytes < before.Storage.LogBytes*3/4 })
+
+	must(t, os.RemoveAll(set))
+	weir(t, "backup", filepath.Join(set, "backup"), "--profile", c.ProfilePath())
+	must(t, c.Stop(ctx, 0))
+	must(t, os.CopyFS(filepath.Join(set, "data"), os.DirFS(c.DataDir(0))))
+}
+
+func entryAt(position int) *client.Entry {
+	e := &client.Entry{Payload: fmt.Append(nil, "transfer ", position)}
+	binary.BigEndian.PutUint64(e.ID[:], uint64(position))
+	return e
+}
+
+func keyAt(position int) client.Key {
+	if position <= rotatedAt {
+		return client.Key{Gateway: "shop", Version: 1, Secret: [api.KeyBytes]byte{1}}
+	}
+	return client.Key{Gateway: "shop", Version: 2, Secret: [api.KeyBytes]byte{2}}
+}
+
+// commit sends the write that belongs at a position, and checks that it is there.
+func commit(t *testing.T, c *client.Client, position int) *client.Entry {
+	t.Helper()
+	g, err := c.Gateway(keyAt(position))
+	must(t, err)
+	e := entryAt(position)
+	if must(t, g.Write(t.Context(), e)); e.Result.Position != uint64(position) {
+		t.Fatalf("the write for position %d got %+v", position, e.Result)
+	}
+	return e
+}
+
+func start(t *testing.T) *cluster.Cluster {
+	return clustertest.Start(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 16 << 10, IndexSpan: 128})
+}
+
+func connect(t *testing.T, c *cluster.Cluster) *client.Client {
+	t.Helper()
+	opened, err := client.New(client.Config{Endpoints: c.URLs(), Token: readToken})
+	must(t, err)
+	t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+func awaitStatus(t *testing.T, c *client.Client, met func(api.Status) bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		status, err := c.Status(t.Context())
+		if err == nil && met(status) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting; the last answer was %+v, %v", status, err)
+		}
+	}
+}
+
+func weir(t *testing.T, args ...string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), args...).CombinedOutput(); err != nil {
+		t.Fatalf("weir %v: %v\n%s", args, err, output)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
