@@ -58,8 +58,8 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 		in.Send(s.leader.Name, host.Bulk, &wire.Message{Forward: message})
 	}
 	in.expire(now)
-	if len(s.unsent) > 0 {
-		return s.sendAt()
+	if s.expecting = s.forwarded > 0 && now.Before(s.lingerUntil()); s.expecting {
+		return s.lingerUntil()
 	}
 	return time.Time{}
 }

@@ -10,9 +10,11 @@ import (
 
 const (
 	// A batch goes at once when it is this large, or when nothing is in flight.
-	// Otherwise it gathers for linger, which keeps the leader's message rate down.
-	fullBatch = 256 << 10
-	linger    = 500 * time.Microsecond
+	// Otherwise it gathers for a small part of the commit delay, which keeps the
+	// leader's message rate down.
+	fullBatch            = 256 << 10
+	lingerPart           = 24
+	minLinger, maxLinger = 250 * time.Microsecond, 2500 * time.Microsecond
 
 	// idleRequestBytes holds api.MaxRequestWrites typical writes outside the reserve.
 	idleRequestBytes = 3 << 19
@@ -39,6 +41,10 @@ type session struct {
 	held      amount // accepted, and not sealed
 
 	idleCredit int64 // until the next batch goes
+
+	lastBatch int // bytes
+	// expecting is set while the loop will come back for the next batch unasked.
+	expecting bool
 
 	sentAt          time.Time
 	wanted, starved int64 // bytes, since the last report
@@ -95,8 +101,8 @@ func (s *session) free(ahead amount) float64 { return 1 - s.used(ahead, s.credit
 // take accepts a write, and reports whether the loop has something new to do.
 func (s *session) take(r *record.Record, accepted slot) (wake bool) {
 	if n := len(s.unsent); n == 0 || len(s.unsent[n-1].records) >= fullBatch {
-		s.unsent = append(s.unsent, batch{})
-		wake = true
+		s.unsent = append(s.unsent, batch{records: make([]byte, 0, s.lastBatch+s.lastBatch/4)})
+		wake = n > 0 || s.forwarded == 0 || !s.expecting
 	}
 	open := &s.unsent[len(s.unsent)-1]
 	open.records = r.Append(open.records)
@@ -107,13 +113,18 @@ func (s *session) take(r *record.Record, accepted slot) (wake bool) {
 	return wake
 }
 
+func (s *session) lingerUntil() time.Time {
+	delay := time.Duration(s.grant.CommitDelayMicros) * time.Microsecond
+	return s.sentAt.Add(min(max(delay/lingerPart, minLinger), maxLinger))
+}
+
 // sendAt is when the next Forward is due.
 func (s *session) sendAt() time.Time {
 	switch {
 	case len(s.unsent) > 1 || len(s.unsent) == 1 && s.forwarded == 0:
 		return s.sentAt
 	case len(s.unsent) == 1:
-		return s.sentAt.Add(linger)
+		return s.lingerUntil()
 	case s.wanted > 0 || s.held.writes > 0:
 		return s.sentAt.Add(busyReport)
 	}
@@ -136,7 +147,7 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	s.forwarded += next.count
 	s.sentAt, s.wanted, s.starved = now, 0, 0
 	if next.count > 0 {
-		s.idleCredit = 0
+		s.idleCredit, s.lastBatch = 0, len(next.records)
 	}
 	return message, next.count
 }

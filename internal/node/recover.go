@@ -14,6 +14,7 @@ import (
 	"github.com/weirlog/weir/internal/record"
 	"github.com/weirlog/weir/internal/replica"
 	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/wire"
 )
 
 const (
@@ -65,13 +66,13 @@ func (n *Node) openIndex(snapshot state.Snapshot) (*ids.Index, error) {
 	if n.options.Lab && !cluster.Lab {
 		return nil, errors.New("the configuration has a lab section, but this log was not founded as a lab")
 	}
-	stagger := 0.0
-	for i, m := range cluster.Roster.Members {
-		if m.Name == n.options.Name {
-			stagger = float64(i) / float64(len(cluster.Roster.Members))
-		}
-	}
-	return ids.Open(n.options.Disk, n.Reader.Source(), ids.Options{Key: [32]byte(cluster.IndexKey), Span: n.options.IndexSpan, Stagger: stagger})
+	return ids.Open(n.options.Disk, n.Reader.Source(), ids.Options{Key: [32]byte(cluster.IndexKey), Span: n.options.IndexSpan, Stagger: n.stagger(cluster)})
+}
+
+// stagger is this validator's place, from 0 to 1, in work that they take in turns.
+func (n *Node) stagger(cluster *wire.Cluster) float64 {
+	members := cluster.Roster.Members
+	return float64(max(slices.Index(members, cluster.Roster.Member(n.options.Name)), 0)) / float64(len(members))
 }
 
 // install adopts a snapshot that the folder holds.

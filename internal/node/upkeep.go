@@ -17,7 +17,8 @@ const (
 
 	// A checkpoint bounds the replay at start-up.
 	checkpointEvery = 256 << 20
-	checkpointQuiet = time.Second // after a command
+	// After a command each validator waits its turn, so that a majority's disks stay free.
+	checkpointQuiet, checkpointSpread = time.Second, 4 * time.Second
 
 	// In a rush the index gets small steps, and a fixed part of the log's bytes:
 	// a little more than flushing needs, or than sealing does.
@@ -149,7 +150,7 @@ func (n *Node) checkpointDue(now time.Time) bool {
 		u.changed, u.changedAt = n.State.Changed(), now
 	}
 	return u.unsavedBytes >= checkpointEvery || u.saved.Checkpoint.Index < u.wantsTrim ||
-		commanded && now.Sub(u.changedAt) >= checkpointQuiet
+		commanded && now.Sub(u.changedAt) >= checkpointQuiet+time.Duration(n.stagger(n.State.Cluster())*float64(checkpointSpread))
 }
 
 func (n *Node) checkpoint() {
