@@ -1,8 +1,10 @@
 package node
 
 import (
+	"slices"
 	"time"
 
+	"github.com/weirlog/weir/internal/peers"
 	"github.com/weirlog/weir/internal/record"
 )
 
@@ -21,7 +23,9 @@ const (
 type progress struct {
 	sampledAt time.Time
 	fronts    [currentSamples]record.Mark // the most advanced validator's, oldest first
-	links     int                         // voters in reach
+	links     int                         // steady ones, to voters
+	// bestLinkedAt is when no peer last had more.
+	bestLinkedAt time.Time
 
 	rates      map[string]*rate
 	front      rate
@@ -45,6 +49,10 @@ func (r *rate) update(position uint64, step time.Duration) {
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
 
+func (p *progress) betterLinked(peer *peers.Peer) bool {
+	return peer.Pulse.CanLead && int(peer.Pulse.Links) > p.links
+}
+
 func (p *progress) frontPosition() uint64 { return p.fronts[currentSamples-1].Position }
 
 func (n *Node) measureProgress(now time.Time) {
@@ -67,7 +75,10 @@ func (n *Node) measureProgress(now time.Time) {
 	if !p.wantsSlack {
 		p.fullRate = p.front.perSecond
 	}
-	p.links = len(n.peers.Voters(now))
+	p.links = n.peers.SteadyLinks(now)
+	if !slices.ContainsFunc(members, p.betterLinked) {
+		p.bestLinkedAt = now
+	}
 
 	// Slack is due when no current voter is to spare, and one that is behind would gain by it.
 	current, wouldGain := 0, false

@@ -11,6 +11,8 @@ const (
 	slowDisk = 500 * time.Millisecond
 	// A disk counts as the cause only if it is this many times slower than others.
 	slowerBy = 4
+	// strandedTimeouts is longer than a new link takes to count as steady.
+	strandedTimeouts = 8
 
 	sessionsDue   = 2 * time.Second
 	linksStall    = time.Second
@@ -71,6 +73,8 @@ func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) 
 	case r.sequencer != nil && r.sequencer.Stalled(now) > linksStall:
 		links := uint32(len(n.peers.Voters(now)))
 		return "it reaches too few voters", func(p *peers.Peer) bool { return p.Pulse.Links > links }
+	case now.Sub(n.progress.bestLinkedAt) > strandedTimeouts*n.peers.Timeout():
+		return "a voter that it cannot reach is left without a leader", n.progress.betterLinked
 	}
 	return "", nil
 }

@@ -152,6 +152,17 @@ func (t *Table) Voters(now time.Time) []*Peer {
 	return slices.DeleteFunc(t.Members(now), func(p *Peer) bool { return !t.Votes(p.Name, p.Pulse.RaftId) })
 }
 
+// SteadyLinks counts the reachable voters whose links work both ways: they have
+// lasted for longer than the far end would keep one that it cannot hear.
+func (t *Table) SteadyLinks(now time.Time) (links int) {
+	for _, p := range t.Voters(now) {
+		if now.Sub(p.LinkedAt) > (deadLinkTimeouts+1)*t.timeout {
+			links++
+		}
+	}
+	return links
+}
+
 // Votes reports whether id is the voter of that name.
 func (t *Table) Votes(name string, id uint64) bool {
 	return id != 0 && t.roster.Member(name).GetVoter() == id
