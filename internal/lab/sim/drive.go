@@ -65,7 +65,7 @@ func (p *process) sync(bytes int, operation func() error) error {
 			took += p.between(d.slowBy/2, d.slowBy)
 		}
 		d.busyUntil = max(d.busyUntil, p.now) + took
-		for until := d.busyUntil; p.now < until; until = d.hungUntil {
+		for until := d.busyUntil; p.now < until; until = min(d.hungUntil, p.now+pollEvery) {
 			if p.resumeAt(until, t); !t.suspend() {
 				return memdisk.ErrCrashed
 			}

@@ -98,6 +98,10 @@ var faults = []fault{
 
 func (f fault) String() string { return f.name }
 
+func faultNamed(name string) fault {
+	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+}
+
 func each(harm func(*machine, time.Duration)) func(*world, []*machine, time.Duration) {
 	return func(_ *world, victims []*machine, until time.Duration) {
 		for _, m := range victims {
@@ -148,7 +152,7 @@ func without(machines []*machine, gone ...*machine) []*machine {
 // others is all the rest, or some of them.
 func (w *world) others(victims []*machine) []*machine {
 	rest := shuffled(w.random, without(w.machines, victims...))
-	if len(rest) > 1 && w.chance(0.4) {
+	if len(rest) > 1 && !w.wholeCuts && w.chance(0.4) {
 		return rest[:1+w.random.IntN(len(rest)-1)]
 	}
 	return rest
@@ -181,16 +185,18 @@ func (w *world) storm() {
 	for _, m := range w.machines {
 		m.backUp()
 	}
-	for w.pass(w.around(w.plan.faultGap)); w.now < w.faultsEnd; w.pass(w.around(w.plan.faultGap)) {
-		pick(w.random, w.machines...).backUp()
-		f, victims := pick(w.random, w.plan.faults...), w.victims()
-		until := min(w.now+w.around(pick(w.random, 50*ms, 400*ms, 400*ms, 1500*ms)), w.faultsEnd)
-		w.tell("FAULT %s: %v until %.4f", f, victims, until.Seconds())
-		w.reach("fault: " + f.name)
-		f.inject(w, victims, until)
-		if left := w.faultsEnd - w.now; left < w.plan.faultGap {
-			w.pass(left - 1) // so that the next stage starts amid the wreckage
-			break
+	for {
+		if w.pass(min(w.around(w.plan.faultGap), w.faultsEnd-w.now)); w.now == w.faultsEnd {
+			return
 		}
+		pick(w.random, w.machines...).backUp()
+		until := min(w.now+w.around(pick(w.random, 50*ms, 400*ms, 400*ms, 1500*ms)), w.faultsEnd)
+		w.inject(pick(w.random, w.plan.faults...), w.victims(), until)
 	}
+}
+
+func (w *world) inject(f fault, victims []*machine, until time.Duration) {
+	w.tell("FAULT %s: %v until %.4f", f, victims, until.Seconds())
+	w.reach("fault: " + f.name)
+	f.inject(w, victims, until)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/disk/memdisk"
 	"github.com/weirlog/weir/internal/state"
 )
 
@@ -16,6 +17,8 @@ const (
 	patience  = 60 * time.Second
 	pollEvery = 50 * ms
 )
+
+var lastingFaults = []string{"partition", "mute", "deaf", "bulk lane cut", "pause", "kill", "power loss", "slow disk", "hung disk", "full disk"}
 
 // await lets time pass until nothing is in the way of a goal.
 func (w *world) await(goal string, obstacle func() string) {
@@ -65,28 +68,22 @@ func (w *world) notReady(machines []*machine) string {
 	})
 }
 
-// healMajority mends a bare majority, and takes the rest away.
+// healMajority mends a bare majority, and leaves each of the rest with a fault
+// that does not end.
 func (w *world) healMajority() {
 	var healthy, spare []*machine
 	ids, knownThrough := map[*machine]uint64{}, w.ledger.applied().Index
-	for _, m := range shuffled(w.random, w.machines) {
+	// One that is on its way out never takes over, so it is the last choice.
+	staying := w.staying(shuffled(w.random, w.machines))
+	for _, m := range append(staying, without(w.machines, staying...)...) {
 		m.drive.fuse = 0
 		if id, commit := m.identity(); id != 0 {
 			spare, ids[m], knownThrough = append(spare, m), id, min(knownThrough, commit)
 		}
-		switch p := m.process; {
-		case w.chance(0.5):
-			w.separate([]*machine{m}, never)
-		case p != nil && w.chance(0.5):
-			p.pausedUntil = never
-		default:
-			m.kill()
-			m.downUntil = never
-		}
 	}
 	// While the members change, a majority means one of each configuration that a
 	// validator may still be in.
-	widen := func() {
+	widen := func() (grew bool) {
 		configs := w.ledger.configs
 		for len(configs) > 1 && configs[1].index <= knownThrough {
 			configs = configs[1:]
@@ -96,16 +93,24 @@ func (w *world) healMajority() {
 				outside := func(m *machine) bool { return !slices.Contains(voters, ids[m]) }
 				lacking := len(voters)/2 + 1 - len(slices.DeleteFunc(slices.Clone(healthy), outside))
 				fit := slices.DeleteFunc(without(spare, healthy...), outside)
-				if fit = fit[:min(max(lacking, 0), len(fit))]; len(fit) > 0 {
-					healthy = append(healthy, fit...)
-					w.mend(healthy)
-				}
+				fit = fit[:min(max(lacking, 0), len(fit))]
+				healthy, grew = append(healthy, fit...), grew || len(fit) > 0
 			}
 		}
+		return grew
+	}
+	widen()
+	w.mend(healthy)
+	for _, m := range without(w.machines, healthy...) {
+		w.inject(faultNamed(pick(w.random, lastingFaults...)), []*machine{m}, never)
+		// With two that are cut off in part, another majority could be as healthy as this.
+		w.wholeCuts = true
 	}
 	w.awaitService(func() []*machine {
-		widen()
-		return slices.DeleteFunc(slices.Clone(healthy), func(m *machine) bool { return w.operator.removing[m.number] })
+		if widen() {
+			w.mend(healthy)
+		}
+		return w.staying(healthy)
 	})
 }
 
@@ -114,7 +119,8 @@ func (w *world) mend(group []*machine) {
 	w.tell("HEAL %v", group)
 	w.onPaths(group, group, func(p *path) { *p = path{} })
 	for _, m := range group {
-		m.downUntil = 0
+		m.downUntil, m.drive.hungUntil, m.drive.slowUntil = 0, 0, 0
+		m.drive.disk.SetCapacity(memdisk.Unlimited)
 		m.start()
 		if p := m.process; p != nil {
 			p.pause(w.now)

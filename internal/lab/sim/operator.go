@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -24,6 +25,11 @@ func (w *world) found() {
 	w.dial()
 	for _, m := range w.machines {
 		m.keepDown(w.between(0, 50*ms))
+	}
+	for range w.plan.foundingFaults {
+		w.after(w.around(200*ms), func() {
+			w.inject(faultNamed(pick(w.random, "kill", "power loss", "partition")), w.victims(), w.now+w.around(100*ms))
+		})
 	}
 	founded := false
 	w.await("the log is founded", func() string {
@@ -48,6 +54,11 @@ func (o *operator) busy() string {
 		return fmt.Sprintf("%d commands are unanswered", o.unfinished)
 	}
 	return ""
+}
+
+// staying leaves out the machines that the operator is removing.
+func (w *world) staying(machines []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return w.operator.removing[m.number] })
 }
 
 // anyRunning returns a process, or nil if the machine drawn is down.
@@ -136,7 +147,7 @@ func (w *world) addValidator() {
 
 // removeValidator leaves the machine running, as a forgetful operator would.
 func (w *world) removeValidator(m *machine) {
-	if w.ledger.roster().Member(m.name) != nil && w.canSpare(m) {
+	if w.operator.unfinished == 0 && w.ledger.roster().Member(m.name) != nil && w.canSpare(m) {
 		w.operator.adding[m.number], w.operator.removing[m.number] = false, true
 		w.insist(&api.Command{RemoveValidator: &api.Named{Name: m.name}})
 	}

@@ -30,23 +30,25 @@ type plan struct {
 	payloadBytes int
 	requestGap   time.Duration // the mean, in a rush
 
-	storm    time.Duration
-	faultGap time.Duration
+	foundingFaults int
+	storm          time.Duration
+	faultGap       time.Duration
 	// faults is a random part of all the kinds, so that some runs go deep in a few.
 	faults []fault
 }
 
 func drawPlan(random *rand.Rand) plan {
 	p := plan{
-		validators:   pick(random, 3, 3, 3, 5, 5, 9),
-		segmentBytes: pick[int64](random, 2<<10, 8<<10, 8<<10, 32<<10, 1<<20),
-		indexSpan:    pick(random, 32, 128, 1024),
-		latency:      pick(random, ms/10, ms, 5*ms, 40*ms),
-		grain:        pick(random, ms/10, ms, 3*ms),
-		encode:       random.IntN(8) == 0,
-		syncDelay:    pick(random, ms, 4*ms, 10*ms, 30*ms),
-		payloadBytes: pick(random, 16, 16, 200, 2000),
-		faultGap:     pick(random, 150*ms, 300*ms, 700*ms),
+		validators:     pick(random, 3, 3, 3, 5, 5, 9),
+		segmentBytes:   pick[int64](random, 2<<10, 8<<10, 8<<10, 32<<10, 1<<20),
+		indexSpan:      pick(random, 32, 128, 1024),
+		latency:        pick(random, ms/10, ms, 5*ms, 40*ms),
+		grain:          pick(random, ms/10, ms, 3*ms),
+		encode:         random.IntN(8) == 0,
+		syncDelay:      pick(random, ms, 4*ms, 10*ms, 30*ms),
+		payloadBytes:   pick(random, 16, 16, 200, 2000),
+		foundingFaults: pick(random, 0, 0, 0, 3),
+		faultGap:       pick(random, 150*ms, 300*ms, 700*ms),
 	}
 	p.storm = 36 * time.Second / time.Duration(p.validators)
 	p.requestGap = pick(random, 2*ms, 5*ms) * time.Duration(p.validators)

@@ -52,6 +52,8 @@ type world struct {
 	operator operator
 	// faultsEnd is when every fault of the storm is over.
 	faultsEnd time.Duration
+	// wholeCuts makes a cut take all of its victim's paths.
+	wholeCuts bool
 
 	report Report
 }

@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/ingress"
+	"github.com/weirlog/weir/internal/record"
+)
+
+// schedule plays a script that random seeds rarely reach, on a quiet cluster and
+// under all the usual checks. The cluster must then heal.
+func schedule(t *testing.T, validators int, script func(w *world, leader *machine, followers []*machine)) {
+	t.Helper()
+	for seed := range uint64(3) {
+		w := newWorld(newRandom(seed), plan{
+			validators: validators, segmentBytes: 2 << 10, indexSpan: 32,
+			bound:   api.Bound{MaxBacklog: int64(4 * validators), MaxBacklogBytes: int64(validators * record.MaxBytes)},
+			latency: ms, grain: ms / 10, syncDelay: 4 * ms, bytesPerSecond: 1 << 20, payloadBytes: 50, requestGap: 10 * ms,
+		}, storyWriter())
+		_, err := w.play(func() {
+			w.found()
+			w.write(w.leader(), 3)
+			w.pass(2 * time.Second)
+			script(w, w.leader(), without(w.machines, w.leader()))
+			w.healAll()
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// write commits new writes through a validator, one after another.
+func (w *world) write(through *machine, count int) {
+	for range count {
+		c := w.newWrite(w.load.gateways[0])
+		w.await("a write commits", func() string {
+			if c.position != 0 {
+				return ""
+			}
+			w.submit(through.process, c.attempt())
+			return "it has not"
+		})
+	}
+}
+
+func (w *world) expectNoElection(during time.Duration) {
+	before := len(w.ledger.leaders)
+	if w.pass(during); len(w.ledger.leaders) != before {
+		w.failf("a leader was elected")
+	}
+}
+
+// Raft sends requests for votes before the candidate's own term is on disk. If
+// they left, a candidate could win, lose power, and win the same term again.
+func TestATermIsNotWonTwice(t *testing.T) {
+	schedule(t, 5, func(w *world, _ *machine, followers []*machine) {
+		candidate := followers[0]
+		voters := without(w.machines, candidate)
+		w.cut(voters, voters, never, host.Control, host.Bulk)
+		candidate.drive.hungUntil = never
+		w.expectNoElection(3 * time.Second)
+
+		candidate.cutPower()
+		candidate.drive.hungUntil = 0
+		candidate.start()
+		w.write(candidate, 1)
+	})
+}
+
+func TestTimeoutsFreeNoCredit(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, _ []*machine) {
+		until := w.now + 3*ingress.WriteTimeout
+		w.inject(faultNamed("hung disk"), w.machines, until)
+		w.startLoad(until)
+		w.pass(until - w.now)
+		if w.report.Reached[string(api.TimedOut)] == 0 {
+			w.failf("no write timed out")
+		}
+	})
+}
+
+func TestAWokenLeaderServesNoStaleRead(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		leader.process.pausedUntil = never
+		w.separate([]*machine{leader}, never)
+		w.write(followers[0], 1)
+		answered := false
+		w.readLatest(leader.process, func(bool) { answered = true })
+		leader.process.pause(w.now)
+		if w.pass(2 * readWait); !answered {
+			w.failf("the read was neither served nor refused")
+		}
+	})
+}
+
+// Five of nine hold a write. One of them forgets it, and can reach only the other four.
+func TestAForgetfulVoterMakesNoMajority(t *testing.T) {
+	for name, forget := range map[string]func(*machine){
+		"wiped":                         (*machine).wipe,
+		"restored into an empty folder": (*machine).restoreIntoEmpty,
+		"restored over the old files":   (*machine).restoreInPlace,
+	} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, 9, func(w *world, leader *machine, followers []*machine) {
+				missed, forgetful := followers[:4], followers[4]
+				forgetful.backUp()
+				w.separate(missed, never)
+				w.write(leader, 3)
+				forget(forgetful)
+
+				side := append(slices.Clone(missed), forgetful)
+				w.separate(side, never)
+				w.mend(side)
+				for _, m := range side {
+					w.after(3*time.Second, func() { w.readLatest(m.process, func(bool) {}) })
+				}
+				w.expectNoElection(6 * time.Second)
+			})
+		})
+	}
+}
+
+// No note shows this rollback, so only the wait for the best log saves the write.
+func TestARolledBackVoterWaitsForTheBestLog(t *testing.T) {
+	schedule(t, 3, func(w *world, holder *machine, followers []*machine) {
+		forgetful, missed := followers[0], followers[1]
+		w.separate([]*machine{missed}, never)
+		forgetful.backUp()
+		w.write(holder, 1)
+		w.blackOut(w.now)
+		forgetful.rollBack()
+
+		holder.drive.hungUntil = w.now + 2*time.Second
+		w.mend([]*machine{forgetful, missed})
+		w.write(forgetful, 1)
+		if reached := w.report.Reached; reached["rollback with no local trace"] != 1 || reached[leftOut] != 0 {
+			w.failf("the schedule missed its mark: %v", reached)
+		}
+	})
+}
+
+func TestFourOfNineAreWipedAtOnce(t *testing.T) {
+	schedule(t, 9, func(w *world, leader *machine, followers []*machine) {
+		for _, m := range append(followers[:3], leader) {
+			m.wipe()
+		}
+	})
+}
+
+func TestAFollowerUnheardThroughATrimCatchesUp(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.insist(&api.Command{SetRetention: &api.Retention{MaxBytes: 1}})
+		w.await("the retention is set", w.operator.busy)
+		unheard := followers[0]
+		w.cut([]*machine{unheard}, w.machines, never, host.Control, host.Bulk)
+		w.startLoad(w.now + time.Second)
+		w.pass(3 * time.Second)
+		w.write(leader, 1)
+	})
+}
+
+func TestALearnerIsDroppedWhenItsVoterReturns(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
+		m := followers[0]
+		own := m.drive.disk
+		m.wipe()
+		m.start()
+		for w.ledger.roster().Member(m.name).Learner == 0 {
+			w.pass(ms)
+		}
+		m.kill()
+		m.drive.disk = own
+	})
+}
+
+func TestAVoterCutOffFromTheLeaderAloneIsServed(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		w.cut([]*machine{leader}, followers[:1], never, host.Bulk)
+		w.pass(2 * time.Second)
+		w.write(followers[0], 1)
+		w.expectNoElection(10 * time.Second)
+	})
+}
+
+func TestServiceReturnsWithTheSpace(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+		w.write(leader, 100)
+		for _, m := range w.machines {
+			m.drive.disk.SetCapacity(m.drive.disk.Used() + spareBytes + w.plan.bound.MaxBacklogBytes - 2000)
+		}
+		w.pass(time.Second)
+		w.startLoad(w.now + time.Second)
+		last := w.ledger.last
+		if w.pass(time.Second); w.report.Reached[string(api.NoSpace)] == 0 || w.ledger.last != last {
+			w.failf("writes were not refused for lack of space")
+		}
+		w.insist(&api.Command{SetRetention: &api.Retention{MaxBytes: 1}})
+		w.write(leader, 1)
+	})
+}
