@@ -33,7 +33,9 @@ type Gate struct {
 	step    uint32   // of recentStep
 	buckets []bucket // by gateway number
 
-	lastReturn time.Time
+	// The queue of gateways that were told to come back for credit.
+	lastReturn, queuedAt time.Time
+	lastInQueue          uint32
 }
 
 type bucket struct {
@@ -152,9 +154,11 @@ func (g *Gate) Wait(gateway uint32) time.Duration {
 // spaced at the rate that the ingress's share can take.
 func (g *Gate) WaitForCredit(now time.Time, gateway uint32, bytes int, share float64) time.Duration {
 	spacing := time.Duration(float64(g.horizon) * min(float64(bytes)/max(share, 1), 1))
-	queue := min(max(g.lastReturn.Sub(now), 0)+spacing, longestQueue)
-	g.lastReturn = now.Add(queue)
-	return max(g.Wait(gateway), queue)
+	if gateway != g.lastInQueue || !now.Equal(g.queuedAt) { // a gateway returns with one write, however many were refused
+		g.lastReturn = now.Add(min(max(g.lastReturn.Sub(now), 0)+spacing, longestQueue))
+		g.lastInQueue, g.queuedAt = gateway, now
+	}
+	return max(g.Wait(gateway), g.lastReturn.Sub(now))
 }
 
 // Jitter spreads a fixed wait over half to one and a half times its length.

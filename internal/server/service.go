@@ -148,6 +148,9 @@ func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Co
 	if err := state.Validate(command); err != nil {
 		return nil, err
 	}
+	if err := state.CheckKeys(command, v.Info().Signatures); err != nil {
+		return nil, err
+	}
 	if command.Trim == nil {
 		return state.Encode(command)
 	}
