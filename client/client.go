@@ -65,7 +65,7 @@ type Client struct {
 	timeout time.Duration
 	pinned  api.LogID
 
-	// Large requests take turns among the validators, since one alone checks
+	// Full requests take turns among the validators, since one alone checks
 	// signatures more slowly than the cluster commits.
 	bulk     []*ring[Transport]
 	bulkTurn atomic.Uint64

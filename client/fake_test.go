@@ -17,6 +17,8 @@ var testLog = api.LogID{1}
 type fake struct {
 	client.Transport // the calls that a test does not expect
 
+	delay time.Duration // before it answers a write
+
 	mu       sync.Mutex
 	log      api.LogID
 	epoch    uint64
@@ -56,6 +58,7 @@ func (f *fake) Info(context.Context) (api.Info, error) {
 }
 
 func (f *fake) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	time.Sleep(f.delay)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, w := range writes {

@@ -13,17 +13,16 @@ import (
 )
 
 // What one call may have in flight, and one request may hold. A request stays
-// under the 1 MiB that proxies commonly allow.
+// under the 1 MiB that proxies commonly allow, and is small beside a validator's
+// credit, which a larger one would overrun in a lump.
 const (
 	maxRequestsInFlight = 256
 	maxWritesInFlight   = 8192
 	maxBytesInFlight    = 16 << 20
-	maxRequestWrites    = 512
+	maxRequestWrites    = 64
 	maxRequestBytes     = 1_000_000
 	// envelopeBytes is the most JSON around one payload.
 	envelopeBytes = 300
-	// bulkWrites is the size from which requests spread over the validators.
-	bulkWrites = 32
 )
 
 // outgoing is an entry within one call, which signs it only once.
@@ -147,7 +146,7 @@ func allSettled(group []outgoing) bool {
 // returns one result for each; the error is an *EpochError.
 func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.Result, err error) {
 	route := c.data
-	if len(writes) >= bulkWrites {
+	if len(writes) == maxRequestWrites {
 		route = c.bulk[c.bulkTurn.Add(1)%uint64(len(c.bulk))]
 	}
 	first := route.turn.Load()
@@ -175,7 +174,7 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 		if why := validatorFault(results); why != nil && ctx.Err() == nil {
 			route.leave(first+i, why)
 		}
-		if !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
+		if results[0].Reason != Unreachable {
 			break
 		}
 	}

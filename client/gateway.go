@@ -82,7 +82,7 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 			err = context.Cause(ctx)
 		} else if flight.full() {
 			err = flight.land()
-		} else if n := g.throttle.try(fitRequest(fresh)); n > 0 {
+		} else if n := g.throttle.try(fitRequest(fresh), false); n > 0 {
 			flight.launch(ctx, fresh[:n])
 			fresh = fresh[n:]
 		} else {

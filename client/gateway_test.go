@@ -210,8 +210,27 @@ func TestItLeavesAValidatorThatFailsButNotOneThatIsFull(t *testing.T) {
 	}
 }
 
-func TestOnlyLargeRequestsSpreadOverTheValidators(t *testing.T) {
-	for size, wantUsed := range map[int]int{1: 1, 100: 2} {
+func TestALargeOutboxIsNotSentAllAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		validator := newFake()
+		validator.delay = 10 * time.Millisecond
+		_, gateway := connect(t, client.Config{}, validator)
+		if err := gateway.Write(t.Context(), entries(3000)...); err != nil {
+			t.Fatal(err)
+		}
+		perRoundTrip := map[time.Time]int{}
+		for _, a := range validator.attempts {
+			perRoundTrip[a.at]++
+		}
+		first := validator.attempts[0].at
+		if n, later := perRoundTrip[first], perRoundTrip[first.Add(5*validator.delay)]; n != 256 || later <= n || later > 2*n {
+			t.Errorf("it sent %d writes at first, and %d five round trips later", n, later)
+		}
+	})
+}
+
+func TestOnlyFullRequestsSpreadOverTheValidators(t *testing.T) {
+	for size, wantUsed := range map[int]int{1: 1, 128: 2} {
 		a, b := newFake(), newFake()
 		_, gateway := connect(t, client.Config{}, a, b)
 		err := errors.Join(gateway.Write(t.Context(), entries(size)...), gateway.Write(t.Context(), entries(size)...))

@@ -85,7 +85,10 @@ func TestASlowReaderIsNotTakenForASilentValidator(t *testing.T) {
 			return serve(ctx, from, deliver)
 		}
 		c, _ := connect(t, client.Config{}, validator)
-		for record := range c.Tail(t.Context(), 1) {
+		for record, err := range c.Tail(t.Context(), 1) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			if time.Sleep(time.Hour); record.Position == 3 {
 				break
 			}

@@ -15,6 +15,10 @@ import (
 // and a caller that sends one write after another has none waiting in between.
 const idleAfter = 250 * time.Millisecond
 
+// burst is how many writes of batches go at once before any is answered. Every
+// write that a full cluster refuses lengthens the pause that it asks for.
+const burst = 256
+
 // Stats counts a gateway's attempts by their outcome.
 type Stats struct {
 	Committed, Refused, Unknown, Invalid uint64
@@ -42,8 +46,8 @@ func newThrottle() *throttle {
 }
 
 // try returns how many of the waiting writes may go now. It never goes ahead of
-// a caller that waits.
-func (t *throttle) try(waiting int) int {
+// a caller that waits. A patient caller is one that will wait for the rest.
+func (t *throttle) try(waiting int, patient bool) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Since(t.origin)
@@ -52,6 +56,9 @@ func (t *throttle) try(waiting int) int {
 	}
 	if now > t.heldUntil+idleAfter {
 		t.pacer.Idle(now)
+	}
+	if patient && waiting > 1 && t.pacer.InFlight()+waiting > burst {
+		t.pacer.Ramp(burst)
 	}
 	return t.take(now, waiting)
 }
@@ -69,7 +76,7 @@ func (t *throttle) wait(ctx context.Context, waiting int) (int, error) {
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
-	if n := t.try(waiting); n > 0 {
+	if n := t.try(waiting, true); n > 0 {
 		return n, nil
 	}
 	t.addWaiters(1)

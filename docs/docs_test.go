@@ -103,7 +103,7 @@ func newTerminal(t *testing.T) *terminal {
 func (term *terminal) command(name string, args ...string) *exec.Cmd {
 	cmd := exec.Command(name, args...)
 	cmd.Dir = term.dir
-	cmd.Env = []string{"HOME=" + term.dir, "PATH=" + filepath.Dir(term.weir) + ":" + os.Getenv("PATH")}
+	cmd.Env = []string{"HOME=" + term.dir, "GORACE=atexit_sleep_ms=0", "PATH=" + filepath.Dir(term.weir) + ":" + os.Getenv("PATH")}
 	return cmd
 }
 

@@ -28,8 +28,10 @@ const (
 
 	// The window doubles with each round trip up to steepUntil, and then grows
 	// by gentleGrowth of itself, so that it overshoots the cluster by little.
-	steepUntil   = 64
-	gentleGrowth = 0.125
+	// A setback leaves keptOnSetback of it.
+	steepUntil    = 64
+	gentleGrowth  = 1.0 / 16
+	keptOnSetback = 0.75
 
 	// Hints are held to these, so that a wrong one cannot stop a gateway for good.
 	longestPause = time.Minute
@@ -134,6 +136,14 @@ func (p *Pacer) Idle(now time.Duration) {
 	}
 }
 
+// Ramp has a free gateway ramp up from a window of at least n writes, as it would
+// after a failure. It is for one that starts with a large outbox.
+func (p *Pacer) Ramp(n int) {
+	if p.phase == free {
+		p.phase, p.window, p.gap = flowing, max(p.window, float32(n)), 0
+	}
+}
+
 // Paced reports whether a failure still governs when the gateway sends.
 func (p *Pacer) Paced() bool { return p.phase != free }
 
@@ -175,7 +185,7 @@ func (p *Pacer) pause(now time.Duration, hintMS int64, random float64) {
 		if p.phase != probing {
 			p.window = float32(p.inFlight)
 		}
-		p.window = max(p.window/2, 1)
+		p.window = max(p.window*keptOnSetback, 1)
 		p.phase = paused
 	}
 	wait := time.Duration(min(hintMS, longestPause.Milliseconds())) * time.Millisecond

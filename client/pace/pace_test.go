@@ -94,7 +94,7 @@ func TestANewPaceChangesTheWaitUnderWay(t *testing.T) {
 func TestWithoutAPaceAnOutboxRampsUp(t *testing.T) {
 	p := refused(10, 0)
 	previous := 0
-	for round := range 40 {
+	for round := range 60 {
 		now := time.Duration(round+1) * 10 * ms
 		n := p.Take(now, outbox, 0.5)
 		if n <= previous || n > max(2*previous, 1) {
@@ -107,11 +107,11 @@ func TestWithoutAPaceAnOutboxRampsUp(t *testing.T) {
 		previous = n
 	}
 	if previous < 1000 {
-		t.Errorf("after 40 round trips only %d are in flight", previous)
+		t.Errorf("after 60 round trips only %d are in flight", previous)
 	}
 }
 
-func TestARampResumesFromHalfOfWhatWasInFlight(t *testing.T) {
+func TestARampResumesFromPartOfWhatWasInFlight(t *testing.T) {
 	var p Pacer
 	for range p.Take(0, 1000, 0.5) {
 		p.Answer(0, refusal(10, 0), 0.5)
@@ -119,7 +119,18 @@ func TestARampResumesFromHalfOfWhatWasInFlight(t *testing.T) {
 	wantTake(t, &p, 10*ms, 1)
 	wantTake(t, &p, 10*ms, 0)
 	p.Answer(15*ms, commit(0), 0.5)
-	wantTake(t, &p, 15*ms, 500)
+	wantTake(t, &p, 15*ms, 750)
+}
+
+func TestAnOutboxCanRampUpFromTheStart(t *testing.T) {
+	var p Pacer
+	p.Ramp(160)
+	wantTake(t, &p, 0, 160)
+	wantTake(t, &p, 0, 0)
+	for range 32 {
+		p.Answer(ms, commit(0), 0.5)
+	}
+	wantTake(t, &p, ms, 34)
 }
 
 func TestALostProbeDoesNotStopTheGateway(t *testing.T) {

@@ -72,6 +72,15 @@ func (a *admin) overview(cmd *cobra.Command) (*cli.Overview, error) {
 	return cli.GatherOverview(cmd.Context(), cfg)
 }
 
+// settings is overview for commands that mean nothing without a log.
+func (a *admin) settings(cmd *cobra.Command) (*cli.Overview, error) {
+	overview, err := a.overview(cmd)
+	if err == nil && overview.LogID == (api.LogID{}) {
+		return nil, api.Errorf(api.CatchingUp, "no validator that answered has a log; a new cluster needs `weir found`")
+	}
+	return overview, err
+}
+
 // newParent returns a command that only holds others.
 func newParent(use, short string, children ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{

@@ -29,7 +29,7 @@ do not name stays as it is, and 0 removes one. IDs are remembered after any trim
   weir retention --max-bytes 0 --max-age 0`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			overview, err := a.overview(cmd)
+			overview, err := a.settings(cmd)
 			if err != nil {
 				return err
 			}

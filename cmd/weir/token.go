@@ -52,7 +52,7 @@ func newTokenListCommand() *cobra.Command {
 		Example: `  weir token list`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			overview, err := a.overview(cmd)
+			overview, err := a.settings(cmd)
 			if err != nil {
 				return err
 			}

@@ -68,6 +68,7 @@ func TestFoundingASecuredCluster(t *testing.T) {
 	serve("oak")
 	serve("ash")
 	u.eventually("NOT FOUNDED", "status")
+	u.fails(cli.ExitTryLater, "weir found", "bound")
 	u.fails(cli.ExitTryLater, "stopped waiting", "found", "--wait", "1s")
 
 	serve("elm")

@@ -27,7 +27,7 @@ type user struct {
 
 func newUser(t *testing.T) *user {
 	dir := t.TempDir()
-	return &user{t: t, dir: dir, env: []string{"HOME=" + dir}}
+	return &user{t: t, dir: dir, env: []string{"HOME=" + dir, "GORACE=atexit_sleep_ms=0"}}
 }
 
 // newOperator is a user with a running cluster and the key of a gateway, "shop".
@@ -53,13 +53,12 @@ func (u *user) command(args ...string) *exec.Cmd {
 }
 
 // start runs a command in the background, until the test ends at the latest.
-func (u *user) start(cmd *exec.Cmd) *exec.Cmd {
+func (u *user) start(cmd *exec.Cmd) {
 	u.t.Helper()
 	if err := cmd.Start(); err != nil {
 		u.t.Fatal(err)
 	}
 	u.t.Cleanup(func() { _ = cmd.Wait() })
-	return cmd
 }
 
 // expect runs a command with a pipe for its input, and checks its exit code.

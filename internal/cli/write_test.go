@@ -20,10 +20,10 @@ import (
 const someID = "019a3f5e-7c20-7000-8000-000000000001"
 
 // repeating returns n lines, each of which stands there twice.
-func repeating(prefix string, n int) string {
+func repeating(n int) string {
 	var text strings.Builder
 	for i := range n {
-		fmt.Fprintln(&text, prefix, i/2)
+		fmt.Fprintln(&text, "transfer", i/2)
 	}
 	return text.String()
 }
@@ -65,7 +65,7 @@ func (u *user) interrupt(signal os.Signal, input string, args ...string) (code i
 
 func TestAnInterruptedFileIsFinishedByRunningItAgain(t *testing.T) {
 	u := newOperator(t, cluster.Options{})
-	text := repeating("transfer", 12_000)
+	text := repeating(12_000)
 	file := u.save("transfers.txt", text)
 	u.interrupt(syscall.SIGKILL, "", "--file", file)
 	if code := u.interrupt(syscall.SIGINT, "", "--file", file); code != cli.ExitInterrupted {
@@ -85,8 +85,8 @@ func TestAnInterruptedFileIsFinishedByRunningItAgain(t *testing.T) {
 
 func TestAnInterruptedPipeIsFinishedByRunningItAgain(t *testing.T) {
 	u := newOperator(t, cluster.Options{})
-	text := repeating("transfer", 1000)
-	u.interrupt(syscall.SIGKILL, repeating("transfer", 600))
+	text := repeating(1000)
+	u.interrupt(syscall.SIGKILL, repeating(600))
 	u.expect(0, text, "write")
 	u.wantLogToHold(text)
 
@@ -113,7 +113,7 @@ func TestARunStillGoingIsNotTakenForAnInterruptedOne(t *testing.T) {
 func TestAWriteOutlastsItsLeaderAndASmallBound(t *testing.T) {
 	for _, flags := range [][]string{nil, {"--grpc"}} {
 		u := newOperator(t, cluster.Options{GRPC: true, Bound: api.Bound{MaxBacklog: 900}})
-		text := repeating("transfer", 6000)
+		text := repeating(6000)
 		cmd := u.command(append([]string{"write", "--json", "--file", u.save("transfers.txt", text)}, flags...)...)
 		stdout, _ := cmd.StdoutPipe()
 		cmd.Stderr = t.Output()

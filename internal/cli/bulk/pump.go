@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/cli"
@@ -206,7 +208,7 @@ func (j *Job) describe(committed int, elapsed time.Duration) string {
 	text += fmt.Sprintf(" committed, %s a second", cli.Number(float64(committed)/elapsed.Seconds()))
 	stats := j.Gateway.Stats()
 	if stats.Pace > 0 {
-		text += fmt.Sprintf("; paced at %.4g", stats.Pace)
+		text += "; paced at " + humanize.CommafWithDigits(stats.Pace, 1)
 	}
 	if setbacks := stats.Refused + stats.Unknown; setbacks > 0 {
 		text += fmt.Sprintf("; %s retried, last for %s", cli.Number(setbacks), stats.LastSetback.Reason)
