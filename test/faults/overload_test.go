@@ -1,0 +1,233 @@
+package faults
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/bench"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+const mebibyte = 1 << 20
+
+// tightBound is below the window that slowDisk earns, so it is what stops intake.
+var tightBound = api.Bound{MaxBacklog: 90}
+
+// withinBound objects if the validators together, or the leader's log, hold more
+// uncommitted writes than the bound.
+func withinBound(v view) error {
+	var counted, logged int64
+	for _, s := range v {
+		counted += s.Ingress.Backlog + s.Ingress.Unresolved
+	}
+	if leader := v.leader(); leader >= 0 {
+		logged = v[leader].Storage.UncommittedWrites
+	}
+	if max(counted, logged) > tightBound.MaxBacklog {
+		return fmt.Errorf("validators count %d uncommitted writes and the leader's log holds %d, under a bound of %d",
+			counted, logged, tightBound.MaxBacklog)
+	}
+	return nil
+}
+
+// wantNoResends holds for traffic that never retries.
+func (r *rig) wantNoResends() {
+	r.t.Helper()
+	for i, s := range r.view() {
+		if s.Ingress.Duplicates > 0 {
+			r.t.Errorf("%d writes reached the leader twice from %s, though no gateway retried", s.Ingress.Duplicates, r.Name(i))
+		}
+	}
+}
+
+// A sender that times out and queues the same batches again stays pinned at one
+// pending count, even after the load has stopped.
+func TestBacklogDrainsAfterOverloadAndLostReplies(t *testing.T) {
+	r := start(t, cluster.Options{Bound: tightBound})
+	r.offer(oneShots, rush)
+	half := size(3*time.Second, 145*time.Second)
+	r.hold(half, withinBound)
+
+	for _, follower := range r.except(r.leader()) {
+		r.must(r.Isolate(r.ctx, []int{follower}, true))
+	}
+	r.hold(10*time.Second, withinBound)
+	r.must(r.Heal(r.ctx))
+	r.hold(half, withinBound)
+	r.awaitAcks(capacity)
+
+	r.traffic.stop()
+	r.await("the backlog to drain", view.drained)
+	if tally := r.traffic.tally(); tally.Reasons[api.OverCapacity]+tally.Reasons[api.OverShare] == 0 || tally.Unknown == 0 {
+		t.Errorf("the run must both overload the cluster and strand writes, but got only %v", tally.Reasons)
+	}
+	r.wantNoResends()
+	r.audit()
+}
+
+// Followers that keep forwarding under an old term get nothing committed, and
+// fill the logs with rejections.
+func TestFollowerKeepsForwardingThroughFiveLeaderChanges(t *testing.T) {
+	const entrance, logBytesAMinute = 8, 100_000
+	r := start(t, cluster.Options{})
+	began := time.Now()
+	r.offer(oneShots, rush, entrance)
+	handOver := func(leader int) error {
+		_, err := r.Admin(r.ctx, api.Command{MoveLeader: &api.Named{Name: r.Name(r.except(leader, entrance)[0])}})
+		return err
+	}
+	for _, strike := range []func(leader int) error{
+		func(leader int) error { return r.Kill(leader) },
+		handOver,
+		func(leader int) error { return r.Pause(leader) },
+		func(leader int) error { return r.Isolate(r.ctx, []int{leader}, false) },
+		func(leader int) error { return r.PowerLoss(1, leader) },
+	} {
+		if r.awaitWhole().leader() == entrance {
+			r.moveLeader(0)
+		}
+		r.awaitAcks(capacity)
+		before := r.traffic.tally().Unknown
+		deposed := r.failOver(3*time.Second, strike)
+		r.must(r.Restart(deposed))
+		r.must(r.Resume(r.ctx, deposed))
+		r.must(r.Heal(r.ctx))
+		inFlight := r.awaitWhole()[entrance].Ingress.BacklogPeak
+		if dropped := r.traffic.tally().Unknown - before; dropped > inFlight {
+			t.Errorf("one change of leader left %d writes in doubt, and at most %d were in flight", dropped, inFlight)
+		}
+	}
+	r.wantNoResends()
+	r.audit()
+	for i := range r.Size() {
+		if logged, took := r.Usage(i).LogBytes, time.Since(began); float64(logged) > logBytesAMinute*took.Minutes() {
+			t.Errorf("%s logged %d bytes in %v", r.Name(i), logged, took)
+		}
+	}
+}
+
+// A limit that is keyed on the address refuses everyone behind a proxy, or no one.
+func TestGatewaysBehindSharedProxiesKeepTheirShares(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse(fmt.Appendf(nil, `
+name: proxies
+cluster: {validators: 9, disk: {sync: %[1]v, mib_per_s: %[2]v}}
+proxies: 3
+readers: 1
+gateways:
+  - {name: merchants, count: 35000, payload_bytes: 410, timeout: 15s, retry: none}
+  - {name: flooder, count: 1, payload_bytes: 410, timeout: 15s, retry: none, share: 0}
+phases:
+  - {name: normal, for: %[3]v, rate: %[4]v}
+  - {name: flood, for: %[3]v, rate: %[5]v, shares: {merchants: 0.6, flooder: 2}}
+`, slowDisk.Sync, slowDisk.MiBPerSecond, size(10*time.Second, time.Minute), normal, normal+2*capacity))
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := bench.Run(t.Context(), bench.Options{
+		Scenario: s, Scale: 1, Progress: io.Discard, Cluster: cluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir()},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, violation := range result.Violations {
+		t.Error(violation)
+	}
+	if calm := result.Phases["normal"]; calm.Goodput == 0 || calm.Refused+calm.Unknown+calm.Invalid > 0 {
+		t.Errorf("under capacity, %v writes a second committed, and others failed: %v", calm.Goodput, calm.Reasons)
+	}
+	groups := result.Phases["flood"].Groups
+	others, flooder := groups["merchants"], groups["flooder"]
+	t.Logf("in the flood, merchants had %v of %v writes a second committed, and the flooder %v of %v",
+		others.Goodput, others.Offered, flooder.Goodput, flooder.Offered)
+	if failed := others.Refused + others.Unknown + others.Invalid; failed > 0.01*others.Attempts {
+		t.Errorf("the flood cost the other gateways %v of their %v writes a second: %v", failed, others.Attempts, others.Reasons)
+	}
+	if flooder.Goodput == 0 || flooder.Reasons[api.OverShare] == 0 {
+		t.Errorf("the flooder must get what is left and no more, but had %v a second committed, and %v", flooder.Goodput, flooder.Reasons)
+	}
+}
+
+// The memory tests use large writes, so that anything kept for each soon shows.
+const (
+	bulkyBytes    = 4 << 10
+	bulkyOneShots = "{count: 300, payload_bytes: 4006, timeout: 15s, retry: none}"
+	// cacheFill is enough of them to fill a validator's caches.
+	cacheFill = 48 * mebibyte / bulkyBytes
+)
+
+func (r *rig) peakMemory(nodes ...int) (bytes int64) {
+	for _, i := range nodes {
+		bytes += r.Usage(i).PeakRSSBytes
+	}
+	return bytes
+}
+
+// wantThroughput is checked only with -full, as a busy machine can miss it.
+func wantThroughput(t *testing.T, got, usual, part float64) {
+	t.Helper()
+	t.Logf("%.0f writes a second committed, against %.0f without the fault", got, usual)
+	if *full && got < part*usual {
+		t.Errorf("that is under %v of it", part)
+	}
+}
+
+func TestTenfoldFloodCausesNoElection(t *testing.T) {
+	const diskLimit = 500
+	r := start(t, cluster.Options{Disk: fastDisk})
+	r.offer(bulkyOneShots, 10*diskLimit)
+	term := r.awaitWhole().term()
+	r.awaitAcks(cacheFill)
+
+	r.setDisks(cluster.Disk{Sync: slowDisk.Sync, MiBPerSecond: diskLimit * bulkyBytes / float64(mebibyte)}, r.all()...)
+	r.awaitAcks(3 * diskLimit)
+	memory, refused := r.peakMemory(r.all()...), r.traffic.tally().Refused
+	goodput := r.awaitAcks(size(10, 120) * diskLimit)
+	grown, refusedBytes := r.peakMemory(r.all()...)-memory, (r.traffic.tally().Refused-refused)*bulkyBytes
+
+	t.Logf("memory grew by %d MiB in all, while %d MiB was refused", grown/mebibyte, refusedBytes/mebibyte)
+	if grown >= refusedBytes/2 {
+		t.Error("memory grows with what is refused")
+	}
+	if tally := r.traffic.tally(); tally.Unknown > 0 {
+		t.Errorf("%d writes were neither committed nor refused: %v", tally.Unknown, tally.Reasons)
+	}
+	r.must(staysIn(term)(r.view()))
+	wantThroughput(t, goodput, diskLimit, 0.8)
+	r.audit()
+}
+
+func TestSlowMinorityDoesNotSetThePace(t *testing.T) {
+	const diskLimit = 2000
+	usualDisk := cluster.Disk{Sync: 2 * time.Millisecond, MiBPerSecond: diskLimit * bulkyBytes / float64(mebibyte)}
+	r := start(t, cluster.Options{Disk: usualDisk})
+	r.offer(bulkyOneShots, 1.2*diskLimit)
+	usual := r.awaitAcks(size(1, 10) * diskLimit)
+
+	leader := r.leader()
+	slow := r.except(leader)[:4]
+	r.setDisks(cluster.Disk{Sync: 100 * usualDisk.Sync, MiBPerSecond: usualDisk.MiBPerSecond / 100}, slow...)
+	r.awaitAcks(cacheFill)
+	memory, writes := r.peakMemory(leader), size(2, 10)*cacheFill
+	goodput := r.awaitAcks(writes)
+	grown := r.peakMemory(leader) - memory
+
+	t.Logf("the leader's memory grew by %d MiB over %d MiB of writes", grown/mebibyte, writes*bulkyBytes/mebibyte)
+	if grown >= int64(writes)*bulkyBytes/2 {
+		t.Error("the leader's memory grows with its slow followers' lag")
+	}
+	v := r.view()
+	for _, i := range slow {
+		if v.front()-v[i].LastPosition < uint64(writes) {
+			t.Errorf("%s has kept up, so the majority waited for it:%v", r.Name(i), v)
+		}
+	}
+	wantThroughput(t, goodput, usual, 0.9)
+	r.setDisks(fastDisk, r.all()...)
+	r.audit()
+}
