@@ -18,5 +18,5 @@ so a change to `client/pace` must be made twice. The suite catches only gross dr
 planted in the client (doubt forgotten, hint ignored, pace ignored, epoch ignored).
 
 **Measured.** One `write` call of 50,000 entries of 160 bytes took 3.4 s and 4.1 s in two runs, against three validators
-with TLS on one busy 32-core host, under Node 20.20. That is thousands of times a gateway's share at month-end,
+with TLS on one busy 32-core host, under Node 20.20, with requests of 512 writes (they now hold 64). That is thousands of times a gateway's share at month-end,
 so signing stays on the main thread.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +17,14 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
-// burst is the most writes of a batch that a client sends before any is answered.
-const burst = 256
+const (
+	// fullRequest is the most writes that a client puts in one request.
+	fullRequest = 64
+	// burst is how many writes of a batch it sends at once, before any is answered.
+	burst = 256
+)
 
-// narrow has so small a bound that one burst passes it.
+// narrow has so small a bound that one full request passes a validator's part of it.
 var narrow = cluster.Options{Bound: api.Bound{MaxBacklog: 90}}
 
 var cases = []struct {
@@ -39,7 +44,7 @@ var cases = []struct {
 	{name: "an earlier unknown is remembered", run: earlierUnknown},
 	{name: "writes outlast the leader", cluster: narrow, run: leaderKilled},
 	{name: "any endpoint will do", run: failover},
-	{name: "large requests spread over the validators", run: spread},
+	{name: "full requests spread over the validators", run: spread},
 	{name: "a tail resumes", run: tailResumes},
 	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
 	{name: "a new epoch stops the client", run: newEpoch},
@@ -131,14 +136,14 @@ func rotatedKey(f *fixture) {
 
 func refusals(f *fixture) {
 	tap := f.tap(0, edits{})
-	f.wantLog(f.open(tap.only()).write(transfers(burst)...))
+	f.wantLog(f.open(tap.only()).write(transfers(fullRequest)...))
 
 	seen := tap.seen()
 	var hintMS int64
 	for _, result := range seen[0].results {
 		hintMS = max(hintMS, result.RetryAfterMS)
 	}
-	if len(seen[0].results) != burst || hintMS == 0 {
+	if len(seen[0].results) != fullRequest || hintMS == 0 {
 		f.Fatalf("the first request held %d writes and got a hint of %d ms", len(seen[0].results), hintMS)
 	}
 	for _, later := range seen[1:] {
@@ -152,10 +157,24 @@ func refusals(f *fixture) {
 }
 
 func ramp(f *fixture) {
-	tap := f.tap(0, edits{})
+	var holdAnswers sync.Once
+	tap := f.tap(0, edits{response: func(response *http.Response) error {
+		if response.Request.URL.Path == api.PathWrites {
+			holdAnswers.Do(func() { time.Sleep(500 * time.Millisecond) })
+		}
+		return nil
+	}})
 	f.wantLog(f.open(tap.only()).write(transfers(8 * burst)...))
-	if first := tap.seen()[0]; len(first.results) > burst {
-		f.Fatalf("the first request held %d writes, want at most %d", len(first.results), burst)
+
+	seen, early := tap.seen(), 0
+	for _, e := range seen {
+		if e.arrived.Before(seen[0].answered) {
+			early += len(e.results)
+		}
+	}
+	// While nothing is answered, one more write may follow each second.
+	if early > burst+int(seen[0].answered.Sub(seen[0].arrived)/time.Second)+1 {
+		f.Fatalf("it sent %d writes before the first answer, want about %d", early, burst)
 	}
 }
 
@@ -257,7 +276,7 @@ func failover(f *fixture) {
 func spread(f *fixture) {
 	s := f.open(request{})
 	for range f.cluster.Size() {
-		s.write(transfers(100)...)
+		s.write(transfers(fullRequest)...)
 	}
 	for i := range f.cluster.Size() {
 		status, err := f.cluster.Status(f.Context(), i)

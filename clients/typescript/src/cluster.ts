@@ -5,9 +5,6 @@ import type { Endpoint } from "./endpoint.js";
 import { ApiError, EpochError, WrongLogError } from "./errors.js";
 import type { Ring } from "./ring.js";
 
-/** The size from which requests spread over the validators. */
-const BULK_WRITES = 32;
-
 export class Cluster {
   readonly #bulk: Ring<Endpoint>[];
   #bulkTurn = 0;
@@ -26,9 +23,9 @@ export class Cluster {
     this.#accepted = this.#newest = epoch;
   }
 
-  /** Large requests take turns among the validators, so that no one of them checks all their signatures. */
-  route(writes: number): Ring<Endpoint> {
-    return writes < BULK_WRITES ? this.ring : this.#bulk[this.#bulkTurn++ % this.#bulk.length]!;
+  /** Full requests take turns among the validators, so that no one of them checks all their signatures. */
+  nextBulkRing(): Ring<Endpoint> {
+    return this.#bulk[this.#bulkTurn++ % this.#bulk.length]!;
   }
 
   get epoch(): number {

@@ -7,11 +7,12 @@ import { submit } from "./submit.js";
 import type { Throttle } from "./throttle.js";
 
 // What one call may have in flight, and one request may hold. A request stays
-// under the 1 MiB that proxies commonly allow.
+// under the 1 MiB that proxies commonly allow, and is small beside a
+// validator's credit, which a larger one would overrun in a lump.
 const MAX_REQUESTS_IN_FLIGHT = 256;
 const MAX_WRITES_IN_FLIGHT = 8192;
 const MAX_BYTES_IN_FLIGHT = 16 << 20;
-const MAX_REQUEST_WRITES = 512;
+const MAX_REQUEST_WRITES = 64;
 const MAX_REQUEST_BYTES = 1_000_000;
 /** The most JSON around one payload. */
 const ENVELOPE_BYTES = 300;
@@ -112,7 +113,9 @@ export class Flight {
 
   async #attempt(group: Outgoing[]): Promise<void> {
     const writes = group.map((outgoing) => (outgoing.signed ??= this.#sign(outgoing.entry)));
-    const { results, error } = await submit(this.sender.cluster, writes, this.signal);
+    const { cluster } = this.sender;
+    const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
+    const { results, error } = await submit(cluster, ring, writes, this.signal);
     results.forEach((result, i) => group[i]?.entry.record(result));
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.

@@ -20,7 +20,8 @@ const MAX_DOUBLINGS = 4;
 
 // The window doubles with each round trip at first, and then grows gently.
 const STEEP_UNTIL = 64;
-const GENTLE_GROWTH = 0.125;
+const GENTLE_GROWTH = 1 / 16;
+const KEPT_ON_SETBACK = 0.75;
 
 // Hints are held to these, so that a wrong one cannot stop a gateway for good.
 const LONGEST_PAUSE_MS = 60_000;
@@ -119,7 +120,7 @@ export class Pacer {
     const first = this.#phase !== "paused";
     if (first) {
       if (this.#phase !== "probing") this.#window = this.#inFlight;
-      this.#window = Math.max(this.#window / 2, 1);
+      this.#window = Math.max(this.#window * KEPT_ON_SETBACK, 1);
       this.#phase = "paused";
     }
     let wait = Math.min(hintMs, LONGEST_PAUSE_MS);

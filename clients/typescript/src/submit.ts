@@ -4,6 +4,7 @@ import { type Result, type ResultJson, toResult } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { EpochError, outcomeOf, UnreachableError } from "./errors.js";
+import type { Ring } from "./ring.js";
 
 export interface Attempt {
   /** One for each write, whatever went wrong. */
@@ -12,9 +13,13 @@ export interface Attempt {
 }
 
 /** Gives writes, each as JSON text, to the first validator that can be reached. */
-export async function submit(cluster: Cluster, writes: string[], signal: AbortSignal | undefined): Promise<Attempt> {
+export async function submit(
+  cluster: Cluster,
+  ring: Ring<Endpoint>,
+  writes: string[],
+  signal: AbortSignal | undefined,
+): Promise<Attempt> {
   let attempt: Attempt = { results: [] };
-  const ring = cluster.route(writes.length);
   for (const { endpoint, turn } of ring.round()) {
     attempt = await submitTo(cluster, endpoint, writes, signal);
     if (attempt.error instanceof EpochError || signal?.aborted) break;

@@ -63,14 +63,14 @@ test("requests stay under a proxy's limit, and carry no token", async (t) => {
   await gateway.write(all);
   assert.deepEqual(seen.flatMap(({ writes }) => writes.map(({ id }) => id)).sort(), all.map(({ id }) => id));
   for (const { bytes, writes, headers } of seen) {
-    assert.ok(bytes <= 1_000_000 && writes.length <= 512, `${writes.length} writes in ${bytes} bytes`);
+    assert.ok(bytes <= 1_000_000 && writes.length <= 64, `${writes.length} writes in ${bytes} bytes`);
     assert.equal(headers.authorization, undefined);
   }
 });
 
 test("one call holds a bounded number of writes in flight", async (t) => {
   const giveUp = new AbortController();
-  const { gateway, seen } = await connect(t, () => void (seen.length === 16 && giveUp.abort()));
+  const { gateway, seen } = await connect(t, () => void (seen.length === 8192 / 64 && giveUp.abort()));
   const all = entries(9000);
   await assert.rejects(gateway.tryWrite(all, { signal: giveUp.signal }), WriteError);
   assert.equal(all.filter(({ inDoubt }) => inDoubt).length, 8192);

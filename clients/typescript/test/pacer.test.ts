@@ -55,20 +55,20 @@ test("a new pace changes the wait under way", () => {
 test("without a pace an outbox ramps up", () => {
   const pacer = refused(refusal(10));
   let previous = 0;
-  for (let now = 10; now <= 400; now += 10) {
+  for (let now = 10; now <= 800; now += 10) {
     const n = take(pacer, now);
     assert.ok(n > previous && n <= Math.max(2 * previous, 1), `${n} writes after ${previous}`);
     for (let i = 0; i < n; i++) pacer.answer(now, commit(), 0.5);
     previous = n;
   }
-  assert.ok(previous >= 1000, `only ${previous} in flight after 40 round trips`);
+  assert.ok(previous >= 1000, `only ${previous} in flight after 80 round trips`);
 });
 
-test("a ramp resumes from half of what was in flight", () => {
+test("a ramp resumes from three quarters of what was in flight", () => {
   const pacer = refused(refusal(10), 1000);
   assert.equal(take(pacer, 10), 1);
   pacer.answer(15, commit(), 0.5);
-  assert.equal(take(pacer, 15), 500);
+  assert.equal(take(pacer, 15), 750);
 });
 
 test("a lost probe does not stop the gateway", () => {
