@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/ports"
@@ -106,7 +107,8 @@ func TestImportIsCheckedWholeAndCanBeRepeated(t *testing.T) {
 	var text strings.Builder
 	fmt.Fprintln(&text, "name,public_key")
 	row := func(name string, n int) string {
-		return name + "," + base64.StdEncoding.EncodeToString(fmt.Appendf(nil, "%032d", n)) + "\n"
+		key := client.Key{Secret: [api.KeyBytes]byte{byte(n)}}
+		return name + "," + base64.StdEncoding.EncodeToString(key.PublicKey()) + "\n"
 	}
 	for i := range rows {
 		text.WriteString(row(fmt.Sprint("g", i), i))
@@ -119,6 +121,7 @@ func TestImportIsCheckedWholeAndCanBeRepeated(t *testing.T) {
 	}
 	u.fails(cli.ExitUsage, "line 12002: the public key", "gateway", "import", u.save("bad.csv", text.String()+"last,oops\n"))
 	u.fails(cli.ExitRejected, "line 12002: shop is registered with another key", "gateway", "import", u.save("clash.csv", text.String()+row("shop", 0)))
+	u.fails(cli.ExitUsage, "line 12002: malformed: public_key", "gateway", "import", u.save("zero.csv", text.String()+"last,"+strings.Repeat("0", 64)))
 	wantGateways(1)
 	u.prints("registered 12,000 gateways\n", "gateway", "import", u.save("good.csv", text.String()))
 	u.prints("registered 0 gateways; 12,000 had been", "gateway", "import", "good.csv")

@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/state"
 )
 
 // perCommand keeps a command under the 1 MiB that proxies commonly allow.
@@ -25,13 +28,20 @@ type Plan struct {
 	OtherWeight int `json:"with_another_weight"`
 }
 
-// Plan compares the roster with the cluster. It fails if a name is taken by
-// another key.
+// Plan compares the roster with the cluster. It fails if a key does not suit the
+// log's scheme, or a name is taken by another key.
 func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer) (*Plan, error) {
-	var compared atomic.Int64
+	var checked, compared atomic.Int64
 	defer cli.Progress(progress, func() string {
-		return "compared with " + cli.Count(compared.Load(), "registered gateway")
+		return fmt.Sprintf("checked %s; compared with %s", cli.Count(checked.Load(), "key"), cli.Count(compared.Load(), "registered gateway"))
 	})()
+	info, err := c.Log(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkKeys(info.Signatures, &checked); err != nil {
+		return nil, cli.Usage(err)
+	}
 	unregistered := make(map[string]*Row, len(r.Rows))
 	for i := range r.Rows {
 		unregistered[r.Rows[i].Name] = &r.Rows[i]
@@ -62,6 +72,29 @@ func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer)
 		}
 	}
 	return plan, cli.WithCode(cli.ExitRejected, clashes.err())
+}
+
+// checkKeys uses every core, since each key costs some curve arithmetic.
+func (r *Roster) checkKeys(scheme api.Scheme, checked *atomic.Int64) error {
+	failures := make([]error, len(r.Rows))
+	workers := runtime.GOMAXPROCS(0)
+	var checking sync.WaitGroup
+	for worker := range workers {
+		checking.Go(func() {
+			for i := worker; i < len(r.Rows); i += workers {
+				failures[i] = state.CheckKeys(&api.Command{AddGateways: []api.NewGateway{r.Rows[i].NewGateway}}, scheme)
+				checked.Add(1)
+			}
+		})
+	}
+	checking.Wait()
+	var unusable problems
+	for i, err := range failures {
+		if err != nil {
+			unusable.add(r.Rows[i].Line, err)
+		}
+	}
+	return unusable.err()
 }
 
 // Apply registers the new gateways.
