@@ -61,7 +61,8 @@ func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) 
 		return "it is shutting down", anyone
 	case n.State.Cluster().Roster.Member(n.options.Name).GetLeaving():
 		return "it is being removed", anyone
-	case stalled > slowDisk && n.raft.Durable() < n.raft.Last().Index:
+	case stalled > slowDisk && n.raft.Durable() < n.raft.Last().Index && slowerBy*n.peers.MedianSyncDelay(now, stalled) < stalled:
+		// With most disks as bad, a successor would do no better, and might not even be elected.
 		matches := n.raft.Matches()
 		return "its disk is stalled", func(p *peers.Peer) bool {
 			return slowerBy*p.SyncDelay() < stalled && matches[p.Pulse.RaftId] > n.raft.Durable()
@@ -73,7 +74,7 @@ func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) 
 	case r.sequencer != nil && r.sequencer.Stalled(now) > linksStall:
 		links := uint32(len(n.peers.Voters(now)))
 		return "it reaches too few voters", func(p *peers.Peer) bool { return p.Pulse.Links > links }
-	case now.Sub(n.progress.bestLinkedAt) > strandedTimeouts*n.peers.Timeout():
+	case min(now.Sub(n.progress.bestLinkedAt), now.Sub(r.began)) > strandedTimeouts*n.peers.Timeout():
 		return "a voter that it cannot reach is left without a leader", n.progress.betterLinked
 	}
 	return "", nil

@@ -17,6 +17,8 @@ const (
 	// A validator that is catching up still syncs, and so answers, regularly.
 	maxSyncBytes = 4 << 20
 	fullDiskWait = 100 * time.Millisecond
+	// delayMemory is the longest that one slow sync shows in the delay.
+	delayMemory = 2 * time.Second
 )
 
 // Writer is the one way into the log store. Each sync covers what gathered
@@ -38,9 +40,10 @@ type Writer struct {
 	local   []byte // to go out with the next sync
 	unsaved []byte // what the sync under way took of that
 
-	lastDelay time.Duration
-	syncs     uint64
-	err       error
+	lastDelay  time.Duration
+	finishedAt time.Time
+	syncs      uint64
+	err        error
 
 	// Hold keeps entries off a disk that is nearly full.
 	Hold bool
@@ -246,7 +249,10 @@ func (w *Writer) run(count int, work func() error, succeeded func()) {
 func (w *Writer) finish(count int) {
 	done := slices.Clone(w.queue[:count])
 	w.queue = slices.Delete(w.queue, 0, count)
-	w.lastDelay = w.now().Sub(done[0].queuedAt)
+	// It falls no faster than time passes: a short sync after a long one does not make a fast disk.
+	now := w.now()
+	w.lastDelay = max(now.Sub(done[0].queuedAt), min(w.lastDelay, delayMemory)-now.Sub(w.finishedAt))
+	w.finishedAt = now
 	w.Advance() // the disk is the limit, so it gets its next work first
 
 	var entries []*raftpb.Entry
