@@ -95,16 +95,25 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 	switch behind := n.progress.behind(applied.Index); {
 	case !p.In(api.PhaseLeader) && !p.In(api.PhaseFollower) && !p.In(api.PhaseReplica):
 		status.Why = "it is " + p.Pulse.Phase
+	case status.Voter && n.swappingIn(p.Pulse.RaftId):
+		status.Voter, status.Why = false, "it is taking the place of its old Raft ID"
 	case behind && p.Pulse.ShortOfSpace:
 		status.Why = "its disk is full"
 	case behind && p.SyncDelay() > slowDisk:
 		status.Why = "its disk is slow, or busy catching up"
-	case behind:
+	case behind || applied.Index < n.peers.Roster().GetIndex():
 		status.Why = "it is catching up"
 	default:
 		status.Current = true
 	}
 	return status
+}
+
+// swappingIn reports whether a new voter's ID is only in the later half of a joint
+// configuration. Until that ends, it makes the cluster no safer than a learner.
+func (n *Node) swappingIn(id uint64) bool {
+	outgoing := n.State.Cluster().GetConf().GetVotersOutgoing()
+	return len(outgoing) > 0 && !slices.Contains(outgoing, id)
 }
 
 // waiting says what keeps the validator from serving, if anything does.
