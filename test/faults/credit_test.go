@@ -73,7 +73,7 @@ func TestEveryExitReturnsItsCredit(t *testing.T) {
 			return len(stranded)
 		}},
 		{"truncation", func() int {
-			deposed, stranded := r.strand(batch, r.mute)
+			deposed, stranded := r.strand(batch, r.cutOff)
 			cut := r.view()[deposed].Storage.UncommittedWrites
 			r.must(r.Heal(r.ctx))
 			return min(len(stranded), int(cut))

@@ -29,6 +29,9 @@ func (r *rig) strand(count int, fault func(leader int) error) (deposed int, stra
 // mute keeps a leader's entries from everyone, so that they are later truncated.
 func (r *rig) mute(leader int) error { return r.Isolate(r.ctx, []int{leader}, true) }
 
+// cutOff is mute, and also keeps the leader from hearing of what truncates them.
+func (r *rig) cutOff(leader int) error { return r.Isolate(r.ctx, []int{leader}, false) }
+
 // deafen lets a leader's entries out, so that its successor commits them.
 func (r *rig) deafen(leader int) error { return r.Isolate(r.ctx, r.except(leader), true) }
 

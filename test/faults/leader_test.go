@@ -70,7 +70,7 @@ func TestLeaderWhoseSyncFailsStops(t *testing.T) {
 	deposed := r.failOver(failOverLimit, func(leader int) error { return r.FailSyncs(r.ctx, leader, true) })
 
 	r.await("the validator to exit", func(view) bool { return r.Err() != nil })
-	if exit := r.Err().Error(); !strings.HasPrefix(exit, r.Name(deposed)+" exited") || !strings.Contains(exit, "sync") || strings.Contains(exit, "panic") {
+	if exit := r.Err().Error(); !strings.HasPrefix(exit, "validator "+r.Name(deposed)+" exited") || !strings.Contains(exit, "sync") || strings.Contains(exit, "panic") {
 		t.Errorf("%s must exit, and say why: %s", r.Name(deposed), exit)
 	}
 	r.must(r.PowerLoss(1, deposed))

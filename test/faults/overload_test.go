@@ -85,7 +85,7 @@ func TestFollowerKeepsForwardingThroughFiveLeaderChanges(t *testing.T) {
 		func(leader int) error { return r.Kill(leader) },
 		handOver,
 		func(leader int) error { return r.Pause(leader) },
-		func(leader int) error { return r.Isolate(r.ctx, []int{leader}, false) },
+		r.cutOff,
 		func(leader int) error { return r.PowerLoss(1, leader) },
 	} {
 		if r.awaitWhole().leader() == entrance {
@@ -123,6 +123,7 @@ gateways:
   - {name: merchants, count: 35000, payload_bytes: 410, timeout: 15s, retry: none}
   - {name: flooder, count: 1, payload_bytes: 410, timeout: 15s, retry: none, share: 0}
 phases:
+  - {name: saving-the-keys, for: 15s, rate: 0} # 35,000 keys take these disks some seconds
   - {name: normal, for: %[3]v, rate: %[4]v}
   - {name: flood, for: %[3]v, rate: %[5]v, shares: {merchants: 0.6, flooder: 2}}
 `, slowDisk.Sync, slowDisk.MiBPerSecond, size(10*time.Second, time.Minute), normal, normal+2*capacity))
