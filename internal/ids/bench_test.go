@@ -16,7 +16,7 @@ var benchWrites = flag.Uint64("writes", 10_000_000, "how many writes BenchmarkHi
 // BenchmarkHistory drives an index on the real disk as a leader would, and logs
 // its costs for each fifth of the way. CPU includes making up the records.
 //
-//	go test ./internal/ids -run - -bench History/ordered$ -cpu 2 -writes 1000000000 -timeout 0
+//	go test ./internal/ids -run - -bench 'History/^ordered$' -benchtime 1x -cpu 2 -timeout 0 -v -writes 1000000000
 func BenchmarkHistory(b *testing.B) {
 	for _, w := range []workload{
 		{name: "ordered", gateways: 35_000, ids: upToSecondsLate, spare: true},

@@ -8,6 +8,7 @@ import (
 )
 
 // The fuzzers put tags and checksums right, to reach the parsing behind them.
+// Give FuzzRun -fuzzminimizetime 5x, or it spends its time shrinking whole pages.
 
 func untagged(message []byte) []byte { return message[:len(message)-tagBytes] }
 

@@ -113,6 +113,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 }
 
 // Add notes the key at the position after Covered, and ignores earlier ones.
+// A gap would make its keys new again, so Add panics at one.
 func (x *Index) Add(position uint64, key record.Key) {
 	covered := x.Covered()
 	if position <= covered {
