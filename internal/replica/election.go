@@ -124,7 +124,8 @@ func (r *Replica) onLeaderChange(now time.Time, newTerm bool) {
 		*e = election{heardLeader: now, beatAt: now}
 	case newTerm:
 		// An election is under way. It takes a sync at the candidate and one at the voters.
-		r.loseLeader(now, r.jitter((r.Peers.Timeout()/2+3*r.syncDelay(now))<<min(e.terms, maxBackoff)))
+		// That part is not doubled, or a stall's wait would outlast the stall by minutes.
+		r.loseLeader(now, r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff)+3*r.syncDelay(now)))
 		e.terms++
 	default:
 		r.loseLeader(now, settleTime+r.Peers.RoundTrip())
