@@ -64,7 +64,7 @@ func (p *process) assume(pulse *wire.Pulse) {
 		p.failf("%s gave up its vote, though nothing happened to its data", p)
 	}
 	if past.lives[id] == nil {
-		past.lives[id] = &life{}
+		past.lives[id] = &life{traceless: p.rotten()}
 	}
 	past.lastID, p.life = id, past.lives[id]
 	if promised := p.life.promised; pulse.StartCounter < promised.counter {

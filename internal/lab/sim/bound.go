@@ -40,11 +40,12 @@ func (l *ledger) boundInForce() (writes int64) {
 // checkBound uses hindsight in place of any validator's count. A write that did
 // commit was able to from its acceptance, and was uncommitted at least until a
 // majority had synced it. At no moment may more such spans overlap than the bound.
+// Of several attempts, the span starts at the last that could be the one proposed.
 func (l *ledger) checkBound() {
 	var spans []*attempt
 	for _, c := range l.contents {
 		for _, a := range slices.Backward(c.accepted) {
-			if c.winner == c && !a.ruledOut && a.acceptedAt < c.majority {
+			if c.winner == c && !a.ruledOut && a.acceptedAt <= c.proposed && a.acceptedAt < c.majority {
 				spans = append(spans, a)
 				break
 			}

@@ -13,16 +13,17 @@ import (
 type past struct {
 	backups []backup
 	flips   []flip
-	// mixed is set once the folder has held files of different ages.
-	mixed bool
+	// tainted is set once the folder has held a flipped byte, or files of different ages.
+	tainted bool
 
 	lives  map[uint64]*life // by Raft ID
 	lastID uint64
 }
 
 type backup struct {
-	disk  *memdisk.Disk
-	flips []flip
+	disk    *memdisk.Disk
+	flips   []flip
+	tainted bool
 }
 
 // flip is a byte that was made wrong.
@@ -53,10 +54,11 @@ func (m *machine) byteAt(name string, offset int64) (value byte, exists bool) {
 
 // rotten reports whether a flipped byte is still on the disk.
 func (m *machine) rotten() bool {
-	return slices.ContainsFunc(m.past.flips, func(f flip) bool {
+	m.past.flips = slices.DeleteFunc(m.past.flips, func(f flip) bool {
 		value, exists := m.byteAt(f.file, f.offset)
-		return exists && value == f.wrong
+		return !exists || value != f.wrong
 	})
+	return len(m.past.flips) > 0
 }
 
 // identity is the Raft ID that the folder can be trusted with, or zero, and the
@@ -104,18 +106,19 @@ func (m *machine) spoil(traceless bool) {
 func (m *machine) wipe() {
 	m.spoil(false)
 	m.drive.disk = memdisk.New()
-	m.past.flips, m.past.mixed = nil, false
+	m.past.flips, m.past.tainted = nil, false
 }
 
 func (m *machine) backUp() {
 	const kept = 3
-	m.past.backups = append(m.past.backups, backup{m.drive.disk.Clone(), slices.Clone(m.past.flips)})
+	m.past.backups = append(m.past.backups, backup{m.drive.disk.Clone(), slices.Clone(m.past.flips), m.past.tainted})
 	m.past.backups = m.past.backups[max(len(m.past.backups)-kept, 0):]
 }
 
 func (m *machine) oldBackup() *memdisk.Disk {
 	b := pick(m.random, m.past.backups...)
 	m.past.flips = append(m.past.flips, b.flips...)
+	m.past.tainted = m.past.tainted || b.tainted
 	return b.disk
 }
 
@@ -128,7 +131,7 @@ func (m *machine) restoreIntoEmpty() {
 func (m *machine) restoreInPlace() {
 	m.spoil(true)
 	m.drive.disk.Overwrite(m.oldBackup())
-	m.past.mixed = true
+	m.past.tainted = true
 }
 
 func (m *machine) rollBack() {
@@ -154,7 +157,7 @@ func (m *machine) flipByte() {
 				m.failf("flipping a byte: %v", err)
 			}
 			m.tell("byte %d of %s is flipped on %s", offset, name, m)
-			m.past.flips = append(m.past.flips, flip{name, offset, value ^ mask})
+			m.past.flips, m.past.tainted = append(m.past.flips, flip{name, offset, value ^ mask}), true
 			for _, life := range m.past.lives {
 				life.traceless = true
 			}

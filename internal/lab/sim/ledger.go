@@ -43,8 +43,9 @@ type content struct {
 	possible int
 	lost     bool // to another payload, by a validator's word
 
-	holders  uint32 // a bit for each machine that has ever synced it
-	majority time.Duration
+	holders uint32 // a bit for each machine that has ever synced it
+	// Once it has committed, proposed is when its entry was first sent.
+	proposed, majority time.Duration
 }
 
 // ledger is the truth: the one log, as far as any validator has applied it or
@@ -66,6 +67,8 @@ type ledger struct {
 
 	bounds  []boundChange
 	leaders map[uint64]uint64 // the run that led each term
+	// proposed is when each entry was first sent.
+	proposed map[logEnd]time.Duration
 }
 
 // config is Raft's voters from an index on.
@@ -77,7 +80,7 @@ type config struct {
 func newLedger(w *world) ledger {
 	return ledger{
 		w: w, state: &state.State{}, marks: []record.Mark{{}}, quorum: math.MaxInt,
-		at: map[uint64]*write{}, leaders: map[uint64]uint64{},
+		at: map[uint64]*write{}, leaders: map[uint64]uint64{}, proposed: map[logEnd]time.Duration{},
 	}
 }
 
@@ -201,6 +204,7 @@ func (l *ledger) append(e *raftpb.Entry) {
 			l.w.failf("position %d is signed with key %d of %s, which was retired earlier in the log", position, r.KeyVersion, g.Name)
 		}
 		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload}, "the log")
+		l.at[position].winner.proposed = l.proposed[logEnd{mark.Term, mark.Index}]
 	}
 	l.marks = append(l.marks, mark)
 }
@@ -254,7 +258,7 @@ func (l *ledger) lookUp(p *process, of *write) bool {
 
 func (l *ledger) checkReadError(p *process, err error) {
 	failure, _ := errors.AsType[*api.Error](err)
-	if err != nil && (failure == nil || failure.Reason != api.Trimmed && len(p.past.flips) == 0 && !p.past.mixed && !p.diskFailed) {
+	if err != nil && (failure == nil || failure.Reason != api.Trimmed && !p.past.tainted && !p.diskFailed) {
 		l.w.failf("%s cannot read from a sound disk: %v", p, err)
 	}
 }

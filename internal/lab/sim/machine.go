@@ -85,6 +85,7 @@ type process struct {
 	diskFailed bool
 	// unforwarded counts the attempts at each content that it accepted and may forward.
 	unforwarded map[*content]int
+	sessions    map[uint64]*session
 }
 
 // start runs the validator, unless it is running or must stay down.
@@ -93,7 +94,7 @@ func (m *machine) start() {
 		return
 	}
 	m.tell("%s starts", m)
-	p := &process{machine: m, startedAt: m.now, turnAt: never, unforwarded: map[*content]int{}}
+	p := &process{machine: m, startedAt: m.now, turnAt: never, unforwarded: map[*content]int{}, sessions: map[uint64]*session{}}
 	seeds := map[string]string{}
 	for _, other := range m.machines[:max(m.plan.validators, m.number+1)] {
 		seeds[other.name] = other.address()
@@ -212,7 +213,7 @@ func (p *process) turn() {
 	next := p.node.Advance().Sub(p.origin)
 	p.ledger.observe(p)
 	switch err := p.node.Err(); {
-	case err != nil && !p.diskFailed && (len(p.past.flips) == 0 || !errors.Is(err, logstore.ErrUnrepairable)):
+	case err != nil && !p.diskFailed && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):
 		p.failf("%s stopped: %v", p, err)
 	case err != nil:
 		p.reach("exit on a disk failure")

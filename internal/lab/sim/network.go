@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/host"
@@ -139,12 +138,7 @@ func (s *socket) receive(lane host.Lane, m *wire.Message) {
 		}
 	}
 	p.onLoop(func() {
-		if m.Pulse != nil {
-			p.heard[peer.number] = m.Pulse
-		}
-		if kind := m.Raft.GetType(); kind == raftpb.MsgVote || kind == raftpb.MsgPreVote {
-			p.asked[peer.number] = logEnd{m.Raft.GetLogTerm(), m.Raft.GetIndex()}
-		}
+		p.hear(peer.machine, m)
 		p.node.OnMessage(peer.name, lane, m)
 	})
 }

@@ -84,6 +84,18 @@ func TestTimeoutsFreeNoCredit(t *testing.T) {
 	})
 }
 
+func TestLostSessionsFreeNoCredit(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		until := w.now + 3*time.Second
+		w.inject(faultNamed("hung disk"), w.machines, until)
+		w.startLoad(until)
+		for w.now < until {
+			w.pass(500 * ms)
+			leader.process.sockets[followers[0].number].close()
+		}
+	})
+}
+
 func TestAWokenLeaderServesNoStaleRead(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		leader.process.pausedUntil = never
@@ -158,9 +170,14 @@ func TestAFollowerUnheardThroughATrimCatchesUp(t *testing.T) {
 		w.await("the retention is set", w.operator.busy)
 		unheard := followers[0]
 		w.cut([]*machine{unheard}, w.machines, never, host.Control, host.Bulk)
-		w.startLoad(w.now + time.Second)
-		w.pass(3 * time.Second)
-		w.write(leader, 1)
+		unseen := w.ledger.applied().Index
+		w.write(leader, 15)
+		w.pass(300 * ms)
+		leader.process.sockets[unheard.number].close()
+		w.pass(2 * time.Second)
+		if base := leader.process.said.Base.GetIndex(); base <= unseen || base > unheard.process.said.LastIndex {
+			w.failf("the schedule missed its mark: the leader's log starts after %d, the follower's ends at %d", base, unheard.process.said.LastIndex)
+		}
 	})
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/wire"
@@ -16,10 +18,8 @@ func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 		return true
 	}
 	defer p.notePromises(m)
-	for _, c := range p.ledger.contentsIn(m.Forward.GetRecords()) {
-		if p.unforwarded[c]--; p.unforwarded[c] < 0 {
-			p.failf("%s forwarded ID %s more often than it accepted it", p, c.id)
-		}
+	if m.Forward != nil {
+		p.checkForward(m.Forward)
 	}
 	if m.Raft == nil {
 		return true
@@ -33,6 +33,11 @@ func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		p.checkLeader(m.Raft.GetTerm())
+		for _, e := range m.Raft.Entries {
+			if end := (logEnd{e.GetTerm(), e.GetIndex()}); p.ledger.proposed[end] == 0 {
+				p.ledger.proposed[end] = p.now
+			}
+		}
 	default:
 	}
 	return p.life.forgotten == nil || p.checkAmnesiac(to, m.Raft)
@@ -45,6 +50,41 @@ func (p *process) checkPulse(pulse *wire.Pulse) {
 	p.said = pulse
 	if mark, marks := pulse.Applied.Value(), p.ledger.marks; mark.Index < uint64(len(marks)) && mark != marks[mark.Index] {
 		p.failf("%s has applied %+v, and the log holds %+v", p, mark, marks[mark.Index])
+	}
+}
+
+// session is what has crossed the wire in one session of an ingress.
+type session struct {
+	// unsealed has been forwarded, and has had no receipt.
+	unsealed, highestCeiling int64
+}
+
+func (p *process) checkForward(f *wire.Forward) {
+	for _, c := range p.ledger.contentsIn(f.Records) {
+		if p.unforwarded[c]--; p.unforwarded[c] < 0 {
+			p.failf("%s forwarded ID %s more often than it accepted it", p, c.id)
+		}
+		s := p.sessions[f.Session]
+		if s.unsealed++; s.unsealed > s.highestCeiling {
+			p.failf("%s has forwarded %d writes that have no receipt, and its ceiling is %d", p, s.unsealed, s.highestCeiling)
+		}
+	}
+}
+
+// hear notes what the checks need of a message on its way in.
+func (p *process) hear(from *machine, m *wire.Message) {
+	switch kind := m.Raft.GetType(); {
+	case m.Pulse != nil:
+		p.heard[from.number] = m.Pulse
+	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
+		p.asked[from.number] = logEnd{m.Raft.GetLogTerm(), m.Raft.GetIndex()}
+	case m.Grant != nil:
+		s := cmp.Or(p.sessions[m.Grant.Session], &session{})
+		p.sessions[m.Grant.Session] = s
+		s.highestCeiling = max(s.highestCeiling, m.Grant.Ceiling.GetWrites())
+		for _, receipt := range m.Grant.Receipts {
+			s.unsealed -= int64(receipt.Count)
+		}
 	}
 }
 
