@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 
 	"github.com/spf13/cobra"
@@ -68,6 +69,10 @@ gateways there for good.`,
 func (f *benchFlags) run(command *cobra.Command, args []string) error {
 	if err := f.prepare(command, args); err != nil {
 		return cli.Usage(err)
+	}
+	// Each collection makes the generator late for a moment, and its heap is small.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(300)
 	}
 	if f.cpuProfile != "" {
 		file, err := os.Create(f.cpuProfile)

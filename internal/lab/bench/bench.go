@@ -79,8 +79,11 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.generator.Close()
 	r.generator.Warm()
+	if err := r.chooseStart(); err != nil {
+		r.generator.Close()
+		return nil, err
+	}
 	return r.play(ctx)
 }
 
@@ -108,9 +111,13 @@ func (r *run) note(format string, args ...any) {
 
 func (r *run) now() time.Duration { return time.Since(r.start) }
 
-// chooseStart leaves a moment for readers to connect.
+// chooseStart leaves time for readers to connect, and for a slow disk to finish
+// with the new gateways, which would otherwise count against the first phase.
 func (r *run) chooseStart() error {
 	lead := 300 * time.Millisecond
+	if r.scenario.Cluster.Disk != (scenario.Disk{}) {
+		lead = 2 * time.Second
+	}
 	if r.Remote != nil && !r.Remote.StartAt.IsZero() {
 		if lead = time.Until(r.Remote.StartAt); lead < 0 {
 			return fmt.Errorf("the start time passed %v before this part was ready; choose a later one", -lead.Round(time.Millisecond))
@@ -126,9 +133,6 @@ func (r *run) chooseStart() error {
 }
 
 func (r *run) play(ctx context.Context) (*report.Report, error) {
-	if err := r.chooseStart(); err != nil {
-		return nil, err
-	}
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -144,6 +148,8 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	defer r.readers.stop()
 
 	r.record(ctx, r.generator.Start(ctx, r.start), faults)
+	// Idle connections could keep the last checks out of a validator at its limit.
+	r.generator.Close()
 	r.result.Counts.GeneratorCPU = report.Seconds(ownCPU() - cpuBefore)
 	r.readers.stopReplay()
 	r.audit(ctx, faults)

@@ -228,6 +228,18 @@ phases: [{name: load, for: 1s, rate: 4000}, {for: 10m, until_settled: true}]`, r
 	}
 }
 
+func TestAnImpossibleRateIsNotValid(t *testing.T) {
+	log := newFakeLog()
+	log.capacity = rate.NewLimiter(1000, 10)
+	r := run(t, options(t, `
+name: impossible
+gateways: [{retry: none}]
+phases: [{name: load, for: 500ms, rate: 8000000}]`, log.start(t)))
+	if r.Valid || len(r.Violations) > 0 {
+		t.Errorf("valid is %v, with violations %q", r.Valid, r.Violations)
+	}
+}
+
 func TestAWriteInDoubtIsRetriedUnderItsID(t *testing.T) {
 	t.Parallel()
 	log := newFakeLog()

@@ -83,8 +83,9 @@ func (r *readers) start(ctx context.Context) {
 		t := &tailReader{checker: r.log.Reader(fmt.Sprintf("reader %d", i+1), r.first)}
 		t.next.Store(r.first)
 		r.tails = append(r.tails, t)
+		turn := i*r.site.part.Of + r.site.part.Index // so that parts read from different validators
 		r.workers.Go(func() {
-			r.read(ctx, t.checker, i, math.MaxUint64, func(position uint64) { r.delivered(t, position) })
+			r.read(ctx, t.checker, turn, math.MaxUint64, func(position uint64) { r.delivered(t, position) })
 			t.checker.Flush()
 		})
 	}

@@ -54,13 +54,17 @@ func (s *shard) pump(gw *gateway, now time.Duration) {
 		gw.pacer.Idle(now)
 	}
 	for waiting > 0 {
-		count, allowed := waiting, time.Duration(0)
+		count, allowed := min(waiting, s.room()*gw.group.batchLimit()), time.Duration(0)
+		if count <= 0 {
+			s.stir(gw)
+			break
+		}
 		if gw.group.Retry.Policy == scenario.Hint {
 			next := gw.pacer.Next()
 			if gw.pacer.Paced() {
 				allowed = max(next, gw.answered)
 			}
-			if count = gw.pacer.Take(now, waiting, s.random.Float64()); count == 0 {
+			if count = gw.pacer.Take(now, count, s.random.Float64()); count == 0 {
 				if next < gw.wake {
 					gw.wake = next
 					s.wakes.push(next, gw)

@@ -39,7 +39,8 @@ type Options struct {
 	Population *Population
 	LogID      api.LogID
 	Endpoints  []Endpoint
-	// Connections is the most HTTP connections to hold at once.
+	// Connections is the most HTTP connections to hold at once, and the most
+	// requests that one shard has out.
 	Connections int
 	Ledger      *check.Ledger
 	Observer    Observer

@@ -13,6 +13,9 @@ import (
 // that keeps up would never have two writes to pack.
 const batchLinger = 10 * time.Millisecond
 
+// streamLinger is the same for a message on a stream, which fills sooner.
+const streamLinger = 2 * time.Millisecond
+
 // Reasons that the generator gives for outcomes that no validator reported.
 const (
 	reasonUnreachable api.Reason = "unreachable"

@@ -65,10 +65,10 @@ func newShard(g *Generator, index, count int) *shard {
 		arrivals: make([]queue[float64, *gateway], len(p.groups)),
 		tallies:  map[report.Slot]*report.Tally{},
 	}
-	// A stream is shared, so a message packs whatever a group has due together.
+	// A stream is shared, so a message packs the writes of a whole group.
 	var groupLanes []lane
 	if p.scenario.Interface == scenario.GRPC {
-		groupLanes, s.linger = make([]lane, len(p.groups)), 0
+		groupLanes, s.linger = make([]lane, len(p.groups)), streamLinger
 	}
 	for i := index; i < len(p.identities); i += count {
 		gw := &gateway{identity: &p.identities[i], wake: never}
@@ -157,11 +157,12 @@ func (s *shard) step(now time.Duration) {
 				s.stir(gw)
 			}
 		}
-		for _, gw := range s.stirred {
-			gw.stirred = false
-			s.pump(gw, now)
+		pumped := 0
+		for ; pumped < len(s.stirred) && s.room() > 0; pumped++ {
+			s.stirred[pumped].stirred = false
+			s.pump(s.stirred[pumped], now)
 		}
-		s.stirred = s.stirred[:0]
+		s.stirred = slices.Delete(s.stirred, 0, pumped)
 	}
 	for s.packing.due(now) {
 		if at, l := s.packing.pop(); l.open != nil && l.closes == at {
@@ -189,6 +190,10 @@ func (s *shard) arrive(now time.Duration) {
 		}
 	}
 }
+
+// room is how many more requests the shard may make. Beyond that, writes stay in
+// their outboxes, where they cost nothing, and are late when they leave.
+func (s *shard) room() int { return s.options.Connections - s.out }
 
 func (s *shard) stir(gw *gateway) {
 	if !gw.stirred {
