@@ -84,7 +84,7 @@ func printNextSteps(w io.Writer, name string, r *folder.Recovery) error {
 	}
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {
-		fmt.Fprintf(&text, "Start %s with empty data folders. Writes are refused until a majority has joined.\n", strings.Join(others, ", "))
+		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until a majority has joined.\n", strings.Join(others, ", "))
 	}
 	text.WriteString("Clients stop at the new epoch until they accept it. Backups need a new folder.\n")
 	_, err := io.WriteString(w, cli.PrintableLines(text.String()))

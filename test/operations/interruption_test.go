@@ -100,10 +100,10 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		}
 		return recovery.Carry()
 	}, func(d *memdisk.Disk) error {
-		if folder.CheckServable(d) != nil {
-			return nil
+		if folder.CheckServable(d) == nil {
+			return sound(600, 1000)(d)
 		}
-		return sound(600, 1000)(d)
+		return nil
 	}, sound(600, 1001))
 
 	interrupt(t, recovered.Copy(), func(d *memdisk.Disk) error { return folder.Vouch(d, "v1") }, sound(600, 1001), func(d *memdisk.Disk) error {

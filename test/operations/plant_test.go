@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -23,16 +24,20 @@ func (s *site) withEntry(path string, position uint64, use func(log *logstore.Lo
 	s.must(errors.Join(use(log, found.State, index), log.Close()))
 }
 
-// damage flips a bit of the entry that holds a position, as a bad disk would.
-func (s *site) damage(path string, position uint64) {
+// damage flips a bit of the entry that holds a position, as a bad disk would. It
+// returns the position before that entry, and the entry's own in the commands' words.
+func (s *site) damage(path string, position uint64) (intact uint64, positions string) {
 	s.t.Helper()
 	s.withEntry(path, position, func(log *logstore.Log, _ logstore.State, index uint64) error {
+		entries, err := log.Entries(index, index+1, 0)
+		s.must(err)
+		batch, _ := record.BatchOf(entries[0])
+		intact, positions = batch.First-1, fmt.Sprintf("(positions %d to %d)", batch.First, batch.Last())
 		extent, err := log.Locate(index)
-		if err != nil {
-			return err
-		}
+		s.must(err)
 		return flipBit(filepath.Join(path, extent.File), extent.Offset+extent.Bytes-1)
 	})
+	return intact, positions
 }
 
 // spoilSignature changes a record's signature under a good checksum, as a bug would.

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -112,21 +113,41 @@ func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {
 	s.checkLog(0, 1, 2, 3)
 }
 
+func TestForcedRecoveryAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	old := start(t, cluster.Options{})
+	old.write(200)
+	old.checkLog(1)
+	old.must(old.Close())
+
+	// One disk is carried to a site with other addresses, certificates and token.
+	s := start(t, cluster.Options{})
+	s.must(s.Wipe(0, 1, 2))
+	s.must(os.CopyFS(s.DataDir(1), os.DirFS(old.DataDir(1))))
+	s.weir("recover", "--config", s.ConfigPath(1), "--yes", "--new-addresses", "--admit-token")
+	s.must(s.Restart(0, 1, 2))
+	s.awaitVoters(0, 1, 2)
+	s.ledger = old.ledger
+	s.write(100)
+	s.checkLog(0, 1, 2)
+}
+
 func TestForcedRecoveryOfADamagedFolder(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{})
-	s.write(1600)
-	s.weir("gateway", "weight", "shop", "2") // the checkpoint will be past the damage
+	s.write(2600)
+	s.weir("gateway", "weight", "shop", "2")
+	s.trim(600, 0) // which needs a checkpoint, and so puts one past the damage
 	s.checkLog(0)
 	s.must(s.Stop(s.context(), 0))
 	s.must(s.Wipe(1, 2))
-	s.damage(s.DataDir(0), 310)
+	intact, positions := s.damage(s.DataDir(0), 1510)
 
-	s.refused("(positions 301 to 320) is damaged", "recover", "--config", s.ConfigPath(0), "--yes")
-	s.weir("recover", "--config", s.ConfigPath(0), "--yes", "--drop-from-damage", "--new-addresses")
+	s.refused(positions+" is damaged", "recover", "--config", s.ConfigPath(0), "--yes")
+	s.weir("recover", "--config", s.ConfigPath(0), "--yes", "--drop-from-damage")
 	s.weir("verify", s.DataDir(0))
-	lost := s.at(1000)
-	s.ledger = s.through(300)
+	lost := s.at(1700)
+	s.ledger = s.through(intact)
 
 	// With v3 gone for good, the operator removes it.
 	s.must(s.Restart(0, 1))

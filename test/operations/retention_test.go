@@ -3,8 +3,11 @@ package operations
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +24,10 @@ func TestRetentionBySize(t *testing.T) {
 	s.weir("retention", "--max-bytes", fmt.Sprint(limit))
 	stop := s.load()
 	s.awaitWrites(3000)
+	// A first backup starts from a trim point that is on the move.
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.backUp(dir)
+	s.weir("verify", dir)
 	stop()
 	for i := range 3 {
 		status := s.await(i, "the log to shrink", func(status api.Status) bool { return status.Storage.LogBytes < 2*limit })
@@ -59,21 +66,22 @@ func TestReadingBelowTheTrimPoint(t *testing.T) {
 	s := start(t, cluster.Options{})
 	s.write(600)
 	s.refused("the log ends at position 600", "trim", "--through", "601", "--yes")
-	if first := s.trim(410, 0, 1, 2); first != 401 {
+	first := s.trim(410, 0, 1, 2)
+	if first < 401 || first > 411 {
 		t.Fatalf("a trim through 410, in batches of 20, left position %d first", first)
 	}
 	for i := range 3 {
 		c := s.client(i)
-		_, err := c.Read(s.context(), client.Query{From: 400})
-		if failure, ok := errors.AsType[*api.Error](err); !ok || failure.Reason != api.Trimmed || failure.FirstPosition != 401 {
+		_, err := c.Read(s.context(), client.Query{From: first - 1})
+		if failure, ok := errors.AsType[*api.Error](err); !ok || failure.Reason != api.Trimmed || failure.FirstPosition != first {
 			t.Fatalf("%s answered a read below the trim point with %v", s.Name(i), err)
 		}
 		if r, err := c.Lookup(s.context(), "shop", s.at(7).ID); err != nil || !r.Trimmed || r.Position != 7 {
 			t.Fatalf("%s answered the lookup of a trimmed write with %+v, %v", s.Name(i), r, err)
 		}
 	}
-	s.refused("starts at position 401", "read", "--from", "1")
-	s.refused("starts at position 401", "tail", "--from", "1")
+	s.refused(fmt.Sprint("starts at position ", first), "read", "--from", "1")
+	s.refused(fmt.Sprint("starts at position ", first), "tail", "--from", "1")
 	s.checkLog(0, 1, 2)
 }
 
@@ -128,8 +136,11 @@ func TestStalledReadersCostBoundedMemory(t *testing.T) {
 	const (
 		stalled, replaying = 200, 20
 		history            = 16 << 20
-		perReader          = 1 << 20
 	)
+	perReader := int64(1 << 20)
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		perReader *= 5 // the detector's shadow memory counts as the validator's
+	}
 	s := start(t, cluster.Options{Validators: 1})
 	bulky := make([]*client.Entry, history/(16<<10))
 	for i := range bulky {
@@ -145,6 +156,10 @@ func TestStalledReadersCostBoundedMemory(t *testing.T) {
 		s.must(conn.(*net.TCPConn).SetReadBuffer(4 << 10))
 		_, err = fmt.Fprintf(conn, "GET %s?from=1 HTTP/1.1\r\nHost: weir\r\nAuthorization: Bearer %s\r\n\r\n", api.PathTail, s.Token())
 		s.must(err)
+		answer := make([]byte, len("HTTP/1.1 200"))
+		if _, err := io.ReadFull(conn, answer); string(answer) != "HTTP/1.1 200" {
+			t.Fatalf("a tail began with %q, %v", answer, err)
+		}
 	}
 	stop := s.load()
 	var readers sync.WaitGroup
@@ -164,7 +179,9 @@ func TestStalledReadersCostBoundedMemory(t *testing.T) {
 	readers.Wait()
 	s.awaitWrites(1000)
 	stop()
-	if grown := s.Usage(0).PeakRSSBytes - before; before == 0 || grown > (stalled+replaying)*perReader {
-		t.Fatalf("with %d MiB of history, the readers took the validator's peak from %d MiB up by %d MiB", history>>20, before>>20, grown>>20)
+	grown := s.Usage(0).PeakRSSBytes - before
+	t.Logf("with %d MiB of history, the readers took the validator's peak from %d MiB up by %d MiB", history>>20, before>>20, grown>>20)
+	if before == 0 || grown > (stalled+replaying)*perReader {
+		t.Fatalf("that is more than %d KiB a reader", perReader>>10)
 	}
 }

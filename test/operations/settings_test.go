@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -42,6 +43,30 @@ func TestChangingTheBound(t *testing.T) {
 	setBound("300", 100)
 	s.awaitWrites(300)
 	stop()
+	s.checkLog(0, 1, 2)
+}
+
+func TestCommandsPassInARush(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Disk: cluster.Disk{Sync: 2 * time.Millisecond, MiBPerSecond: 0.25}})
+	var stops []func()
+	for range 8 {
+		stops = append(stops, s.load())
+	}
+	s.await(0, "overload", func(status api.Status) bool { return status.Flow.OverCapacity })
+	s.awaitWrites(600)
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.weir("trim", "--through", fmt.Sprint(s.backUp(dir).Last), "--yes")
+	s.weir("gateway", "weight", "shop", "2")
+	next := (s.leader() + 1) % 3
+	s.weir("leader", "move", s.Name(next))
+	s.await(next, "the leadership", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
+	s.awaitWrites(200)
+	s.backUp(dir)
+	for _, stop := range stops {
+		stop()
+	}
+	s.weir("verify", dir)
 	s.checkLog(0, 1, 2)
 }
 

@@ -35,13 +35,13 @@ func TestVerifyFindsWhatWasPlantedInABackup(t *testing.T) {
 
 	shortened := s.copyOf(dir)
 	s.must(os.Remove(s.files(shortened, "log-segment-*")[1]))
-	s.refused("weir:", "verify", shortened)
+	s.refused("the backup once reached entry", "verify", shortened)
 	s.refused("may have lost something", "backup", shortened)
 	s.refused("may have lost something", "restore", shortened, "--config", start(t, cluster.Options{Validators: 1}).wiped())
 
 	rotten := s.copyOf(dir)
-	s.damage(rotten, 810)
-	s.refused("(positions 801 to 820) fails its checksum", "verify", rotten)
+	_, positions := s.damage(rotten, 810)
+	s.refused(positions+" fails its checksum", "verify", rotten)
 	s.damageSealedIDs(rotten)
 	s.refused("IDs of trimmed records are missing or damaged", "verify", rotten)
 	if mended := s.backUp(rotten, "--repair"); mended.Repaired != 1 {
