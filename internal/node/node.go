@@ -26,6 +26,7 @@ import (
 	"github.com/weirlog/weir/internal/reader"
 	"github.com/weirlog/weir/internal/record"
 	"github.com/weirlog/weir/internal/replica"
+	"github.com/weirlog/weir/internal/spread"
 	"github.com/weirlog/weir/internal/state"
 	"github.com/weirlog/weir/internal/wire"
 )
@@ -61,6 +62,8 @@ type Options struct {
 	IndexSpan    int
 	// SpareBytes is the free space kept for the index, checkpoints and elections.
 	SpareBytes int64
+	// SpreadRate is how many bytes a second relaying must spare the leader.
+	SpreadRate float64
 }
 
 // Node is driven by one goroutine, its loop. Ingress.Submit, the Reader and
@@ -100,6 +103,7 @@ type Node struct {
 func Open(o Options) (*Node, error) {
 	o.TargetDelay = cmp.Or(o.TargetDelay, flow.DefaultTarget)
 	o.SpareBytes = cmp.Or(o.SpareBytes, 128<<20)
+	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
 	log, found, err := logstore.Open(o.Disk, logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: o.Now})
 	if err != nil {
 		return nil, err
@@ -180,8 +184,8 @@ func (n *Node) OnMessage(peer string, lane host.Lane, m *wire.Message) {
 	}
 	switch {
 	case from == nil || n.Err() != nil:
-	case m.Raft != nil && n.raft != nil:
-		n.raft.Step(now, from, m.Raft)
+	case n.raft != nil && (m.Raft != nil || spread.Carries(m)):
+		n.raft.Receive(now, from, m)
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:

@@ -256,7 +256,7 @@ func (n *Node) startRaft() {
 	var err error
 	n.raft, err = replica.Start(replica.Options{
 		Writer: n.writer, Peers: n.peers, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
-		Conf: n.State.Cluster().Conf, Applied: n.applied, Tail: n.recovery.tail,
+		Conf: n.State.Cluster().Conf, Applied: n.applied, Tail: n.recovery.tail, SpreadRate: n.options.SpreadRate,
 	})
 	n.recovery = recovery{placed: true}
 	n.fail(err)

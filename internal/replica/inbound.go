@@ -11,9 +11,9 @@ import (
 // readContextBytes is the length of the context in Raft's own heartbeats.
 const readContextBytes = 8
 
-// Step takes a Raft message from a trusted peer. Raft checks little of what it
+// step takes a Raft message from a trusted peer. Raft checks little of what it
 // is given, and panics at some of it.
-func (r *Replica) Step(now time.Time, from *peers.Peer, m *raftpb.Message) {
+func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 	if m.GetTo() != r.id || m.GetFrom() != from.Pulse.RaftId || !wellFormed(m) {
 		return
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/peers"
 	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/spread"
 	"github.com/weirlog/weir/internal/wire"
 )
 
@@ -44,6 +45,8 @@ type Options struct {
 	Machine Machine
 	Random  *rand.Rand
 	Log     *slog.Logger
+	// SpreadRate is the rate of spread.New.
+	SpreadRate float64
 
 	Conf    *raftpb.ConfState
 	Applied record.Mark
@@ -57,6 +60,7 @@ type Replica struct {
 	id      uint64
 	node    *raft.RawNode
 	storage *storage
+	spread  *spread.Layer
 
 	role         raft.StateType
 	term, leader uint64
@@ -88,6 +92,7 @@ func Start(o Options) (*Replica, error) {
 	r.storage.add(o.Tail)
 	r.noteLast(o.Tail)
 	r.Tail = nil
+	r.spread = spread.New(bulkLanes{o.Peers}, o.SpreadRate, r.stepAppend)
 
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -198,6 +203,7 @@ func (r *Replica) Advance(now time.Time) {
 	r.reads.advance(now, r)
 	r.settle()
 	r.storage.expireChunks(now)
+	r.spread.Advance(now)
 }
 
 func (r *Replica) settle() {
@@ -301,12 +307,12 @@ func (r *Replica) deliver(m *raftpb.Message) {
 		_ = r.node.Step(m) // it fails only for a node that has been removed
 		return
 	}
-	if peer := r.Peers.WithID(m.GetTo()); peer != nil {
-		lane := host.Control
-		if m.GetType() == raftpb.MsgApp {
-			lane = host.Bulk
-		}
-		r.Peers.Send(peer.Name, lane, &wire.Message{Raft: m})
+	switch peer := r.Peers.WithID(m.GetTo()); {
+	case peer == nil:
+	case m.GetType() == raftpb.MsgApp:
+		r.spread.Send(r.Writer.now(), peer.Name, m)
+	default:
+		r.Peers.Send(peer.Name, host.Control, &wire.Message{Raft: m})
 	}
 }
 

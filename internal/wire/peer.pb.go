@@ -131,7 +131,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8, 0}
+	return file_peer_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -148,6 +148,9 @@ type Message struct {
 	Fetched       *Fetched               `protobuf:"bytes,9,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	Order         *Order                 `protobuf:"bytes,10,opt,name=order,proto3" json:"order,omitempty"`
 	OrderDone     *OrderDone             `protobuf:"bytes,11,opt,name=order_done,json=orderDone,proto3" json:"order_done,omitempty"`
+	Outline       *Outline               `protobuf:"bytes,12,opt,name=outline,proto3" json:"outline,omitempty"`
+	Relayed       *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Missing       *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +258,27 @@ func (x *Message) GetOrder() *Order {
 func (x *Message) GetOrderDone() *OrderDone {
 	if x != nil {
 		return x.OrderDone
+	}
+	return nil
+}
+
+func (x *Message) GetOutline() *Outline {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
+}
+
+func (x *Message) GetRelayed() *Relayed {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+func (x *Message) GetMissing() *Missing {
+	if x != nil {
+		return x.Missing
 	}
 	return nil
 }
@@ -970,6 +994,165 @@ func (x *Receipt) GetPosition() uint64 {
 	return 0
 }
 
+// Outline is one of Raft's appends, in which some entries are only named.
+type Outline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Append        *raftpb.Message        `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
+	Relays        []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"` // for each entry: who is to bring it, or empty if it is whole
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outline) Reset() {
+	*x = Outline{}
+	mi := &file_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outline) ProtoMessage() {}
+
+func (x *Outline) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
+func (*Outline) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Outline) GetAppend() *raftpb.Message {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
+func (x *Outline) GetRelays() []string {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+// Relayed is an entry that travels apart from the appends that name it.
+type Relayed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entry         *raftpb.Entry          `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	PassTo        []string               `protobuf:"bytes,2,rep,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relayed) Reset() {
+	*x = Relayed{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relayed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relayed) ProtoMessage() {}
+
+func (x *Relayed) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
+func (*Relayed) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Relayed) GetEntry() *raftpb.Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *Relayed) GetPassTo() []string {
+	if x != nil {
+		return x.PassTo
+	}
+	return nil
+}
+
+// Missing tells the leader that a relayed entry has not come.
+type Missing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Missing) Reset() {
+	*x = Missing{}
+	mi := &file_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Missing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Missing) ProtoMessage() {}
+
+func (x *Missing) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Missing.ProtoReflect.Descriptor instead.
+func (*Missing) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Missing) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Missing) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Fetch asks for one piece of committed data.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -983,7 +1166,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1178,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1191,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1056,7 +1239,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1251,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1264,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1151,7 +1334,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1346,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1359,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetRequest() uint64 {
@@ -1206,7 +1389,7 @@ type OrderDone struct {
 
 func (x *OrderDone) Reset() {
 	*x = OrderDone{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1401,7 @@ func (x *OrderDone) String() string {
 func (*OrderDone) ProtoMessage() {}
 
 func (x *OrderDone) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1414,7 @@ func (x *OrderDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderDone.ProtoReflect.Descriptor instead.
 func (*OrderDone) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OrderDone) GetRequest() uint64 {
@@ -1268,7 +1451,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\xc6\x03\n" +
+	"raft.proto\x1a\fstored.proto\"\xd0\x04\n" +
 	"\aMessage\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
@@ -1282,7 +1465,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x05order\x18\n" +
 	" \x01(\v2\x10.weir.wire.OrderR\x05order\x123\n" +
 	"\n" +
-	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\"\xf3\x05\n" +
+	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x12,\n" +
+	"\aoutline\x18\f \x01(\v2\x12.weir.wire.OutlineR\aoutline\x12,\n" +
+	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xf3\x05\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1359,7 +1545,16 @@ const file_peer_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x02\x12\x0f\n" +
 	"\vRETIRED_KEY\x10\x03\x12\x10\n" +
 	"\fNOT_PROPOSED\x10\x04\x12\x0f\n" +
-	"\vNOT_CHECKED\x10\x05\"\xb2\x01\n" +
+	"\vNOT_CHECKED\x10\x05\"J\n" +
+	"\aOutline\x12'\n" +
+	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
+	"\x06relays\x18\x02 \x03(\tR\x06relays\"G\n" +
+	"\aRelayed\x12#\n" +
+	"\x05entry\x18\x01 \x01(\v2\r.raftpb.EntryR\x05entry\x12\x17\n" +
+	"\apass_to\x18\x02 \x03(\tR\x06passTo\"3\n" +
+	"\aMissing\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x01\n" +
 	"\x05Fetch\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
 	"\x05piece\x18\x02 \x01(\x0e2\x16.weir.wire.Fetch.PieceR\x05piece\x12\x0e\n" +
@@ -1405,7 +1600,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
@@ -1417,53 +1612,61 @@ var file_peer_proto_goTypes = []any{
 	(*Amount)(nil),         // 7: weir.wire.Amount
 	(*Grant)(nil),          // 8: weir.wire.Grant
 	(*Receipt)(nil),        // 9: weir.wire.Receipt
-	(*Fetch)(nil),          // 10: weir.wire.Fetch
-	(*Fetched)(nil),        // 11: weir.wire.Fetched
-	(*Order)(nil),          // 12: weir.wire.Order
-	(*OrderDone)(nil),      // 13: weir.wire.OrderDone
-	(*raftpb.Message)(nil), // 14: raftpb.Message
-	(*Note)(nil),           // 15: weir.wire.Note
-	(*Roster)(nil),         // 16: weir.wire.Roster
-	(*Mark)(nil),           // 17: weir.wire.Mark
-	(*Checkpoint)(nil),     // 18: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 19: weir.wire.GatewayPage
-	(*raftpb.Entry)(nil),   // 20: raftpb.Entry
-	(*Command)(nil),        // 21: weir.wire.Command
+	(*Outline)(nil),        // 10: weir.wire.Outline
+	(*Relayed)(nil),        // 11: weir.wire.Relayed
+	(*Missing)(nil),        // 12: weir.wire.Missing
+	(*Fetch)(nil),          // 13: weir.wire.Fetch
+	(*Fetched)(nil),        // 14: weir.wire.Fetched
+	(*Order)(nil),          // 15: weir.wire.Order
+	(*OrderDone)(nil),      // 16: weir.wire.OrderDone
+	(*raftpb.Message)(nil), // 17: raftpb.Message
+	(*Note)(nil),           // 18: weir.wire.Note
+	(*Roster)(nil),         // 19: weir.wire.Roster
+	(*Mark)(nil),           // 20: weir.wire.Mark
+	(*raftpb.Entry)(nil),   // 21: raftpb.Entry
+	(*Checkpoint)(nil),     // 22: weir.wire.Checkpoint
+	(*GatewayPage)(nil),    // 23: weir.wire.GatewayPage
+	(*Command)(nil),        // 24: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	14, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	17, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	3,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	4,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	6,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
 	8,  // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
 	5,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	10, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	11, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	12, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
-	13, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
-	15, // 10: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	16, // 11: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	17, // 12: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	17, // 13: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	17, // 14: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	7,  // 15: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	9,  // 16: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	7,  // 17: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	7,  // 18: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	7,  // 19: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 20: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	1,  // 21: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	18, // 22: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	17, // 23: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	17, // 24: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	19, // 25: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	20, // 26: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	21, // 27: weir.wire.Order.command:type_name -> weir.wire.Command
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	14, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	15, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
+	16, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
+	10, // 10: weir.wire.Message.outline:type_name -> weir.wire.Outline
+	11, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	12, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	18, // 13: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	19, // 14: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	20, // 15: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	20, // 16: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	20, // 17: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	7,  // 18: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	9,  // 19: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	7,  // 20: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	7,  // 21: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	7,  // 22: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 23: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	17, // 24: weir.wire.Outline.append:type_name -> raftpb.Message
+	21, // 25: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 26: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	22, // 27: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	20, // 28: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	20, // 29: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	23, // 30: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	21, // 31: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	24, // 32: weir.wire.Order.command:type_name -> weir.wire.Command
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1478,7 +1681,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -106,7 +106,7 @@ func (m *machine) start() {
 		Name: m.name, Seeds: seeds, Lab: true, Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
-		SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes,
+		SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
 	})
 	switch {
 	case err == nil:

@@ -17,6 +17,8 @@ type plan struct {
 	retention    api.Retention
 	segmentBytes int64
 	indexSpan    int
+	// spreadRate is so low in most runs that followers relay the entries.
+	spreadRate float64
 
 	latency time.Duration // one way
 	// grain is the longest that a loop takes to get round to Advance.
@@ -33,6 +35,8 @@ type plan struct {
 	foundingFaults int
 	storm          time.Duration
 	faultGap       time.Duration
+	// ambushes is the chance of a further fault after each line that a validator logs.
+	ambushes float64
 	// faults is a random part of all the kinds, so that some runs go deep in a few.
 	faults []fault
 }
@@ -48,9 +52,11 @@ func drawPlan(random *rand.Rand) plan {
 		syncDelay:      pick(random, ms, 4*ms, 10*ms, 30*ms),
 		payloadBytes:   pick(random, 16, 16, 200, 2000),
 		foundingFaults: pick(random, 0, 0, 0, 3),
-		faultGap:       pick(random, 150*ms, 300*ms, 700*ms),
+		faultGap:       pick(random, 150*ms, 300*ms, 700*ms, 1500*ms),
 	}
-	p.storm = 36 * time.Second / time.Duration(p.validators)
+	p.ambushes = pick(random, 0, 0.3, 1) / float64(p.validators)
+	p.storm = pick[time.Duration](random, 20, 36, 36, 100) * time.Second / time.Duration(p.validators)
+	p.spreadRate = pick[float64](random, 0, 1, 1, 20_000)
 	p.requestGap = pick(random, 2*ms, 5*ms) * time.Duration(p.validators)
 	p.bytesPerSecond = pick(random, 100, 400, 100_000) * (p.payloadBytes + 200)
 	p.bound = drawBound(random, p.validators)

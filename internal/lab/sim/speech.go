@@ -11,7 +11,13 @@ import (
 // mayLeave checks what a validator says against the truth. It reports false only
 // for a message of the one case that the simulation leaves out.
 func (p *process) mayLeave(to *machine, m *wire.Message) bool {
-	if m.Pulse != nil {
+	switch {
+	case m.Outline != nil:
+		p.reach("append with relayed entries")
+		m = &wire.Message{Counter: m.Counter, Raft: m.Outline.Append}
+	case m.Missing != nil:
+		p.reach("relay failed")
+	case m.Pulse != nil:
 		p.checkPulse(m.Pulse)
 	}
 	if p.life == nil {

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/peers"
+	"github.com/weirlog/weir/internal/spread"
+	"github.com/weirlog/weir/internal/wire"
+)
+
+// Receive takes a message of Raft's or of the relays' from a trusted peer.
+func (r *Replica) Receive(now time.Time, from *peers.Peer, m *wire.Message) {
+	if spread.Carries(m) {
+		r.spread.Receive(now, from.Name, m)
+	} else {
+		r.step(now, from, m.Raft)
+	}
+}
+
+// stepAppend takes an append that may have waited for a relay, and outlived its link.
+func (r *Replica) stepAppend(now time.Time, from string, m *raftpb.Message) {
+	if peer := r.Peers.Named(from); peer != nil && peer.Trusted() {
+		r.step(now, peer, m)
+	}
+}
+
+// bulkLanes is a spread.Network.
+type bulkLanes struct{ *peers.Table }
+
+func (b bulkLanes) Send(peer string, m *wire.Message) {
+	if p := b.Named(peer); p != nil && p.Trusted() {
+		b.Table.Send(peer, host.Bulk, m)
+	}
+}
+
+func (b bulkLanes) Reachable(now time.Time, peer string) bool {
+	return b.Table.Reachable(now, b.Named(peer))
+}
