@@ -33,6 +33,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 			n.fail(fmt.Errorf("entry %d starts at position %d, after position %d", e.GetIndex(), batch.First, n.applied.Position))
 			return nil
 		}
+		record.Prefetch(e.Data)
 		for position, r := range batch.All() {
 			n.index.Add(position, r.Key)
 		}

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"runtime"
 
 	"github.com/weirlog/weir/api"
 )
@@ -72,6 +73,17 @@ func (r *Record) Cut(data []byte) (rest []byte, err error) {
 	r.Signature = data[len(r.ID):fixedBytes:fixedBytes]
 	r.Payload = data[fixedBytes:end:end]
 	return data[end:], nil
+}
+
+// Prefetch brings records into the processor's cache. Each Cut must wait for the
+// last to learn where to read, so by themselves they miss it one at a time.
+func Prefetch(data []byte) {
+	const cacheLine = 64
+	var sum byte
+	for i := 0; i < len(data); i += cacheLine {
+		sum += data[i]
+	}
+	runtime.KeepAlive(sum)
 }
 
 func uvarintSize(v uint32) int {

@@ -15,6 +15,7 @@ type write struct {
 	number       uint64
 	encoded      []byte
 	key          record.Key
+	hash         uint32 // of key, in the pending set
 	keyVersion   uint32
 	payloadBytes uint32
 
@@ -33,13 +34,11 @@ func (w *write) repeats(position uint64, samePayload bool) {
 	}
 }
 
-// check routes a write by its ID. The pending map comes first, and is entered
+// check routes a write by its ID. The pending set comes first, and is entered
 // before any lookup, so two attempts at one ID can never both be new.
 func (s *Sequencer) check(w *write) {
-	first, isPending := s.pending[w.key]
-	switch {
-	case !isPending:
-		s.pending[w.key] = w
+	switch first := s.pending.add(w); {
+	case first == nil:
 		if s.Index.IsNew(w.key) {
 			s.gather(w)
 		} else {
@@ -63,9 +62,9 @@ func (s *Sequencer) gather(w *write) {
 	s.gatheredBytes += len(w.encoded)
 }
 
-// release takes a write that will not be proposed out of the pending map.
+// release takes a write that will not be proposed out of the pending set.
 func (s *Sequencer) release(w *write) {
-	delete(s.pending, w.key)
+	s.pending.remove(w)
 	s.recheck(w.key)
 }
 

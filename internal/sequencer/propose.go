@@ -156,11 +156,11 @@ func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 	}
 }
 
-// onApplied hands IDs over from the pending map to the index.
+// onApplied hands IDs over from the pending set to the index.
 func (s *Sequencer) onApplied(applied uint64) {
 	for len(s.unapplied) > 0 && s.unapplied[0].index <= applied {
-		for _, w := range s.unapplied[0].writes {
-			delete(s.pending, w.key)
+		for w := range s.pending.prefetched(s.unapplied[0].writes) {
+			s.pending.remove(w)
 		}
 		s.unapplied[0] = nil
 		s.unapplied = s.unapplied[1:]

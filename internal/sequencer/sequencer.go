@@ -46,7 +46,7 @@ type Sequencer struct {
 
 	// pending holds an ID from before its lookup until the index has it, or its
 	// write is dropped. waiting holds the retries of those not yet proposed.
-	pending  map[record.Key]*write
+	pending  pendingSet
 	waiting  map[record.Key][]*write
 	lookups  lookups
 	gathered []*write // for the next entry
@@ -69,7 +69,7 @@ type Sequencer struct {
 func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
 		Options: o,
-		pending: map[record.Key]*write{}, waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
+		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
 		credit: credit{window: flow.NewWindow(now, o.Target, o.FirstDelay, float64(o.State.Cluster().MaxBacklogBytes)), steeredAt: now},
 	}
 }

@@ -115,7 +115,7 @@ func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 	if session == nil || session.id != f.Session || f.First < session.next {
 		return
 	}
-	writes, err := cutWrites(session, f)
+	writes, err := s.cutWrites(session, f)
 	if err != nil || f.First > session.next {
 		s.close(session.account) // a batch is missing, and would never get its receipt
 		return
@@ -125,14 +125,15 @@ func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 	session.held, session.account.held = session.held.plus(taken), session.account.held.plus(taken)
 	session.heard = now
 	s.onReport(now, session, f)
-	for i := range writes {
-		s.check(&writes[i])
+	for w := range s.pending.prefetched(writes) {
+		s.check(w)
 	}
 }
 
-func cutWrites(session *session, f *wire.Forward) ([]write, error) {
+func (s *Sequencer) cutWrites(session *session, f *wire.Forward) ([]*write, error) {
 	var r record.Record
 	writes := make([]write, 0, min(len(f.Records)/200+1, 2048))
+	record.Prefetch(f.Records)
 	for data := f.Records; len(data) > 0; {
 		rest, err := r.Cut(data)
 		if err != nil {
@@ -140,12 +141,16 @@ func cutWrites(session *session, f *wire.Forward) ([]write, error) {
 		}
 		writes = append(writes, write{
 			session: session, number: f.First + uint64(len(writes)),
-			key: r.Key, keyVersion: r.KeyVersion,
+			key: r.Key, hash: s.pending.hash(r.Key), keyVersion: r.KeyVersion,
 			encoded: data[:len(data)-len(rest)], payloadBytes: uint32(len(r.Payload)),
 		})
 		data = rest
 	}
-	return writes, nil
+	pointers := make([]*write, len(writes))
+	for i := range writes {
+		pointers[i] = &writes[i]
+	}
+	return pointers, nil
 }
 
 // seal frees a write's credit, and queues its receipt if its session lives.
