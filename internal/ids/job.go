@@ -2,6 +2,7 @@ package ids
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/weirlog/weir/internal/record"
@@ -171,17 +172,48 @@ func (c *sealedCollector) add(position uint64, r *record.Record) {
 }
 
 func (c *sealedCollector) finish() (stream, summary) {
-	slices.SortFunc(c.entries, func(a, b packedEntry) int {
-		// The order of entry.compare, without its copies: sorting is most of a seal.
-		switch {
-		case a.gateway != b.gateway:
-			return cmp.Compare(a.gateway, b.gateway)
-		case a.high != b.high:
-			return cmp.Compare(a.high, b.high)
-		}
-		return cmp.Or(cmp.Compare(a.low, b.low), cmp.Compare(a.offset, b.offset))
-	})
+	c.entries = sortPacked(c.entries)
 	return streamOf(c.entries, func(p packedEntry) entry {
 		return entry{sortKey{p.high, p.low, p.gateway}, c.first + uint64(p.offset), p.digest}
 	}), summary{}
+}
+
+// sortPacked first deals the entries out by gateway, in the order of the log.
+// A gateway's IDs mostly rise, which leaves little to sort.
+func sortPacked(entries []packedEntry) []packedEntry {
+	const maxPileBits = 16
+	var highest uint32
+	for i := range entries {
+		highest = max(highest, entries[i].gateway)
+	}
+	shift := max(bits.Len32(highest)-maxPileBits, 0)
+	next := make([]int, highest>>shift+2) // where each pile's next entry goes
+	for i := range entries {
+		next[entries[i].gateway>>shift+1]++
+	}
+	for pile := 1; pile < len(next); pile++ {
+		next[pile] += next[pile-1]
+	}
+	sorted := make([]packedEntry, len(entries))
+	for _, e := range entries {
+		sorted[next[e.gateway>>shift]] = e
+		next[e.gateway>>shift]++
+	}
+	start := 0
+	for _, end := range next {
+		slices.SortFunc(sorted[start:end], packedEntry.compare)
+		start = end
+	}
+	return sorted
+}
+
+// compare is the order of entry.compare, without its copies.
+func (a packedEntry) compare(b packedEntry) int {
+	switch {
+	case a.gateway != b.gateway:
+		return cmp.Compare(a.gateway, b.gateway)
+	case a.high != b.high:
+		return cmp.Compare(a.high, b.high)
+	}
+	return cmp.Or(cmp.Compare(a.low, b.low), cmp.Compare(a.offset, b.offset))
 }
