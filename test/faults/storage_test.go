@@ -44,11 +44,12 @@ func TestFlippedBitsAreRepairedAndNeverRead(t *testing.T) {
 			r.offer(merchants, normal)
 			r.awaitAcks(2 * capacity)
 			r.traffic.stop()
-			// A command leads to a checkpoint, after which a start reads no old record.
+			// Within five seconds of a command each validator saves a checkpoint, after
+			// which it starts without reading the records that its index covers.
 			_, err := r.Admin(r.ctx, api.Command{SetWeight: &api.SetWeight{Name: penName, Weight: 2}})
 			r.must(err)
 			before := r.awaitWhole()
-			r.hold(2*time.Second, staysIn(before.term()))
+			r.hold(6*time.Second, staysIn(before.term()))
 			last, logs := r.commit(0, r.pen.write()), []*check.Log{r.traffic.log}
 			r.must(r.readInto(logs, 0, last))
 
