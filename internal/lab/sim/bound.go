@@ -56,8 +56,13 @@ func (l *ledger) checkBound() {
 	for _, a := range spans {
 		open = append(slices.DeleteFunc(open, func(old *attempt) bool { return old.majority <= a.acceptedAt }), a)
 		bound := slices.MaxFunc(open, func(a, b *attempt) int { return cmp.Compare(a.bound, b.bound) }).bound
-		if int64(len(open)) > bound {
-			l.w.failf("at %v, %d writes were accepted and uncommitted, and the bound was %d", a.acceptedAt, len(open), bound)
+		var bytes int64
+		for _, held := range open {
+			bytes += int64(len(held.payload))
+		}
+		if maxBytes := l.w.plan.bound.MaxBacklogBytes; int64(len(open)) > bound || bytes > maxBytes {
+			l.w.failf("at %v, %d writes of %d bytes were accepted and uncommitted, and the bound was %d and %d",
+				a.acceptedAt, len(open), bytes, bound, maxBytes)
 		}
 		if int64(len(open)) > bound/2 {
 			l.w.reach("backlog over half the bound")

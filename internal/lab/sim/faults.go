@@ -190,9 +190,21 @@ func (w *world) storm() {
 			return
 		}
 		pick(w.random, w.machines...).backUp()
-		until := min(w.now+w.around(pick(w.random, 50*ms, 400*ms, 400*ms, 1500*ms)), w.faultsEnd)
-		w.inject(pick(w.random, w.plan.faults...), w.victims(), until)
+		w.strike(w.victims())
 	}
+}
+
+// ambush may aim a fault at a validator in the middle of a change, such as an
+// election or a swap of voters. Such moments are too short to be hit by chance.
+func (w *world) ambush(m *machine) {
+	if when := w.now + w.around(2*w.plan.syncDelay+w.plan.latency); when < w.faultsEnd && w.chance(w.plan.ambushes) {
+		w.at(when, func() { w.strike([]*machine{m}) })
+	}
+}
+
+func (w *world) strike(victims []*machine) {
+	length := w.around(pick(w.random, 50*ms, 50*ms, 400*ms, 400*ms, 400*ms, 2*time.Second))
+	w.inject(pick(w.random, w.plan.faults...), victims, min(w.now+length, w.faultsEnd))
 }
 
 func (w *world) inject(f fault, victims []*machine, until time.Duration) {

@@ -6,7 +6,8 @@ import (
 	"strings"
 )
 
-// listener is a validator's slog.Handler. Each line counts as a path reached.
+// listener is a validator's slog.Handler. Each line counts as a path reached,
+// and marks a moment of change.
 type listener struct{ *machine }
 
 func (l listener) WithAttrs([]slog.Attr) slog.Handler { return l }
@@ -33,6 +34,7 @@ func (l listener) Handle(_ context.Context, line slog.Record) error {
 		l.failf("%s logged an error: %s", l.name, text)
 	case line.Level >= slog.LevelInfo:
 		l.reach(path)
+		l.ambush(l.machine)
 	}
 	return nil
 }

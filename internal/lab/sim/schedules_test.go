@@ -96,6 +96,23 @@ func TestLostSessionsFreeNoCredit(t *testing.T) {
 	})
 }
 
+// Terms pass with no winner while most disks hang. The backoff must not outlast the cause.
+func TestElectionsResumeAfterALongStall(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		candidate, hung := followers[0], []*machine{leader, followers[1]}
+		w.inject(faultNamed("hung disk"), hung, never)
+		w.separate([]*machine{leader}, w.now+2*time.Second)
+		for range 8 {
+			w.pass(5 * time.Second)
+			candidate.kill() // so that it forgets its own backoff
+			candidate.start()
+		}
+		candidate.kill()
+		w.mend(hung)
+		w.write(leader, 1)
+	})
+}
+
 func TestAWokenLeaderServesNoStaleRead(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		leader.process.pausedUntil = never
@@ -171,7 +188,8 @@ func TestAFollowerUnheardThroughATrimCatchesUp(t *testing.T) {
 		unheard := followers[0]
 		w.cut([]*machine{unheard}, w.machines, never, host.Control, host.Bulk)
 		unseen := w.ledger.applied().Index
-		w.write(leader, 15)
+		w.plan.payloadBytes = int(w.plan.segmentBytes)
+		w.write(leader, 4)
 		w.pass(300 * ms)
 		leader.process.sockets[unheard.number].close()
 		w.pass(2 * time.Second)

@@ -23,6 +23,22 @@ var (
 	story     = flag.Bool("story", false, "print the faults and the validators' logs")
 )
 
+// mustReach keeps the runs honest: a cluster that refused everything, or faults
+// that missed, would break no promise.
+var mustReach = []string{
+	"committed", "duplicate", "conflict", "retired_key", "unknown_key", "bad_signature",
+	"over_capacity", "over_share", "no_leader", "no_space", "leader_lost", "backlog over half the bound",
+	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed",
+	"data destroyed", "rollback with no local trace", "exit on a disk failure", "graceful stop",
+	"retiring this validator's Raft ID: a peer has seen it hold more than its folder does",
+	"retiring this validator's Raft ID: another copy of the folder was written over this one",
+	"retiring this validator's Raft ID: the folder was copied, moved or restored",
+	"retiring this validator's Raft ID: the cluster no longer lists it",
+	"the log now starts from a peer's trim point", "repaired damaged entries from a peer",
+	"changing members: ADD_LEARNER", "changing members: DROP_LEARNER", "changing members: PROMOTE", "changing members: REMOVE",
+	"handing over: an operator asked", "handing over: it is shutting down", "handing over: its disk is stalled",
+}
+
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // a run makes much garbage and keeps little
 	os.Exit(m.Run())
@@ -63,6 +79,18 @@ func TestSeeds(t *testing.T) {
 	t.Logf("%d seeds, %v of simulated time", *seedCount, elapsed.Round(time.Second))
 	for _, path := range slices.Sorted(maps.Keys(reached)) {
 		t.Logf("%9d %s", reached[path], path)
+	}
+	if *seedCount < quickSeeds {
+		return
+	}
+	wanted := slices.Clone(mustReach)
+	for _, f := range faults {
+		wanted = append(wanted, "fault: "+f.name)
+	}
+	for _, path := range wanted {
+		if reached[path] == 0 {
+			t.Errorf("no run reached %q", path)
+		}
 	}
 }
 
