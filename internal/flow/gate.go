@@ -105,6 +105,11 @@ func (g *Gate) MayUse(gateway uint32, ahead, free float64) bool {
 	return float64(g.recent(b)+b.inFlight)+ahead <= typicalWrite*math.Exp(reserveSpan*free/reserve)
 }
 
+// Heavy reports whether a gateway has lately written at half the fair rate or more.
+func (g *Gate) Heavy(gateway uint32) bool {
+	return g.Limiting() && float64(g.recent(g.bucket(gateway))) >= g.rate/2*(recentStep*recentSteps).Seconds()
+}
+
 func (g *Gate) recent(b *bucket) float32 {
 	if age := g.step - b.recentAt; age > 0 {
 		b.recent *= float32(math.Exp(-float64(age) / recentSteps))

@@ -67,6 +67,9 @@ func NewWindow(now time.Time, target, firstDelay time.Duration, limit float64) *
 	return w
 }
 
+// Resume starts from the size that the last leader had found, if that is larger.
+func (w *Window) Resume(size float64) { w.size = min(max(w.size, size), w.limit) }
+
 // Size is the window in bytes.
 func (w *Window) Size() float64 { return max(w.size*w.scale, minWindow) }
 
@@ -107,7 +110,7 @@ func (w *Window) Probed(delay time.Duration) { w.leastBefore, w.least = w.least,
 func (w *Window) Commit(proposed, now time.Time, busy time.Duration, bytes int) {
 	delay := now.Sub(proposed)
 	w.least = min(w.least, delay)
-	if delay < w.Horizon()/4 && !w.slack {
+	if max(delay, w.delay) < w.Horizon()/4 && !w.slack {
 		// One entry's speed is a floor under the cluster's, so a fast disk need
 		// not wait for whole rounds.
 		w.size = max(w.size, min(float64(bytes)*float64(w.Horizon())/float64(delay+time.Millisecond), 2*w.size, w.limit))

@@ -152,7 +152,7 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead fl
 	case !in.gate.WithinShare(number, ownAhead, session.free(ahead)):
 		reason, wait = api.OverShare, in.gate.Wait(number)
 	case !session.fits(ahead, c.size) || !in.gate.MayUse(number, ownAhead, session.free(ahead)):
-		session.wanted += int64(c.size)
+		in.want(c)
 		session.starved += int64(c.size)
 		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))
 	default:
@@ -161,6 +161,14 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead fl
 	results[c.at] = refusal(reason, wait, in.gate.Pace(weighted(c.size, c.gateway)))
 	in.tally.refused.note(number)
 	return false
+}
+
+// want counts a write that is within its share as demand.
+func (in *Ingress) want(c *candidate) {
+	in.session.wanted += int64(c.size)
+	if in.gate.Heavy(c.gateway.Number) {
+		in.session.heavy += int64(c.size)
+	}
 }
 
 func (in *Ingress) verify(s *scratch, results []api.Result) {
@@ -192,6 +200,7 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
 		}
 		r.unanswered++
+		in.want(c)
 		charge := weighted(c.size, c.gateway)
 		in.gate.Hold(c.gateway.Number, charge)
 		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: charge}) {

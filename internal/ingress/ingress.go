@@ -45,10 +45,12 @@ type Ingress struct {
 	draining bool
 	// unresolved was held when the last session died. It counts until a leader
 	// says what is left of it.
-	unresolved amount
-	opening    opening
-	tally      tally
-	finished   []*request // to call once mu is released
+	unresolved  amount
+	opening     opening
+	lastGrant   *wire.Grant
+	lastGrantAt time.Time
+	tally       tally
+	finished    []*request // to call once mu is released
 }
 
 // amount is a quantity of work.

@@ -120,6 +120,18 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	}
 	s.forget()
 	s.grant, s.heard = grant, now
+	in.lastGrant, in.lastGrantAt = grant, now
+}
+
+// RecentGrant returns the last grant of any session, or nil if it is old. A new
+// leader starts its flow control from it, so a rush does not begin anew.
+func (in *Ingress) RecentGrant(now time.Time) *wire.Grant {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if now.Sub(in.lastGrantAt) > 10*time.Second {
+		return nil
+	}
+	return in.lastGrant
 }
 
 func (in *Ingress) seal(receipt *wire.Receipt) {

@@ -46,8 +46,8 @@ type session struct {
 	// expecting is set while the loop will come back for the next batch unasked.
 	expecting bool
 
-	sentAt          time.Time
-	wanted, starved int64 // bytes, since the last report
+	sentAt                 time.Time
+	wanted, starved, heavy int64 // bytes, since the last report
 }
 
 // slot is an accepted write.
@@ -109,7 +109,6 @@ func (s *session) take(r *record.Record, accepted slot) (wake bool) {
 	open.count++
 	s.slots = append(s.slots, accepted)
 	s.held = s.held.plus(amount{1, int64(accepted.size)})
-	s.wanted += int64(accepted.size)
 	return wake
 }
 
@@ -140,12 +139,12 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	}
 	message = &wire.Forward{
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
-		GrantSeen: s.grant.Number, WantedBytes: s.wanted, StarvedBytes: s.starved,
+		GrantSeen: s.grant.Number, WantedBytes: s.wanted, StarvedBytes: s.starved, HeavyBytes: s.heavy,
 		Held:     &wire.Amount{Writes: s.held.writes, Bytes: s.held.bytes},
 		Fullness: float32(1 - flow.Unreserved(1-s.used(amount{}, s.grant.ShareBytes))),
 	}
 	s.forwarded += next.count
-	s.sentAt, s.wanted, s.starved = now, 0, 0
+	s.sentAt, s.wanted, s.starved, s.heavy = now, 0, 0, 0
 	if next.count > 0 {
 		s.idleCredit, s.lastBatch = 0, len(next.records)
 	}

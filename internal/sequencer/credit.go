@@ -38,7 +38,7 @@ func (c *credit) onCommit(now time.Time, e *entry) {
 
 func (s *Sequencer) onReport(now time.Time, session *session, f *wire.Forward) {
 	session.claim.Want(now, f.WantedBytes)
-	s.credit.fair.Report(f.WantedBytes, f.StarvedBytes)
+	s.credit.fair.Report(f.WantedBytes, f.StarvedBytes, f.HeavyBytes)
 	session.reported, session.fullness = amount{f.Held.GetWrites(), f.Held.GetBytes()}, float64(f.Fullness)
 	if f.GrantSeen >= session.ceilingSince {
 		// The ingress now obeys the ceiling, so what it holds above it can only fall.

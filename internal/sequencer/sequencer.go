@@ -35,6 +35,8 @@ type Options struct {
 	// Target is flow control's target delay; FirstDelay is how long the leader's
 	// first entry took to commit.
 	Target, FirstDelay time.Duration
+	// Inherited is the last grant of an earlier leader, if there was one lately.
+	Inherited *wire.Grant
 }
 
 // Sequencer is driven by the validator's loop. Only Advance proposes or grants,
@@ -67,10 +69,12 @@ type Sequencer struct {
 
 // New returns a Sequencer with no sessions.
 func New(now time.Time, o Options) *Sequencer {
+	window := flow.NewWindow(now, o.Target, o.FirstDelay, float64(o.State.Cluster().MaxBacklogBytes))
+	window.Resume(float64(o.Inherited.GetWindowBytes()))
 	return &Sequencer{
 		Options: o,
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
-		credit: credit{window: flow.NewWindow(now, o.Target, o.FirstDelay, float64(o.State.Cluster().MaxBacklogBytes)), steeredAt: now},
+		credit: credit{window: window, fair: flow.NewFairRate(o.Inherited.GetFairRate()), steeredAt: now},
 	}
 }
 

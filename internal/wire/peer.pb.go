@@ -624,6 +624,7 @@ type Forward struct {
 	StarvedBytes  int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
 	Held          *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	Fullness      float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
+	HeavyBytes    int64                  `protobuf:"varint,9,opt,name=heavy_bytes,json=heavyBytes,proto3" json:"heavy_bytes,omitempty"` // the part of wanted_bytes from gateways near the fair rate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +711,13 @@ func (x *Forward) GetHeld() *Amount {
 func (x *Forward) GetFullness() float32 {
 	if x != nil {
 		return x.Fullness
+	}
+	return 0
+}
+
+func (x *Forward) GetHeavyBytes() int64 {
+	if x != nil {
+		return x.HeavyBytes
 	}
 	return 0
 }
@@ -1501,7 +1509,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xfd\x01\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\x9e\x02\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -1511,7 +1519,9 @@ const file_peer_proto_rawDesc = "" +
 	"\fwanted_bytes\x18\x05 \x01(\x03R\vwantedBytes\x12#\n" +
 	"\rstarved_bytes\x18\x06 \x01(\x03R\fstarvedBytes\x12%\n" +
 	"\x04held\x18\a \x01(\v2\x11.weir.wire.AmountR\x04held\x12\x1a\n" +
-	"\bfullness\x18\b \x01(\x02R\bfullness\"6\n" +
+	"\bfullness\x18\b \x01(\x02R\bfullness\x12\x1f\n" +
+	"\vheavy_bytes\x18\t \x01(\x03R\n" +
+	"heavyBytes\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x96\x04\n" +

@@ -58,6 +58,7 @@ func (e *events) Pop() any {
 type disk struct {
 	received, durable int // entries
 	busy              bool
+	spentUntil        time.Duration
 }
 
 // cluster is nine ingresses and a leader.
@@ -203,8 +204,14 @@ func (c *cluster) startSync(i int) {
 	d.busy = true
 	through := d.received
 	seconds := c.sync.Seconds() + float64(c.ends[through]-c.ends[d.durable])/c.diskRate(c.now)
-	seconds *= 0.95 + 0.1*c.random.Float64()
-	c.after(time.Duration(seconds*float64(time.Second)), func() {
+	took := time.Duration(seconds * (0.95 + 0.1*c.random.Float64()) * float64(time.Second))
+	if c.quota > 0 {
+		// The bytes go at once if this slice's quota has room, and else when a later one starts.
+		offset := c.quota * time.Duration(i) / validators
+		d.spentUntil = max(d.spentUntil, (c.now+offset).Truncate(c.quota)) + took - c.sync
+		took = max(d.spentUntil.Truncate(c.quota)-offset-c.now, 0) + c.sync
+	}
+	c.after(took, func() {
 		d.busy, d.durable = false, through
 		c.startSync(i)
 		c.after(c.roundTrip/2, func() { c.acknowledge(i, through) })

@@ -115,6 +115,13 @@ func TestDefaultsSuitOtherClusters(t *testing.T) {
 	}
 }
 
+func TestFairRateIsSteadyOnAThrottledDisk(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 13, quota: 100 * time.Millisecond, obeysHints: true, phases: []phase{normal, onset, onset, steady}})
+	atLeast(t, "goodput", f[3].goodput(), 0.94*diskLimit)
+	atLeast(t, "light first tries", f[3].lightFraction(), 0.98)
+}
+
 func TestSynchronizedBurstsClearBeforeTheNext(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 12, burst: true, obeysHints: true, phases: []phase{{length: 4 * second, rate: 25_000}, {length: 6 * second, rate: 25_000}}})

@@ -28,6 +28,8 @@ type scenario struct {
 	sync      time.Duration
 	diskRate  func(now time.Duration) float64
 	bound     int64
+	// quota makes the disks take their bytes in slices of this length, as a cloud's throttle does.
+	quota time.Duration
 
 	obeysHints bool
 	oneIngress bool
