@@ -36,6 +36,9 @@ func (b bulkLanes) Send(peer string, m *wire.Message) {
 	}
 }
 
-func (b bulkLanes) Reachable(now time.Time, peer string) bool {
-	return b.Table.Reachable(now, b.Named(peer))
+func (b bulkLanes) Reach(now time.Time, peer string) (roundTrip time.Duration, reachable bool) {
+	if p := b.Named(peer); b.Reachable(now, p) {
+		return p.RoundTrip, true
+	}
+	return 0, false
 }

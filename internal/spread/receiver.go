@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// A relay that can be reached gets this part of the election timeout.
-	patiencePart = 4
+	// patience is how late a relay may be, beyond the round trip to it. Every
+	// follower waits for every relay, so it is short.
+	patience = 10 * time.Millisecond
 	// maxWaiting is twice the appends that Raft keeps in flight, which also
 	// bounds their bytes.
 	maxWaiting = 8192
@@ -110,11 +111,12 @@ func (r *receiver) advance(now time.Time) {
 	}
 	w := r.waiting[0]
 	gap := r.fill(w)
-	index, waited, timeout := w.message.Entries[gap].GetIndex(), now.Sub(w.at), r.network.Timeout()
+	index, waited := w.message.Entries[gap].GetIndex(), now.Sub(w.at)
+	roundTrip, reachable := r.network.Reach(now, w.relays[gap])
 	switch {
-	case waited > timeout:
+	case waited > r.network.Timeout():
 		r.waiting = nil
-	case w.asked != index && (waited > timeout/patiencePart || !r.network.Reachable(now, w.relays[gap])):
+	case w.asked != index && (!reachable || waited > roundTrip+patience):
 		w.asked = index
 		r.network.Send(w.from, &wire.Message{Missing: &wire.Missing{Term: r.term, Index: index}})
 	}

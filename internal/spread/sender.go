@@ -12,7 +12,7 @@ import (
 const (
 	meterPeriod = 100 * time.Millisecond
 	// shunFor is how long a follower gets nothing by way of a relay that failed it.
-	shunFor = 5 * time.Second
+	shunFor = 200 * time.Millisecond
 )
 
 // sender is the leader's half.
@@ -104,7 +104,8 @@ func (s *sender) near(now time.Time, index uint64) []*follower {
 		index = s.shelf.parcels[0].entry.GetIndex()
 	}
 	return slices.DeleteFunc(slices.Clone(s.followers), func(f *follower) bool {
-		return f.sent+1 < index || !s.network.Reachable(now, f.name)
+		_, reachable := s.network.Reach(now, f.name)
+		return f.sent+1 < index || !reachable
 	})
 }
 

@@ -25,7 +25,8 @@ const DefaultRate = 128 << 20
 type Network interface {
 	// Send keeps the messages to one peer in order.
 	Send(peer string, m *wire.Message)
-	Reachable(now time.Time, peer string) bool
+	// Reach reports the round trip to a peer, and whether it has been heard lately.
+	Reach(now time.Time, peer string) (roundTrip time.Duration, reachable bool)
 	// Timeout is the election timeout.
 	Timeout() time.Duration
 }
