@@ -6,15 +6,16 @@ import (
 )
 
 const (
-	// typicalWrite turns the laws' counts of writes into bytes.
-	typicalWrite = 250.0
-	minFairRate  = 0.1 * typicalWrite
+	// TypicalWrite stands for the mean size of a write until that is known. The
+	// laws count in writes of the mean size.
+	TypicalWrite = 250.0
+	minFairRate  = 0.1 * TypicalWrite
 
 	targetFullness = 0.7 // leaves room for the top of each commit cycle
 	starvedPenalty = 14
 	// patience slows the controller when gateways write rarely, since a change
 	// then takes several of their writes to show. Halving it makes the rate swing.
-	patience = 4 * typicalWrite
+	patience = 4
 	// The more of the load that the rate holds back, the more a step moves it. With
 	// all of it held back, the controller takes this many horizons, not two.
 	heavyLag = 20
@@ -58,7 +59,7 @@ func (f *FairRate) Skip() { f.wanted, f.starved, f.heavy = 0, 0, 0 }
 
 // Steer takes one step. fullness is how full the ingresses' shares are, and
 // capacity is the byte rate that the window stands for.
-func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity float64) {
+func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity, writeBytes float64) {
 	f.fullness += (fullness - f.fullness) * min(1, float64(step)/float64(horizon))
 	if f.wanted > 0 {
 		f.heaviness += (f.heavy/f.wanted - f.heaviness) * min(1, float64(step)/float64(2*horizon))
@@ -77,7 +78,7 @@ func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity float64
 	if f.idleFor > 2*horizon {
 		f.heaviness = 0 // this is no dip in a cycle: the load has gone
 	}
-	lag := max(2, heavyLag*f.heaviness)*horizon.Seconds() + patience/rate*min(1, math.Pow(f.fullness/underused, 4))
+	lag := max(2, heavyLag*f.heaviness)*horizon.Seconds() + patience*writeBytes/rate*min(1, math.Pow(f.fullness/underused, 4))
 	if f.rate = max(rate*math.Exp(excess*step.Seconds()/lag), minFairRate); f.rate >= top {
 		f.rate = 0
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	burstBytes    = 8 * typicalWrite
+	burstWrites   = 8
 	longestQueue  = 2 * time.Second // of gateways told to come back for credit
 	longestHint   = time.Minute
 	gradingFactor = 4 // buckets shrink once less than a quarter of the credit is free
@@ -24,9 +24,10 @@ const (
 // here. All buckets leak by one virtual clock, so idle ones cost nothing.
 // Amounts are bytes divided by the gateway's weight.
 type Gate struct {
-	random  *rand.Rand
-	rate    float64
-	horizon time.Duration
+	random     *rand.Rand
+	rate       float64
+	horizon    time.Duration
+	writeBytes float64
 
 	clock   float64
 	clockAt time.Time
@@ -47,12 +48,14 @@ type bucket struct {
 }
 
 // NewGate returns a gate that limits nobody.
-func NewGate(random *rand.Rand) *Gate { return &Gate{random: random, horizon: DefaultTarget} }
+func NewGate(random *rand.Rand) *Gate {
+	return &Gate{random: random, horizon: DefaultTarget, writeBytes: TypicalWrite}
+}
 
 // Set takes the leader's latest figures.
-func (g *Gate) Set(now time.Time, fairRate float64, horizon time.Duration) {
+func (g *Gate) Set(now time.Time, fairRate, writeBytes float64, horizon time.Duration) {
 	g.Advance(now)
-	g.rate, g.horizon = fairRate, horizon
+	g.rate, g.writeBytes, g.horizon = fairRate, writeBytes, horizon
 }
 
 // Advance leaks the buckets up to now.
@@ -67,7 +70,7 @@ func (g *Gate) Advance(now time.Time) {
 // Limiting reports whether any gateway is being held to a share.
 func (g *Gate) Limiting() bool { return g.rate > 0 }
 
-func (g *Gate) depth() float64 { return burstBytes + g.rate*g.horizon.Seconds() }
+func (g *Gate) depth() float64 { return burstWrites*g.writeBytes + g.rate*g.horizon.Seconds() }
 
 func (g *Gate) bucket(gateway uint32) *bucket {
 	if missing := int(gateway) + 1 - len(g.buckets); missing > 0 {
@@ -102,7 +105,7 @@ func (g *Gate) MayUse(gateway uint32, ahead, free float64) bool {
 		return true
 	}
 	b := g.bucket(gateway)
-	return float64(g.recent(b)+b.inFlight)+ahead <= typicalWrite*math.Exp(reserveSpan*free/reserve)
+	return float64(g.recent(b)+b.inFlight)+ahead <= g.writeBytes*math.Exp(reserveSpan*free/reserve)
 }
 
 // Heavy reports whether a gateway has lately written at half the fair rate or more.
@@ -149,7 +152,7 @@ func (g *Gate) Wait(gateway uint32) time.Duration {
 	spread, drain := g.horizon.Seconds(), 0.0
 	if g.Limiting() {
 		drain = max(0, g.level(gateway)-g.depth()/4) / g.rate
-		spread += typicalWrite / g.rate
+		spread += g.writeBytes / g.rate
 	}
 	return min(time.Duration((drain+g.random.Float64()*spread)*float64(time.Second)), longestHint)
 }

@@ -15,6 +15,7 @@ const (
 	// It holds the waits down under a flood that keeps the window full.
 	meanDelay  = 0.6
 	slowGrowth = 1.0 / 12 // of the shortfall, each round
+	headroom   = 2        // over the present rate, on a disk that is plainly busy
 
 	minWindow = 32 << 10
 	// startRate sizes the first window, in bytes a second. It only has to be
@@ -75,8 +76,10 @@ func (w *Window) Size() float64 { return max(w.size*w.scale, minWindow) }
 
 // Horizon is how long the window lasts at the commit rate.
 func (w *Window) Horizon() time.Duration {
-	return w.target + baseMultiple*min(w.least, w.leastBefore)
+	return w.target + baseMultiple*w.base()
 }
+
+func (w *Window) base() time.Duration { return min(w.least, w.leastBefore) }
 
 // Delay is the recent mean time from proposal to commit.
 func (w *Window) Delay() time.Duration { return w.delay }
@@ -148,6 +151,10 @@ func (w *Window) Adjust(now, lastProposed time.Time, limit float64) {
 	case want > w.size || w.delay > horizon/2:
 		// A low rate with a short delay is low demand, and says nothing of capacity.
 		w.size += (want - w.size) / 2
+	case w.size > headroom*want && w.delay > 2*w.base()+w.target/8:
+		// Syncs this much longer than an empty one show a disk that is about half used.
+		// A window that no overload has tested yet may be many times what it can take.
+		w.size += (headroom*want - w.size) / 2
 	}
 	w.size = clamp(w.size, minWindow, limit)
 }

@@ -110,7 +110,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 		in.abandon() // receipts were lost, and their credit with them
 		return
 	}
-	in.gate.Set(now, grant.FairRate, time.Duration(grant.HorizonMicros)*time.Microsecond)
+	in.gate.Set(now, grant.FairRate, float64(grant.WriteBytes), time.Duration(grant.HorizonMicros)*time.Microsecond)
 	for _, receipt := range grant.Receipts {
 		if at := receipt.First - s.first; at > uint64(s.forwarded) || uint64(receipt.Count) > uint64(s.forwarded)-at {
 			in.abandon()

@@ -19,6 +19,10 @@ const (
 	// idleRequestBytes holds api.MaxRequestWrites typical writes outside the reserve.
 	idleRequestBytes = 3 << 19
 
+	// lightCredit is the least credit that the lightest gateways meet. A share of a
+	// small window is only a few writes, and arrivals bunch.
+	lightCredit = 12 << 10
+
 	busyReport = 10 * time.Millisecond
 	idleReport = 50 * time.Millisecond
 )
@@ -81,10 +85,14 @@ func (s *session) credit() int64 { return max(s.grant.CreditBytes, s.idleCredit)
 // fits reports whether one more write may be accepted after those ahead. The
 // ceiling is exact. Credit may be passed by one write, so that the largest fits
 // the smallest window.
-func (s *session) fits(ahead amount, size int) bool {
+func (s *session) fits(ahead amount, size int, light bool) bool {
+	credit := s.credit()
+	if light {
+		credit = max(credit, lightCredit)
+	}
 	after := s.backlog().plus(ahead).plus(amount{1, int64(size)})
 	ceiling := amountOf(s.grant.Ceiling)
-	return s.held.bytes+ahead.bytes < s.credit() && after.writes <= ceiling.writes && after.bytes <= ceiling.bytes
+	return s.held.bytes+ahead.bytes < credit && after.writes <= ceiling.writes && after.bytes <= ceiling.bytes
 }
 
 // used is how full the tightest of the limits is, counting those ahead.

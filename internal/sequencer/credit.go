@@ -23,6 +23,8 @@ type credit struct {
 	steeredAt time.Time
 	stop      string
 
+	writeBytes float64 // the mean of the last thousand or so
+
 	commitRate float64 // writes a second, for the status page
 	commits    int     // since the last steer
 }
@@ -33,6 +35,9 @@ func (c *credit) onCommit(now time.Time, e *entry) {
 	}
 	c.window.Commit(e.proposedAt, now, now.Sub(c.busySince), e.bytes)
 	c.busySince = now
+	if count := float64(len(e.writes)); count > 0 {
+		c.writeBytes += (float64(e.bytes)/count - c.writeBytes) * count / (count + 1000)
+	}
 	c.commits += len(e.writes)
 }
 
@@ -91,7 +96,7 @@ func (s *Sequencer) steer(now time.Time, slack bool) {
 			full += float64(a.session.reported.bytes) * a.session.fullness
 		}
 	}
-	c.fair.Steer(min(step, 2*steerEvery), horizon, full/max(held, 1), c.window.Size()/horizon.Seconds())
+	c.fair.Steer(min(step, 2*steerEvery), horizon, full/max(held, 1), c.window.Size()/horizon.Seconds(), c.writeBytes)
 }
 
 func (s *Sequencer) split(now time.Time) {
@@ -124,7 +129,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		Session: session.id, Number: session.grants, Receipts: session.receipts,
 		CreditBytes: int64(session.claim.Credit), ShareBytes: int64(session.claim.Share),
 		Ceiling: session.ceiling.wire(), Carried: session.carried().wire(), Stop: c.stop,
-		FairRate: c.fair.Rate(), HorizonMicros: c.window.Horizon().Microseconds(),
+		FairRate: c.fair.Rate(), WriteBytes: float32(c.writeBytes), HorizonMicros: c.window.Horizon().Microseconds(),
 		WindowBytes: int64(c.window.Size()), CommitRate: float32(math.Round(c.commitRate)),
 		CommitDelayMicros: c.window.Delay().Microseconds(), Backlog: s.backlog().wire(), Slack: c.window.Slack(),
 	}

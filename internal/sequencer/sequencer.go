@@ -4,6 +4,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -74,7 +75,10 @@ func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
 		Options: o,
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
-		credit: credit{window: window, fair: flow.NewFairRate(o.Inherited.GetFairRate()), steeredAt: now},
+		credit: credit{
+			window: window, fair: flow.NewFairRate(o.Inherited.GetFairRate()), steeredAt: now,
+			writeBytes: cmp.Or(float64(o.Inherited.GetWriteBytes()), flow.TypicalWrite),
+		},
 	}
 }
 

@@ -788,6 +788,7 @@ type Grant struct {
 	Stop          string                 `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                           // an api.Reason, while no credit is given at all
 	FairRate      float64                `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"` // bytes a second; zero is no limit
 	HorizonMicros int64                  `protobuf:"varint,10,opt,name=horizon_micros,json=horizonMicros,proto3" json:"horizon_micros,omitempty"`
+	WriteBytes    float32                `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"` // the mean of late
 	// For the status page.
 	WindowBytes       int64   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	CommitRate        float32 `protobuf:"fixed32,12,opt,name=commit_rate,json=commitRate,proto3" json:"commit_rate,omitempty"`
@@ -894,6 +895,13 @@ func (x *Grant) GetFairRate() float64 {
 func (x *Grant) GetHorizonMicros() int64 {
 	if x != nil {
 		return x.HorizonMicros
+	}
+	return 0
+}
+
+func (x *Grant) GetWriteBytes() float32 {
+	if x != nil {
+		return x.WriteBytes
 	}
 	return 0
 }
@@ -1524,7 +1532,7 @@ const file_peer_proto_rawDesc = "" +
 	"heavyBytes\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x96\x04\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xb7\x04\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -1537,7 +1545,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x04stop\x18\b \x01(\tR\x04stop\x12\x1b\n" +
 	"\tfair_rate\x18\t \x01(\x01R\bfairRate\x12%\n" +
 	"\x0ehorizon_micros\x18\n" +
-	" \x01(\x03R\rhorizonMicros\x12!\n" +
+	" \x01(\x03R\rhorizonMicros\x12\x1f\n" +
+	"\vwrite_bytes\x18\x10 \x01(\x02R\n" +
+	"writeBytes\x12!\n" +
 	"\fwindow_bytes\x18\v \x01(\x03R\vwindowBytes\x12\x1f\n" +
 	"\vcommit_rate\x18\f \x01(\x02R\n" +
 	"commitRate\x12.\n" +
