@@ -151,13 +151,8 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead fl
 		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(outageWait)
 	case !in.gate.WithinShare(number, ownAhead, session.free(ahead)):
 		reason, wait = api.OverShare, in.gate.Wait(number)
-<<<<<<< ours
-	case !session.fits(ahead, c.size) || !in.gate.MayUse(number, ownAhead, session.free(ahead)):
-		in.want(c)
-=======
 	case !session.fits(ahead, c.size, in.gate.MayUse(number, ownAhead, 0)) || !in.gate.MayUse(number, ownAhead, session.free(ahead)):
-		session.wanted += int64(c.size)
->>>>>>> theirs
+		in.want(c)
 		session.starved += int64(c.size)
 		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))
 	default:
