@@ -1,0 +1,237 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	faultTime = 3 * time.Second
+	stallTime = 7 * time.Second // past the 5 s within which a write must be answered
+	slowSync  = 400 * time.Millisecond
+)
+
+// injector breaks a host's cluster. The seed fixes the faults' order and victims, but not who leads.
+type injector struct {
+	*host
+	rng *rand.Rand
+}
+
+// recipe is one kind of fault. Apply may fill in what the fault blocks.
+type recipe struct {
+	name    string
+	victims int // 0 is a minority of any size
+	lasts   time.Duration
+	apply   func(context.Context, *fault) error
+	undo    func(context.Context, []int) error
+}
+
+func (in injector) recipes() []recipe {
+	crash := func(_ context.Context, f *fault) error { in.kill(f.Nodes); return nil }
+	resume := func(_ context.Context, nodes []int) error { return in.signal(nodes, syscall.SIGCONT) }
+	heal := func(context.Context, []int) error { return in.setFaults(everyone(), func(*labFaults) {}) }
+	return []recipe{
+		{"kill", 0, faultTime, crash, in.start},
+		{"kill all", validatorCount, time.Second, crash, in.start},
+		{"pause", 0, faultTime, in.pause, resume},
+		{"pause a majority", minority + 1, faultTime, in.pause, resume},
+		{"partition", 0, stallTime, in.partition, heal},
+		{"cut outgoing", 0, faultTime, in.cutOutgoing, heal},
+		{"cut incoming", 0, faultTime, in.cutIncoming, heal},
+		{"cut bulk traffic", 1, faultTime, in.cutBulk, heal},
+		{"slow disks", 0, faultTime, in.slowDisks, heal},
+		{"slow a majority of disks", minority + 1, faultTime, in.slowDisks, heal},
+		{"full disks", 0, faultTime, in.fillDisks, heal},
+		{"fill a majority of disks", minority + 1, stallTime, in.fillDisks, heal},
+		{"wipe", 0, time.Second, in.wipe, in.rejoin},
+		{"old copy in an empty folder", 1, time.Second, in.restoreOldCopy(false), in.rejoin},
+		{"old copy in place", 1, time.Second, in.restoreOldCopy(true), in.rejoin},
+		{"flipped byte", 1, time.Second, in.flipByte, in.rejoin},
+	}
+}
+
+// inject plays every recipe once.
+func (in injector) inject(ctx context.Context) error {
+	recipes := in.recipes()
+	in.rng.Shuffle(len(recipes), func(i, j int) { recipes[i], recipes[j] = recipes[j], recipes[i] })
+	for _, r := range recipes {
+		var leader sample
+		if !sleep(ctx, time.Second) || !await(ctx, drainLimit, func() (ok bool) { leader, ok = in.api.leader(); return ok && leader.Status.Ready }) {
+			return errors.Join(fmt.Errorf("no leader before the fault %q, although none was in force", r.name), ctx.Err())
+		}
+		f := fault{Name: r.name, Nodes: in.choose(r.victims, leader.Node)}
+		spared := leader.Status.currentVoters()
+		for _, node := range f.Nodes {
+			delete(spared, name(node))
+		}
+		f.Tolerable = len(spared) > minority && r.lasts >= faultTime
+		fmt.Fprintf(os.Stderr, "%s   %s: %v, while %s leads and %d are current\n", clock(now()), r.name, names(f.Nodes), name(leader.Node), len(leader.Status.currentVoters()))
+
+		if err := r.apply(ctx, &f); err != nil {
+			return fmt.Errorf("%s: %w", r.name, err)
+		}
+		f.Start = now()
+		sleep(ctx, r.lasts)
+		f.End = now()
+		in.out.add(history{Faults: []fault{f}})
+		if err := r.undo(ctx, f.Nodes); err != nil {
+			return fmt.Errorf("after %s: %w", r.name, err)
+		}
+	}
+	return nil
+}
+
+// choose includes the leader two times in three.
+func (in injector) choose(count, leader int) []int {
+	if count == 0 {
+		count = 1 + in.rng.IntN(minority)
+	}
+	nodes := in.rng.Perm(validatorCount)[:count]
+	if in.rng.IntN(3) > 0 && !slices.Contains(nodes, leader) {
+		nodes[0] = leader
+	}
+	return nodes
+}
+
+func (in injector) pause(_ context.Context, f *fault) error {
+	err := in.signal(f.Nodes, syscall.SIGSTOP)
+	time.Sleep(50 * time.Millisecond) // a signal takes effect some time after it is sent
+	f.blockAllIfMajority(stallTime)
+	return err
+}
+
+func (in injector) partition(ctx context.Context, f *fault) error {
+	return errors.Join(in.cutOutgoing(ctx, f), in.cutIncoming(ctx, f))
+}
+
+func (in injector) cutOutgoing(_ context.Context, f *fault) error {
+	f.Blocked, f.Floor = f.Nodes, stallTime
+	return in.setFaults(f.Nodes, func(l *labFaults) { l.Mute = names(others(f.Nodes)) })
+}
+
+func (in injector) cutIncoming(_ context.Context, f *fault) error {
+	f.Blocked, f.Floor = f.Nodes, stallTime
+	return in.setFaults(others(f.Nodes), func(l *labFaults) { l.Mute = names(f.Nodes) })
+}
+
+func (in injector) cutBulk(_ context.Context, f *fault) error {
+	return in.setFaults(f.Nodes, func(l *labFaults) { l.MuteBulk = names(others(f.Nodes)) })
+}
+
+func (in injector) slowDisks(_ context.Context, f *fault) error {
+	f.blockAllIfMajority(slowSync)
+	return in.setFaults(f.Nodes, func(l *labFaults) { l.SyncMicros, l.MiBPerS = slowSync.Microseconds(), slowDisk/2 })
+}
+
+func (in injector) fillDisks(_ context.Context, f *fault) error {
+	f.blockAllIfMajority(stallTime)
+	return in.setFaults(f.Nodes, func(l *labFaults) { l.DiskFull = true })
+}
+
+func (f *fault) blockAllIfMajority(floor time.Duration) {
+	if len(f.Nodes) > minority {
+		f.Blocked, f.Floor = everyone(), floor
+	}
+}
+
+func (in injector) wipe(_ context.Context, f *fault) error {
+	in.kill(f.Nodes)
+	for _, node := range f.Nodes {
+		if err := os.RemoveAll(in.path(node, "data")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreOldCopy copies a folder, lets its validator acknowledge more, and then puts the copy back.
+// In place, the files that are still there keep their inodes and birth times.
+func (in injector) restoreOldCopy(inPlace bool) func(context.Context, *fault) error {
+	return func(ctx context.Context, f *fault) error {
+		data := in.path(f.Nodes[0], "data")
+		if err := in.pause(ctx, f); err != nil {
+			return err
+		}
+		old, err := readFolder(data)
+		if err := errors.Join(err, in.signal(f.Nodes, syscall.SIGCONT)); err != nil {
+			return err
+		}
+		sleep(ctx, time.Second)
+		in.kill(f.Nodes)
+		present, err := filepath.Glob(filepath.Join(data, "*"))
+		for _, path := range present {
+			if _, kept := old[path]; !kept || !inPlace {
+				err = errors.Join(err, os.Remove(path))
+			}
+		}
+		for path, content := range old {
+			err = errors.Join(err, os.WriteFile(path, content, 0o600))
+		}
+		return err
+	}
+}
+
+func (in injector) flipByte(_ context.Context, f *fault) error {
+	in.kill(f.Nodes)
+	segments, err := filepath.Glob(in.path(f.Nodes[0], "data/log-segment-*"))
+	if err != nil || len(segments) == 0 {
+		return errors.Join(errors.New("found no segment"), err)
+	}
+	path := segments[int(in.rng.Float64()*float64(len(segments)))]
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[int(in.rng.Float64()*float64(len(content)))] ^= 0x10
+	return os.WriteFile(path, content, 0o600)
+}
+
+// rejoin restarts validators that lost data, and waits until they vote again, so that no more than a
+// minority has ever lost data at once. Meanwhile their disks are fast, to keep the run short.
+func (in injector) rejoin(ctx context.Context, nodes []int) error {
+	if err := errors.Join(in.start(ctx, nodes), in.speedUp(nodes)); err != nil {
+		return err
+	}
+	back := await(ctx, rejoinLimit, func() bool {
+		leader, ok := in.api.leader()
+		voters := leader.Status.currentVoters()
+		return ok && !slices.ContainsFunc(nodes, func(node int) bool { return !voters[name(node)] })
+	})
+	if !back {
+		return fmt.Errorf("%v did not become current voters in %v", names(nodes), rejoinLimit)
+	}
+	return in.setFaults(nodes, func(*labFaults) {})
+}
+
+func readFolder(dir string) (map[string][]byte, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, "*"))
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{}
+	for _, path := range paths {
+		if files[path], err = os.ReadFile(path); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+func others(nodes []int) []int {
+	return slices.DeleteFunc(everyone(), func(node int) bool { return slices.Contains(nodes, node) })
+}
+
+func names(nodes []int) []string {
+	var list []string
+	for _, node := range nodes {
+		list = append(list, name(node))
+	}
+	return list
+}

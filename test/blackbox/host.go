@@ -1,0 +1,246 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	validatorCount = 9
+	minority       = validatorCount / 2
+	portsEach      = 3
+
+	// A disk of 0.5 MiB/s holds the cluster to about 2,000 writes a second.
+	syncMicros = 4000
+	slowDisk   = 0.5
+	fastDisk   = 50
+)
+
+// settings vary with the seed, so that any four in a row cover every pairing.
+type settings struct {
+	bound     int
+	retention bool
+}
+
+func settingsFor(seed uint64) settings {
+	s := settings{bound: 9000, retention: seed%2 == 1}
+	if seed%4 < 2 {
+		s.bound = 900
+	}
+	return s
+}
+
+// labFaults is the body of /v1/lab.
+type labFaults struct {
+	SyncMicros int64    `json:"sync_micros"`
+	MiBPerS    float64  `json:"mib_per_s"`
+	DiskFull   bool     `json:"disk_full,omitempty"`
+	Mute       []string `json:"mute,omitempty"`
+	MuteBulk   []string `json:"mute_bulk,omitempty"`
+}
+
+// life is one running validator process.
+type life struct {
+	process *os.Process
+	killed  atomic.Bool
+	ended   chan struct{}
+}
+
+// host runs a lab cluster on this machine, through the weir command alone.
+type host struct {
+	weir, dir string
+	api       client
+	out       *historyWriter
+	lives     [validatorCount]*life
+}
+
+func name(node int) string { return fmt.Sprintf("v%d", node+1) }
+
+func (h *host) path(node int, file string) string { return filepath.Join(h.dir, name(node), file) }
+
+func (h *host) run(ctx context.Context, args ...string) error {
+	cmd := exec.CommandContext(ctx, h.weir, args...)
+	cmd.Env = append(os.Environ(), "WEIR_PROFILE="+filepath.Join(h.dir, "profile.yaml"), "WEIR_TOKEN="+h.api.token)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("weir %s: %w: %s", args[0], err, output)
+	}
+	return nil
+}
+
+func (h *host) setUp(ctx context.Context, s settings) error {
+	if err := h.layOut(ctx); err != nil {
+		return err
+	}
+	if err := h.start(ctx, everyone()); err != nil {
+		return err
+	}
+	if err := h.run(ctx, "found", "--lab", "--max-backlog", strconv.Itoa(s.bound)); err != nil || !s.retention {
+		return err
+	}
+	return h.run(ctx, "retention", "--max-bytes", "6MiB")
+}
+
+func (h *host) layOut(ctx context.Context) error {
+	base, err := freePorts(validatorCount * portsEach)
+	if err != nil {
+		return err
+	}
+	args := []string{"init", "--dir", h.dir, "--no-client-tls", "--lab", "--lab-sync", fmt.Sprintf("%dus", syncMicros), "--lab-mib-per-s", fmt.Sprint(slowDisk)}
+	var endpoints []string
+	for node := range validatorCount {
+		address := fmt.Sprintf("127.0.0.1:%d", base+node*portsEach)
+		args = append(args, name(node)+"="+address)
+		endpoints = append(endpoints, "http://"+address)
+	}
+	if err := h.run(ctx, args...); err != nil {
+		return err
+	}
+	for node := range validatorCount {
+		// Small storage units, so that a short run closes files, trims them and flushes the ID index.
+		config, err := os.ReadFile(h.path(node, "weir.yaml"))
+		if err != nil {
+			return err
+		}
+		config = regexp.MustCompile(`(?m)^lab:\n`).ReplaceAll(config, []byte("lab:\n  segment_bytes: 1048576\n  index_span: 8192\n"))
+		if err := os.WriteFile(h.path(node, "weir.yaml"), config, 0o600); err != nil {
+			return err
+		}
+	}
+	profile, err := os.ReadFile(filepath.Join(h.dir, "profile.yaml"))
+	if err != nil {
+		return err
+	}
+	token := regexp.MustCompile(`(?m)^token: *(\S+)`).FindSubmatch(profile)
+	if token == nil {
+		return errors.New("weir init wrote no token in the profile")
+	}
+	h.api, err = newClient(endpoints, "", string(token[1]))
+	return err
+}
+
+// freePorts finds a run of ports below the range that outgoing connections use.
+func freePorts(count int) (int, error) {
+	for range 100 {
+		base, free := 10_000+rand.IntN(5000), 0
+		for ; free < count; free++ {
+			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", base+free))
+			if err != nil {
+				break
+			}
+			listener.Close()
+		}
+		if free == count {
+			return base, nil
+		}
+	}
+	return 0, fmt.Errorf("found no %d free ports in a row", count)
+}
+
+func (h *host) start(ctx context.Context, nodes []int) error {
+	for _, node := range nodes {
+		if err := h.spawn(node); err != nil {
+			return err
+		}
+	}
+	for _, node := range nodes {
+		if !await(ctx, time.Minute, func() bool { _, ok := h.api.status(node); return ok }) {
+			return fmt.Errorf("%s did not start; see %s", name(node), h.path(node, "output.log"))
+		}
+	}
+	return nil
+}
+
+func (h *host) spawn(node int) error {
+	output, err := os.OpenFile(h.path(node, "output.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	logged := &countingWriter{file: output}
+	cmd := exec.Command(h.weir, "serve", "--config", h.path(node, "weir.yaml"))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.Stdout, cmd.Stderr = logged, logged
+	started := now()
+	if err := cmd.Start(); err != nil {
+		return errors.Join(err, output.Close())
+	}
+	l := &life{process: cmd.Process, ended: make(chan struct{})}
+	h.lives[node] = l
+	go func() {
+		defer close(l.ended)
+		defer output.Close()
+		exit := cmd.Wait()
+		p := process{span: span{started, now()}, Node: node, LogBytes: logged.bytes}
+		if !l.killed.Load() {
+			p.Crash = fmt.Sprintf("exit: %v", exit)
+		}
+		h.out.add(history{Processes: []process{p}})
+	}()
+	return nil
+}
+
+type countingWriter struct {
+	file  *os.File
+	bytes int64
+}
+
+func (w *countingWriter) Write(p []byte) (int, error) {
+	w.bytes += int64(len(p))
+	return w.file.Write(p)
+}
+
+func (h *host) kill(nodes []int) {
+	for _, node := range nodes {
+		if l := h.lives[node]; l != nil {
+			l.killed.Store(true)
+			_ = l.process.Kill() // one that has exited is in the history as a crash
+		}
+	}
+	for _, node := range nodes {
+		if l := h.lives[node]; l != nil {
+			<-l.ended
+		}
+	}
+}
+
+func (h *host) signal(nodes []int, sig os.Signal) error {
+	for _, node := range nodes {
+		if err := h.lives[node].process.Signal(sig); err != nil {
+			return fmt.Errorf("%s: %w", name(node), err)
+		}
+	}
+	return nil
+}
+
+// setFaults gives the nodes their usual disk and network, as changed by change.
+func (h *host) setFaults(nodes []int, change func(*labFaults)) error {
+	faults := labFaults{SyncMicros: syncMicros, MiBPerS: slowDisk}
+	change(&faults)
+	for _, node := range nodes {
+		if err := h.api.command(node, "/v1/lab", faults); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *host) speedUp(nodes []int) error {
+	return h.setFaults(nodes, func(f *labFaults) { f.MiBPerS = fastDisk })
+}
+
+func everyone() []int {
+	nodes := make([]int, validatorCount)
+	for node := range nodes {
+		nodes[node] = node
+	}
+	return nodes
+}

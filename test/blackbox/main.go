@@ -1,0 +1,139 @@
+// Command blackbox checks Weir's promises from outside, through its commands and its HTTP API.
+// It was written from the manual, and shares no code with the product. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const usage = `usage:
+  blackbox run -weir PROGRAM -dir FOLDER SEED...   start a cluster for each seed, break it, record and check
+  blackbox record -endpoints URL,... -out FILE     record a running cluster; needs an admin token in $WEIR_TOKEN
+  blackbox check FILE...                           check histories
+
+exit codes: 0 every promise held, 1 one broke, 2 the check could not be made, 3 one was not exercised`
+
+const (
+	exitBroken      = 1
+	exitFailed      = 2
+	exitUnexercised = 3
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	code, err := dispatch(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "blackbox:", err)
+		code = exitFailed
+	}
+	os.Exit(code)
+}
+
+func dispatch(ctx context.Context, args []string) (int, error) {
+	switch {
+	case len(args) < 2:
+	case args[0] == "run":
+		return runCommand(ctx, args[1:])
+	case args[0] == "record":
+		return 0, recordCommand(ctx, args[1:])
+	case args[0] == "check":
+		return checkFiles(args[1:])
+	}
+	return 0, errors.New(usage)
+}
+
+func runCommand(ctx context.Context, args []string) (int, error) {
+	flags := flag.NewFlagSet("run", flag.ExitOnError)
+	weir := flags.String("weir", "weir", "the `program` to check")
+	dir := flags.String("dir", "", "a `folder` for each seed's history, data and validators' output")
+	if err := flags.Parse(args); err != nil || *dir == "" || flags.NArg() == 0 {
+		return 0, errors.New(usage)
+	}
+	var files []string
+	for _, arg := range flags.Args() {
+		seed, err := strconv.ParseUint(arg, 10, 64)
+		if err != nil {
+			return 0, fmt.Errorf("the seed %q is not a whole number", arg)
+		}
+		file, err := runSeed(ctx, *weir, filepath.Join(*dir, "seed-"+arg), seed)
+		if err != nil {
+			return 0, fmt.Errorf("seed %d: %w", seed, err)
+		}
+		files = append(files, file)
+	}
+	return checkFiles(files)
+}
+
+func runSeed(ctx context.Context, weir, dir string, seed uint64) (file string, err error) {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o700), os.Mkdir(dir, 0o700)); err != nil {
+		return "", err
+	}
+	file = filepath.Join(dir, "history.jsonl")
+	out, err := createHistory(file)
+	if err != nil {
+		return "", err
+	}
+	h := &host{weir: weir, dir: filepath.Join(dir, "cluster"), out: out}
+	defer func() {
+		h.kill(everyone())
+		err = errors.Join(err, out.close())
+	}()
+	s := settingsFor(seed)
+	fmt.Fprintf(os.Stderr, "%s seed %d: %+v\n", clock(now()), seed, s)
+	if err := h.setUp(ctx, s); err != nil {
+		return "", err
+	}
+	return file, record(ctx, h.api, out, 1, script{
+		faults:  injector{h, rand.New(rand.NewPCG(seed, 0))}.inject,
+		drained: func() error { return h.speedUp(everyone()) },
+	})
+}
+
+func recordCommand(ctx context.Context, args []string) error {
+	flags := flag.NewFlagSet("record", flag.ExitOnError)
+	endpoints := flags.String("endpoints", "", "the `URLs` of all the validators, with commas between")
+	ca := flags.String("ca", "", "the `file` that vouches for them")
+	file := flags.String("out", "history.jsonl", "the history `file` to write")
+	window := flags.Duration("faults", time.Minute, "the `time` left for faults, which starts 10 s into the rush")
+	scale := flags.Int("scale", 1, "multiplies the rush of about 6,500 writes a second")
+	if err := flags.Parse(args); err != nil || *endpoints == "" || *scale < 1 || flags.NArg() > 0 {
+		return errors.New(usage)
+	}
+	api, err := newClient(strings.Split(*endpoints, ","), *ca, os.Getenv("WEIR_TOKEN"))
+	if err != nil {
+		return err
+	}
+	out, err := createHistory(*file)
+	if err != nil {
+		return err
+	}
+	err = record(ctx, api, out, *scale, script{faults: func(ctx context.Context) error {
+		sleep(ctx, *window)
+		return ctx.Err()
+	}})
+	return errors.Join(err, out.close())
+}
+
+func checkFiles(files []string) (int, error) {
+	verdicts := make([]verdict, len(promises))
+	for _, file := range files {
+		h, err := loadHistory(file)
+		if err != nil {
+			return 0, err
+		}
+		judge(h, file, verdicts)
+	}
+	return report(os.Stdout, verdicts), nil
+}

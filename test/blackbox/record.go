@@ -1,0 +1,249 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	warmUp      = 4 * time.Second
+	steadyTime  = 6 * time.Second
+	calmTime    = 6 * time.Second
+	drainLimit  = 60 * time.Second
+	rejoinLimit = 3 * time.Minute
+	idleTime    = 6 * time.Second // long enough for a tail's keep-alive
+	keptLimit   = 100_000
+)
+
+// script is what happens to the cluster while it is recorded.
+type script struct {
+	// faults runs during the rush, and undoes all that it did before it returns.
+	faults func(context.Context) error
+	// drained, if set, runs once the backlog's drain has been timed.
+	drained func() error
+}
+
+// recorder plays gateways and readers, and writes down what they see. It judges nothing.
+type recorder struct {
+	api      client
+	out      *historyWriter
+	gateways map[string]*gateway
+	highest  atomic.Uint64   // the highest position acknowledged
+	applied  []atomic.Uint64 // what each validator last said that it had applied
+
+	mu   sync.Mutex
+	kept []write // some acknowledged writes, to send again
+}
+
+func record(ctx context.Context, api client, out *historyWriter, scale int, play script) error {
+	r := &recorder{api: api, out: out, applied: make([]atomic.Uint64, len(api.endpoints))}
+	if err := r.register(scale); err != nil {
+		return err
+	}
+	watchers, quiet, loud := newCrew(ctx), newCrew(ctx), newCrew(ctx)
+	defer watchers.stop()
+	defer quiet.stop()
+	defer loud.stop()
+	r.watch(watchers)
+	for _, g := range r.gateways {
+		if g.class == classLight {
+			quiet.start(func(ctx context.Context) { g.run(ctx, r) })
+		} else {
+			loud.start(func(ctx context.Context) { g.run(ctx, r) })
+		}
+	}
+	r.makeMischief(quiet)
+
+	sleep(ctx, warmUp)
+	out.mark(stageSteady)
+	sleep(ctx, steadyTime)
+	out.mark(stageFaults)
+	if err := play.faults(ctx); err != nil {
+		return err
+	}
+	loud.cancel()
+	out.mark(stageCalm)
+	sleep(ctx, calmTime)
+	quiet.stop()
+	loud.stop()
+
+	// The waits only pace the recording. Whether they were met in time is for the checker to say.
+	await(ctx, drainLimit, r.drained)
+	sleep(ctx, idleTime)
+	if play.drained != nil {
+		if err := play.drained(); err != nil {
+			return err
+		}
+	}
+	await(ctx, rejoinLimit, r.whole)
+	out.mark(stageAudit)
+	r.audit(ctx)
+	watchers.stop()
+	if ctx.Err() == nil {
+		out.mark(stageDone)
+	}
+	return ctx.Err()
+}
+
+func (r *recorder) register(scale int) error {
+	leader, ok := r.api.leader()
+	if !ok {
+		_, err := r.api.do(0, "/healthz", nil, nil)
+		return errors.Join(errors.New("no endpoint says that it leads; check the addresses, the CA and the token"), err)
+	}
+	log, err := parseUUID(leader.Status.LogID)
+	if err != nil {
+		return err
+	}
+	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status}})
+	r.gateways = newGateways(log, scale)
+	var rows []map[string]any
+	for name, g := range r.gateways {
+		rows = append(rows, map[string]any{"name": name, "public_key": g.secret.Public()})
+	}
+	return r.api.command(leader.Node, "/v1/admin", map[string]any{"add_gateways": rows})
+}
+
+func (r *recorder) anyNode() int { return rand.IntN(len(r.api.endpoints)) }
+
+func (r *recorder) drained() bool {
+	for node := range r.api.endpoints {
+		if s, ok := r.api.status(node); ok && s.Status.Ingress.Writes+s.Status.Ingress.Unresolved > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *recorder) whole() bool {
+	leader, ok := r.api.leader()
+	return ok && len(leader.Status.currentVoters()) == len(r.api.endpoints)
+}
+
+// send makes one attempt at the writes, with no token, and returns a result for each.
+func (r *recorder) send(node int, c class, writes ...write) []attempt {
+	req := request{Class: c, Batch: len(writes) > 1}
+	path, body := "/v1/write", any(writes[0])
+	if req.Batch {
+		path, body = "/v1/writes", map[string]any{"writes": writes}
+	}
+	var reply struct {
+		result
+		Results []result `json:"results"`
+	}
+	gateway := r.api
+	gateway.token = ""
+	var err error
+	req.call, err = gateway.do(node, path, body, &reply)
+
+	whole := reply.result
+	if netErr, ok := errors.AsType[*net.OpError](err); ok && netErr.Op == "dial" {
+		whole = result{Outcome: unsent}
+	} else if err != nil || whole.Outcome == "" {
+		whole = result{Outcome: unanswered}
+	}
+	for i, w := range writes {
+		a := attempt{key: w.key, result: whole, Digest: w.digest(), Flaw: w.flaw}
+		if req.HTTP == http.StatusOK && len(reply.Results) == len(writes) {
+			a.result = reply.Results[i]
+		}
+		if a.Outcome == committed && a.Position > r.highest.Load() {
+			r.highest.Store(a.Position) // a lost race only aims a reader a little lower
+		}
+		req.Attempts = append(req.Attempts, a)
+	}
+	r.out.add(history{Requests: []request{req}})
+	return req.Attempts
+}
+
+func (r *recorder) keep(w write) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.kept) < keptLimit {
+		r.kept = append(r.kept, w)
+	} else {
+		r.kept[rand.IntN(keptLimit)] = w
+	}
+}
+
+// anyKept returns an acknowledged write of any age.
+func (r *recorder) anyKept() (write, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.kept) == 0 {
+		return write{}, false
+	}
+	return r.kept[rand.IntN(len(r.kept))], true
+}
+
+// audit reads all that each validator holds, then asks again about writes of every age.
+func (r *recorder) audit(ctx context.Context) {
+	var wg sync.WaitGroup
+	for node := range r.api.endpoints {
+		wg.Go(func() {
+			r.readAll(ctx, node)
+			for range 50 {
+				if w, ok := r.anyKept(); ok {
+					r.lookUp(node, w.key, 0)
+					r.send(node, classMischief, w, r.altered(w))
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func (r *recorder) readAll(ctx context.Context, node int) {
+	var from uint64
+	await(ctx, drainLimit, func() bool {
+		for {
+			page := r.readPage(node, readAudit, from, 10_000, 0)
+			if page.HTTP != http.StatusOK || page.Next <= from && page.Next <= page.Last {
+				from = max(from, page.First)
+				return false
+			}
+			if from = page.Next; from > page.Last {
+				return true
+			}
+		}
+	})
+}
+
+// crew is a set of goroutines that are stopped together.
+type crew struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+}
+
+func newCrew(parent context.Context) *crew {
+	ctx, cancel := context.WithCancel(parent)
+	return &crew{ctx: ctx, cancel: cancel}
+}
+
+func (c *crew) start(work func(context.Context)) { c.wg.Go(func() { work(c.ctx) }) }
+
+// repeat runs step over and over, with a pause of about period between runs.
+func (c *crew) repeat(period time.Duration, step func()) {
+	c.start(func(ctx context.Context) {
+		for sleep(ctx, jitter(period)) {
+			step()
+		}
+	})
+}
+
+func (c *crew) stop() {
+	c.cancel()
+	c.wg.Wait()
+}
+
+func jitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) }
+
+func (k key) String() string { return fmt.Sprintf("%s/%s", k.Gateway, k.ID) }
