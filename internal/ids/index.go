@@ -73,9 +73,10 @@ type Index struct {
 	span  uint64
 	shift uint64 // a table ends where position+shift is a multiple of span
 
-	active *table        // the loop's own; nil until the next Add
-	added  atomic.Uint64 // the last position put in a table
-	target atomic.Uint64 // the highest position that Seal asked for
+	active *table                // the loop's own; nil until the next Add
+	spare  atomic.Pointer[table] // empty, for the next span
+	added  atomic.Uint64         // the last position put in a table
+	target atomic.Uint64         // the highest position that Seal asked for
 	// vainReads counts the runs that Find has read for nothing since the last merge.
 	vainReads atomic.Uint64
 
@@ -126,7 +127,7 @@ func (x *Index) Add(position uint64, key record.Key) {
 		x.freeze() // a transfer has overtaken it
 	}
 	if x.active == nil {
-		x.active = newTable(position, x.boundary(position))
+		x.active = x.nextTable(position)
 		x.update(func(v *view) { v.tables = append(slices.Clip(v.tables), x.active) })
 	}
 	x.active.add(position, x.probeFor(key))

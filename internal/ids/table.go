@@ -43,6 +43,30 @@ func newTable(first, limit uint64) *table {
 	}
 }
 
+// nextTable starts a table at a position, and takes the spare one if there is one.
+func (x *Index) nextTable(first uint64) *table {
+	t := x.spare.Swap(nil)
+	if t == nil {
+		return newTable(first, x.boundary(first))
+	}
+	t.first, t.limit = first, x.boundary(first)
+	return t
+}
+
+// prepareTable makes the spare table and touches its memory. In a virtual
+// machine that can take 50 ms, for which the loop would otherwise stand still.
+func (x *Index) prepareTable() {
+	const slotsPerPage = 4096 / 8
+	if x.spare.Load() != nil {
+		return
+	}
+	t := newTable(1, x.span)
+	for i := 0; i < len(t.slots); i += slotsPerPage {
+		t.slots[i].Store(0)
+	}
+	x.spare.Store(t)
+}
+
 func (t *table) top(gateway uint32) *uint64 { return &t.tops[int(gateway)&(len(t.tops)-1)] }
 
 // mayHold is for the goroutine that adds.

@@ -77,6 +77,7 @@ func (x *Index) Urgency() Urgency {
 func (x *Index) Work(maxBytes int, spare bool) (written int, err error) {
 	x.working.Lock()
 	defer x.working.Unlock()
+	x.prepareTable()
 	x.abandonOvertaken()
 	written, err = x.step(max(maxBytes, 1), spare)
 	x.noteDamage(err)
