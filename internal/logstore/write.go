@@ -11,8 +11,9 @@ import (
 	"github.com/weirlog/weir/internal/record"
 )
 
-// maxKeptBufferBytes is the largest encoding buffer that outlives its Append.
-const maxKeptBufferBytes = 8 << 20
+// maxKeptBufferBytes is the largest encoding buffer that outlives its Append. It
+// holds all that gathers during a stall, when fresh memory would prolong it.
+const maxKeptBufferBytes = 32 << 20
 
 // writer is the state of the active segment, and of what has been synced.
 type writer struct {
