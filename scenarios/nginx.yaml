@@ -1,0 +1,13 @@
+# The rush with real signatures, behind nginx.
+name: nginx
+seed: 106
+cluster: {signatures: ed25519, disk: {sync: 2ms, mib_per_s: 11}}
+proxies: 4
+proxy: nginx
+readers: 2
+gateways:
+  - {name: merchants, count: 35000, zipf: 0.9}
+phases:
+  - {name: normal, for: 4s, rate: 25000}
+  - {name: onset, for: 4s, rate: 90000}
+  - {name: rush, for: 15s, rate: 90000}
