@@ -512,6 +512,10 @@ components:
               retired: {type: integer, description: "How many keys, oldest first, sign no new writes."}
         next: {type: integer, format: int64, description: The after of the next page; absent at the end.}
     Faults:
+      description: >-
+        Replaces every fault on this validator, those of its configuration included, until it restarts.
+        A field left out is off. A sync takes sync_micros plus its bytes at mib_per_s; delay_micros holds
+        back all that it sends; peers in mute hear nothing from it, and those in mute_bulk get no data.
       type: object
       additionalProperties: false
       properties:

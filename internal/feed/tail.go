@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// KeepAlive is the longest that a tail stays silent while all is well.
+	// KeepAlive is the longest that a tail stays silent.
 	KeepAlive = 5 * time.Second
 
 	// A tail that is current pauses between sends, for longer the more readers
@@ -54,19 +54,22 @@ func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]by
 				silent = true
 				continue
 			}
-			// Make sure that the silence is the log's. Otherwise a validator that
-			// is cut off from the rest would hold its tails for ever.
-			if err := r.svc.Await(ctx, r.request.MinPosition); err != nil {
-				return err
-			}
 		}
 
 		piece, err := r.Piece(ctx)
 		if err != nil {
 			return err
 		}
+		keepAlive := len(*piece) == 0
 		if err := send(piece); err != nil {
 			return err
+		}
+		if keepAlive {
+			// Make sure that the silence is the log's. Otherwise a validator that
+			// is cut off from the rest would hold its tails for ever.
+			if err := r.svc.Await(ctx, r.request.MinPosition); err != nil {
+				return err
+			}
 		}
 		silent = false
 		if r.Next > r.Last {
