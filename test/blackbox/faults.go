@@ -35,10 +35,12 @@ type recipe struct {
 
 func (in injector) recipes() []recipe {
 	crash := func(_ context.Context, f *fault) error { in.kill(f.Nodes); return nil }
+	stop := func(_ context.Context, f *fault) error { in.end(f.Nodes, syscall.SIGTERM); return nil }
 	resume := func(_ context.Context, nodes []int) error { return in.signal(nodes, syscall.SIGCONT) }
 	heal := func(context.Context, []int) error { return in.setFaults(everyone(), func(*labFaults) {}) }
 	return []recipe{
 		{"kill", 0, faultTime, crash, in.start},
+		{"stop gracefully", 0, time.Second, stop, in.start},
 		{"kill all", validatorCount, time.Second, crash, in.start},
 		{"pause", 0, faultTime, in.pause, resume},
 		{"pause a majority", minority + 1, faultTime, in.pause, resume},

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -198,11 +199,14 @@ func (w *countingWriter) Write(p []byte) (int, error) {
 	return w.file.Write(p)
 }
 
-func (h *host) kill(nodes []int) {
+func (h *host) kill(nodes []int) { h.end(nodes, syscall.SIGKILL) }
+
+// end signals the nodes, and waits for them to exit.
+func (h *host) end(nodes []int, sig os.Signal) {
 	for _, node := range nodes {
 		if l := h.lives[node]; l != nil {
 			l.killed.Store(true)
-			_ = l.process.Kill() // one that has exited is in the history as a crash
+			_ = l.process.Signal(sig) // one that has exited is in the history as a crash
 		}
 	}
 	for _, node := range nodes {

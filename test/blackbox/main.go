@@ -106,7 +106,7 @@ func recordCommand(ctx context.Context, args []string) error {
 	endpoints := flags.String("endpoints", "", "the `URLs` of all the validators, with commas between")
 	ca := flags.String("ca", "", "the `file` that vouches for them")
 	file := flags.String("out", "history.jsonl", "the history `file` to write")
-	window := flags.Duration("faults", time.Minute, "the `time` left for faults, which starts 10 s into the rush")
+	window := flags.Duration("faults", time.Minute, "the `time` left for faults, from 10 s into the rush; SIGUSR1 ends it early")
 	scale := flags.Int("scale", 1, "multiplies the rush of about 6,500 writes a second")
 	if err := flags.Parse(args); err != nil || *endpoints == "" || *scale < 1 || flags.NArg() > 0 {
 		return errors.New(usage)
@@ -119,8 +119,10 @@ func recordCommand(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	faulting, stop := signal.NotifyContext(ctx, syscall.SIGUSR1)
+	defer stop()
 	err = record(ctx, api, out, *scale, script{faults: func(ctx context.Context) error {
-		sleep(ctx, *window)
+		sleep(faulting, *window)
 		return ctx.Err()
 	}})
 	return errors.Join(err, out.close())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -48,11 +49,30 @@ func (r *recorder) makeMischief(c *crew) {
 			send(g.sign(other.uuid(), randomBytes(16)))
 		}
 	})
+	play(500*time.Millisecond, func(g *gateway, _ write) { r.comeAndGo(g.log) })
 	play(5*time.Second, func(g *gateway, _ write) {
 		w := g.sign(g.newID(), randomBytes(maxPayload+1))
 		w.flaw = "too_large"
 		send(w)
 	})
+}
+
+// comeAndGo registers a gateway and revokes it. Each change must hold at once, through any validator.
+func (r *recorder) comeAndGo(log uuid) {
+	s := newSigner(log, fmt.Sprintf("brief-%x", randomBytes(8)))
+	if r.addGateways(r.anyNode(), s) != nil {
+		return
+	}
+	before := s.sign(timeOrderedID(), randomBytes(32))
+	if r.send(r.anyNode(), classMischief, before)[0].Outcome != committed {
+		return
+	}
+	if r.api.command(r.anyNode(), "/v1/admin", map[string]any{"revoke_gateway": map[string]any{"name": s.name}}) != nil {
+		return
+	}
+	after := s.sign(timeOrderedID(), randomBytes(32))
+	after.flaw = "retired_key"
+	r.send(r.anyNode(), classMischief, after, before)
 }
 
 // altered is a well-signed write with w's ID and another payload.
@@ -85,7 +105,7 @@ func spoil(g *gateway, old write) write {
 	case 6:
 		w, flaw = g.sign(uuid{}, w.Payload), "malformed"
 	case 7:
-		w.Signature, flaw = w.Signature[1:], "malformed"
+		w.Signature = w.Signature[1:]
 	}
 	w.flaw = flaw
 	return w

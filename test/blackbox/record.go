@@ -104,11 +104,19 @@ func (r *recorder) register(scale int) error {
 	}
 	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status}})
 	r.gateways = newGateways(log, scale)
-	var rows []map[string]any
-	for name, g := range r.gateways {
-		rows = append(rows, map[string]any{"name": name, "public_key": g.secret.Public()})
+	var signers []signer
+	for _, g := range r.gateways {
+		signers = append(signers, g.signer)
 	}
-	return r.api.command(leader.Node, "/v1/admin", map[string]any{"add_gateways": rows})
+	return r.addGateways(leader.Node, signers...)
+}
+
+func (r *recorder) addGateways(node int, signers ...signer) error {
+	var rows []map[string]any
+	for _, s := range signers {
+		rows = append(rows, map[string]any{"name": s.name, "public_key": s.secret.Public()})
+	}
+	return r.api.command(node, "/v1/admin", map[string]any{"add_gateways": rows})
 }
 
 func (r *recorder) anyNode() int { return rand.IntN(len(r.api.endpoints)) }
