@@ -397,6 +397,7 @@ components:
         commit_delay_ms: {type: number}
         backlog: *integer
         backlog_bytes: *integer
+        stopped: {type: string, description: Why every write is refused while no credit is given at all.}
         slack: {type: boolean, description: The cluster holds back so that a validator catches up.}
     IngressStatus:
       type: object

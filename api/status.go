@@ -45,8 +45,10 @@ const (
 
 // FlowStatus is the whole cluster's flow control, as the leader last told it.
 type FlowStatus struct {
-	OverCapacity bool  `json:"over_capacity"`
-	WindowBytes  int64 `json:"window_bytes"`
+	// Stopped is what every write is refused with, while no credit is given at all.
+	Stopped      Reason `json:"stopped,omitempty"`
+	OverCapacity bool   `json:"over_capacity"`
+	WindowBytes  int64  `json:"window_bytes"`
 	// FairBytesPerSecond is the share of a gateway of weight 1; zero is no limit.
 	FairBytesPerSecond float64 `json:"fair_bytes_per_s"`
 	CommitsPerSecond   float64 `json:"commits_per_s"`

@@ -123,6 +123,10 @@ func (o *Overview) state() string {
 		return "NOT FOUNDED: start every validator, then run `weir found`"
 	case !o.Ready:
 		return "NOT TAKING WRITES: " + cmp.Or(o.Waiting, "no leader")
+	case o.Flow.Stopped == api.NoSpace:
+		return "NOT TAKING WRITES: no majority has disk space; enlarge the disks, or run `weir trim`"
+	case o.Flow.Stopped != "":
+		return "NOT TAKING WRITES: " + cmp.Or(o.Waiting, string(o.Flow.Stopped))
 	case o.Flow.OverCapacity:
 		return "OVER CAPACITY: gateways above their share are refused, and told when to return"
 	case o.Flow.Slack:

@@ -98,7 +98,7 @@ func (in *Ingress) Status() (api.IngressStatus, api.FlowStatus) {
 	status.Ceiling, status.CeilingBytes = grant.Ceiling.GetWrites(), grant.Ceiling.GetBytes()
 	status.CreditBytes = max(grant.CreditBytes-s.held.bytes, 0)
 	return status, api.FlowStatus{
-		OverCapacity: grant.FairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: grant.FairRate,
+		Stopped: api.Reason(grant.Stop), OverCapacity: grant.FairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: grant.FairRate,
 		CommitsPerSecond: float64(grant.CommitRate), CommitDelayMS: float64(grant.CommitDelayMicros) / 1000,
 		Backlog: grant.Backlog.GetWrites(), BacklogBytes: grant.Backlog.GetBytes(), Slack: grant.Slack,
 	}

@@ -16,7 +16,7 @@ export function judge(status, reasons) {
     behind.length > 0 && `Not current: ${behind.map((peer) => peer.name).join(", ")}`,
     status.flow.slack && "The cluster is holding back a little so that a validator catches up",
   ];
-  if (reasons?.has("no_space")) {
+  if (status.flow.stopped === "no_space" || reasons?.has("no_space")) {
     return verdict("bad", "Out of disk space", "Writes are refused until a majority has room", ...notes);
   }
   if (status.flow.over_capacity) {
