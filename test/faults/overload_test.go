@@ -185,7 +185,8 @@ func TestTenfoldFloodCausesNoElection(t *testing.T) {
 	term := r.awaitWhole().term()
 	r.awaitAcks(cacheFill)
 
-	r.setDisks(cluster.Disk{Sync: slowDisk.Sync, MiBPerSecond: diskLimit * bulkyBytes / float64(mebibyte)}, r.all()...)
+	// With a short sync, the disk limit is close to what the cluster can commit.
+	r.setDisks(cluster.Disk{Sync: 2 * time.Millisecond, MiBPerSecond: diskLimit * bulkyBytes / float64(mebibyte)}, r.all()...)
 	r.awaitAcks(3 * diskLimit)
 	memory, refused := r.peakMemory(r.all()...), r.traffic.tally().Refused
 	goodput := r.awaitAcks(size(10, 120) * diskLimit)
