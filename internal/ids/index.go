@@ -74,6 +74,7 @@ type Index struct {
 	shift uint64 // a table ends where position+shift is a multiple of span
 
 	active *table                // the loop's own; nil until the next Add
+	tops   tops                  // the loop's own
 	spare  atomic.Pointer[table] // empty, for the next span
 	added  atomic.Uint64         // the last position put in a table
 	target atomic.Uint64         // the highest position that Seal asked for
@@ -100,6 +101,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 		return nil, fmt.Errorf("the ID index's stagger is %v, but must be from 0 to 1", o.Stagger)
 	}
 	x := &Index{log: log, span: uint64(o.Span), shift: uint64(o.Stagger * float64(o.Span))}
+	x.tops = newTops(x.span)
 	x.fs, x.secret = fs, newSecret(o.Key)
 	if x.span > stretchWrites {
 		x.shift -= x.shift % stretchWrites // a straddled stretch would cost a bit for each key
@@ -130,7 +132,9 @@ func (x *Index) Add(position uint64, key record.Key) {
 		x.active = x.nextTable(position)
 		x.update(func(v *view) { v.tables = append(slices.Clip(v.tables), x.active) })
 	}
-	x.active.add(position, x.probeFor(key))
+	p := x.probeFor(key)
+	x.active.add(position, p)
+	x.tops.add(position, p)
 	x.added.Store(position)
 	if position == x.active.limit {
 		x.freeze()
@@ -150,7 +154,11 @@ func (x *Index) boundary(position uint64) uint64 {
 
 // IsNew reports that key was certainly never added. False means "ask Find".
 func (x *Index) IsNew(key record.Key) bool {
-	v, p := x.view.Load(), x.probeFor(key)
+	v := x.view.Load()
+	if x.tops.ruleOut(sortKeyOf(key), v.groups) {
+		return true
+	}
+	p := x.probeFor(key)
 	for _, g := range v.groups {
 		if g.mayHold(p) {
 			return false

@@ -2,7 +2,6 @@ package ids
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -27,20 +26,10 @@ type table struct {
 	batched int // how many in batch are not yet in the slots
 	last    uint64
 	summary
-	// tops is the highest first half of a timed ID, by gateway, some of which
-	// share a place. It spares IDs that come in order the cache miss of a slot.
-	tops []uint64
 }
 
-const maxTops = 1 << 16
-
 func newTable(first, limit uint64) *table {
-	writes := limit - first + 1
-	return &table{
-		first: first, limit: limit,
-		slots: make([]atomic.Uint64, writes*3/2+1),
-		tops:  make([]uint64, min(1<<bits.Len64(writes), maxTops)),
-	}
+	return &table{first: first, limit: limit, slots: make([]atomic.Uint64, (limit-first+1)*3/2+1)}
 }
 
 // nextTable starts a table at a position, and takes the spare one if there is one.
@@ -67,13 +56,7 @@ func (x *Index) prepareTable() {
 	x.spare.Store(t)
 }
 
-func (t *table) top(gateway uint32) *uint64 { return &t.tops[int(gateway)&(len(t.tops)-1)] }
-
-// mayHold is for the goroutine that adds.
 func (t *table) mayHold(p probe) bool {
-	if p.cell < untimed && p.high > *t.top(p.gateway) {
-		return false
-	}
 	for range t.candidates(p.hash) {
 		return true
 	}
@@ -97,9 +80,6 @@ func (t *table) add(position uint64, p probe) {
 	}
 	t.last = position
 	t.note(p.gateway, p.cell)
-	if top := t.top(p.gateway); p.cell < untimed {
-		*top = max(*top, p.high)
-	}
 }
 
 // settle moves the batch into the slots. It must follow the last add.

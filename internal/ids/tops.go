@@ -1,0 +1,44 @@
+package ids
+
+import "math/bits"
+
+const maxTops = 1 << 16
+
+// tops holds the highest first half of a timed ID, by gateway, some of which
+// share a place. It covers all that was added since Open, so an ID that comes
+// in order is known to be new without a hash or a cache miss.
+type tops struct {
+	highest []uint64
+	// unbroken is the latest positions, back to any that came from a peer instead.
+	unbroken extent
+}
+
+func newTops(span uint64) tops {
+	return tops{highest: make([]uint64, min(1<<bits.Len64(span), maxTops))}
+}
+
+func (t *tops) of(gateway uint32) *uint64 { return &t.highest[int(gateway)&(len(t.highest)-1)] }
+
+func (t *tops) add(position uint64, p probe) {
+	if position != t.unbroken.last+1 {
+		t.unbroken.first = position
+	}
+	t.unbroken.last = position
+	if top := t.of(p.gateway); p.cell < untimed {
+		*top = max(*top, p.high)
+	}
+}
+
+// ruleOut reports that neither the tables nor the groups hold a key.
+func (t *tops) ruleOut(k sortKey, gs groups) bool {
+	at := cellOf(k)
+	if at >= untimed || k.high <= *t.of(k.gateway) {
+		return false
+	}
+	for _, g := range gs {
+		if (g.first < t.unbroken.first || g.last > t.unbroken.last) && g.cover.holds(at) {
+			return false
+		}
+	}
+	return true
+}
