@@ -16,6 +16,7 @@ import (
 const (
 	// A validator that is catching up still syncs, and so answers, regularly.
 	maxSyncBytes = 4 << 20
+	retimeAbove  = 250 * time.Millisecond
 	fullDiskWait = 100 * time.Millisecond
 	// delayMemory is the longest that one slow sync shows in the delay.
 	delayMemory = 2 * time.Second
@@ -103,9 +104,10 @@ func (w *Writer) Delay() time.Duration { return max(w.lastDelay, w.Stalled()) }
 // SetLocal has local saved by the next sync, whatever causes that.
 func (w *Writer) SetLocal(local []byte) { w.local = local }
 
-// Flush saves the commit index and any SetLocal, if no sync is on its way.
+// Flush saves the commit index and any SetLocal, if no sync is on its way. It also
+// times a slow disk again, which in an idle cluster would pass for slow for ever.
 func (w *Writer) Flush() {
-	if w.Idle() && (w.local != nil || w.wanted.Commit != w.durable.Commit) {
+	if w.Idle() && (w.local != nil || w.wanted.Commit != w.durable.Commit || w.lastDelay > retimeAbove) {
 		w.enqueue(&change{sync: true})
 	}
 }
