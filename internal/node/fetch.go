@@ -62,7 +62,7 @@ func (n *Node) fetch(now time.Time) {
 	switch {
 	case n.index == nil || n.State.Index() < n.log.Base().Index:
 		n.askForState(now)
-	case n.index.Sealed() < base.Position:
+	case n.index.Sealed() < base.Position && (mustReset || !n.repairsTurn()):
 		n.askForIDs(base.Position)
 	case mustReset && n.State.Index() < base.Index:
 		n.askForState(now)
@@ -79,6 +79,11 @@ func (n *Node) fetch(now time.Time) {
 			n.ask(now, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: damaged[n.options.Random.IntN(len(damaged))].Index})
 		}
 	}
+}
+
+// repairsTurn keeps IDs that no peer can give yet from holding up the repair of entries.
+func (n *Node) repairsTurn() bool {
+	return n.fetcher.trouble != nil && len(n.log.Damaged()) > 0 && n.options.Random.IntN(2) == 0
 }
 
 // baseToReach is where the log must start: its own base, or the leader's if the

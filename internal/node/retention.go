@@ -61,6 +61,8 @@ func (n *Node) trimmable(now time.Time) (through uint64) {
 	if u.wantsTrim = 0; n.raft == nil || limit <= n.log.Base().Index {
 		return 0
 	}
+	// A peer whose segments end elsewhere may have trimmed this far, and need the IDs.
+	n.index.Seal(min(n.trimPoint().Position, n.applied.Position))
 	heldFor, sealed := n.neededByPeers(now), n.index.Sealed()
 	segments := n.log.Segments()
 	var past int64 // bytes below the trim point
@@ -77,7 +79,6 @@ func (n *Node) trimmable(now time.Time) (through uint64) {
 		past -= segment.Bytes
 		if last.Position > sealed || last.Index > u.saved.Checkpoint.Index {
 			u.wantsTrim = last.Index
-			n.index.Seal(last.Position)
 		} else if !held {
 			through = last.Index
 		}
