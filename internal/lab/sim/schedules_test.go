@@ -222,6 +222,19 @@ func TestAVoterCutOffFromTheLeaderAloneIsServed(t *testing.T) {
 	})
 }
 
+func TestADiskThatOnceStalledMayLeadAgain(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		bridge, stranded := followers[0], followers[1]
+		bridge.drive.hungUntil = w.now + 5*time.Second
+		w.write(leader, 1)
+		w.pass(8 * time.Second)
+		w.separate([]*machine{stranded}, never)
+		w.mend(followers)
+		w.pass(time.Second)
+		w.await("the stranded voter has a session", func() string { return w.notReady(followers) })
+	})
+}
+
 func TestServiceReturnsWithTheSpace(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
 		w.write(leader, 100)
