@@ -31,7 +31,11 @@ type candidate struct {
 type scratch struct {
 	candidates []candidate
 	signed     []byte
+	starved    demand // within its share, but without credit
 }
+
+// demand is bytes of writes, and the part of them that heavy gateways sent.
+type demand struct{ bytes, heavy int64 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
@@ -46,18 +50,20 @@ func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func())
 
 	in.mu.Lock()
 	in.screen(s, results)
-	waiting := false
-	if len(s.candidates) > 0 {
+	waiting, genuine := false, 1.0
+	if screened := len(s.candidates); screened > 0 {
 		in.mu.Unlock()
 		in.verify(s, results)
+		genuine = float64(len(s.candidates)) / float64(screened)
 		in.mu.Lock()
 		waiting = in.accept(s, results, done)
 	}
+	in.reportStarved(s.starved, genuine)
 	in.tally.countFailures(results)
 	in.mu.Unlock()
 
 	clear(s.candidates[:identified])
-	s.candidates = s.candidates[:0]
+	s.candidates, s.starved = s.candidates[:0], demand{}
 	scratchPool.Put(s)
 	if !waiting {
 		done()
@@ -127,7 +133,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 		if len(kept) > 0 && kept[len(kept)-1].gateway != c.gateway {
 			ownAhead = 0
 		}
-		if in.admits(now, &c, ahead, ownAhead, results) {
+		if in.admits(now, &c, ahead, ownAhead, results, &s.starved) {
 			kept = append(kept, c)
 			ahead = ahead.plus(amount{1, int64(c.size)})
 			ownAhead += float64(weighted(c.size, c.gateway))
@@ -138,7 +144,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 
 // admits applies the session, the fair share, the credit and the ceiling to one
 // write, and fills in its refusal if it fails any.
-func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead float64, results []api.Result) bool {
+func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead float64, results []api.Result, starved *demand) bool {
 	session, number := in.session, c.gateway.Number
 	var reason api.Reason
 	var wait time.Duration
@@ -152,8 +158,7 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead fl
 	case !in.gate.WithinShare(number, ownAhead, session.free(ahead)):
 		reason, wait = api.OverShare, in.gate.Wait(number)
 	case !session.fits(ahead, c.size, in.gate.MayUse(number, ownAhead, 0)) || !in.gate.MayUse(number, ownAhead, session.free(ahead)):
-		in.want(c)
-		session.starved += int64(c.size)
+		in.want(starved, c)
 		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))
 	default:
 		return true
@@ -164,10 +169,22 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead fl
 }
 
 // want counts a write that is within its share as demand.
-func (in *Ingress) want(c *candidate) {
-	in.session.wanted += int64(c.size)
+func (in *Ingress) want(d *demand, c *candidate) {
+	d.bytes += int64(c.size)
 	if in.gate.Heavy(c.gateway.Number) {
-		in.session.heavy += int64(c.size)
+		d.heavy += int64(c.size)
+	}
+}
+
+// reportStarved counts a request's starved writes as demand. They may not have
+// been verified, so they count only as far as the rest of it was genuine: large
+// forged requests would otherwise drive the fair rate down.
+func (in *Ingress) reportStarved(d demand, genuine float64) {
+	if s := in.session; s != nil {
+		bytes := int64(genuine * float64(d.bytes))
+		s.starved += bytes
+		s.wanted.bytes += bytes
+		s.wanted.heavy += int64(genuine * float64(d.heavy))
 	}
 }
 
@@ -193,14 +210,14 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		if !in.admits(now, c, amount{}, 0, results) {
+		if !in.admits(now, c, amount{}, 0, results, &s.starved) {
 			continue
 		}
 		if r == nil {
 			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
 		}
 		r.unanswered++
-		in.want(c)
+		in.want(&in.session.wanted, c)
 		charge := weighted(c.size, c.gateway)
 		in.gate.Hold(c.gateway.Number, charge)
 		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: charge}) {

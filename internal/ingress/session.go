@@ -50,8 +50,10 @@ type session struct {
 	// expecting is set while the loop will come back for the next batch unasked.
 	expecting bool
 
-	sentAt                 time.Time
-	wanted, starved, heavy int64 // bytes, since the last report
+	// The last report, and the demand since.
+	sentAt  time.Time
+	wanted  demand
+	starved int64 // bytes
 }
 
 // slot is an accepted write.
@@ -132,7 +134,7 @@ func (s *session) sendAt() time.Time {
 		return s.sentAt
 	case len(s.unsent) == 1:
 		return s.lingerUntil()
-	case s.wanted > 0 || s.held.writes > 0:
+	case s.wanted.bytes > 0 || s.held.writes > 0:
 		return s.sentAt.Add(busyReport)
 	}
 	return s.sentAt.Add(idleReport)
@@ -147,12 +149,12 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	}
 	message = &wire.Forward{
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
-		GrantSeen: s.grant.Number, WantedBytes: s.wanted, StarvedBytes: s.starved, HeavyBytes: s.heavy,
+		GrantSeen: s.grant.Number, WantedBytes: s.wanted.bytes, StarvedBytes: s.starved, HeavyBytes: s.wanted.heavy,
 		Held:     &wire.Amount{Writes: s.held.writes, Bytes: s.held.bytes},
 		Fullness: float32(1 - flow.Unreserved(1-s.used(amount{}, s.grant.ShareBytes))),
 	}
 	s.forwarded += next.count
-	s.sentAt, s.wanted, s.starved, s.heavy = now, 0, 0, 0
+	s.sentAt, s.wanted, s.starved = now, demand{}, 0
 	if next.count > 0 {
 		s.idleCredit, s.lastBatch = 0, len(next.records)
 	}
