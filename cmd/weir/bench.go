@@ -55,7 +55,7 @@ gateways there for good.`,
 	f.remote.declare(flags)
 
 	flags.StringVar(&tuning.Binary, "binary", "", "the weir `program` that validators and proxies run (default: this one)")
-	flags.IntVar(&tuning.MaxProcs, "max-procs", 0, "each validator's GOMAXPROCS (default: an eighth of the cores, at least 2)")
+	flags.IntVar(&tuning.MaxProcs, "max-procs", 0, "each validator's GOMAXPROCS (default: its part of half the cores, at least 2)")
 	flags.StringArrayVar(&tuning.Env, "env", nil, "`NAME=VALUE` for each validator's environment; may be repeated")
 	flags.DurationVar(&tuning.TargetDelay, "target-delay", 0, "each validator's target_delay")
 	flags.StringVar(&tuning.LogLevel, "log-level", "", "each validator's log_level")

@@ -46,8 +46,8 @@ type Options struct {
 	GRPC bool
 	// HTTPPort is the first validator's, and the others' follow it. Zero picks free ports.
 	HTTPPort int
-	// MaxProcs is each validator's GOMAXPROCS: by default an eighth of the cores,
-	// and at least 2. With all the cores each, they waste them looking for work.
+	// MaxProcs is each validator's GOMAXPROCS: by default its part of half the
+	// cores, and at least 2. With all the cores each, they waste them looking for work.
 	MaxProcs int
 	// Env is added to each validator's environment.
 	Env []string
@@ -79,7 +79,7 @@ func (o *Options) check() error {
 func (o *Options) environment() []string {
 	procs := o.MaxProcs
 	if procs == 0 {
-		procs = max(runtime.GOMAXPROCS(0)/8, 2)
+		procs = max(runtime.GOMAXPROCS(0)/(2*o.Validators), 2)
 	}
 	// A validator built with the race detector would otherwise go on after a race.
 	return append([]string{fmt.Sprint("GOMAXPROCS=", procs), "GORACE=halt_on_error=1"}, o.Env...)
