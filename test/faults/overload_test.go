@@ -78,8 +78,9 @@ func TestFollowerKeepsForwardingThroughFiveLeaderChanges(t *testing.T) {
 	began := time.Now()
 	r.offer(oneShots, rush, entrance)
 	handOver := func(leader int) error {
-		_, err := r.Admin(r.ctx, api.Command{MoveLeader: &api.Named{Name: r.Name(r.except(leader, entrance)[0])}})
-		return err
+		// A validator that has just restarted is passed over until its disk has caught up.
+		r.await("the leader to agree", func(view) bool { return r.askToHandOver(leader, r.except(leader, entrance)[0]) })
+		return nil
 	}
 	for _, strike := range []func(leader int) error{
 		func(leader int) error { return r.Kill(leader) },
