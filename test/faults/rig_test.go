@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -91,18 +93,25 @@ func (r *rig) except(left ...int) (nodes []int) {
 
 func (r *rig) all() []int { return r.except() }
 
+// atOnce changes several validators together. One by one on a busy host, the
+// first would have a fault of its own for long enough to act on it.
+func (r *rig) atOnce(nodes []int, change func(node int) error) {
+	r.t.Helper()
+	var changes errgroup.Group
+	for _, i := range nodes {
+		changes.Go(func() error { return change(i) })
+	}
+	r.must(changes.Wait())
+}
+
 func (r *rig) setDisks(disk cluster.Disk, nodes ...int) {
 	r.t.Helper()
-	for _, i := range nodes {
-		r.must(r.SetDisk(r.ctx, i, disk))
-	}
+	r.atOnce(nodes, func(i int) error { return r.SetDisk(r.ctx, i, disk) })
 }
 
 func (r *rig) fillDisks(full bool, nodes ...int) {
 	r.t.Helper()
-	for _, i := range nodes {
-		r.must(r.DiskFull(r.ctx, i, full))
-	}
+	r.atOnce(nodes, func(i int) error { return r.DiskFull(r.ctx, i, full) })
 }
 
 // view holds each validator's status: the zero value for one that gave none.
