@@ -11,8 +11,8 @@ import (
 
 const (
 	// patience is how late a relay may be, beyond the round trip to it. Every
-	// follower waits for every relay, so it is short.
-	patience = 10 * time.Millisecond
+	// follower waits for it, but at 10 ms the leader's resends made others late.
+	patience = 40 * time.Millisecond
 	// maxWaiting is twice the appends that Raft keeps in flight, which also
 	// bounds their bytes.
 	maxWaiting = 8192

@@ -12,7 +12,7 @@ import (
 const (
 	meterPeriod = 100 * time.Millisecond
 	// shunFor is how long a follower gets nothing by way of a relay that failed it.
-	shunFor = 200 * time.Millisecond
+	shunFor = 500 * time.Millisecond
 )
 
 // sender is the leader's half.
@@ -81,21 +81,29 @@ func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry) {
 		return
 	}
 	near := s.near(now, e.GetIndex())
-	for range near {
-		s.turn++
-		relay := near[s.turn%len(near)]
-		var others []string
+	relay, others := s.nextRelay(now, near)
+	if len(others) > 0 && 2*len(others) >= len(near) {
+		s.shelf.add(&parcel{entry: e, at: now, relay: relay, audience: append(others, relay)})
+		s.network.Send(relay, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
+	}
+}
+
+// nextRelay takes turns among the followers that the most others do not shun.
+func (s *sender) nextRelay(now time.Time, near []*follower) (relay string, others []string) {
+	last := s.turn
+	for i := 0; i < len(near) && len(others) < len(near)-1; i++ {
+		turn := (last + 1 + i) % len(near)
+		var served []string
 		for _, f := range near {
-			if f != relay && !now.Before(f.shunsUntil[relay.name]) {
-				others = append(others, f.name)
+			if f != near[turn] && !now.Before(f.shunsUntil[near[turn].name]) {
+				served = append(served, f.name)
 			}
 		}
-		if 2*len(others) >= len(near) {
-			s.shelf.add(&parcel{entry: e, at: now, relay: relay.name, audience: append(others, relay.name)})
-			s.network.Send(relay.name, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
-			return
+		if len(served) > len(others) {
+			s.turn, relay, others = turn, near[turn].name, served
 		}
 	}
+	return relay, others
 }
 
 // near returns the followers that are likely to need an entry while it is on the shelf.

@@ -165,7 +165,7 @@ func TestTheLeaderMakesUpForARelay(t *testing.T) {
 			c.write(20, 0)
 			fault(c)
 			c.write(400, 1)
-			c.wait(20)
+			c.wait(2 * int(patience.Milliseconds()))
 			c.wantAllEntries(c.down)
 			c.wantCopies(leader, 420, 1, 1.5)
 		})
@@ -193,7 +193,7 @@ func TestAnEntryOfAnOldTermFillsNoOutlineOfANewOne(t *testing.T) {
 	c.term, c.last = 2, c.last-20
 	c.lost = func(string, string, *wire.Message) bool { return false }
 	c.write(20, 1)
-	c.wait(20)
+	c.wait(2 * int(patience.Milliseconds()))
 	c.wantAllEntries("")
 }
 
