@@ -20,12 +20,14 @@ const (
 	// After a command each validator waits its turn, so that a majority's disks stay free.
 	checkpointQuiet, checkpointSpread = time.Second, 4 * time.Second
 
-	// In a rush the index gets small steps, and a fixed part of the log's bytes:
-	// a little more than flushing needs, or than sealing does.
-	indexStep                = 128 << 10
-	flushShare, sealingShare = 0.03, 0.14
-	largestStep              = 4 << 20
-	slowestStep              = 500 * time.Millisecond
+	// In a rush the index gets small steps, and a part of the log's bytes that would
+	// pay off what it owes over payoffBytes of log. That keeps its load even: trims
+	// come in lumps, on every validator at once.
+	indexStep   = 192 << 10
+	payoffBytes = 192 << 20
+	leastShare  = 0.03 // flushes a table well before the next is full
+	largestStep = 4 << 20
+	slowestStep = time.Second
 	// Otherwise it rests this many times as long as it worked, while writes arrive.
 	restRatio    = 3
 	troublePause = time.Second
@@ -45,6 +47,7 @@ type upkeep struct {
 	changed      uint64 // the index of the last command seen
 	changedAt    time.Time
 
+	indexShare  float64
 	indexBudget float64 // bytes earned since the last step
 	steppedAt   time.Time
 	restUntil   time.Time
@@ -59,11 +62,7 @@ type upkeep struct {
 
 func (u *upkeep) onApplied(bytes int) {
 	u.unsavedBytes += bytes
-	if u.wantsTrim != 0 {
-		u.indexBudget += sealingShare * float64(bytes)
-	} else {
-		u.indexBudget += flushShare * float64(bytes)
-	}
+	u.indexBudget += u.indexShare * float64(bytes)
 }
 
 // shortOfSpace is true if the disk could not take the whole backlog and still
@@ -163,6 +162,7 @@ func (n *Node) checkpoint() {
 
 func (n *Node) indexDue(now time.Time) bool {
 	u, urgency := &n.upkeep, n.index.Urgency()
+	u.indexShare = max(leastShare, float64(n.index.Stats().BytesOwed)/payoffBytes)
 	switch {
 	case urgency == ids.Idle:
 		u.indexBudget = min(u.indexBudget, indexStep)
@@ -188,7 +188,7 @@ func (n *Node) stepIndex(now time.Time) {
 		}
 		ended := n.options.Now()
 		if spare && !pressing && u.indexBudget > 0 {
-			u.restUntil = ended.Add(min(restRatio*ended.Sub(now), slowestStep))
+			u.restUntil = ended.Add(min(restRatio*ended.Sub(now), slowestStep/2))
 		}
 		u.indexBudget, u.steppedAt = max(u.indexBudget-float64(written), 0), ended
 	})
