@@ -117,6 +117,9 @@ func (n *Node) inspect(now time.Time) {
 	u.inspectedAt = now
 	dropAside := n.identity.asideKept && n.votes() && n.raft != nil && n.raft.CaughtUp()
 	trimThrough := n.trimmable(now)
+	if n.index != nil {
+		u.indexShare = max(leastShare, float64(n.index.Stats().BytesOwed)/payoffBytes)
+	}
 	var free int64
 	n.runUpkeep("inspecting the log", func() (err error) {
 		if trimThrough != 0 {
@@ -162,7 +165,6 @@ func (n *Node) checkpoint() {
 
 func (n *Node) indexDue(now time.Time) bool {
 	u, urgency := &n.upkeep, n.index.Urgency()
-	u.indexShare = max(leastShare, float64(n.index.Stats().BytesOwed)/payoffBytes)
 	switch {
 	case urgency == ids.Idle:
 		u.indexBudget = min(u.indexBudget, indexStep)
