@@ -13,9 +13,12 @@ import (
 	"github.com/google/uuid"
 	"github.com/segmentio/asm/base64"
 	"github.com/segmentio/encoding/json"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -107,20 +110,30 @@ const (
 	recordSignature = 6
 )
 
+// pageCodec receives a message's bytes into a *[]byte, whose room it reuses.
+type pageCodec struct{ encoding.CodecV2 }
+
+func (pageCodec) Unmarshal(data mem.BufferSlice, into any) error {
+	page := into.(*[]byte)
+	*page = slices.Grow((*page)[:0], data.Len())[:data.Len()]
+	data.CopyTo(*page)
+	return nil
+}
+
 func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func(*api.Record) bool) error {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.token))
 	defer cancel()
-	stream, err := weirpb.NewWeirClient(v.conn).Tail(ctx, &weirpb.TailRequest{From: from})
+	stream, err := weirpb.NewWeirClient(v.conn).Tail(ctx, &weirpb.TailRequest{From: from}, grpc.ForceCodecV2(pageCodec{encoding.GetCodecV2(proto.Name)}))
 	if err != nil {
 		return err
 	}
 	var record api.Record
+	var page []byte
 	for {
-		var page emptypb.Empty // which keeps every field's bytes, as unknown
 		if err := stream.RecvMsg(&page); err != nil {
 			return weirpb.APIError(err)
 		}
-		for rest := page.ProtoReflect().GetUnknown(); len(rest) > 0; {
+		for rest := page; len(rest) > 0; {
 			var f field
 			if rest, err = f.cut(rest); err != nil {
 				return err
