@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/compare"
+	"github.com/weirlog/weir/internal/cli/crosscheck"
 	"github.com/weirlog/weir/internal/folder"
 )
 
@@ -71,8 +71,8 @@ func verifyCluster(cmd *cobra.Command, a *admin, from, through uint64) error {
 	if err != nil {
 		return err
 	}
-	verdict, err := withProgress(cmd, func(progress *folder.Progress) (compare.Verdict, error) {
-		return compare.Run(cmd.Context(), cfg, from, through, progress)
+	verdict, err := withProgress(cmd, func(progress *folder.Progress) (crosscheck.Verdict, error) {
+		return crosscheck.Run(cmd.Context(), cfg, from, through, progress)
 	})
 	if err != nil {
 		return err

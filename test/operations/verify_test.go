@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/weirlog/weir/internal/compare"
+	"github.com/weirlog/weir/internal/cli/crosscheck"
 	"github.com/weirlog/weir/internal/folder"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
@@ -65,7 +65,7 @@ func TestVerifyFindsAValidatorThatDiffers(t *testing.T) {
 	s := start(t, cluster.Options{})
 	stop := s.load()
 	s.awaitWrites(1500)
-	if verdict := weirJSON[compare.Verdict](s, "verify", "--cluster"); verdict.Compared < 1500 || len(verdict.Validators) != 3 {
+	if verdict := weirJSON[crosscheck.Verdict](s, "verify", "--cluster"); verdict.Compared < 1500 || len(verdict.Validators) != 3 {
 		t.Fatalf("under load the comparison gave %+v", verdict)
 	}
 	stop()

@@ -1,6 +1,6 @@
-// Package compare checks, through the API, that the validators of a running
+// Package crosscheck checks, through the API, that the validators of a running
 // cluster hold the same records.
-package compare
+package crosscheck
 
 import (
 	"bytes"

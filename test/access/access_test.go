@@ -1,6 +1,6 @@
-// Package accesstest shows, on real processes with default settings, what a
+// Package access shows, on real processes with default settings, what a
 // caller without credentials can and cannot do.
-package accesstest
+package access
 
 import (
 	"bytes"
