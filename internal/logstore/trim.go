@@ -53,7 +53,7 @@ func sequencesOf(segments []*segment) []uint64 {
 // not, from the loss of a file.
 func (l *Log) removeBefore(first uint64, earlier []uint64) error {
 	err := l.first.set(l.fs, first)
-	if isFull(err) {
+	if IsFull(err) {
 		// With no record, Open starts at the oldest segment that it finds.
 		err = l.first.remove(l.fs)
 	}

@@ -37,8 +37,7 @@ type writer struct {
 // Append writes entries and then the state, all or nothing, with no sync. The
 // entries are consecutive, and replace any from the first one's index on.
 //
-// If the disk is full the error is syscall.ENOSPC, by errors.Is, and the log
-// is as it was.
+// After an error for which IsFull is true, the log is as it was.
 func (l *Log) Append(entries []*raftpb.Entry, s State) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
@@ -148,7 +147,7 @@ func (l *Log) extend(p []byte) error {
 		w.end += int64(len(p))
 		return nil
 	}
-	if !isFull(err) {
+	if !IsFull(err) {
 		return l.mustHold(err)
 	}
 	size, undoErr := file.Size()
@@ -163,11 +162,12 @@ func (l *Log) extend(p []byte) error {
 	return fmt.Errorf("append to the log: %w", err)
 }
 
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// IsFull reports whether err says that the disk, or a quota on it, is full.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // unlessFull is for writes that can wait until there is space.
 func unlessFull(err error) error {
-	if isFull(err) {
+	if IsFull(err) {
 		return nil
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -233,7 +232,7 @@ func (w *Writer) run(count int, work func() error, succeeded func()) {
 		unsaved := w.unsaved
 		w.unsaved = nil
 		switch {
-		case errors.Is(err, syscall.ENOSPC):
+		case logstore.IsFull(err):
 			w.retryAt = w.now().Add(fullDiskWait)
 			if w.local == nil {
 				w.local = unsaved
