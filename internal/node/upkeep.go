@@ -57,7 +57,10 @@ type upkeep struct {
 	wantsTrim       uint64
 	rotatedAt       time.Time
 	rotatedPosition uint64
-	trouble         error
+
+	// trouble is the failure of the job named troubledJob, until that succeeds.
+	trouble     error
+	troubledJob string
 }
 
 func (u *upkeep) onApplied(bytes int) {
@@ -91,7 +94,7 @@ func (n *Node) keepUp(now time.Time) {
 	}
 }
 
-func (n *Node) runUpkeep(what string, work func() error, succeeded func()) {
+func (n *Node) runUpkeep(what string, work func() error, done func(ok bool)) {
 	u := &n.upkeep
 	u.working = true
 	var err error
@@ -100,27 +103,28 @@ func (n *Node) runUpkeep(what string, work func() error, succeeded func()) {
 		switch {
 		case errors.Is(err, logstore.ErrUnrepairable):
 			n.fail(fmt.Errorf("%s: %w; once started again, the validator will rejoin by itself", what, err))
-		case err != nil:
-			if u.trouble == nil {
-				n.options.Log.Warn("disk work failed, and will be tried again", "work", what, "error", err)
-			}
-			u.trouble, u.restUntil = fmt.Errorf("%s: %w", what, err), n.options.Now().Add(troublePause)
-		default:
-			succeeded()
+		case err != nil && u.trouble == nil:
+			n.options.Log.Warn("disk work failed, and will be tried again", "work", what, "error", err)
+			u.trouble, u.troubledJob = fmt.Errorf("%s: %w", what, err), what
+		case err == nil && u.troubledJob == what:
+			u.trouble = nil
 		}
+		done(err == nil)
 	})
 }
 
 // inspect measures the free space, looks for damage, and trims what it may.
+// It goes ahead of all other upkeep, so the wait for the next starts at its end,
+// and its failure delays nothing else.
 func (n *Node) inspect(now time.Time) {
 	u := &n.upkeep
-	u.inspectedAt = now
 	dropAside := n.identity.asideKept && n.votes() && n.raft != nil && n.raft.CaughtUp()
 	trimThrough := n.trimmable(now)
 	if n.index != nil {
 		u.indexShare = max(leastShare, float64(n.index.Stats().BytesOwed)/payoffBytes)
 	}
 	var free int64
+	var freeErr error
 	n.runUpkeep("inspecting the log", func() (err error) {
 		if trimThrough != 0 {
 			err = n.log.TrimThrough(trimThrough)
@@ -128,13 +132,16 @@ func (n *Node) inspect(now time.Time) {
 		if err == nil && dropAside {
 			err = n.log.DropAside()
 		}
-		if err == nil {
-			free, err = n.options.Disk.Free()
+		free, freeErr = n.options.Disk.Free()
+		return errors.Join(err, freeErr, n.log.Scrub(scrubBytes))
+	}, func(ok bool) {
+		u.inspectedAt, u.damaged = n.options.Now(), len(n.log.Damaged())
+		if freeErr == nil {
+			u.free, u.measured = free, true
 		}
-		return errors.Join(err, n.log.Scrub(scrubBytes))
-	}, func() {
-		u.free, u.measured, u.damaged = free, true, len(n.log.Damaged())
-		n.identity.asideKept = n.identity.asideKept && !dropAside
+		if ok && dropAside {
+			n.identity.asideKept = false
+		}
 		if n.raft != nil {
 			n.raft.Trimmed(n.log.Base())
 		}
@@ -158,8 +165,12 @@ func (n *Node) checkpointDue(now time.Time) bool {
 func (n *Node) checkpoint() {
 	u := &n.upkeep
 	snapshot, previous := n.State.Snapshot(), u.saved
-	n.runUpkeep("saving a checkpoint", func() error { return snapshot.Save(n.options.Disk, previous) }, func() {
-		u.saved, u.unsavedBytes, u.trouble = snapshot, 0, nil
+	n.runUpkeep("saving a checkpoint", func() error { return snapshot.Save(n.options.Disk, previous) }, func(ok bool) {
+		if ok {
+			u.saved, u.unsavedBytes = snapshot, 0
+		} else {
+			u.restUntil = n.options.Now().Add(troublePause)
+		}
 	})
 }
 
@@ -184,12 +195,14 @@ func (n *Node) stepIndex(now time.Time) {
 	n.runUpkeep("writing the ID index", func() (err error) {
 		written, err = n.index.Work(step, spare)
 		return err
-	}, func() {
-		if u.trouble = nil; written == 0 {
-			return
-		}
+	}, func(ok bool) {
 		ended := n.options.Now()
-		if spare && !pressing && u.indexBudget > 0 {
+		switch {
+		case !ok:
+			u.restUntil = ended.Add(troublePause)
+		case written == 0:
+			return
+		case spare && !pressing && u.indexBudget > 0:
 			u.restUntil = ended.Add(min(restRatio*ended.Sub(now), slowestStep/2))
 		}
 		u.indexBudget, u.steppedAt = max(u.indexBudget-float64(written), 0), ended
