@@ -153,7 +153,8 @@ func (n *Node) Barrier(wait time.Duration, done func(ok bool)) {
 		done(false)
 		return
 	}
-	n.raft.Barrier(n.options.Now().Add(wait), done)
+	// The replica counts an entry as applied even if the node failed at it.
+	n.raft.Barrier(n.options.Now().Add(wait), func(ok bool) { done(ok && n.err == nil) })
 }
 
 // OnLinkUp starts the comparison of notes that a link must begin with.
