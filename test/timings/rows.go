@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/cli"
+)
+
+// load is so many records of one size.
+type load struct{ records, bytes int }
+
+func (l load) String() string {
+	return fmt.Sprintf("%s of %s", cli.Count(l.records, "record"), cli.Bytes(int64(l.bytes)))
+}
+
+// stretch is a load that is in the log.
+type stretch struct {
+	load
+	from uint64
+	// sample is one of its writes.
+	sample api.ID
+}
+
+// rows fills the log, and lists what to time. Whatever adds to the log comes last,
+// so that the size of a backup does not depend on the machine's speed.
+func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
+	const ordinary = 160
+	scaled := func(n int) int { return max(int(float64(n)*scale), 100) }
+	many, bulky := load{scaled(100_000), ordinary}, load{scaled(20_000) / 100, api.MaxPayloadBytes}
+	small, err := s.fill(ctx, many)
+	if err != nil {
+		return nil, err
+	}
+	large, err := s.fill(ctx, bulky)
+	if err != nil {
+		return nil, err
+	}
+	hundred := stretch{load: load{100, ordinary}, from: small.from}
+	rows := []row{
+		s.status(), s.lookup(small), s.lookup(large),
+		s.read(hundred), s.read(small), s.read(large),
+		s.tail(hundred), s.tail(small), s.tail(large),
+	}
+	rows = slices.Concat(rows, s.upkeep(many.records+bulky.records, many.records*many.bytes+bulky.records*bulky.bytes))
+	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, many, bulky} {
+		rows = append(rows, s.write(l))
+	}
+	return append(rows, s.register(scaled(35_000), ""), s.register(10, " more")), nil
+}
+
+func ready(work job) cell { return func() (job, error) { return work, nil } }
+
+func (s *site) status() row {
+	r := row{operation: "Status"}
+	r.cells[bareHTTP] = ready(func(ctx context.Context) error { return s.call(ctx, api.PathStatus, nil, new(api.Status)) })
+	r.cells[clientHTTP] = ready(func(ctx context.Context) error {
+		_, err := s.clients[clientHTTP].Status(ctx)
+		return err
+	})
+	r.cells[commandLine] = ready(s.weir(1, "status"))
+	return r
+}
+
+func (s *site) upkeep(records, payloadBytes int) []row {
+	backup := s.path("backup")
+	held := fmt.Sprintf("%s, %s", cli.Count(records, "record"), cli.Bytes(int64(payloadBytes)))
+	command := func(operation string, prepare cell) row { return row{operation, [ways]cell{commandLine: prepare}} }
+	return []row{
+		command("Back up "+held, func() (job, error) { return s.weir(1, "backup", backup), os.RemoveAll(backup) }),
+		command("Back up with nothing new", ready(s.weir(1, "backup", backup))),
+		command("Verify that backup", ready(s.weir(1, "verify", backup))),
+		command("Compare the validators", ready(s.weir(1, "verify", "--cluster"))),
+	}
+}
+
+func (s *site) register(gateways int, remark string) row {
+	r, run := row{operation: "Import " + cli.Count(gateways, "gateway") + remark}, 0
+	key := base64.StdEncoding.EncodeToString(client.GenerateKey().PublicKey())
+	r.cells[commandLine] = func() (job, error) {
+		run++
+		text := []byte("name,public_key\n")
+		for i := range gateways {
+			text = fmt.Appendf(text, "shop-%d-%d-%d,%s\n", gateways, run, i, key)
+		}
+		return s.weir(1, "gateway", "import", s.path("gateways.csv")), os.WriteFile(s.path("gateways.csv"), text, 0o600)
+	}
+	return r
+}

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+)
+
+func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+
+func TestEveryOperationWorksInEveryWay(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{GRPC: true})
+	var table strings.Builder
+	if err := run(t.Context(), settings{validators: c.Size(), scale: 0.01, leastRuns: 1}, c, clustertest.Binary(t), t.TempDir(), &table); err != nil {
+		t.Fatalf("%v, after\n%s", err, &table)
+	}
+	for _, operation := range []string{"Look up", "Read", "Tail", "Write"} {
+		if !regexp.MustCompile(`(?m)^\| ` + operation + `[^|]*\|( [0-9.]+ m?s \|){5}$`).MatchString(table.String()) {
+			t.Errorf("no row times %q in all five ways:\n%s", operation, &table)
+		}
+	}
+}

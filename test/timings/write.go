@@ -1,0 +1,103 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/client"
+)
+
+// oneRequestBytes is the most payload that the bare ways are given, since more
+// than one request needs the pacing of a client.
+const oneRequestBytes = 1 << 20
+
+func (l load) payload() []byte { return bytes.Repeat([]byte("x"), l.bytes) }
+
+func (l load) entries() []*client.Entry {
+	entries, payload := make([]*client.Entry, l.records), l.payload()
+	for i := range entries {
+		entries[i] = &client.Entry{ID: client.NewID(), Payload: payload}
+	}
+	return entries
+}
+
+// fill writes a load for the reads to find.
+func (s *site) fill(ctx context.Context, l load) (stretch, error) {
+	gateway, err := s.clients[clientHTTP].Gateway(s.key)
+	if err != nil {
+		return stretch{}, err
+	}
+	entries := l.entries()
+	if err := gateway.Write(ctx, entries...); err != nil {
+		return stretch{}, err
+	}
+	filled := stretch{load: l, from: entries[0].Result.Position, sample: entries[len(entries)/2].ID}
+	for _, e := range entries {
+		filled.from = min(filled.from, e.Result.Position)
+	}
+	return filled, nil
+}
+
+func (s *site) write(l load) row {
+	r := row{operation: "Write " + l.String()}
+	if l.records*l.bytes <= oneRequestBytes {
+		r.cells[bareHTTP] = func() (job, error) {
+			body, err := json.Marshal(api.Batch{Writes: s.sign(l)})
+			return untilCommitted(func(ctx context.Context) ([]api.Result, error) {
+				var answer api.BatchResult
+				err := s.call(ctx, api.PathWrites, body, &answer)
+				return answer.Results, err
+			}), err
+		}
+		r.cells[bareGRPC] = func() (job, error) {
+			request := weirpb.FromWrites(0, s.sign(l))
+			return untilCommitted(func(ctx context.Context) ([]api.Result, error) {
+				answer, err := s.stubs.Write(ctx, request)
+				return answer.APIResults(), err
+			}), nil
+		}
+	}
+	for way, c := range s.clients {
+		r.cells[way] = func() (job, error) {
+			gateway, err := c.Gateway(s.key)
+			entries := l.entries()
+			return func(ctx context.Context) error { return gateway.Write(ctx, entries...) }, err
+		}
+	}
+	r.cells[commandLine] = func() (job, error) {
+		lines := bytes.Repeat(append(l.payload(), '\n'), l.records)
+		return s.weir(1, "write", "--file", s.path("records.txt")), os.WriteFile(s.path("records.txt"), lines, 0o600)
+	}
+	return r
+}
+
+func (s *site) sign(l load) (writes []api.Write) {
+	for _, e := range l.entries() {
+		writes = append(writes, s.key.Sign(s.LogID(), e.ID, e.Payload))
+	}
+	return writes
+}
+
+// untilCommitted sends a whole request again after any hint.
+func untilCommitted(send func(context.Context) ([]api.Result, error)) job {
+	return func(ctx context.Context) error {
+		for {
+			results, err := send(ctx)
+			i := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome != api.Committed })
+			switch {
+			case err != nil || i < 0:
+				return err
+			case results[i].Outcome == api.Invalid:
+				return fmt.Errorf("a write got %+v", results[i])
+			}
+			time.Sleep(time.Duration(results[i].RetryAfterMS) * time.Millisecond)
+		}
+	}
+}
