@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -135,17 +136,20 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 }
 
 func (t *transport) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, uint64, error) {
-	// A record carries no epoch. A validator's changes only across a restart.
-	info, err := t.Info(ctx)
-	if err != nil {
+	if err := t.connect(ctx); err != nil {
 		return api.Record{}, 0, err
 	}
-	answer, err := t.weir.Lookup(t.authorized(ctx), &weirpb.LookupRequest{Gateway: gateway, Id: id[:]})
+	var trailer metadata.MD
+	answer, err := t.weir.Lookup(t.authorized(ctx), &weirpb.LookupRequest{Gateway: gateway, Id: id[:]}, grpc.Trailer(&trailer))
+	var epoch uint64
+	if stated := trailer.Get(api.HeaderEpoch); len(stated) == 1 {
+		epoch, _ = strconv.ParseUint(stated[0], 10, 64)
+	}
 	if err != nil {
-		return api.Record{}, info.Epoch, weirpb.APIError(err)
+		return api.Record{}, epoch, weirpb.APIError(err)
 	}
 	record, err := answer.API()
-	return record, info.Epoch, err
+	return record, epoch, err
 }
 
 func (t *transport) Tail(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net/http/httptest"
 	"reflect"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 
@@ -109,8 +111,12 @@ func TestLookupAndReadErrors(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 
-	_, err = client.Lookup(ctx, &weirpb.LookupRequest{Gateway: "other", Id: want.ID[:]})
+	var trailer metadata.MD
+	_, err = client.Lookup(ctx, &weirpb.LookupRequest{Gateway: "other", Id: want.ID[:]}, grpc.Trailer(&trailer))
 	checkFailure(t, err, codes.NotFound, api.NotFound)
+	if got := trailer.Get("weir-epoch"); len(got) != 1 || got[0] != fmt.Sprint(d.fake.Info().Epoch) {
+		t.Errorf("the trailer gives the epoch as %q", got)
+	}
 	_, err = client.Lookup(ctx, &weirpb.LookupRequest{Gateway: "other"})
 	checkFailure(t, err, codes.InvalidArgument, api.Malformed)
 	_, err = client.Read(ctx, &weirpb.ReadRequest{Limit: api.MaxPageRecords + 1})
