@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -34,6 +36,7 @@ type door struct {
 	*Server
 	fake   *servicetest.Fake
 	addr   string
+	url    string
 	client *http.Client
 	log    lockedBuffer
 }
@@ -49,7 +52,10 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 	return b.Buffer.Write(p)
 }
 
-func open(t testing.TB, l config.Limits) *door {
+func open(t testing.TB, l config.Limits) *door { return openWith(t, l, nil) }
+
+// openWith serves TLS, unless secure is nil. Its one certificate must be its own authority.
+func openWith(t testing.TB, l config.Limits, secure *tls.Config) *door {
 	d := &door{t: t, fake: servicetest.New()}
 	budget := limits.New(config.Limits{
 		Connections: cmp.Or(l.Connections, 1000), BufferedBytes: cmp.Or(l.BufferedBytes, 64<<20), Readers: cmp.Or(l.Readers, 1000),
@@ -62,8 +68,14 @@ func open(t testing.TB, l config.Limits) *door {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	d.addr = listener.Addr().String()
+	d.url = "http://" + d.addr
+	roots := x509.NewCertPool()
+	if secure != nil {
+		listener, d.url = tls.NewListener(listener, secure), "https://"+d.addr
+		roots.AddCert(secure.Certificates[0].Leaf)
+	}
 	d.client = &http.Client{
-		Transport:     &http.Transport{},
+		Transport:     &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	served := make(chan error)
@@ -110,7 +122,7 @@ func decode[T any](t testing.TB, body []byte) (value T) {
 // begin sends a request, and leaves its answer unread.
 func (d *door) begin(method, path, token string, body io.Reader) *http.Response {
 	d.t.Helper()
-	request, err := http.NewRequest(method, "http://"+d.addr+path, body)
+	request, err := http.NewRequest(method, d.url+path, body)
 	check(d.t, err)
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded") // as curl -d does
 	if token != "" {

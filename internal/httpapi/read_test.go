@@ -89,6 +89,7 @@ func (d *door) openTail(query string) func() []byte {
 	d.t.Cleanup(func() { response.Body.Close() })
 	schema := spec(d.t).Paths.Value(api.PathTail).Get.Responses.Status(response.StatusCode).Value.Content[response.Header.Get("Content-Type")].Schema
 	lines := bufio.NewScanner(response.Body)
+	lines.Buffer(nil, 2*api.MaxPayloadBytes)
 	return func() []byte {
 		for lines.Scan() {
 			if len(lines.Bytes()) > 0 {

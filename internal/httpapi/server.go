@@ -6,6 +6,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -24,6 +25,7 @@ import (
 	"github.com/weirlog/weir/internal/limits"
 	"github.com/weirlog/weir/internal/metrics"
 	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/submit"
 )
 
 const (
@@ -205,6 +207,9 @@ func authorization(ctx *fasthttp.RequestCtx) string {
 // It never quotes them, as they may hold a token.
 func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
 	if !conn(ctx).Heard() {
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			answerPlainText(plain.Conn)
+		}
 		// A client's pool would take an answer to nothing for the next request's.
 		conn(ctx).Close()
 		return
@@ -221,6 +226,17 @@ func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
 	}
 	s.fail(ctx, true, err)
 	conn(ctx).Linger()
+}
+
+// answerPlainText tells a client that sent no TLS handshake why it gets no further.
+func answerPlainText(raw net.Conn) {
+	var response fasthttp.Response
+	result := submit.Failure(api.Errorf(api.Malformed, "this port takes TLS; use an https:// URL"))
+	response.SetStatusCode(result.HTTPStatus())
+	response.Header.SetContentType(typeJSON)
+	response.SetConnectionClose()
+	response.SetBody(append(appendResult(nil, &result), '\n'))
+	_, _ = response.WriteTo(raw) // it fits the socket's empty buffer, and the connection closes either way
 }
 
 func conn(ctx *fasthttp.RequestCtx) *limits.Conn { return ctx.Conn().(*limits.Conn) }
