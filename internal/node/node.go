@@ -318,7 +318,8 @@ func (n *Node) Drained() bool {
 		return false
 	}
 	alone := len(n.peers.Voters(n.options.Now())) == 0
-	return n.Ingress.Idle() && (n.reign == nil || alone) || n.options.Now().Sub(n.stopping) > 5*n.peers.Timeout()
+	succeeded := n.reign == nil && n.leader.Name != n.options.Name // the successor may need this vote
+	return n.Ingress.Idle() && (succeeded || alone) || n.options.Now().Sub(n.stopping) > 5*n.peers.Timeout()
 }
 
 // earliest ignores a zero time.
