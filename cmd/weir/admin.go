@@ -38,11 +38,11 @@ func (a *admin) send(cmd *cobra.Command, command api.Command) (result api.Comman
 	if err := state.Validate(&command); err != nil {
 		return result, cli.Usage(err)
 	}
-	err = withClient(&a.connection, func(c *client.Client) (err error) {
-		result, err = c.Admin(cmd.Context(), command)
-		return err
-	})
-	return result, err
+	cfg, err := a.connection.Config()
+	if err != nil {
+		return result, err
+	}
+	return cli.Command(cmd.Context(), cfg, command, cmd.ErrOrStderr())
 }
 
 // do carries out a command and prints the cluster's answer.

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/ports"
 )
 
@@ -126,6 +128,11 @@ func TestImportIsCheckedWholeAndCanBeRepeated(t *testing.T) {
 	u.prints("registered 12,000 gateways\n", "gateway", "import", u.save("good.csv", text.String()))
 	u.prints("registered 0 gateways; 12,000 had been", "gateway", "import", "good.csv")
 	wantGateways(rows + 1)
+
+	// A short file is compared name by name.
+	short := "name,public_key\n" + row("g7", 7) + row("late", 1)
+	u.fails(cli.ExitRejected, "line 4: g9 is registered with another key", "gateway", "import", u.save("short.csv", short+row("g9", 1)))
+	u.prints("registered 1 gateway; 1 had been", "gateway", "import", u.save("short.csv", short))
 }
 
 func TestTokens(t *testing.T) {
@@ -172,4 +179,42 @@ func TestStatusFollowsTheValidators(t *testing.T) {
 	u.expect(cli.ExitTryLater, "", "status")
 	u.fails(cli.ExitTryLater, "refused: no_leader", "write", "--wait", "0", "hello")
 	u.fails(cli.ExitTryLater, "nothing committed for 1s", "write", "--wait", "1s", "hello")
+}
+
+func TestACommandThatCannotCommitSaysSoAndEndsInDoubt(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	if err := u.cluster.Pause(0); err != nil {
+		t.Fatal(err)
+	}
+	_, stderr := u.expect(cli.ExitUnknown, "", "trim", "--through", "1", "--yes", "--timeout", "7s")
+	wantText(t, stderr, "waiting for the cluster to commit")
+	wantText(t, stderr, "may still take effect")
+
+	if err := u.cluster.Kill(0); err != nil {
+		t.Fatal(err)
+	}
+	u.fails(cli.ExitTryLater, "cannot connect", "trim", "--through", "1", "--yes")
+}
+
+func TestStatusFailsWhileNoMajorityHasSpace(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1, Lab: true})
+	if err := u.cluster.DiskFull(t.Context(), 0, true); err != nil {
+		t.Fatal(err)
+	}
+	u.eventually("no majority has disk space", "status")
+	u.expect(cli.ExitTryLater, "", "status")
+}
+
+func TestAStoppingLeaderWaitsForItsSuccessor(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{})
+	leader, err := c.Leader(t.Context())
+	if err == nil {
+		err = c.Stop(t.Context(), leader)
+	}
+	log, readErr := os.ReadFile(c.LogPath(leader))
+	if err != nil || readErr != nil {
+		t.Fatal(err, readErr)
+	}
+	_, after, _ := strings.Cut(string(log), "it is shutting down")
+	wantText(t, after, "new leader")
 }

@@ -78,6 +78,12 @@ func ExitCode(err error) int {
 	return ExitFailure
 }
 
+// worthWaitingFor reports whether a later attempt might end differently.
+func worthWaitingFor(err error) bool {
+	code := ExitCode(err)
+	return code == ExitTryLater || code == ExitUnknown || code == ExitFailure
+}
+
 func reasonCode(reason api.Reason) int {
 	switch reason.HTTPStatus() {
 	case http.StatusUnauthorized, http.StatusForbidden:
@@ -106,6 +112,7 @@ var advice = map[api.Reason]string{
 	api.Conflict:       "The ID already belongs to another payload; `weir read --id ID` shows it.",
 	api.NoLeader:       seeStatus,
 	api.CatchingUp:     seeStatus,
+	api.TimedOut:       seeStatus,
 	api.NoSpace:        "Give the validators more disk, or free some with `weir trim`.",
 }
 

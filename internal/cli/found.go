@@ -55,11 +55,6 @@ func Found(ctx context.Context, cfg client.Config, settings api.Found, progress 
 	return info, nil
 }
 
-func worthWaitingFor(err error) bool {
-	code := ExitCode(err)
-	return code == ExitTryLater || code == ExitUnknown || code == ExitFailure
-}
-
 // sendFound sends the command to the validator whose name sorts first.
 func sendFound(ctx context.Context, cfg client.Config, settings api.Found) error {
 	var first Answer[api.Info]

@@ -11,8 +11,8 @@ import (
 )
 
 // Progress shows describe's line until stop is called: in place on a terminal,
-// and otherwise every few seconds if it has changed. Quick work shows nothing. describe runs on
-// another goroutine.
+// and otherwise every few seconds if it has changed. Quick work shows nothing.
+// describe runs on another goroutine.
 func Progress(w io.Writer, describe func() string) (stop func()) {
 	terminal, every := IsTerminal(w), 5*time.Second
 	if terminal {

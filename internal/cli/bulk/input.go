@@ -47,7 +47,11 @@ func (*Format) Type() string { return "format" }
 // maxJSONLine holds the largest payload with every byte escaped.
 const maxJSONLine = 7 * api.MaxPayloadBytes
 
-var errTooLarge = fmt.Errorf("over %d bytes, the most that a payload holds", api.MaxPayloadBytes)
+var (
+	errTooLarge       = fmt.Errorf("over %d bytes, the most that a payload holds", api.MaxPayloadBytes)
+	errCarriageReturn = errors.New("a carriage return here could end a line or be part of one; " +
+		"save the file with LF or CRLF line ends, or keep it in a payload with --format jsonl or whole")
+)
 
 // item is one write of the input.
 type item struct {
@@ -101,8 +105,8 @@ func ReadWhole(r io.Reader) ([]byte, error) {
 func (f Format) parse(line []byte) (next item, err error) {
 	if f == JSONLines {
 		next, err = parseJSON(line)
-	} else {
-		next.payload = bytes.Clone(line)
+	} else if next.payload = bytes.Clone(line); bytes.IndexByte(line, '\r') >= 0 {
+		err = errCarriageReturn
 	}
 	if len(next.payload) > api.MaxPayloadBytes {
 		return item{}, errTooLarge

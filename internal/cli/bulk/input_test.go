@@ -35,6 +35,7 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		{Lines, "\ufeffé\r\n\r\n \r\nb", "1:é | 4:b"},
 		{Lines, "\xff\xfe\xe9\x00\r\x00\n\x00b\x00", "1:é | 2:b"},
 		{Lines, "caf\xe9\n", "1:caf\xe9"},
+		{Lines, "a\nb\rc\r", "1:a | line 2: " + errCarriageReturn.Error()},
 		{Whole, "\ufeffa\r\n\r\n", "1:\ufeffa\r\n\r\n"},
 		{JSONLines, "\ufeff{" + id + `, "text": ""}` + "\r\n\r\n{" + id + `, "payload": "aGk=", "position": 7}`, "1: | 3:hi"},
 	} {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,8 +17,12 @@ import (
 	"github.com/weirlog/weir/internal/state"
 )
 
-// perCommand keeps a command under the 1 MiB that proxies commonly allow.
-const perCommand = api.MaxImport / 2
+const (
+	// perCommand keeps a command under the 1 MiB that proxies commonly allow.
+	perCommand = api.MaxImport / 2
+	// listedPerLookup is about how many gateways are listed in the time of one request.
+	listedPerLookup = 300
+)
 
 // Plan is what registering a roster would do.
 type Plan struct {
@@ -48,7 +53,7 @@ func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer)
 	}
 	plan := new(Plan)
 	var clashes problems
-	for gateway, err := range c.Gateways(ctx) {
+	for gateway, err := range r.candidates(ctx, c) {
 		if err != nil {
 			return nil, err
 		}
@@ -72,6 +77,22 @@ func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer)
 		}
 	}
 	return plan, cli.WithCode(cli.ExitRejected, clashes.err())
+}
+
+// candidates yields the registered gateways that the roster may name: all of
+// them, unless it is so short that asking for each of its names is quicker.
+func (r *Roster) candidates(ctx context.Context, c *client.Client) iter.Seq2[api.Gateway, error] {
+	if status, err := c.Status(ctx); err != nil || len(r.Rows)*listedPerLookup >= int(status.Gateways) {
+		return c.Gateways(ctx)
+	}
+	return func(yield func(api.Gateway, error) bool) {
+		for _, row := range r.Rows {
+			gateway, err := c.FindGateway(ctx, row.Name)
+			if !client.HasReason(err, api.NotFound) && !yield(gateway, err) {
+				return
+			}
+		}
+	}
 }
 
 // checkKeys uses every core, since each key costs some curve arithmetic.
