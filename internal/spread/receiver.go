@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// patience is how late a relay may be, beyond the round trip to it. Every
-	// follower waits for it, but at 10 ms the leader's resends made others late.
-	patience = 40 * time.Millisecond
+	// A relay may be this late, beyond the round trip to it. Every follower waits
+	// for it, so that is short. But when all are late the network is full, and
+	// resends would fill it further, so patience doubles until things are calm.
+	leastPatience = 40 * time.Millisecond
+	calmAfter     = 500 * time.Millisecond
 	// maxWaiting is twice the appends that Raft keeps in flight, which also
 	// bounds their bytes.
 	maxWaiting = 8192
@@ -28,6 +30,9 @@ type receiver struct {
 	// waiting starts with an append that lacks an entry. Raft would reject any
 	// that overtook it.
 	waiting []*pending
+
+	patience time.Duration
+	askedAt  time.Time
 }
 
 // pending is an append that Raft has not seen yet.
@@ -113,11 +118,14 @@ func (r *receiver) advance(now time.Time) {
 	gap := r.fill(w)
 	index, waited := w.message.Entries[gap].GetIndex(), now.Sub(w.at)
 	roundTrip, reachable := r.network.Reach(now, w.relays[gap])
+	if now.Sub(r.askedAt) > calmAfter {
+		r.patience = leastPatience
+	}
 	switch {
 	case waited > r.network.Timeout():
 		r.waiting = nil
-	case w.asked != index && (!reachable || waited > roundTrip+patience):
-		w.asked = index
+	case w.asked != index && (!reachable || waited > roundTrip+r.patience):
+		w.asked, r.askedAt, r.patience = index, now, min(2*r.patience, r.network.Timeout()/2)
 		r.network.Send(w.from, &wire.Message{Missing: &wire.Missing{Term: r.term, Index: index}})
 	}
 }

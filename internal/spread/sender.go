@@ -11,8 +11,8 @@ import (
 
 const (
 	meterPeriod = 100 * time.Millisecond
-	// shunFor is how long a follower gets nothing by way of a relay that failed it.
-	shunFor = 500 * time.Millisecond
+	// shunFor is how long a relay that was late is passed over.
+	shunFor = time.Second
 )
 
 // sender is the leader's half.
@@ -31,7 +31,7 @@ type follower struct {
 	name string
 	// sent is the end of Raft's latest append to it, and furthest of any.
 	sent, furthest uint64
-	shunsUntil     map[string]time.Time // by relay
+	failed         map[string]time.Time // when it last failed each other follower, as a relay
 }
 
 func (s *sender) follower(name string) *follower {
@@ -40,7 +40,7 @@ func (s *sender) follower(name string) *follower {
 			return f
 		}
 	}
-	f := &follower{name: name, shunsUntil: map[string]time.Time{}}
+	f := &follower{name: name, failed: map[string]time.Time{}}
 	s.followers = append(s.followers, f)
 	return f
 }
@@ -81,29 +81,36 @@ func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry) {
 		return
 	}
 	near := s.near(now, e.GetIndex())
-	relay, others := s.nextRelay(now, near)
-	if len(others) > 0 && 2*len(others) >= len(near) {
-		s.shelf.add(&parcel{entry: e, at: now, relay: relay, audience: append(others, relay)})
-		s.network.Send(relay, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
+	if len(near) < 2 {
+		return
 	}
+	// Half may be passed over. The rest must share the work however late they are,
+	// since the leader's own link would do worse.
+	s.turn++
+	for skipped := 0; skipped < len(near)/2 && near[s.turn%len(near)].shunned(now, len(near)-1); skipped++ {
+		s.turn++
+	}
+	relay := near[s.turn%len(near)]
+	var others []string
+	for _, f := range near {
+		if f != relay {
+			others = append(others, f.name)
+		}
+	}
+	s.shelf.add(&parcel{entry: e, at: now, relay: relay.name, audience: append(others, relay.name)})
+	s.network.Send(relay.name, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
 }
 
-// nextRelay takes turns among the followers that the most others do not shun.
-func (s *sender) nextRelay(now time.Time, near []*follower) (relay string, others []string) {
-	last := s.turn
-	for i := 0; i < len(near) && len(others) < len(near)-1; i++ {
-		turn := (last + 1 + i) % len(near)
-		var served []string
-		for _, f := range near {
-			if f != near[turn] && !now.Before(f.shunsUntil[near[turn].name]) {
-				served = append(served, f.name)
-			}
-		}
-		if len(served) > len(others) {
-			s.turn, relay, others = turn, near[turn].name, served
+// shunned reports whether half of those that it relays to have lately missed
+// something. One that misses everything is itself at fault.
+func (f *follower) shunned(now time.Time, audience int) bool {
+	complaints := 0
+	for _, at := range f.failed {
+		if now.Sub(at) < shunFor {
+			complaints++
 		}
 	}
-	return relay, others
+	return 2*complaints >= audience
 }
 
 // near returns the followers that are likely to need an entry while it is on the shelf.
@@ -124,7 +131,7 @@ func (s *sender) onMissing(now time.Time, from string, missing *wire.Missing) {
 	if lost == nil {
 		return
 	}
-	s.follower(from).shunsUntil[lost.relay] = now.Add(shunFor)
+	s.follower(lost.relay).failed[from] = now
 	at, _ := s.shelf.search(missing.Index)
 	for _, p := range s.shelf.parcels[at:] {
 		if i := slices.Index(p.audience, from); i >= 0 && p.relay == lost.relay {

@@ -25,10 +25,12 @@ type cluster struct {
 	now       time.Time
 	followers []string
 	layers    map[string]*Layer
-	inFlight  []func()
+	inFlight  map[time.Time][]func() // by arrival
 	// lost says which paths lose messages in silence, and down who is known to be gone.
 	lost func(from, to string, m *wire.Message) bool
 	down string
+	// relayDelay is how much longer a message between followers takes.
+	relayDelay time.Duration
 
 	term, last uint64
 	sentBytes  map[string]int
@@ -52,14 +54,19 @@ func (p port) Send(peer string, m *wire.Message) {
 	}
 	p.sentBytes[p.name] += proto.Size(m)
 	if !p.lost(p.name, peer, m) {
-		p.inFlight = append(p.inFlight, func() { p.layers[peer].Receive(p.now, p.name, m) })
+		at := p.now.Add(time.Millisecond)
+		if p.name != leader && peer != leader {
+			at = at.Add(p.relayDelay)
+		}
+		p.inFlight[at] = append(p.inFlight[at], func() { p.layers[peer].Receive(p.now, p.name, m) })
 	}
 }
 
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{
 		T: t, now: time.Unix(0, 0), term: 1, lost: func(string, string, *wire.Message) bool { return false },
-		layers: map[string]*Layer{}, sentBytes: map[string]int{}, stepped: map[string][]uint64{},
+		inFlight: map[time.Time][]func(){},
+		layers:   map[string]*Layer{}, sentBytes: map[string]int{}, stepped: map[string][]uint64{},
 	}
 	for i := range 8 {
 		c.followers = append(c.followers, fmt.Sprint("f", i))
@@ -107,11 +114,10 @@ func (c *cluster) write(entries, apart int) {
 func (c *cluster) wait(milliseconds int) {
 	for range milliseconds {
 		c.now = c.now.Add(time.Millisecond)
-		arriving := c.inFlight
-		c.inFlight = nil
-		for _, arrive := range arriving {
+		for _, arrive := range c.inFlight[c.now] {
 			arrive()
 		}
+		delete(c.inFlight, c.now)
 		for _, name := range append(c.followers[:8:8], leader) {
 			c.layers[name].Advance(c.now)
 		}
@@ -165,11 +171,20 @@ func TestTheLeaderMakesUpForARelay(t *testing.T) {
 			c.write(20, 0)
 			fault(c)
 			c.write(400, 1)
-			c.wait(2 * int(patience.Milliseconds()))
+			c.wait(int(timeout.Milliseconds()))
 			c.wantAllEntries(c.down)
 			c.wantCopies(leader, 420, 1, 1.5)
 		})
 	}
+}
+
+func TestTheLeaderDoesNotTakeOverWhenEveryRelayIsSlow(t *testing.T) {
+	c := newBusyCluster(t)
+	c.relayDelay = 100 * time.Millisecond
+	c.write(1000, 1)
+	c.wait(int(timeout.Milliseconds()))
+	c.wantAllEntries("")
+	c.wantCopies(leader, 1000, 1, 2)
 }
 
 func TestAFollowerGivesUpOnAnEntryThatNobodyBrings(t *testing.T) {
@@ -193,7 +208,7 @@ func TestAnEntryOfAnOldTermFillsNoOutlineOfANewOne(t *testing.T) {
 	c.term, c.last = 2, c.last-20
 	c.lost = func(string, string, *wire.Message) bool { return false }
 	c.write(20, 1)
-	c.wait(2 * int(patience.Milliseconds()))
+	c.wait(int(timeout.Milliseconds()))
 	c.wantAllEntries("")
 }
 
