@@ -22,6 +22,9 @@ const (
 	LogWriter Worker = iota
 	Upkeep
 	Readers
+
+	// Workers is how many there are.
+	Workers
 )
 
 // Host is called from the validator's loop only, and never calls back before

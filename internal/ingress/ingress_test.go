@@ -118,6 +118,19 @@ func TestAForgeryTakesNoCreditAndARefusalChecksNoSignature(t *testing.T) {
 	want(t, r.write(forge), api.Refused, api.OverCapacity)
 }
 
+func TestAForgedRequestReportsNoStarvation(t *testing.T) {
+	r := newRig(t, 1)
+	forged := api.Write{Gateway: "shop", ID: api.ID{1}, Signature: make([]byte, api.SignatureBytes)}
+	results := make([]api.Result, 2)
+	r.Submit([]api.Write{forged, forged}, results, func() {})
+	want(t, &results[0], api.Invalid, api.BadSignature)
+	want(t, &results[1], api.Refused, api.OverCapacity)
+	r.advance(idleReport)
+	if report := r.sent[len(r.sent)-1].Forward; report.WantedBytes != 0 || report.StarvedBytes != 0 {
+		t.Fatalf("the leader was told %v", report)
+	}
+}
+
 func TestAGatewayIsUnknownOnlyOnCurrentKnowledge(t *testing.T) {
 	r := newRig(t, 1)
 	stranger := func(w *api.Write) { w.Gateway = "stranger" }

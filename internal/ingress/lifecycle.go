@@ -8,6 +8,13 @@ import (
 	"github.com/weirlog/weir/internal/wire"
 )
 
+const (
+	// maxSealedSlots bounds the slots kept behind one write that the leader never seals.
+	maxSealedSlots = 1 << 20
+	// grantMemory is how long a grant still says something of the cluster's load.
+	grantMemory = 10 * time.Second
+)
+
 // Leader is the validator that leads a term. The zero value is none.
 type Leader struct {
 	Name string
@@ -64,8 +71,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	return time.Time{}
 }
 
-// clogged bounds the slots kept behind one write that the leader never seals.
-func (s *session) clogged() bool { return int64(len(s.slots))-s.held.writes > 1<<20 }
+func (s *session) clogged() bool { return int64(len(s.slots))-s.held.writes > maxSealedSlots }
 
 func (in *Ingress) ask(now time.Time, situation Situation) {
 	if situation.Leader == (Leader{}) {
@@ -128,7 +134,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 func (in *Ingress) RecentGrant(now time.Time) *wire.Grant {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if now.Sub(in.lastGrantAt) > 10*time.Second {
+	if now.Sub(in.lastGrantAt) > grantMemory {
 		return nil
 	}
 	return in.lastGrant

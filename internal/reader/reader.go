@@ -18,7 +18,9 @@ import (
 
 const (
 	cachedEntries = 64
-	readAhead     = 128 << 10
+	// A read from the disk fetches guessedRecordBytes for each record wanted, up to readAhead.
+	guessedRecordBytes = 256
+	readAhead          = 128 << 10
 )
 
 // Reader reads what the loop has published as applied.
@@ -131,7 +133,7 @@ func (r *Reader) walk(from, through uint64, visit func(uint64, *record.Record) b
 		if len(fetched) > 0 {
 			e, fetched = fetched[0], fetched[1:]
 		} else if e.GetIndex() != index {
-			bytes := min(int(through-from+1)*256, readAhead)
+			bytes := min(int(through-from+1)*guessedRecordBytes, readAhead)
 			if fetched, err = r.log.Entries(index, readable+1, bytes); err != nil {
 				return err
 			}

@@ -20,6 +20,8 @@ const (
 	// A voter with a longer log sets the bar for this many timeouts.
 	barTimeouts = 8
 	maxBackoff  = 3 // doublings
+	// maxSyncWait keeps a hung disk's delay from putting elections off for as long.
+	maxSyncWait = 5 * time.Second
 )
 
 // election is the election timer. Raft's own is never run on a follower: it
@@ -66,7 +68,7 @@ func (r *Replica) turnLength() time.Duration { return turnTime + 2*r.Peers.Round
 // turn is how long this node lets better-placed voters try first.
 func (r *Replica) turn(now time.Time) time.Duration {
 	if r.belowBar(now, r.last.Term, r.last.Index) {
-		return time.Hour
+		return time.Hour // in effect, until the bar is lifted
 	}
 	var wait time.Duration
 	if r.Ailing {
@@ -143,7 +145,7 @@ func (r *Replica) loseLeader(now time.Time, wait time.Duration) {
 
 // syncDelay is how long a majority's disks are taking, as far as is known.
 func (r *Replica) syncDelay(now time.Time) time.Duration {
-	return min(r.Peers.MedianSyncDelay(now, r.Writer.Delay()), 5*time.Second)
+	return min(r.Peers.MedianSyncDelay(now, r.Writer.Delay()), maxSyncWait)
 }
 
 func (r *Replica) jitter(wait time.Duration) time.Duration {

@@ -9,7 +9,11 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-const maxWaitingReads = 16384
+const (
+	maxWaitingReads = 16384
+	// sweepEvery spaces the looks at deadlines, since each visits every reader.
+	sweepEvery = 20 * time.Millisecond
+)
 
 // reads batches read indexes. One request is in flight, and a reader shares
 // only a request that was issued after it arrived.
@@ -48,7 +52,7 @@ func (r *Replica) CaughtUp() bool { return r.reads.caughtUp }
 
 func (q *reads) advance(now time.Time, r *Replica) {
 	q.onApplied(r.Applied.Index)
-	if now.Sub(q.sweptAt) >= 20*time.Millisecond {
+	if now.Sub(q.sweptAt) >= sweepEvery {
 		q.sweptAt = now
 		q.fail(func(waiting reader) bool { return !waiting.deadline.IsZero() && now.After(waiting.deadline) })
 	}

@@ -224,6 +224,8 @@ func (w *Writer) nextGroup() (count int, entries []*raftpb.Entry, promise bool) 
 	return count, entries, promise
 }
 
+// run gives the worker the first count changes. On a full disk they stay queued
+// and are tried again; any other failure is final.
 func (w *Writer) run(count int, work func() error, succeeded func()) {
 	w.writing = count
 	var err error

@@ -15,7 +15,8 @@ const (
 	queuedEvents = 1024
 	// eventsPerTurn lets the node batch its work without starving its timers.
 	eventsPerTurn = 256
-	// queuedJobs is far more than the node ever has outstanding.
+	// queuedJobs is far more than the node ever has outstanding, so Go never
+	// blocks the loop. The simulation checks that.
 	queuedJobs    = 256
 	readerWorkers = 6
 )
@@ -34,14 +35,14 @@ type loop struct {
 	stopped chan struct{}
 	stop    func()
 
-	jobs    [3]chan func() // by host.Worker
+	jobs    [host.Workers]chan func()
 	workers sync.WaitGroup
 }
 
 func newLoop() *loop {
 	l := &loop{
 		events: make(chan linkEvent, queuedEvents), calls: make(chan func(), queuedEvents),
-		done: make(chan func(), 3*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
+		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
 	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers} {
@@ -64,9 +65,11 @@ func (l *loop) work(jobs <-chan func()) {
 	}
 }
 
+// Send relies on the host and the transport numbering their lanes alike.
 func (l *loop) Send(peer string, lane host.Lane, m *wire.Message) {
 	l.links.Send(peer, transport.Lane(lane), m)
 }
+
 func (l *loop) Drop(peer string)                     { l.links.Drop(peer) }
 func (l *loop) SetPeers(addresses map[string]string) { l.links.SetPeers(addresses) }
 
