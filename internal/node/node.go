@@ -35,6 +35,8 @@ const (
 	tick = 10 * time.Millisecond
 	// A longer gap between ticks is a pause of this process, not silence from others.
 	longestTick = 150 * time.Millisecond
+
+	defaultSpareBytes = 128 << 20
 )
 
 // Options is a validator's surroundings and settings.
@@ -102,7 +104,7 @@ type Node struct {
 // Open reads the data folder's tail. The rest of recovery happens as it advances.
 func Open(o Options) (*Node, error) {
 	o.TargetDelay = cmp.Or(o.TargetDelay, flow.DefaultTarget)
-	o.SpareBytes = cmp.Or(o.SpareBytes, 128<<20)
+	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
 	log, found, err := logstore.Open(o.Disk, logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: o.Now})
 	if err != nil {
@@ -192,6 +194,7 @@ func (n *Node) OnMessage(peer string, lane host.Lane, m *wire.Message) {
 	case m.Fetched != nil:
 		n.onFetched(peer, m.Fetched)
 	case m.Open != nil && !n.State.Cluster().GetRoster().Member(peer).Has(from.Pulse.RaftId):
+		// Only a member has a ceiling, so only a member gets a session.
 	default:
 		n.dispatch(now, peer, m)
 	}
@@ -271,7 +274,7 @@ func (n *Node) tick(now time.Time) {
 	n.fetch(now)
 	n.keepUp(now)
 	if n.raft != nil {
-		n.raft.Ailing, n.raft.Abstaining = n.ailment(now) != "", !n.stopping.IsZero()
+		n.raft.Ailing, n.raft.Abstaining = n.ailing(now), !n.stopping.IsZero()
 	}
 	if leader := n.knownLeader(); leader != n.leader && leader.Name != "" {
 		n.leader = leader

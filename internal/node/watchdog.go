@@ -98,18 +98,11 @@ func (n *Node) handOver(now time.Time, why string, fit func(*peers.Peer) bool) b
 	return best != nil
 }
 
-// ailment says why this validator would make a poor leader, if it would.
-func (n *Node) ailment(now time.Time) string {
+// ailing reports whether this validator would make a poor leader.
+func (n *Node) ailing(now time.Time) bool {
 	delay := n.writer.Delay()
-	switch {
-	case delay > slowDisk && delay > slowerBy*n.peers.MedianSyncDelay(now, delay):
-		return "its disk is slow"
-	case n.shortOfSpace() && n.votersWithRoom(now) > 0:
-		return "its disk is nearly full"
-	case n.upkeep.damaged > 0 || n.index != nil && n.index.Damaged():
-		return "it is repairing damage"
-	case n.index != nil && n.index.Full():
-		return "its ID index is behind"
-	}
-	return ""
+	slow := delay > slowDisk && delay > slowerBy*n.peers.MedianSyncDelay(now, delay)
+	nearlyFull := n.shortOfSpace() && n.votersWithRoom(now) > 0
+	indexUnfit := n.index != nil && (n.index.Damaged() || n.index.Full())
+	return slow || nearlyFull || indexUnfit || n.upkeep.damaged > 0
 }
