@@ -48,8 +48,10 @@ func (p *process) notePromises(m *wire.Message) {
 	if kind := m.Raft.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
 		promised.term = max(promised.term, m.Raft.GetTerm())
 	}
-	if m.Raft.GetType() == raftpb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetIndex() > end.index {
-		end = logEnd{m.Raft.GetTerm(), m.Raft.GetIndex()}
+	// A leader's own copy counts toward a majority without a word.
+	holds := m.Raft.GetType() == raftpb.MsgApp || m.Raft.GetType() == raftpb.MsgAppResp && !m.Raft.GetReject()
+	if index := m.Raft.GetIndex() + uint64(len(m.Raft.GetEntries())); holds && index > end.index {
+		end = logEnd{m.Raft.GetTerm(), index}
 	}
 	if promised.log.before(end) {
 		promised.log = end
