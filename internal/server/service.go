@@ -102,20 +102,31 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 }
 
 func (v *validator) Authorize(token string, need api.Role) error {
-	role, ok := v.node.State.RoleOf(token)
-	if v.node.State.Cluster() == nil {
-		hash := sha256.Sum256([]byte(token))
-		role, ok = api.RoleAdmin, subtle.ConstantTimeCompare(hash[:], v.foundingToken) == 1
+	role, ok := v.roleOf(token)
+	if !ok && token != "" {
+		// The token may be new, so only current knowledge may call it wrong.
+		current := v.refresh()
+		if role, ok = v.roleOf(token); !ok && !current {
+			return &api.Error{Reason: api.CatchingUp, RetryAfterMS: 500,
+				Message: "this validator does not know the token, and cannot confirm that its list is current"}
+		}
 	}
 	switch {
-	case !ok && v.node.State.Cluster() == nil && token != "":
-		return &api.Error{Reason: api.CatchingUp, Message: "this validator has no log yet, and knows only the founding token", RetryAfterMS: 500}
 	case !ok:
 		return api.Errorf(api.Unauthorized, "this needs a valid bearer token")
 	case need == api.RoleAdmin && role != api.RoleAdmin:
 		return api.Errorf(api.Forbidden, "this needs an admin token")
 	}
 	return nil
+}
+
+// roleOf knows only the founding token until there is a log.
+func (v *validator) roleOf(token string) (api.Role, bool) {
+	if v.node.State.Cluster() != nil {
+		return v.node.State.RoleOf(token)
+	}
+	hash := sha256.Sum256([]byte(token))
+	return api.RoleAdmin, subtle.ConstantTimeCompare(hash[:], v.foundingToken) == 1
 }
 
 func (v *validator) Admin(ctx context.Context, command *api.Command) (api.CommandResult, error) {

@@ -11,7 +11,9 @@ import (
 
 const minWeight, maxWeight = 0.001, 1_000_000
 
-// Validate checks a command's form, which needs no state.
+// Validate checks a command's form, which needs no state. Stored commands are
+// held to it at every replay, so it may never be tightened: a new rule belongs
+// beside CheckKeys.
 func Validate(c *api.Command) error {
 	set := 0
 	for _, field := range reflect.ValueOf(c).Elem().Fields() {
