@@ -5,16 +5,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -48,6 +48,7 @@ func newHTTPTransports(cfg Config) ([]*httpTransport, error) {
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     cfg.TLS,
+		TLSHandshakeTimeout: cmp.Or(cfg.Timeout, DefaultTimeout), // a handshake outlives its request
 		MaxIdleConnsPerHost: maxRequestsInFlight,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
@@ -147,12 +148,19 @@ func (t *httpTransport) call(ctx context.Context, target string, request, answer
 // open returns the body of a 200. It follows no redirect, so the token goes
 // only where the caller sent it.
 func (t *httpTransport) open(ctx context.Context, target string, body any) (io.ReadCloser, uint64, error) {
+	// With no connection, nothing can have left. The transport asks for another
+	// only when it is safe to send the request again.
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { connected.Store(false) },
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+	})
 	request, err := t.newRequest(ctx, target, body)
 	if err != nil {
 		return nil, 0, api.Errorf(api.Malformed, "%v", err)
 	}
 	response, err := t.http.RoundTrip(request)
-	if neverSent(err) {
+	if err != nil && !connected.Load() {
 		return nil, 0, fmt.Errorf("%w to %s: %w", ErrUnreachable, t.base, err)
 	} else if err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", t.base, err)
@@ -183,17 +191,6 @@ func (t *httpTransport) newRequest(ctx context.Context, target string, body any)
 		request.Header.Set("Authorization", "Bearer "+t.token)
 	}
 	return request, nil
-}
-
-// neverSent reports whether err came before any of the request could leave.
-func neverSent(err error) bool {
-	var (
-		network     *net.OpError
-		certificate *tls.CertificateVerificationError
-		notTLS      tls.RecordHeaderError
-	)
-	return errors.As(err, &network) && network.Op == "dial" || errors.As(err, &certificate) ||
-		errors.As(err, &notTLS) && notTLS.Conn != nil // Conn is set only during the handshake
 }
 
 // failure reads an answer other than 200. One without a reason comes from a

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -84,6 +86,29 @@ func TestAWriteThatReachesNobodyIsRefused(t *testing.T) {
 		if err := gateway.TryWrite(t.Context(), entries(1)...); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestAHandshakeThatHangsSentNothingAndIsGivenUp(t *testing.T) {
+	frozen, err := net.Listen("tcp", "127.0.0.1:0") // as a paused validator, it completes only TCP's
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer frozen.Close()
+	c, _ := connect(t, client.Config{Endpoints: []string{"https://" + frozen.Addr().String()}, Timeout: 200 * time.Millisecond})
+	if _, err := c.Admin(t.Context(), api.Command{}); !errors.Is(err, client.ErrUnreachable) {
+		t.Errorf("the error is %v", err)
+	}
+	conn, err := frozen.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if err = conn.SetReadDeadline(time.Now().Add(time.Minute)); err == nil {
+		_, err = io.ReadAll(conn)
+	}
+	if err != nil {
+		t.Errorf("the client kept the connection: %v", err)
 	}
 }
 
