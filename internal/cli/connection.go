@@ -5,7 +5,6 @@ package cli
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -19,6 +18,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/pki"
 )
 
 // What `weir dev` leaves in the folder where it runs.
@@ -89,12 +89,8 @@ func (c *Connection) Config() (client.Config, error) {
 		Timeout: c.timeout, OnFailure: c.OnFailure,
 	}
 	if profile.CA != "" {
-		text, err := os.ReadFile(profile.CA)
-		if err != nil {
+		if cfg.TLS.RootCAs, err = pki.LoadBundle(profile.CA); err != nil {
 			return client.Config{}, Usage(err)
-		}
-		if cfg.TLS.RootCAs = x509.NewCertPool(); !cfg.TLS.RootCAs.AppendCertsFromPEM(text) {
-			return client.Config{}, Usagef("%s holds no PEM certificate", profile.CA)
 		}
 	}
 	if !c.grpc {

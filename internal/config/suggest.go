@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/agnivade/levenshtein"
 )
 
 // suggest guesses what was meant by a key that is not among fields.
@@ -18,7 +20,7 @@ func suggest(key string, fields map[string]reflect.Type) string {
 	}
 	best, bestDistance := "", min(len(key)/3+2, 4)
 	for _, name := range names {
-		if d := editDistance(strings.ToLower(key), name); d < bestDistance {
+		if d := levenshtein.ComputeDistance(strings.ToLower(key), name); d < bestDistance {
 			best, bestDistance = name, d
 		}
 	}
@@ -26,25 +28,4 @@ func suggest(key string, fields map[string]reflect.Type) string {
 		return fmt.Sprintf("did you mean %q?", best)
 	}
 	return "the keys here are " + strings.Join(names, ", ")
-}
-
-// editDistance is the fewest insertions, deletions and changes that turn a into b.
-func editDistance(a, b string) int {
-	row := make([]int, len(b)+1)
-	for j := range row {
-		row[j] = j
-	}
-	for i := range len(a) {
-		diagonal := row[0]
-		row[0] = i + 1
-		for j := range len(b) {
-			change := diagonal
-			if a[i] != b[j] {
-				change++
-			}
-			diagonal = row[j+1]
-			row[j+1] = min(change, row[j]+1, diagonal+1)
-		}
-	}
-	return row[len(b)]
 }

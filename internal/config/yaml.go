@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
@@ -68,7 +69,15 @@ func decodeBytes(raw []byte, into any) (keyLines, error) {
 	if len(raw) > maxFileBytes {
 		return nil, fmt.Errorf("the file is over the limit of %d bytes", maxFileBytes)
 	}
-	decoder := yaml.NewDecoder(transform.NewReader(bytes.NewReader(raw), unicode.BOMOverride(transform.Nop)))
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
+	if err != nil {
+		return nil, err
+	}
+	// The library's own complaint about this names no line.
+	if i := slices.IndexFunc(bytes.Split(text, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) }); i >= 0 {
+		return nil, fmt.Errorf("line %d: not UTF-8; save the file as UTF-8", i+1)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	var document yaml.Node
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("the file is empty")

@@ -66,6 +66,15 @@ func PeerConfig(name string, files config.PeerTLS) (*tls.Config, error) {
 	}, nil
 }
 
+// LoadBundle reads a PEM file of CAs, once.
+func LoadBundle(path string) (*x509.CertPool, error) {
+	roots, err := watch(parseBundle, path)
+	if err != nil {
+		return nil, err
+	}
+	return roots.value, nil
+}
+
 func parsePair(contents [][]byte) (*tls.Certificate, error) {
 	pair, err := tls.X509KeyPair(contents[0], contents[1])
 	return &pair, err
