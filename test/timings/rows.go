@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/weirlog/weir/api"
@@ -47,7 +49,7 @@ func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
 		s.read(hundred), s.read(small), s.read(large),
 		s.tail(hundred), s.tail(small), s.tail(large),
 	}
-	rows = slices.Concat(rows, s.upkeep(many.records+bulky.records, many.records*many.bytes+bulky.records*bulky.bytes))
+	rows = slices.Concat(rows, s.upkeep(ctx, many.records+bulky.records, many.records*many.bytes+bulky.records*bulky.bytes))
 	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, many, bulky} {
 		rows = append(rows, s.write(l))
 	}
@@ -67,7 +69,7 @@ func (s *site) status() row {
 	return r
 }
 
-func (s *site) upkeep(records, payloadBytes int) []row {
+func (s *site) upkeep(ctx context.Context, records, payloadBytes int) []row {
 	backup := s.path("backup")
 	held := fmt.Sprintf("%s, %s", cli.Count(records, "record"), cli.Bytes(int64(payloadBytes)))
 	command := func(operation string, prepare cell) row { return row{operation, [ways]cell{commandLine: prepare}} }
@@ -75,6 +77,12 @@ func (s *site) upkeep(records, payloadBytes int) []row {
 		command("Back up "+held, func() (job, error) { return s.weir(1, "backup", backup), os.RemoveAll(backup) }),
 		command("Back up with nothing new", ready(s.weir(1, "backup", backup))),
 		command("Verify that backup", ready(s.weir(1, "verify", backup))),
+		command("Restore that backup", func() (job, error) {
+			// The validator is never started, so its ports are never opened.
+			fresh := s.path("restored")
+			err := errors.Join(os.RemoveAll(fresh), s.weir(1, "init", "--dir", fresh, "v1=127.0.0.1")(ctx))
+			return s.weir(1, "restore", backup, "--config", filepath.Join(fresh, "v1", "weir.yaml")), err
+		}),
 		command("Compare the validators", ready(s.weir(1, "verify", "--cluster"))),
 	}
 }
