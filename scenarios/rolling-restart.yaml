@@ -8,7 +8,7 @@ gateways:
   - {name: merchants, count: 35000, zipf: 0.9}
 phases:
   - {name: normal, for: 3s, rate: 25000}
-  - {name: rush, for: 75s, rate: 90000}
+  - {name: rush, for: 90s, rate: 90000}
 faults:
   - {at: 8s, do: restart, nodes: [1]}
   - {at: 15s, do: restart, nodes: [2]}
