@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/flow"
 	"github.com/weirlog/weir/internal/record"
 	"github.com/weirlog/weir/internal/state"
 )
@@ -126,7 +127,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 	if in.session != nil {
 		in.session.considerRequest(len(s.candidates))
 	}
-	var ahead amount
+	var ahead flow.Amount
 	var ownAhead float64 // of the present run of one gateway's writes
 	kept := s.candidates[:0]
 	for _, c := range s.candidates {
@@ -135,7 +136,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 		}
 		if in.admits(now, &c, ahead, ownAhead, results, &s.starved) {
 			kept = append(kept, c)
-			ahead = ahead.plus(amount{1, int64(c.size)})
+			ahead = ahead.Plus(flow.OneWrite(c.size))
 			ownAhead += float64(weighted(c.size, c.gateway))
 		}
 	}
@@ -144,7 +145,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 
 // admits applies the session, the fair share, the credit and the ceiling to one
 // write, and fills in its refusal if it fails any.
-func (in *Ingress) admits(now time.Time, c *candidate, ahead amount, ownAhead float64, results []api.Result, starved *demand) bool {
+func (in *Ingress) admits(now time.Time, c *candidate, ahead flow.Amount, ownAhead float64, results []api.Result, starved *demand) bool {
 	session, number := in.session, c.gateway.Number
 	var reason api.Reason
 	var wait time.Duration
@@ -210,7 +211,7 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		if !in.admits(now, c, amount{}, 0, results, &s.starved) {
+		if !in.admits(now, c, flow.Amount{}, 0, results, &s.starved) {
 			continue
 		}
 		if r == nil {
@@ -224,7 +225,7 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 			in.Wake()
 		}
 		in.tally.accepted++
-		in.tally.peak = max(in.tally.peak, in.session.backlog().writes)
+		in.tally.peak = max(in.tally.peak, in.session.backlog().Writes)
 	}
 	return r != nil
 }

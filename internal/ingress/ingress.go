@@ -45,20 +45,13 @@ type Ingress struct {
 	draining bool
 	// unresolved was held when the last session died. It counts until a leader
 	// says what is left of it.
-	unresolved  amount
+	unresolved  flow.Amount
 	opening     opening
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
 	tally       tally
 	finished    []*request // to call once mu is released
 }
-
-// amount is a quantity of work.
-type amount struct{ writes, bytes int64 }
-
-func amountOf(a *wire.Amount) amount { return amount{a.GetWrites(), a.GetBytes()} }
-
-func (a amount) plus(b amount) amount { return amount{a.writes + b.writes, a.bytes + b.bytes} }
 
 // request is one call of Submit that has accepted writes.
 type request struct {

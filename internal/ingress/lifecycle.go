@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/flow"
 	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/wire"
 )
@@ -71,7 +72,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	return time.Time{}
 }
 
-func (s *session) clogged() bool { return int64(len(s.slots))-s.held.writes > maxSealedSlots }
+func (s *session) clogged() bool { return int64(len(s.slots))-s.held.Writes > maxSealedSlots }
 
 func (in *Ingress) ask(now time.Time, situation Situation) {
 	if situation.Leader == (Leader{}) {
@@ -105,7 +106,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	defer in.unlock()
 	if in.session == nil && grant.Number == 1 && grant.Session == in.opening.id && from == in.opening.leader.Name {
 		in.session = &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now}
-		in.opening, in.unresolved = opening{}, amount{}
+		in.opening, in.unresolved = opening{}, flow.Amount{}
 		in.tally.sessions++
 	}
 	s := in.session
@@ -148,7 +149,7 @@ func (in *Ingress) seal(receipt *wire.Receipt) {
 			continue
 		}
 		w.sealed = true
-		s.held = s.held.plus(amount{-1, -int64(w.size)})
+		s.held = s.held.Minus(flow.OneWrite(int(w.size)))
 		in.gate.Release(w.gateway, w.charge)
 		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
 			in.gate.Charge(w.gateway, w.charge) // the log will not show it, or not in time
@@ -221,7 +222,7 @@ func (in *Ingress) abandon() {
 // commit; the rest never will.
 func (in *Ingress) end() {
 	s := in.session
-	in.session, in.unresolved = nil, amountOf(s.grant.Carried)
+	in.session, in.unresolved = nil, s.grant.Carried.Value()
 	for i := range s.slots {
 		w := &s.slots[i]
 		if w.sealed {
@@ -229,7 +230,7 @@ func (in *Ingress) end() {
 		}
 		in.gate.Release(w.gateway, w.charge)
 		if i < s.forwarded {
-			in.unresolved = in.unresolved.plus(amount{1, int64(w.size)})
+			in.unresolved = in.unresolved.Plus(flow.OneWrite(int(w.size)))
 			in.answer(w, in.unknown(api.LeaderLost))
 		} else {
 			in.answer(w, refusal(api.NoLeader, in.gate.Jitter(outageWait), in.gate.Pace(w.charge)))
@@ -241,7 +242,7 @@ func (in *Ingress) end() {
 func (in *Ingress) Idle() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.session == nil || in.session.held.writes == 0
+	return in.session == nil || in.session.held.Writes == 0
 }
 
 // Close answers what is waiting, when the validator stops.

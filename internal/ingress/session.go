@@ -41,8 +41,8 @@ type session struct {
 	first     uint64
 	forwarded int
 	unsent    []batch
-	expired   uint64 // the writes before this number need no timeout
-	held      amount // accepted, and not sealed
+	expired   uint64      // the writes before this number need no timeout
+	held      flow.Amount // accepted, and not sealed
 
 	idleCredit int64 // until the next batch goes
 
@@ -72,12 +72,12 @@ type batch struct {
 }
 
 // backlog is what counts against the validator's ceiling.
-func (s *session) backlog() amount { return s.held.plus(amountOf(s.grant.Carried)) }
+func (s *session) backlog() flow.Amount { return s.held.Plus(s.grant.Carried.Value()) }
 
 // considerRequest lets an idle cluster take a request of many writes whole. A
 // window that has seen no load yet says nothing of what the cluster can do.
 func (s *session) considerRequest(writes int) {
-	if s.held.writes == 0 && s.grant.Backlog.GetWrites() == 0 && s.grant.FairRate == 0 && writes > 1 {
+	if s.held.Writes == 0 && s.grant.Backlog.GetWrites() == 0 && s.grant.FairRate == 0 && writes > 1 {
 		s.idleCredit = idleRequestBytes
 	}
 }
@@ -87,26 +87,26 @@ func (s *session) credit() int64 { return max(s.grant.CreditBytes, s.idleCredit)
 // fits reports whether one more write may be accepted after those ahead. The
 // ceiling is exact. Credit may be passed by one write, so that the largest fits
 // the smallest window.
-func (s *session) fits(ahead amount, size int, light bool) bool {
+func (s *session) fits(ahead flow.Amount, size int, light bool) bool {
 	credit := s.credit()
 	if light {
 		credit = max(credit, lightCredit)
 	}
-	after := s.backlog().plus(ahead).plus(amount{1, int64(size)})
-	ceiling := amountOf(s.grant.Ceiling)
-	return s.held.bytes+ahead.bytes < credit && after.writes <= ceiling.writes && after.bytes <= ceiling.bytes
+	after := s.backlog().Plus(ahead).Plus(flow.OneWrite(size))
+	ceiling := s.grant.Ceiling.Value()
+	return s.held.Bytes+ahead.Bytes < credit && after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
 }
 
 // used is how full the tightest of the limits is, counting those ahead.
-func (s *session) used(ahead amount, creditBytes int64) float64 {
-	backlog, ceiling := s.backlog().plus(ahead), amountOf(s.grant.Ceiling)
+func (s *session) used(ahead flow.Amount, creditBytes int64) float64 {
+	backlog, ceiling := s.backlog().Plus(ahead), s.grant.Ceiling.Value()
 	return min(1, max(
-		float64(s.held.bytes+ahead.bytes)/float64(max(creditBytes, 1)),
-		float64(backlog.writes)/float64(max(ceiling.writes, 1)),
-		float64(backlog.bytes)/float64(max(ceiling.bytes, 1))))
+		float64(s.held.Bytes+ahead.Bytes)/float64(max(creditBytes, 1)),
+		float64(backlog.Writes)/float64(max(ceiling.Writes, 1)),
+		float64(backlog.Bytes)/float64(max(ceiling.Bytes, 1))))
 }
 
-func (s *session) free(ahead amount) float64 { return 1 - s.used(ahead, s.credit()) }
+func (s *session) free(ahead flow.Amount) float64 { return 1 - s.used(ahead, s.credit()) }
 
 // take accepts a write, and reports whether the loop has something new to do.
 func (s *session) take(r *record.Record, accepted slot) (wake bool) {
@@ -118,7 +118,7 @@ func (s *session) take(r *record.Record, accepted slot) (wake bool) {
 	open.records = r.Append(open.records)
 	open.count++
 	s.slots = append(s.slots, accepted)
-	s.held = s.held.plus(amount{1, int64(accepted.size)})
+	s.held = s.held.Plus(flow.OneWrite(int(accepted.size)))
 	return wake
 }
 
@@ -134,7 +134,7 @@ func (s *session) sendAt() time.Time {
 		return s.sentAt
 	case len(s.unsent) == 1:
 		return s.lingerUntil()
-	case s.wanted.bytes > 0 || s.held.writes > 0:
+	case s.wanted.bytes > 0 || s.held.Writes > 0:
 		return s.sentAt.Add(busyReport)
 	}
 	return s.sentAt.Add(idleReport)
@@ -150,8 +150,8 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	message = &wire.Forward{
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
 		GrantSeen: s.grant.Number, WantedBytes: s.wanted.bytes, StarvedBytes: s.starved, HeavyBytes: s.wanted.heavy,
-		Held:     &wire.Amount{Writes: s.held.writes, Bytes: s.held.bytes},
-		Fullness: float32(1 - flow.Unreserved(1-s.used(amount{}, s.grant.ShareBytes))),
+		Held:     wire.AmountOf(s.held),
+		Fullness: float32(1 - flow.Unreserved(1-s.used(flow.Amount{}, s.grant.ShareBytes))),
 	}
 	s.forwarded += next.count
 	s.sentAt, s.wanted, s.starved = now, demand{}, 0

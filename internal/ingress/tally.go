@@ -80,7 +80,7 @@ func (in *Ingress) Status() (api.IngressStatus, api.FlowStatus) {
 	defer in.mu.Unlock()
 	t := &in.tally
 	status := api.IngressStatus{
-		Unresolved: in.unresolved.writes, BacklogPeak: t.peak, Sessions: t.sessions,
+		Unresolved: in.unresolved.Writes, BacklogPeak: t.peak, Sessions: t.sessions,
 		Accepted: t.accepted, Forwarded: t.forwarded, Committed: t.committed, Duplicates: t.duplicates,
 		Failed: maps.Clone(t.failed),
 	}
@@ -94,9 +94,9 @@ func (in *Ingress) Status() (api.IngressStatus, api.FlowStatus) {
 		return status, api.FlowStatus{}
 	}
 	grant, backlog := s.grant, s.backlog()
-	status.Backlog, status.BacklogBytes = backlog.writes, backlog.bytes
+	status.Backlog, status.BacklogBytes = backlog.Writes, backlog.Bytes
 	status.Ceiling, status.CeilingBytes = grant.Ceiling.GetWrites(), grant.Ceiling.GetBytes()
-	status.CreditBytes = max(grant.CreditBytes-s.held.bytes, 0)
+	status.CreditBytes = max(grant.CreditBytes-s.held.Bytes, 0)
 	return status, api.FlowStatus{
 		Stopped: api.Reason(grant.Stop), OverCapacity: grant.FairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: grant.FairRate,
 		CommitsPerSecond: float64(grant.CommitRate), CommitDelayMS: float64(grant.CommitDelayMicros) / 1000,

@@ -44,10 +44,10 @@ func (c *credit) onCommit(now time.Time, e *entry) {
 func (s *Sequencer) onReport(now time.Time, session *session, f *wire.Forward) {
 	session.claim.Want(now, f.WantedBytes)
 	s.credit.fair.Report(f.WantedBytes, f.StarvedBytes, f.HeavyBytes)
-	session.reported, session.fullness = amount{f.Held.GetWrites(), f.Held.GetBytes()}, float64(f.Fullness)
+	session.reported, session.fullness = f.Held.Value(), float64(f.Fullness)
 	if f.GrantSeen >= session.ceilingSince {
 		// The ingress now obeys the ceiling, so what it holds above it can only fall.
-		session.reserved = session.reserved.least(session.ceiling.most(session.reported.plus(session.carried())))
+		session.reserved = session.reserved.Least(session.ceiling.Most(session.reported.Plus(session.carried())))
 	}
 }
 
@@ -66,7 +66,7 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 		if session == nil {
 			continue
 		}
-		regular := steer && (s.backlog().writes > 0 || s.credit.fair.Rate() > 0 || now.Sub(session.grantedAt) >= idleGrant)
+		regular := steer && (s.backlog().Writes > 0 || s.credit.fair.Rate() > 0 || now.Sub(session.grantedAt) >= idleGrant)
 		if !regular && !stopChanged && session.grants > 0 && len(session.receipts) == 0 {
 			continue
 		}
@@ -92,8 +92,8 @@ func (s *Sequencer) steer(now time.Time, slack bool) {
 	var held, full float64
 	for _, a := range s.accounts {
 		if a.session != nil {
-			held += float64(a.session.reported.bytes)
-			full += float64(a.session.reported.bytes) * a.session.fullness
+			held += float64(a.session.reported.Bytes)
+			full += float64(a.session.reported.Bytes) * a.session.fullness
 		}
 	}
 	c.fair.Steer(min(step, 2*steerEvery), horizon, full/max(held, 1), c.window.Size()/horizon.Seconds(), c.writeBytes)
@@ -103,16 +103,16 @@ func (s *Sequencer) split(now time.Time) {
 	claims := make([]*flow.Claim, 0, len(s.accounts))
 	for _, a := range s.accounts {
 		if a.session != nil {
-			a.session.claim.Held = float64(a.held.bytes)
+			a.session.claim.Held = float64(a.held.Bytes)
 			claims = append(claims, &a.session.claim)
 		}
 	}
 	flow.Split(now, s.credit.window.Size(), s.credit.window.Horizon(), claims)
 }
 
-func (s *Sequencer) backlog() (total amount) {
+func (s *Sequencer) backlog() (total flow.Amount) {
 	for _, a := range s.accounts {
-		total = total.plus(a.held)
+		total = total.Plus(a.held)
 	}
 	return total
 }
@@ -123,15 +123,15 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 	session.grantedAt = now
 	if ceiling := s.ceilingFor(session); ceiling != session.ceiling {
 		session.ceiling, session.ceilingSince = ceiling, session.grants
-		session.reserved = session.reserved.most(ceiling)
+		session.reserved = session.reserved.Most(ceiling)
 	}
 	grant := &wire.Grant{
 		Session: session.id, Number: session.grants, Receipts: session.receipts,
 		CreditBytes: int64(session.claim.Credit), ShareBytes: int64(session.claim.Share),
-		Ceiling: session.ceiling.wire(), Carried: session.carried().wire(), Stop: c.stop,
+		Ceiling: wire.AmountOf(session.ceiling), Carried: wire.AmountOf(session.carried()), Stop: c.stop,
 		FairRate: c.fair.Rate(), WriteBytes: float32(c.writeBytes), HorizonMicros: c.window.Horizon().Microseconds(),
 		WindowBytes: int64(c.window.Size()), CommitRate: float32(math.Round(c.commitRate)),
-		CommitDelayMicros: c.window.Delay().Microseconds(), Backlog: s.backlog().wire(), Slack: c.window.Slack(),
+		CommitDelayMicros: c.window.Delay().Microseconds(), Backlog: wire.AmountOf(s.backlog()), Slack: c.window.Slack(),
 	}
 	session.receipts = nil
 	return grant
@@ -139,19 +139,17 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 
 // ceilingFor is a validator's part of the bound. After a change of the bound or
 // of the members it is less, until the others have come down to theirs.
-func (s *Sequencer) ceilingFor(session *session) amount {
+func (s *Sequencer) ceilingFor(session *session) flow.Amount {
 	cluster := s.State.Cluster()
-	room := amount{cluster.MaxBacklog, cluster.MaxBacklogBytes}
+	room := flow.Amount{Writes: cluster.MaxBacklog, Bytes: cluster.MaxBacklogBytes}
 	for _, other := range s.accounts {
 		switch {
 		case other == session.account:
 		case other.session != nil:
-			room = room.minus(other.session.reserved.most(other.held))
+			room = room.Minus(other.session.reserved.Most(other.held))
 		default:
-			room = room.minus(other.held)
+			room = room.Minus(other.held)
 		}
 	}
-	var part amount
-	part.writes, part.bytes = state.Ceiling(cluster)
-	return part.least(room.most(session.ceiling))
+	return state.Ceiling(cluster).Least(room.Most(session.ceiling))
 }

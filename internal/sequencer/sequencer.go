@@ -109,7 +109,7 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 // Drained reports whether every write that it was sent has been sealed.
 func (s *Sequencer) Drained() bool {
 	for _, a := range s.accounts {
-		if a.held.writes > 0 || a.session != nil && a.session.reported.writes > 0 {
+		if a.held.Writes > 0 || a.session != nil && a.session.reported.Writes > 0 {
 			return false
 		}
 	}

@@ -10,19 +10,10 @@ import (
 	"github.com/weirlog/weir/internal/wire"
 )
 
-// amount is a quantity of work.
-type amount struct{ writes, bytes int64 }
-
-func (a amount) plus(b amount) amount  { return amount{a.writes + b.writes, a.bytes + b.bytes} }
-func (a amount) minus(b amount) amount { return amount{a.writes - b.writes, a.bytes - b.bytes} }
-func (a amount) most(b amount) amount  { return amount{max(a.writes, b.writes), max(a.bytes, b.bytes)} }
-func (a amount) least(b amount) amount { return amount{min(a.writes, b.writes), min(a.bytes, b.bytes)} }
-func (a amount) wire() *wire.Amount    { return &wire.Amount{Writes: a.writes, Bytes: a.bytes} }
-
 // account is one validator's unsealed work. It outlives the validator's sessions.
 type account struct {
 	name    string
-	held    amount
+	held    flow.Amount
 	session *session // nil while there is none
 }
 
@@ -32,16 +23,16 @@ type session struct {
 	account *account
 	heard   time.Time
 	next    uint64 // the number of the next write
-	held    amount
+	held    flow.Amount
 	claim   flow.Claim
 
 	// From the latest report.
-	reported amount
+	reported flow.Amount
 	fullness float64
 
 	// ceiling was last granted in grant number ceilingSince. reserved is the most
 	// that the ingress may hold, which stays higher until it confirms a cut.
-	ceiling, reserved amount
+	ceiling, reserved flow.Amount
 	ceilingSince      uint64
 
 	grants    uint64
@@ -52,7 +43,7 @@ type session struct {
 func (s *session) open() bool { return s.account.session == s }
 
 // carried is what the validator's earlier sessions left uncommitted.
-func (s *session) carried() amount { return s.account.held.minus(s.held) }
+func (s *session) carried() flow.Amount { return s.account.held.Minus(s.held) }
 
 // OnOpen starts a session, which fences the validator's last one: nothing that
 // is left of it will be proposed.
@@ -120,9 +111,9 @@ func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 		s.close(session.account) // a batch is missing, and would never get its receipt
 		return
 	}
-	taken := amount{int64(len(writes)), int64(len(f.Records))}
+	taken := flow.Amount{Writes: int64(len(writes)), Bytes: int64(len(f.Records))}
 	session.next += uint64(len(writes))
-	session.held, session.account.held = session.held.plus(taken), session.account.held.plus(taken)
+	session.held, session.account.held = session.held.Plus(taken), session.account.held.Plus(taken)
 	session.heard = now
 	s.onReport(now, session, f)
 	for w := range s.pending.prefetched(writes) {
@@ -155,8 +146,8 @@ func (s *Sequencer) cutWrites(session *session, f *wire.Forward) ([]*write, erro
 
 // seal frees a write's credit, and queues its receipt if its session lives.
 func (w *write) seal() {
-	session, size := w.session, amount{1, int64(len(w.encoded))}
-	session.held, session.account.held = session.held.minus(size), session.account.held.minus(size)
+	session, size := w.session, flow.OneWrite(len(w.encoded))
+	session.held, session.account.held = session.held.Minus(size), session.account.held.Minus(size)
 	if !session.open() {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/wire"
 )
@@ -55,6 +56,10 @@ func Load(folder disk.FS) (Snapshot, error) {
 func CheckFormat(c *wire.Checkpoint) error {
 	if c.GetFormat() != format {
 		return fmt.Errorf("the checkpoint has format %d, and this release reads format %d", c.GetFormat(), format)
+	}
+	if cluster := c.Cluster; len(cluster.GetLogId()) != len(api.LogID{}) || len(cluster.IndexKey) != len(Founding{}.IndexKey) ||
+		len(cluster.Roster.GetMembers()) == 0 || cluster.Conf == nil {
+		return errors.New("the checkpoint is incomplete")
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/flow"
 	"github.com/weirlog/weir/internal/record"
 	"github.com/weirlog/weir/internal/wire"
 )
@@ -46,14 +47,14 @@ func Found(f Founding) (Snapshot, error) {
 func byName(a, b *wire.Member) int { return cmp.Compare(a.Name, b.Name) }
 
 // Ceiling is each member's fixed part of the bound.
-func Ceiling(c *wire.Cluster) (writes, bytes int64) {
+func Ceiling(c *wire.Cluster) flow.Amount {
 	members := int64(len(c.Roster.Members))
-	return c.MaxBacklog / members, c.MaxBacklogBytes / members
+	return flow.Amount{Writes: c.MaxBacklog / members, Bytes: c.MaxBacklogBytes / members}
 }
 
 func checkBound(c *wire.Cluster) error {
 	members := len(c.Roster.Members)
-	if writes, bytes := Ceiling(c); writes < 1 || bytes < int64(record.MaxBytes) {
+	if ceiling := Ceiling(c); ceiling.Writes < 1 || ceiling.Bytes < int64(record.MaxBytes) {
 		return api.Errorf(api.Rejected,
 			"the bound must hold one largest write for each of %d validators: max_backlog at least %d, and max_backlog_bytes at least %d",
 			members, members, members*record.MaxBytes)

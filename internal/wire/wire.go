@@ -4,6 +4,7 @@ package wire
 import (
 	"slices"
 
+	"github.com/weirlog/weir/internal/flow"
 	"github.com/weirlog/weir/internal/record"
 )
 
@@ -16,6 +17,12 @@ func MarkOf(m record.Mark) *Mark { return &Mark{Index: m.Index, Term: m.Term, Po
 func (m *Mark) Value() record.Mark {
 	return record.Mark{Index: m.GetIndex(), Term: m.GetTerm(), Position: m.GetPosition()}
 }
+
+// AmountOf converts an amount for sending.
+func AmountOf(a flow.Amount) *Amount { return &Amount{Writes: a.Writes, Bytes: a.Bytes} }
+
+// Value is the inverse of AmountOf. A nil Amount is none.
+func (a *Amount) Value() flow.Amount { return flow.Amount{Writes: a.GetWrites(), Bytes: a.GetBytes()} }
 
 // Member returns the member of that name, or nil.
 func (r *Roster) Member(name string) *Member {

@@ -150,7 +150,7 @@ func (w *world) awaitService(group func() []*machine) {
 
 func (p *process) undrained() string {
 	s := p.node.Status()
-	ceiling, _ := state.Ceiling(p.ledger.state.Cluster())
+	ceiling := state.Ceiling(p.ledger.state.Cluster()).Writes
 	switch {
 	case !s.Ready:
 		return "has no session"
