@@ -10,11 +10,9 @@ import (
 )
 
 const (
-	// A relay may be this late, beyond the round trip to it. Every follower waits
-	// for it, so that is short. But when all are late the network is full, and
-	// resends would fill it further, so patience doubles until things are calm.
-	leastPatience = 40 * time.Millisecond
-	calmAfter     = 500 * time.Millisecond
+	// patience is how late a relay may be, beyond the round trip to it. Every
+	// follower waits for every relay, so it is short.
+	patience = 60 * time.Millisecond
 	// maxWaiting is twice the appends that Raft keeps in flight, which also
 	// bounds their bytes.
 	maxWaiting = 8192
@@ -25,21 +23,19 @@ type receiver struct {
 	network Network
 	step    func(now time.Time, from string, m *raftpb.Message)
 
-	term  uint64 // the newest heard of
-	shelf shelf
+	term    uint64 // the newest heard of
+	shelf   shelf
+	batches batches
 	// waiting starts with an append that lacks an entry. Raft would reject any
 	// that overtook it.
 	waiting []*pending
-
-	patience time.Duration
-	askedAt  time.Time
 }
 
 // pending is an append that Raft has not seen yet.
 type pending struct {
 	from    string
 	message *raftpb.Message
-	relays  []string // by entry; empty once it is whole
+	recipes []*wire.Recipe // by entry; empty once it is whole
 	at      time.Time
 	asked   uint64 // the index last reported missing
 }
@@ -56,25 +52,22 @@ func (r *receiver) onRelayed(now time.Time, relayed *wire.Relayed) {
 	if relayed.Entry == nil || !r.current(relayed.Entry.GetTerm()) {
 		return
 	}
-	for _, name := range relayed.PassTo {
-		r.network.Send(name, &wire.Message{Relayed: &wire.Relayed{Entry: relayed.Entry}})
-	}
 	r.shelf.add(&parcel{entry: relayed.Entry, at: now})
 	r.release(now)
 }
 
-func (r *receiver) onAppend(now time.Time, from string, m *raftpb.Message, relays []string) {
+func (r *receiver) onAppend(now time.Time, from string, m *raftpb.Message, recipes []*wire.Recipe) {
 	current := r.current(m.GetTerm())
 	switch {
-	case relays == nil && (!current || len(r.waiting) == 0):
+	case recipes == nil && (!current || len(r.waiting) == 0):
 		r.step(now, from, m)
 		return
-	case !current || len(r.waiting) == maxWaiting || relays != nil && len(relays) != len(m.GetEntries()):
+	case !current || len(r.waiting) == maxWaiting || recipes != nil && len(recipes) != len(m.GetEntries()):
 		return
-	case relays != nil:
-		m, relays = withEntries(m, slices.Clone(m.Entries)), slices.Clone(relays)
+	case recipes != nil:
+		m, recipes = withEntries(m, slices.Clone(m.Entries)), slices.Clone(recipes)
 	}
-	r.waiting = append(r.waiting, &pending{from: from, message: m, relays: relays, at: now})
+	r.waiting = append(r.waiting, &pending{from: from, message: m, recipes: recipes, at: now})
 	r.release(now)
 }
 
@@ -93,16 +86,19 @@ func (r *receiver) release(now time.Time) {
 // fill puts back the entries that have come, and returns the place of the first
 // that has not, or -1.
 func (r *receiver) fill(w *pending) (gap int) {
-	for i, relay := range w.relays {
-		if relay == "" {
+	for i, recipe := range w.recipes {
+		if len(recipe.GetPieces()) == 0 {
 			continue
 		}
 		named := w.message.Entries[i]
-		p := r.shelf.find(named.GetTerm(), named.GetIndex())
-		if p == nil {
+		if p := r.shelf.find(named.GetTerm(), named.GetIndex()); p != nil {
+			w.message.Entries[i] = p.entry
+		} else if data := r.batches.assemble(recipe); data != nil {
+			w.message.Entries[i] = &raftpb.Entry{Type: raftpb.EntryNormal.Enum(), Term: named.Term, Index: named.Index, Data: data}
+		} else {
 			return i
 		}
-		w.message.Entries[i], w.relays[i] = p.entry, ""
+		w.recipes[i] = nil
 	}
 	return -1
 }
@@ -111,21 +107,19 @@ func (r *receiver) fill(w *pending) (gap int) {
 // drops all that waits, and Raft finds the gap and sends it again.
 func (r *receiver) advance(now time.Time) {
 	r.shelf.trim(now, receiverShelfBytes)
-	if len(r.waiting) == 0 {
+	r.batches.trim(now)
+	if r.release(now); len(r.waiting) == 0 {
 		return
 	}
 	w := r.waiting[0]
 	gap := r.fill(w)
 	index, waited := w.message.Entries[gap].GetIndex(), now.Sub(w.at)
-	roundTrip, reachable := r.network.Reach(now, w.relays[gap])
-	if now.Sub(r.askedAt) > calmAfter {
-		r.patience = leastPatience
-	}
+	roundTrip, reachable := r.network.Reach(now, w.from)
 	switch {
 	case waited > r.network.Timeout():
 		r.waiting = nil
-	case w.asked != index && (!reachable || waited > roundTrip+r.patience):
-		w.asked, r.askedAt, r.patience = index, now, min(2*r.patience, r.network.Timeout()/2)
+	case w.asked != index && (!reachable || waited > roundTrip+patience):
+		w.asked = index
 		r.network.Send(w.from, &wire.Message{Missing: &wire.Missing{Term: r.term, Index: index}})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/wire"
 )
 
 const (
@@ -25,9 +27,7 @@ type parcel struct {
 	entry *raftpb.Entry
 	at    time.Time
 
-	// Only the leader knows the rest. audience includes the relay.
-	relay    string
-	audience []string
+	recipe *wire.Recipe // on the leader
 }
 
 func (p *parcel) bytes() int { return len(p.entry.Data) + parcelOverhead }
