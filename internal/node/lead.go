@@ -80,7 +80,7 @@ func (n *Node) lead(now time.Time) (next time.Time) {
 	}
 	if r.sequencer == nil && n.applied.Index >= n.raft.FirstOfTerm() {
 		r.sequencer = sequencer.New(now, sequencer.Options{
-			State: n.State, Index: n.index, Propose: n.raft.ProposeShared, Send: n.send, Go: n.options.Host.Go,
+			State: n.State, Index: n.index, Propose: n.raft.Propose, Send: n.send, Go: n.options.Host.Go,
 			LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.Ingress.RecentGrant(now),
 			// The first entry may have waited behind the last term's.
 			FirstDelay: min(r.firstDelay, n.peers.RoundTrip()+n.options.TargetDelay/16),

@@ -218,9 +218,6 @@ func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 }
 
 func (n *Node) send(peer string, lane host.Lane, m *wire.Message) {
-	if m.Forward != nil && n.raft != nil {
-		n.raft.Share(n.options.Now(), peer, m.Forward)
-	}
 	if peer == n.options.Name {
 		n.loopback = append(n.loopback, m)
 	} else {

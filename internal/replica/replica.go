@@ -175,12 +175,7 @@ func (r *Replica) UncommittedWrites() (writes int64) {
 }
 
 // Propose appends an entry and returns its index, unless Raft drops it.
-func (r *Replica) Propose(data []byte) (index uint64, ok bool) { return r.ProposeShared(data, nil) }
-
-// ProposeShared is Propose for an entry that followers can make from a recipe.
-func (r *Replica) ProposeShared(data []byte, recipe *wire.Recipe) (index uint64, ok bool) {
-	r.spread.Describe(r.last.Index+1, recipe)
-	defer r.spread.Describe(0, nil)
+func (r *Replica) Propose(data []byte) (index uint64, ok bool) {
 	return r.proposed(func() error { return r.node.Propose(data) })
 }
 
@@ -301,7 +296,6 @@ func (r *Replica) apply(m *raftpb.Message) {
 		r.Applied.Index = e.GetIndex()
 	}
 	r.storage.markApplied(m.GetEntries())
-	r.spread.Applied(r.Writer.now(), size(m.GetEntries())*(len(r.Peers.Linked())-1))
 	for _, response := range m.GetResponses() {
 		r.deliver(response)
 	}

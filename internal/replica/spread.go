@@ -42,14 +42,3 @@ func (b bulkLanes) Reach(now time.Time, peer string) (roundTrip time.Duration, r
 	}
 	return 0, false
 }
-
-// Share gives the other followers a batch that is on its way to the leader.
-func (r *Replica) Share(now time.Time, leader string, f *wire.Forward) {
-	var others []string
-	for _, p := range r.Peers.Members(now) {
-		if p.Name != leader {
-			others = append(others, p.Name)
-		}
-	}
-	r.spread.Share(now, f, others)
-}

@@ -14,8 +14,6 @@ type write struct {
 	session      *session
 	number       uint64
 	encoded      []byte
-	batch        *wire.Forward
-	offset       uint32 // of encoded, in batch
 	key          record.Key
 	hash         uint32 // of key, in the pending set
 	keyVersion   uint32

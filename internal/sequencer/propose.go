@@ -124,7 +124,7 @@ func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 }
 
 func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
-	index, ok := s.Propose(data, recipeOf(data, e.writes))
+	index, ok := s.Propose(data)
 	if ok {
 		if len(s.uncommitted) == 0 {
 			s.credit.busySince = now
@@ -168,32 +168,4 @@ func (s *Sequencer) onApplied(applied uint64) {
 	if len(s.unsettled) > 0 {
 		maps.DeleteFunc(s.unsettled, func(_ string, index uint64) bool { return index <= applied })
 	}
-}
-
-// recipeOf tells followers how to make an entry, if any of its writes were shared.
-func recipeOf(data []byte, writes []*write) *wire.Recipe {
-	if len(writes) == 0 {
-		return nil
-	}
-	last := &wire.Piece{Data: data[:record.BatchHeaderBytes:record.BatchHeaderBytes]}
-	recipe, shared := &wire.Recipe{Pieces: []*wire.Piece{last}}, false
-	for _, w := range writes {
-		follows := w.batch.Shared && last.Session == w.batch.Session && last.First == w.batch.First && last.Offset+last.Length == w.offset
-		if last.Length > 0 && !follows {
-			last = &wire.Piece{}
-			recipe.Pieces = append(recipe.Pieces, last)
-		}
-		if !w.batch.Shared {
-			last.Data = append(last.Data, w.encoded...)
-			continue
-		}
-		if last.Length == 0 {
-			last.Session, last.First, last.Offset = w.batch.Session, w.batch.First, w.offset
-		}
-		last.Length, shared = last.Length+uint32(len(w.encoded)), true
-	}
-	if !shared {
-		return nil
-	}
-	return recipe
 }

@@ -28,7 +28,7 @@ type Options struct {
 	State *state.State
 	Index Index
 	// Propose appends an entry and returns its index, unless Raft drops it.
-	Propose func(data []byte, recipe *wire.Recipe) (index uint64, ok bool)
+	Propose func(data []byte) (index uint64, ok bool)
 	Send    func(peer string, lane host.Lane, m *wire.Message)
 	Go      func(worker host.Worker, work, done func())
 

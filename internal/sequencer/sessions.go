@@ -132,7 +132,6 @@ func (s *Sequencer) cutWrites(session *session, f *wire.Forward) ([]*write, erro
 		}
 		writes = append(writes, write{
 			session: session, number: f.First + uint64(len(writes)),
-			batch: f, offset: uint32(len(f.Records) - len(data)),
 			key: r.Key, hash: s.pending.hash(r.Key), keyVersion: r.KeyVersion,
 			encoded: data[:len(data)-len(rest)], payloadBytes: uint32(len(r.Payload)),
 		})

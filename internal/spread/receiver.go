@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// patience is how late a relay may be, beyond the round trip to it. Every
-	// follower waits for every relay, so it is short.
-	patience = 60 * time.Millisecond
+	// A relay may be this late, beyond the round trip to it. Every follower waits
+	// for it, so that is short. But when all are late the network is full, and
+	// resends would fill it further, so patience doubles until things are calm.
+	leastPatience = 40 * time.Millisecond
+	calmAfter     = 500 * time.Millisecond
 	// maxWaiting is twice the appends that Raft keeps in flight, which also
 	// bounds their bytes.
 	maxWaiting = 8192
@@ -23,19 +25,21 @@ type receiver struct {
 	network Network
 	step    func(now time.Time, from string, m *raftpb.Message)
 
-	term    uint64 // the newest heard of
-	shelf   shelf
-	batches batches
+	term  uint64 // the newest heard of
+	shelf shelf
 	// waiting starts with an append that lacks an entry. Raft would reject any
 	// that overtook it.
 	waiting []*pending
+
+	patience time.Duration
+	askedAt  time.Time
 }
 
 // pending is an append that Raft has not seen yet.
 type pending struct {
 	from    string
 	message *raftpb.Message
-	recipes []*wire.Recipe // by entry; empty once it is whole
+	relays  []string // by entry; empty once it is whole
 	at      time.Time
 	asked   uint64 // the index last reported missing
 }
@@ -52,22 +56,25 @@ func (r *receiver) onRelayed(now time.Time, relayed *wire.Relayed) {
 	if relayed.Entry == nil || !r.current(relayed.Entry.GetTerm()) {
 		return
 	}
+	for _, name := range relayed.PassTo {
+		r.network.Send(name, &wire.Message{Relayed: &wire.Relayed{Entry: relayed.Entry}})
+	}
 	r.shelf.add(&parcel{entry: relayed.Entry, at: now})
 	r.release(now)
 }
 
-func (r *receiver) onAppend(now time.Time, from string, m *raftpb.Message, recipes []*wire.Recipe) {
+func (r *receiver) onAppend(now time.Time, from string, m *raftpb.Message, relays []string) {
 	current := r.current(m.GetTerm())
 	switch {
-	case recipes == nil && (!current || len(r.waiting) == 0):
+	case relays == nil && (!current || len(r.waiting) == 0):
 		r.step(now, from, m)
 		return
-	case !current || len(r.waiting) == maxWaiting || recipes != nil && len(recipes) != len(m.GetEntries()):
+	case !current || len(r.waiting) == maxWaiting || relays != nil && len(relays) != len(m.GetEntries()):
 		return
-	case recipes != nil:
-		m, recipes = withEntries(m, slices.Clone(m.Entries)), slices.Clone(recipes)
+	case relays != nil:
+		m, relays = withEntries(m, slices.Clone(m.Entries)), slices.Clone(relays)
 	}
-	r.waiting = append(r.waiting, &pending{from: from, message: m, recipes: recipes, at: now})
+	r.waiting = append(r.waiting, &pending{from: from, message: m, relays: relays, at: now})
 	r.release(now)
 }
 
@@ -86,19 +93,16 @@ func (r *receiver) release(now time.Time) {
 // fill puts back the entries that have come, and returns the place of the first
 // that has not, or -1.
 func (r *receiver) fill(w *pending) (gap int) {
-	for i, recipe := range w.recipes {
-		if len(recipe.GetPieces()) == 0 {
+	for i, relay := range w.relays {
+		if relay == "" {
 			continue
 		}
 		named := w.message.Entries[i]
-		if p := r.shelf.find(named.GetTerm(), named.GetIndex()); p != nil {
-			w.message.Entries[i] = p.entry
-		} else if data := r.batches.assemble(recipe); data != nil {
-			w.message.Entries[i] = &raftpb.Entry{Type: raftpb.EntryNormal.Enum(), Term: named.Term, Index: named.Index, Data: data}
-		} else {
+		p := r.shelf.find(named.GetTerm(), named.GetIndex())
+		if p == nil {
 			return i
 		}
-		w.recipes[i] = nil
+		w.message.Entries[i], w.relays[i] = p.entry, ""
 	}
 	return -1
 }
@@ -107,19 +111,21 @@ func (r *receiver) fill(w *pending) (gap int) {
 // drops all that waits, and Raft finds the gap and sends it again.
 func (r *receiver) advance(now time.Time) {
 	r.shelf.trim(now, receiverShelfBytes)
-	r.batches.trim(now)
-	if r.release(now); len(r.waiting) == 0 {
+	if len(r.waiting) == 0 {
 		return
 	}
 	w := r.waiting[0]
 	gap := r.fill(w)
 	index, waited := w.message.Entries[gap].GetIndex(), now.Sub(w.at)
-	roundTrip, reachable := r.network.Reach(now, w.from)
+	roundTrip, reachable := r.network.Reach(now, w.relays[gap])
+	if now.Sub(r.askedAt) > calmAfter {
+		r.patience = leastPatience
+	}
 	switch {
 	case waited > r.network.Timeout():
 		r.waiting = nil
-	case w.asked != index && (!reachable || waited > roundTrip+patience):
-		w.asked = index
+	case w.asked != index && (!reachable || waited > roundTrip+r.patience):
+		w.asked, r.askedAt, r.patience = index, now, min(2*r.patience, r.network.Timeout()/2)
 		r.network.Send(w.from, &wire.Message{Missing: &wire.Missing{Term: r.term, Index: index}})
 	}
 }

@@ -11,27 +11,27 @@ import (
 
 const (
 	meterPeriod = 100 * time.Millisecond
-	// shunFor is how long a follower gets nothing by way of a relay that failed it.
-	shunFor = 50 * time.Millisecond
+	// shunFor is how long a relay that was late is passed over.
+	shunFor = time.Second
 )
 
 // sender is the leader's half.
 type sender struct {
 	network Network
+	meter   meter
 
 	term      uint64
+	newest    uint64      // the last index that Raft has sent to anyone
 	followers []*follower // in the order that Raft first sent to them
-
-	recipe      *wire.Recipe
-	recipeIndex uint64
-	shelf       shelf
+	turn      int
+	shelf     shelf
 }
 
 type follower struct {
-	name       string
-	furthest   uint64 // the end of Raft's appends to it
-	resent     uint64
-	wholeUntil time.Time
+	name string
+	// sent is the end of Raft's latest append to it, and furthest of any.
+	sent, furthest uint64
+	failed         map[string]time.Time // when it last failed each other follower, as a relay
 }
 
 func (s *sender) follower(name string) *follower {
@@ -40,33 +40,34 @@ func (s *sender) follower(name string) *follower {
 			return f
 		}
 	}
-	f := &follower{name: name}
+	f := &follower{name: name, failed: map[string]time.Time{}}
 	s.followers = append(s.followers, f)
 	return f
 }
 
 func (s *sender) send(now time.Time, to string, m *raftpb.Message) {
 	if m.GetTerm() != s.term {
-		*s = sender{network: s.network, term: m.GetTerm()}
+		*s = sender{network: s.network, meter: s.meter, term: m.GetTerm()}
 	}
 	f := s.follower(to)
 	var outline *wire.Outline
 	for i, e := range m.Entries {
-		if e.GetIndex() == s.recipeIndex && s.recipe != nil {
-			s.shelf.add(&parcel{entry: e, at: now, recipe: s.recipe})
-			s.recipe = nil
+		if e.GetIndex() > s.newest && e.GetTerm() == s.term {
+			s.newest = e.GetIndex()
+			s.onNewEntry(now, e)
 		}
 		// What Raft sends a second time goes whole.
 		p := s.shelf.find(e.GetTerm(), e.GetIndex())
-		if p == nil || e.GetIndex() <= f.furthest || now.Before(f.wholeUntil) {
+		if p == nil || e.GetIndex() <= f.furthest || !slices.Contains(p.audience, to) {
 			continue
 		}
 		if outline == nil {
-			outline = &wire.Outline{Append: withEntries(m, slices.Clone(m.Entries)), Recipes: make([]*wire.Recipe, len(m.Entries))}
+			outline = &wire.Outline{Append: withEntries(m, slices.Clone(m.Entries)), Relays: make([]string, len(m.Entries))}
 		}
-		outline.Append.Entries[i], outline.Recipes[i] = &raftpb.Entry{Term: e.Term, Index: e.Index}, p.recipe
+		outline.Append.Entries[i], outline.Relays[i] = &raftpb.Entry{Term: e.Term, Index: e.Index}, p.relay
 	}
-	f.furthest = max(f.furthest, m.GetIndex()+uint64(len(m.Entries)))
+	f.sent = m.GetIndex() + uint64(len(m.Entries))
+	f.furthest = max(f.furthest, f.sent)
 	if outline == nil {
 		s.network.Send(to, &wire.Message{Raft: m})
 	} else {
@@ -74,19 +75,70 @@ func (s *sender) send(now time.Time, to string, m *raftpb.Message) {
 	}
 }
 
-// onMissing sends a follower the entry that it cannot make.
+// onNewEntry gives an entry to a relay, if the leader is busy and has one.
+func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry) {
+	if !s.meter.busy(now, len(e.Data)*(len(s.followers)-1)) || len(e.Data) == 0 {
+		return
+	}
+	near := s.near(now, e.GetIndex())
+	if len(near) < 2 {
+		return
+	}
+	// Half may be passed over. The rest must share the work however late they are,
+	// since the leader's own link would do worse.
+	s.turn++
+	for skipped := 0; skipped < len(near)/2 && near[s.turn%len(near)].shunned(now, len(near)-1); skipped++ {
+		s.turn++
+	}
+	relay := near[s.turn%len(near)]
+	var others []string
+	for _, f := range near {
+		if f != relay {
+			others = append(others, f.name)
+		}
+	}
+	s.shelf.add(&parcel{entry: e, at: now, relay: relay.name, audience: append(others, relay.name)})
+	s.network.Send(relay.name, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
+}
+
+// shunned reports whether half of those that it relays to have lately missed
+// something. One that misses everything is itself at fault.
+func (f *follower) shunned(now time.Time, audience int) bool {
+	complaints := 0
+	for _, at := range f.failed {
+		if now.Sub(at) < shunFor {
+			complaints++
+		}
+	}
+	return 2*complaints >= audience
+}
+
+// near returns the followers that are likely to need an entry while it is on the shelf.
+func (s *sender) near(now time.Time, index uint64) []*follower {
+	if len(s.shelf.parcels) > 0 {
+		index = s.shelf.parcels[0].entry.GetIndex()
+	}
+	return slices.DeleteFunc(slices.Clone(s.followers), func(f *follower) bool {
+		_, reachable := s.network.Reach(now, f.name)
+		return f.sent+1 < index || !reachable
+	})
+}
+
+// onMissing sends a follower the entry that it lacks, and the later ones that
+// were left to the same relay.
 func (s *sender) onMissing(now time.Time, from string, missing *wire.Missing) {
 	lost := s.shelf.find(missing.Term, missing.Index)
 	if lost == nil {
 		return
 	}
-	f := s.follower(from)
-	f.wholeUntil = now.Add(shunFor)
+	s.follower(lost.relay).failed[from] = now
 	at, _ := s.shelf.search(missing.Index)
 	for _, p := range s.shelf.parcels[at:] {
-		if index := p.entry.GetIndex(); index > f.resent && index <= f.furthest {
-			f.resent = index
-			s.network.Send(from, &wire.Message{Relayed: &wire.Relayed{Entry: p.entry}})
+		if i := slices.Index(p.audience, from); i >= 0 && p.relay == lost.relay {
+			p.audience = slices.Concat(p.audience[:i], p.audience[i+1:])
+			if p.entry.GetIndex() <= s.follower(from).furthest {
+				s.network.Send(from, &wire.Message{Relayed: &wire.Relayed{Entry: p.entry}})
+			}
 		}
 	}
 }

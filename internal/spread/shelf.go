@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/weirlog/weir/internal/wire"
 )
 
 const (
@@ -27,7 +25,9 @@ type parcel struct {
 	entry *raftpb.Entry
 	at    time.Time
 
-	recipe *wire.Recipe // on the leader
+	// Only the leader knows the rest. audience includes the relay.
+	relay    string
+	audience []string
 }
 
 func (p *parcel) bytes() int { return len(p.entry.Data) + parcelOverhead }

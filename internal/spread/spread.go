@@ -1,6 +1,7 @@
 // Package spread gets a busy leader's entries to its followers without sending
-// each of them a copy. Each ingress sends its batches to all, and the leader's
-// appends only say how to put them together.
+// each of them a copy. The leader gives an entry to one follower, a different
+// one each time, which relays it to the rest. In place of Raft's append, each
+// follower gets an outline that only names the entry.
 //
 // A follower makes the append whole before Raft sees it, so it acknowledges
 // only what is on its own disk. A term and an index name one entry for good, so
@@ -35,15 +36,14 @@ type Network interface {
 type Layer struct {
 	sender   sender
 	receiver receiver
-	meter    meter
 }
 
 // New returns a Layer that relays while that spares the leader more than rate
 // bytes a second. It gives each whole append to step.
 func New(network Network, rate float64, step func(now time.Time, from string, m *raftpb.Message)) *Layer {
 	return &Layer{
-		sender: sender{network: network}, meter: meter{threshold: rate},
-		receiver: receiver{network: network, step: step, batches: batches{byName: map[batchName]*batch{}}},
+		sender:   sender{network: network, meter: meter{threshold: rate}},
+		receiver: receiver{network: network, step: step},
 	}
 }
 
@@ -52,7 +52,7 @@ func (l *Layer) Send(now time.Time, to string, m *raftpb.Message) { l.sender.sen
 
 // Carries reports whether a message is for Receive.
 func Carries(m *wire.Message) bool {
-	return m.Raft.GetType() == raftpb.MsgApp || m.Outline != nil || m.Relayed != nil || m.Missing != nil || m.Shared != nil
+	return m.Raft.GetType() == raftpb.MsgApp || m.Outline != nil || m.Relayed != nil || m.Missing != nil
 }
 
 // Receive takes a message from a trusted peer.
@@ -60,13 +60,10 @@ func (l *Layer) Receive(now time.Time, from string, m *wire.Message) {
 	switch {
 	case m.Missing != nil:
 		l.sender.onMissing(now, from, m.Missing)
-	case m.Shared != nil:
-		l.receiver.batches.add(now, m.Shared)
-		l.receiver.release(now)
 	case m.Relayed != nil:
 		l.receiver.onRelayed(now, m.Relayed)
 	case m.Outline != nil:
-		l.receiver.onAppend(now, from, m.Outline.Append, m.Outline.Recipes)
+		l.receiver.onAppend(now, from, m.Outline.Append, m.Outline.Relays)
 	default:
 		l.receiver.onAppend(now, from, m.Raft, nil)
 	}

@@ -131,7 +131,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13, 0}
+	return file_peer_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -151,7 +151,6 @@ type Message struct {
 	Outline       *Outline               `protobuf:"bytes,12,opt,name=outline,proto3" json:"outline,omitempty"`
 	Relayed       *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Missing       *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
-	Shared        *Forward               `protobuf:"bytes,15,opt,name=shared,proto3" json:"shared,omitempty"` // a copy for a follower
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,13 +279,6 @@ func (x *Message) GetRelayed() *Relayed {
 func (x *Message) GetMissing() *Missing {
 	if x != nil {
 		return x.Missing
-	}
-	return nil
-}
-
-func (x *Message) GetShared() *Forward {
-	if x != nil {
-		return x.Shared
 	}
 	return nil
 }
@@ -632,7 +624,6 @@ type Forward struct {
 	StarvedBytes  int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
 	Held          *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	Fullness      float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
-	Shared        bool                   `protobuf:"varint,15,opt,name=shared,proto3" json:"shared,omitempty"`                          // the followers were sent the records too
 	HeavyBytes    int64                  `protobuf:"varint,9,opt,name=heavy_bytes,json=heavyBytes,proto3" json:"heavy_bytes,omitempty"` // the part of wanted_bytes from gateways near the fair rate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -722,13 +713,6 @@ func (x *Forward) GetFullness() float32 {
 		return x.Fullness
 	}
 	return 0
-}
-
-func (x *Forward) GetShared() bool {
-	if x != nil {
-		return x.Shared
-	}
-	return false
 }
 
 func (x *Forward) GetHeavyBytes() int64 {
@@ -1030,7 +1014,7 @@ func (x *Receipt) GetPosition() uint64 {
 type Outline struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Append        *raftpb.Message        `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
-	Recipes       []*Recipe              `protobuf:"bytes,2,rep,name=recipes,proto3" json:"recipes,omitempty"` // for each entry; empty if it is whole
+	Relays        []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"` // for each entry: who is to bring it, or empty if it is whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,146 +1056,25 @@ func (x *Outline) GetAppend() *raftpb.Message {
 	return nil
 }
 
-func (x *Outline) GetRecipes() []*Recipe {
+func (x *Outline) GetRelays() []string {
 	if x != nil {
-		return x.Recipes
+		return x.Relays
 	}
 	return nil
-}
-
-// Recipe says how to make an entry's data from shared batches.
-type Recipe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pieces        []*Piece               `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Recipe) Reset() {
-	*x = Recipe{}
-	mi := &file_peer_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Recipe) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Recipe) ProtoMessage() {}
-
-func (x *Recipe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Recipe.ProtoReflect.Descriptor instead.
-func (*Recipe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Recipe) GetPieces() []*Piece {
-	if x != nil {
-		return x.Pieces
-	}
-	return nil
-}
-
-// Piece is some data, and then a range of a shared batch.
-type Piece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	Offset        uint32                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Piece) Reset() {
-	*x = Piece{}
-	mi := &file_peer_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Piece) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Piece) ProtoMessage() {}
-
-func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
-func (*Piece) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Piece) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *Piece) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *Piece) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *Piece) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *Piece) GetLength() uint32 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
 }
 
 // Relayed is an entry that travels apart from the appends that name it.
 type Relayed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *raftpb.Entry          `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	PassTo        []string               `protobuf:"bytes,2,rep,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1086,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,12 +1099,19 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
 	if x != nil {
 		return x.Entry
+	}
+	return nil
+}
+
+func (x *Relayed) GetPassTo() []string {
+	if x != nil {
+		return x.PassTo
 	}
 	return nil
 }
@@ -1257,7 +1127,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1139,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1152,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -1312,7 +1182,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1194,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1207,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1385,7 +1255,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1267,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1280,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1480,7 +1350,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1362,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1375,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetRequest() uint64 {
@@ -1535,7 +1405,7 @@ type OrderDone struct {
 
 func (x *OrderDone) Reset() {
 	*x = OrderDone{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1417,7 @@ func (x *OrderDone) String() string {
 func (*OrderDone) ProtoMessage() {}
 
 func (x *OrderDone) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1430,7 @@ func (x *OrderDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderDone.ProtoReflect.Descriptor instead.
 func (*OrderDone) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OrderDone) GetRequest() uint64 {
@@ -1597,7 +1467,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\xfc\x04\n" +
+	"raft.proto\x1a\fstored.proto\"\xd0\x04\n" +
 	"\aMessage\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
@@ -1614,8 +1484,7 @@ const file_peer_proto_rawDesc = "" +
 	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x12,\n" +
 	"\aoutline\x18\f \x01(\v2\x12.weir.wire.OutlineR\aoutline\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12*\n" +
-	"\x06shared\x18\x0f \x01(\v2\x12.weir.wire.ForwardR\x06shared\"\xf3\x05\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xf3\x05\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1648,7 +1517,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xb6\x02\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\x9e\x02\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -1658,8 +1527,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fwanted_bytes\x18\x05 \x01(\x03R\vwantedBytes\x12#\n" +
 	"\rstarved_bytes\x18\x06 \x01(\x03R\fstarvedBytes\x12%\n" +
 	"\x04held\x18\a \x01(\v2\x11.weir.wire.AmountR\x04held\x12\x1a\n" +
-	"\bfullness\x18\b \x01(\x02R\bfullness\x12\x16\n" +
-	"\x06shared\x18\x0f \x01(\bR\x06shared\x12\x1f\n" +
+	"\bfullness\x18\b \x01(\x02R\bfullness\x12\x1f\n" +
 	"\vheavy_bytes\x18\t \x01(\x03R\n" +
 	"heavyBytes\"6\n" +
 	"\x06Amount\x12\x16\n" +
@@ -1697,20 +1565,13 @@ const file_peer_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x02\x12\x0f\n" +
 	"\vRETIRED_KEY\x10\x03\x12\x10\n" +
 	"\fNOT_PROPOSED\x10\x04\x12\x0f\n" +
-	"\vNOT_CHECKED\x10\x05\"_\n" +
+	"\vNOT_CHECKED\x10\x05\"J\n" +
 	"\aOutline\x12'\n" +
-	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12+\n" +
-	"\arecipes\x18\x02 \x03(\v2\x11.weir.wire.RecipeR\arecipes\"2\n" +
-	"\x06Recipe\x12(\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x10.weir.wire.PieceR\x06pieces\"{\n" +
-	"\x05Piece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x05 \x01(\rR\x06length\".\n" +
+	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
+	"\x06relays\x18\x02 \x03(\tR\x06relays\"G\n" +
 	"\aRelayed\x12#\n" +
-	"\x05entry\x18\x01 \x01(\v2\r.raftpb.EntryR\x05entry\"3\n" +
+	"\x05entry\x18\x01 \x01(\v2\r.raftpb.EntryR\x05entry\x12\x17\n" +
+	"\apass_to\x18\x02 \x03(\tR\x06passTo\"3\n" +
 	"\aMissing\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x01\n" +
@@ -1759,7 +1620,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
@@ -1772,65 +1633,60 @@ var file_peer_proto_goTypes = []any{
 	(*Grant)(nil),          // 8: weir.wire.Grant
 	(*Receipt)(nil),        // 9: weir.wire.Receipt
 	(*Outline)(nil),        // 10: weir.wire.Outline
-	(*Recipe)(nil),         // 11: weir.wire.Recipe
-	(*Piece)(nil),          // 12: weir.wire.Piece
-	(*Relayed)(nil),        // 13: weir.wire.Relayed
-	(*Missing)(nil),        // 14: weir.wire.Missing
-	(*Fetch)(nil),          // 15: weir.wire.Fetch
-	(*Fetched)(nil),        // 16: weir.wire.Fetched
-	(*Order)(nil),          // 17: weir.wire.Order
-	(*OrderDone)(nil),      // 18: weir.wire.OrderDone
-	(*raftpb.Message)(nil), // 19: raftpb.Message
-	(*Note)(nil),           // 20: weir.wire.Note
-	(*Roster)(nil),         // 21: weir.wire.Roster
-	(*Mark)(nil),           // 22: weir.wire.Mark
-	(*raftpb.Entry)(nil),   // 23: raftpb.Entry
-	(*Checkpoint)(nil),     // 24: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 25: weir.wire.GatewayPage
-	(*Command)(nil),        // 26: weir.wire.Command
+	(*Relayed)(nil),        // 11: weir.wire.Relayed
+	(*Missing)(nil),        // 12: weir.wire.Missing
+	(*Fetch)(nil),          // 13: weir.wire.Fetch
+	(*Fetched)(nil),        // 14: weir.wire.Fetched
+	(*Order)(nil),          // 15: weir.wire.Order
+	(*OrderDone)(nil),      // 16: weir.wire.OrderDone
+	(*raftpb.Message)(nil), // 17: raftpb.Message
+	(*Note)(nil),           // 18: weir.wire.Note
+	(*Roster)(nil),         // 19: weir.wire.Roster
+	(*Mark)(nil),           // 20: weir.wire.Mark
+	(*raftpb.Entry)(nil),   // 21: raftpb.Entry
+	(*Checkpoint)(nil),     // 22: weir.wire.Checkpoint
+	(*GatewayPage)(nil),    // 23: weir.wire.GatewayPage
+	(*Command)(nil),        // 24: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	19, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	17, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	3,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	4,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	6,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
 	8,  // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
 	5,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	15, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	16, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	17, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
-	18, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
+	13, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	14, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	15, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
+	16, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
 	10, // 10: weir.wire.Message.outline:type_name -> weir.wire.Outline
-	13, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	14, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
-	6,  // 13: weir.wire.Message.shared:type_name -> weir.wire.Forward
-	20, // 14: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	21, // 15: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	22, // 16: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	22, // 17: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	22, // 18: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	7,  // 19: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	9,  // 20: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	7,  // 21: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	7,  // 22: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	7,  // 23: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 24: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	19, // 25: weir.wire.Outline.append:type_name -> raftpb.Message
-	11, // 26: weir.wire.Outline.recipes:type_name -> weir.wire.Recipe
-	12, // 27: weir.wire.Recipe.pieces:type_name -> weir.wire.Piece
-	23, // 28: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 29: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	24, // 30: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	22, // 31: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	22, // 32: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	25, // 33: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	23, // 34: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	26, // 35: weir.wire.Order.command:type_name -> weir.wire.Command
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	11, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	12, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	18, // 13: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	19, // 14: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	20, // 15: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	20, // 16: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	20, // 17: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	7,  // 18: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	9,  // 19: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	7,  // 20: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	7,  // 21: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	7,  // 22: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 23: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	17, // 24: weir.wire.Outline.append:type_name -> raftpb.Message
+	21, // 25: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 26: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	22, // 27: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	20, // 28: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	20, // 29: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	23, // 30: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	21, // 31: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	24, // 32: weir.wire.Order.command:type_name -> weir.wire.Command
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1845,7 +1701,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
