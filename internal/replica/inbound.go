@@ -35,6 +35,10 @@ func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 			return
 		}
 		r.hearCandidate(now, m)
+	case raftpb.MsgAppResp:
+		if r.Leading() && !m.GetReject() {
+			r.spread.Acknowledged(from.Name, m.GetIndex())
+		}
 	case raftpb.MsgTimeoutNow:
 		if r.Abstaining {
 			return

@@ -31,6 +31,7 @@ type follower struct {
 	name string
 	// sent is the end of Raft's latest append to it, and furthest of any.
 	sent, furthest uint64
+	acknowledged   uint64
 	failed         map[string]time.Time // when it last failed each other follower, as a relay
 }
 
@@ -54,7 +55,7 @@ func (s *sender) send(now time.Time, to string, m *raftpb.Message) {
 	for i, e := range m.Entries {
 		if e.GetIndex() > s.newest && e.GetTerm() == s.term {
 			s.newest = e.GetIndex()
-			s.onNewEntry(now, e)
+			s.onNewEntry(now, e, m.GetCommit())
 		}
 		// What Raft sends a second time goes whole.
 		p := s.shelf.find(e.GetTerm(), e.GetIndex())
@@ -76,7 +77,7 @@ func (s *sender) send(now time.Time, to string, m *raftpb.Message) {
 }
 
 // onNewEntry gives an entry to a relay, if the leader is busy and has one.
-func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry) {
+func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry, commit uint64) {
 	if !s.meter.busy(now, len(e.Data)*(len(s.followers)-1)) || len(e.Data) == 0 {
 		return
 	}
@@ -84,13 +85,7 @@ func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry) {
 	if len(near) < 2 {
 		return
 	}
-	// Half may be passed over. The rest must share the work however late they are,
-	// since the leader's own link would do worse.
-	s.turn++
-	for skipped := 0; skipped < len(near)/2 && near[s.turn%len(near)].shunned(now, len(near)-1); skipped++ {
-		s.turn++
-	}
-	relay := near[s.turn%len(near)]
+	relay := s.nextRelay(now, near, commit)
 	var others []string
 	for _, f := range near {
 		if f != relay {
@@ -99,6 +94,19 @@ func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry) {
 	}
 	s.shelf.add(&parcel{entry: e, at: now, relay: relay.name, audience: append(others, relay.name)})
 	s.network.Send(relay.name, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
+}
+
+// nextRelay takes turns among the followers. It passes over those that were too
+// slow to take part in the last commit, or have failed others, but only over
+// half: the rest must share the work, since the leader's link would do worse.
+func (s *sender) nextRelay(now time.Time, near []*follower, commit uint64) *follower {
+	for skipped := 0; ; skipped++ {
+		s.turn++
+		f := near[s.turn%len(near)]
+		if skipped == len(near)/2 || f.acknowledged >= commit && !f.shunned(now, len(near)-1) {
+			return f
+		}
+	}
 }
 
 // shunned reports whether half of those that it relays to have lately missed

@@ -50,6 +50,9 @@ func New(network Network, rate float64, step func(now time.Time, from string, m 
 // Send takes one of Raft's appends on its way to a follower.
 func (l *Layer) Send(now time.Time, to string, m *raftpb.Message) { l.sender.send(now, to, m) }
 
+// Acknowledged notes how far a follower's log has come.
+func (l *Layer) Acknowledged(from string, index uint64) { l.sender.follower(from).acknowledged = index }
+
 // Carries reports whether a message is for Receive.
 func Carries(m *wire.Message) bool {
 	return m.Raft.GetType() == raftpb.MsgApp || m.Outline != nil || m.Relayed != nil || m.Missing != nil

@@ -33,6 +33,7 @@ type cluster struct {
 	relayDelay time.Duration
 
 	term, last uint64
+	commit     uint64
 	sentBytes  map[string]int
 	stepped    map[string][]uint64 // the entries that each follower's Raft has seen
 }
@@ -104,7 +105,7 @@ func (c *cluster) write(entries, apart int) {
 		e := &raftpb.Entry{Term: new(c.term), Index: new(c.last), Data: dataOf(c.term, c.last)}
 		for _, name := range c.followers {
 			c.layers[leader].Send(c.now, name, &raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), Term: new(c.term), Index: new(c.last - 1), Entries: []*raftpb.Entry{e},
+				Type: raftpb.MsgApp.Enum(), Term: new(c.term), Index: new(c.last - 1), Commit: new(c.commit), Entries: []*raftpb.Entry{e},
 			})
 		}
 		c.wait(apart)
@@ -156,6 +157,19 @@ func TestNobodyInABusyClusterSendsMuchOverOneCopy(t *testing.T) {
 	for name := range c.layers {
 		c.wantCopies(name, 400, 0.8, 1.1)
 	}
+}
+
+func TestAFollowerThatMissedTheLastCommitDoesNotRelay(t *testing.T) {
+	c := newBusyCluster(t)
+	c.commit = c.last
+	for _, name := range c.followers[1:] {
+		c.layers[leader].Acknowledged(name, c.commit)
+	}
+	c.write(70, 1)
+	c.wait(2)
+	c.wantAllEntries("")
+	c.wantCopies("f0", 70, 0, 0)
+	c.wantCopies("f1", 70, 1, 1.1)
 }
 
 func TestTheLeaderMakesUpForARelay(t *testing.T) {
