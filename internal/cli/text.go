@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
+	"github.com/segmentio/asm/ascii"
 	"golang.org/x/term"
 )
 
@@ -18,11 +19,7 @@ import (
 // not UTF-8.
 func AppendPrintable(dst, text []byte) []byte {
 	for len(text) > 0 {
-		plain := 0
-		for plain < len(text) && text[plain] >= ' ' && text[plain] <= '~' {
-			plain++
-		}
-		if plain > 0 {
+		if plain := plainPrefix(text); plain > 0 {
 			dst, text = append(dst, text[:plain]...), text[plain:]
 			continue
 		}
@@ -36,6 +33,19 @@ func AppendPrintable(dst, text []byte) []byte {
 		text = text[size:]
 	}
 	return dst
+}
+
+// plainPrefix counts the printable ASCII at the start of text. Payloads are
+// long and mostly that, so it goes by blocks first.
+func plainPrefix(text []byte) (n int) {
+	const block = 128
+	for len(text)-n >= block && ascii.ValidPrint(text[n:n+block]) {
+		n += block
+	}
+	for n < len(text) && ascii.ValidPrintByte(text[n]) {
+		n++
+	}
+	return n
 }
 
 // Printable is AppendPrintable for a string.

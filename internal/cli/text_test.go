@@ -1,6 +1,9 @@
 package cli
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestNothingPrintableCanSteerATerminal(t *testing.T) {
 	for text, want := range map[string]string{
@@ -16,5 +19,16 @@ func TestNothingPrintableCanSteerATerminal(t *testing.T) {
 	}
 	if got := PrintableLines("a\n\tb\rc"); got != "a\n\tb\\rc" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAControlCharacterIsFoundAnywhereInLongText(t *testing.T) {
+	for at := range 400 {
+		before, after := strings.Repeat("~", at), strings.Repeat(" ", 400-at)
+		for raw, escaped := range map[string]string{"\x1f": `\x1f`, "\x7f": `\x7f`, "\x9b": `\x9b`} {
+			if got := Printable(before + raw + after); got != before+escaped+after {
+				t.Fatalf("%q at byte %d gives %q", raw, at, got)
+			}
+		}
 	}
 }
