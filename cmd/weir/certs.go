@@ -15,17 +15,14 @@ func newCertsCommand() *cobra.Command {
 	const day = 24 * time.Hour
 	var dir string
 	var days uint16
-	cmd := &cobra.Command{
-		Use:   "certs",
-		Short: "Renew certificates, or replace the CA",
-		Long: `Work on the certificates in the folder that "weir init" wrote. Validators pick
+	cmd := newParent("certs", "Renew certificates, or replace the CA")
+	cmd.Long = `Work on the certificates in the folder that "weir init" wrote. Validators pick
 up new files with no restart.
 
 To replace the CA, run add-ca, renew and drop-old-ca in that order, and install
-each step's files everywhere before the next.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+each step's files everywhere before the next.`
+	cmd.Example = `  weir certs show
+  weir certs renew v2 --days 90`
 	cmd.PersistentFlags().StringVar(&dir, "dir", defaultClusterDir, "the `folder` that \"weir init\" wrote")
 	step := func(use, short string, run func(*layout.Folder, io.Writer, []string) error) *cobra.Command {
 		sub := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, args []string) error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/dev"
 	"github.com/weirlog/weir/internal/layout"
@@ -18,10 +19,15 @@ func newDevCommand() *cobra.Command {
 		Long: `Run a cluster on this machine, one process for each validator, with real
 signatures and real disk syncs. It registers a gateway called "demo", and stops
 on Ctrl-C. Run again with the same folder, it resumes with the same data.`,
+		Example: `  weir dev
+  weir dev --validators 3 --port 8401 --dir second`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if options.Binary, err = os.Executable(); err != nil {
 				return err
+			}
+			if err := options.Check(); err != nil {
+				return cli.Usage(err)
 			}
 			return dev.Run(cmd.Context(), options, cmd.OutOrStdout())
 		},

@@ -23,6 +23,8 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one validator",
 		Long: `Run one validator, logging to standard error, until SIGTERM or Ctrl-C stops it
 gracefully. With an empty data folder it joins its peers, or waits for "weir found".`,
+		Example: `  weir serve --config weir-v1/weir.yaml
+  weir serve --config weir-v1/weir.yaml --check`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg, err := config.Load(path)

@@ -22,6 +22,7 @@ func TestMistakesNeedNoClusterToBeExplained(t *testing.T) {
 		"weir dev":             {"read"},
 		"unknown command":      {"gateway", "remove", "shop"},
 		"weir read --help":     {"read", "--frm", "1"},
+		"1 to 32 validators":   {"dev", "--validators", "0"},
 		"not a URL":            {"status", "--endpoint", "v1:7401"},
 		"such as 128MiB":       {"bound", "--max-backlog-bytes", "1,5GiB"},
 		"such as 90m":          {"retention", "--max-age", "a month"},

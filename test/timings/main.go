@@ -91,7 +91,8 @@ func run(ctx context.Context, s settings, c *cluster.Cluster, binary, dir string
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "%d validators on one %s/%s host of %d cores, with Ed25519, real syncs and no TLS. Medians of at least %d runs.\n\n",
+	fmt.Fprintf(out, "%d validators on one %s/%s host of %d cores, with Ed25519, real syncs and no TLS. Medians of at least %d runs.\n"+
+		"HTTP and gRPC are single calls to one validator, with writes signed beforehand and JSON read by encoding/json. The command line includes starting it.\n\n",
 		s.validators, runtime.GOOS, runtime.GOARCH, runtime.NumCPU(), s.leastRuns)
 	fmt.Fprintf(out, "| Operation | %s |\n| --- |%s\n", strings.Join(wayNames[:], " | "), strings.Repeat(" ---: |", ways))
 	for _, r := range rows {

@@ -82,7 +82,7 @@ func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer)
 // candidates yields the registered gateways that the roster may name: all of
 // them, unless it is so short that asking for each of its names is quicker.
 func (r *Roster) candidates(ctx context.Context, c *client.Client) iter.Seq2[api.Gateway, error] {
-	if status, err := c.Status(ctx); err != nil || len(r.Rows)*listedPerLookup >= int(status.Gateways) {
+	if status, err := c.Status(ctx); err != nil || len(r.Rows)*listedPerLookup >= status.Gateways {
 		return c.Gateways(ctx)
 	}
 	return func(yield func(api.Gateway, error) bool) {

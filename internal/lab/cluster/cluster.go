@@ -70,7 +70,7 @@ func (n *node) url() string     { return "http://" + n.HTTPAddress() }
 // Start lays out a cluster, starts it, founds its log and waits until every
 // validator takes writes. The caller must Close it.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	if err := o.check(); err != nil {
+	if err := o.Check(); err != nil {
 		return nil, err
 	}
 	var err error

@@ -62,7 +62,8 @@ type Disk struct {
 
 var errNotLab = errors.New("the fault hooks exist only in a cluster started as a lab")
 
-func (o *Options) check() error {
+// Check says what is wrong with the options, as Start would.
+func (o *Options) Check() error {
 	switch {
 	case o.Validators < 1 || o.Validators > MaxValidators:
 		return fmt.Errorf("want 1 to %d validators, got %d", MaxValidators, o.Validators)
