@@ -13,7 +13,7 @@ type Urgency int
 const (
 	// Idle means that there is nothing to do.
 	Idle Urgency = iota
-	// Spare work, which is merging, can wait until the disk has room.
+	// Spare work, which is merging and preparing the next table, can wait until the disk has room.
 	Spare
 	// Due work is flushing, sealing, repair, and loading filters after Open.
 	Due
@@ -65,7 +65,7 @@ func (x *Index) Urgency() Urgency {
 		return Pressing
 	case v.frozen > 0, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v):
 		return Due
-	case v.toMerge != nil:
+	case v.toMerge != nil, x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+x.span/2 > v.tables[0].limit:
 		return Spare
 	}
 	return Idle
