@@ -107,5 +107,6 @@ func (n *Node) ailing(now time.Time) bool {
 	slow := delay > slowDisk && delay > slowerBy*n.peers.MedianSyncDelay(now, delay)
 	nearlyFull := n.shortOfSpace() && n.votersWithRoom(now) > 0
 	indexUnfit := n.index != nil && (n.index.Damaged() || n.index.Full())
-	return slow || nearlyFull || indexUnfit || n.upkeep.damaged > 0
+	deaf := len(n.peers.Voters(now))+1 < n.peers.Roster().Majority()
+	return slow || nearlyFull || indexUnfit || deaf || n.upkeep.damaged > 0
 }

@@ -222,6 +222,28 @@ func TestAVoterCutOffFromTheLeaderAloneIsServed(t *testing.T) {
 	})
 }
 
+// A deaf leader has the longest log. If it campaigned first, the others would wait
+// out two syncs for an election that it cannot hold.
+func TestADeafLeaderDoesNotDelayTheElection(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		for _, m := range w.machines {
+			m.drive.slowUntil, m.drive.slowBy = w.now+10*time.Second, 2*time.Second
+		}
+		w.write(leader, 1)
+		term, cutAt := leader.process.said.Term, w.now
+		w.cut(followers, []*machine{leader}, never, host.Control, host.Bulk)
+		w.await("a new term", func() string {
+			if slices.ContainsFunc(followers, func(m *machine) bool { return m.process.said.Term > term }) {
+				return ""
+			}
+			return "nobody has begun one"
+		})
+		if took := w.now - cutAt; took > 1200*ms {
+			w.failf("the election began after %v", took)
+		}
+	})
+}
+
 func TestADiskThatOnceStalledMayLeadAgain(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		bridge, stranded := followers[0], followers[1]
