@@ -6,9 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 )
 
-// A checked file is small, and is written and read whole:
+// A checked file is small, and is replaced and read whole:
 //
 //	"weirchk1" | data | CRC-32C of all that precedes (4, little-endian)
 const (
@@ -28,28 +29,59 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // WriteChecked durably replaces the file called name. After a crash or an error
 // the file holds either its old data or the new. Writes to one name must not overlap.
 func WriteChecked(fs FS, name string, data []byte) error {
+	w, err := NewCheckedWrite(name, data)
+	if err == nil {
+		_, err = w.Step(fs, math.MaxInt)
+	}
+	return err
+}
+
+// CheckedWrite is WriteChecked in steps, so that it need not hold up a slow disk.
+// It keeps no file open between them, and may be abandoned.
+type CheckedWrite struct {
+	name    string
+	content []byte
+	synced  int
+}
+
+// NewCheckedWrite writes nothing yet.
+func NewCheckedWrite(name string, data []byte) (*CheckedWrite, error) {
 	if len(data) > MaxCheckedBytes {
-		return fmt.Errorf("write %s: %d bytes is over the limit of %d", name, len(data), MaxCheckedBytes)
+		return nil, fmt.Errorf("write %s: %d bytes is over the limit of %d", name, len(data), MaxCheckedBytes)
 	}
 	content := make([]byte, 0, len(checkedMagic)+len(data)+crc32.Size)
 	content = append(append(content, checkedMagic...), data...)
 	content = binary.LittleEndian.AppendUint32(content, crc32.Checksum(content, castagnoli))
+	return &CheckedWrite{name: name, content: content}, nil
+}
 
-	temp := name + TempSuffix
-	f, err := fs.Create(temp)
-	if err != nil {
-		return err
+// Done reports whether the file has been replaced, provided that no step failed.
+func (w *CheckedWrite) Done() bool { return w.synced == len(w.content) }
+
+// Step writes and syncs at most maxBytes. After an error the write must be abandoned.
+func (w *CheckedWrite) Step(fs FS, maxBytes int) (written int, err error) {
+	temp, open := w.name+TempSuffix, fs.Open
+	if w.synced == 0 {
+		open = fs.Create
 	}
-	if _, err = f.WriteAt(content, 0); err == nil {
+	f, err := open(temp)
+	if err != nil {
+		return 0, err
+	}
+	part := w.content[w.synced:]
+	if written, err = f.WriteAt(part[:min(len(part), maxBytes)], int64(w.synced)); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
-		return errors.Join(err, fs.Remove(temp))
+		return 0, errors.Join(err, fs.Remove(temp))
 	}
-	if err := fs.Rename(temp, name); err != nil {
-		return err
+	if w.synced += written; !w.Done() {
+		return written, nil
 	}
-	return fs.SyncDir()
+	if err := fs.Rename(temp, w.name); err != nil {
+		return written, err
+	}
+	return written, fs.SyncDir()
 }
 
 // ReadChecked returns the data that WriteChecked stored. By errors.Is, it fails

@@ -86,7 +86,7 @@ func (n *Node) install(snapshot state.Snapshot, index *ids.Index) {
 // replaceState saves and adopts a snapshot that did not come from the local log.
 func (n *Node) replaceState(snapshot state.Snapshot, done func(error)) {
 	n.stopRaft()
-	n.recovery.held = true
+	n.recovery.held, n.upkeep.saving = true, nil
 	index := n.index
 	var err error
 	n.options.Host.Go(host.Upkeep, func() {

@@ -8,17 +8,11 @@ import (
 	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/ids"
 	"github.com/weirlog/weir/internal/logstore"
-	"github.com/weirlog/weir/internal/state"
 )
 
 const (
 	inspectEvery = 250 * time.Millisecond
 	scrubBytes   = 1 << 20 // at each inspection
-
-	// A checkpoint bounds the replay at start-up.
-	checkpointEvery = 256 << 20
-	// After a command each validator waits its turn, so that a majority's disks stay free.
-	checkpointQuiet, checkpointSpread = time.Second, 4 * time.Second
 
 	// In a rush the index gets small steps, and a part of the log's bytes that would
 	// pay off what it owes over payoffBytes of log. That keeps its load even: trims
@@ -42,10 +36,7 @@ type upkeep struct {
 	measured    bool
 	damaged     int
 
-	saved        state.Snapshot
-	unsavedBytes int
-	changed      uint64 // the index of the last command seen
-	changedAt    time.Time
+	checkpoints
 
 	indexShare  float64
 	indexBudget float64 // bytes earned since the last step
@@ -88,7 +79,7 @@ func (n *Node) keepUp(now time.Time) {
 		n.inspect(now)
 	case n.index == nil || n.recovery.held || now.Before(u.restUntil):
 	case n.checkpointDue(now):
-		n.checkpoint()
+		n.stepCheckpoint(now)
 	case n.indexDue(now):
 		n.stepIndex(now)
 	}
@@ -147,31 +138,6 @@ func (n *Node) inspect(now time.Time) {
 		}
 	})
 	n.rotateForAge(now)
-}
-
-func (n *Node) checkpointDue(now time.Time) bool {
-	u := &n.upkeep
-	if n.State.Index() <= u.saved.Checkpoint.Index {
-		return false
-	}
-	commanded := n.State.Changed() > u.saved.Checkpoint.Index
-	if u.changed != n.State.Changed() {
-		u.changed, u.changedAt = n.State.Changed(), now
-	}
-	return u.unsavedBytes >= checkpointEvery || u.saved.Checkpoint.Index < u.wantsTrim ||
-		commanded && now.Sub(u.changedAt) >= checkpointQuiet+time.Duration(n.stagger(n.State.Cluster())*float64(checkpointSpread))
-}
-
-func (n *Node) checkpoint() {
-	u := &n.upkeep
-	snapshot, previous := n.State.Snapshot(), u.saved
-	n.runUpkeep("saving a checkpoint", func() error { return snapshot.Save(n.options.Disk, previous) }, func(ok bool) {
-		if ok {
-			u.saved, u.unsavedBytes = snapshot, 0
-		} else {
-			u.restUntil = n.options.Now().Add(troublePause)
-		}
-	})
 }
 
 func (n *Node) indexDue(now time.Time) bool {

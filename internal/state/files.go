@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -77,19 +78,71 @@ func readMessage(folder disk.FS, name string, into proto.Message) error {
 
 // Save stores the snapshot. previous is the one that the folder holds, if any.
 func (s Snapshot) Save(folder disk.FS, previous Snapshot) error {
-	current := make(map[string]bool, len(s.Pages))
+	_, err := s.BeginSave(previous).Step(folder, math.MaxInt)
+	return err
+}
+
+// Saving is a Save in steps. Until the last, the folder holds the previous snapshot.
+type Saving struct {
+	Snapshot Snapshot
+	pages    []int              // the changed ones that have not been begun
+	file     *disk.CheckedWrite // nil between files
+	last     bool               // the checkpoint has been begun
+}
+
+// BeginSave writes nothing yet. No other save may come between its steps.
+func (s Snapshot) BeginSave(previous Snapshot) *Saving {
+	saving := &Saving{Snapshot: s}
 	for number, page := range s.Pages {
-		name := pageFile(number, page.Version)
-		current[name] = true
-		if number < len(previous.Pages) && previous.Pages[number].Version == page.Version {
-			continue
-		}
-		if err := writeMessage(folder, name, page.Encode()); err != nil {
-			return err
+		if number >= len(previous.Pages) || previous.Pages[number].Version != page.Version {
+			saving.pages = append(saving.pages, number)
 		}
 	}
-	if err := writeMessage(folder, checkpointFile, s.Checkpoint); err != nil {
-		return err
+	return saving
+}
+
+// Step writes and syncs at most maxBytes. After an error the save must be begun again.
+func (s *Saving) Step(folder disk.FS, maxBytes int) (done bool, err error) {
+	for maxBytes > 0 {
+		if s.file == nil {
+			if s.file, err = s.nextFile(); err != nil {
+				return false, err
+			}
+		}
+		written, err := s.file.Step(folder, maxBytes)
+		if err != nil || !s.file.Done() {
+			return false, err
+		}
+		if s.last {
+			return true, s.Snapshot.removeOtherPages(folder)
+		}
+		s.file, maxBytes = nil, maxBytes-written
+	}
+	return false, nil
+}
+
+func (s *Saving) nextFile() (*disk.CheckedWrite, error) {
+	if s.last = len(s.pages) == 0; s.last {
+		return beginMessage(checkpointFile, s.Snapshot.Checkpoint)
+	}
+	number := s.pages[0]
+	page := s.Snapshot.Pages[number]
+	s.pages = s.pages[1:]
+	return beginMessage(pageFile(number, page.Version), page.Encode())
+}
+
+func beginMessage(name string, m proto.Message) (*disk.CheckedWrite, error) {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	return disk.NewCheckedWrite(name, data)
+}
+
+func (s Snapshot) removeOtherPages(folder disk.FS) error {
+	current := make(map[string]bool, len(s.Pages))
+	for number, page := range s.Pages {
+		current[pageFile(number, page.Version)] = true
 	}
 	names, err := folder.List()
 	for _, name := range names {
@@ -98,12 +151,4 @@ func (s Snapshot) Save(folder disk.FS, previous Snapshot) error {
 		}
 	}
 	return err
-}
-
-func writeMessage(folder disk.FS, name string, m proto.Message) error {
-	data, err := proto.Marshal(m)
-	if err != nil {
-		return err
-	}
-	return disk.WriteChecked(folder, name, data)
 }

@@ -130,6 +130,33 @@ func TestASavedSnapshotIgnoresLaterChanges(t *testing.T) {
 	}
 }
 
+func TestAnUnfinishedSaveLeavesThePreviousSnapshot(t *testing.T) {
+	s, folder := founded(t), memdisk.New()
+	mustRun(t, s, add("a"))
+	previous := s.Snapshot()
+	if err := previous.Save(folder, Snapshot{}); err != nil {
+		t.Fatal(err)
+	}
+	mustRun(t, s, add("b", "c"))
+	saving, steps := s.Snapshot().BeginSave(previous), 0
+	for done := false; !done; steps++ {
+		var err error
+		if done, err = saving.Step(folder, 16); err != nil {
+			t.Fatal(err)
+		}
+		want := previous
+		if done {
+			want = saving.Snapshot
+		}
+		if loaded, err := Load(folder); err != nil || loaded.Checkpoint.Index != want.Checkpoint.Index {
+			t.Fatalf("after step %d: got %v and %v, want %v", steps, loaded.Checkpoint, err, want.Checkpoint)
+		}
+	}
+	if files, _ := folder.List(); steps < 10 || len(files) != 2 {
+		t.Fatalf("want many steps, a checkpoint and a page, got %d and %v", steps, files)
+	}
+}
+
 func TestAStaleChangeOfMembersIsCancelled(t *testing.T) {
 	s := founded(t)
 	asSeen := s.Cluster().Roster.Member("a")

@@ -124,7 +124,6 @@ gateways:
   - {name: merchants, count: 35000, payload_bytes: 410, timeout: 15s, retry: none}
   - {name: flooder, count: 1, payload_bytes: 410, timeout: 15s, retry: none, share: 0}
 phases:
-  - {name: saving-the-keys, for: 15s, rate: 0} # 35,000 keys take these disks some seconds
   - {name: normal, for: %[3]v, rate: %[4]v}
   - {name: flood, for: %[3]v, rate: %[5]v, shares: {merchants: 0.6, flooder: 2}}
 `, slowDisk.Sync, slowDisk.MiBPerSecond, size(10*time.Second, time.Minute), normal, normal+2*capacity))
