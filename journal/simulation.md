@@ -1,0 +1,102 @@
+# The simulation
+
+**Problem.** The promises must hold under faults that overlap in ways nobody would think to script, and a failure must replay.
+Real processes give a few schedules a minute, and never the same one twice.
+
+`internal/lab/sim` runs real `node.Node`s, with the real log store and ID index on `memdisk`, as a second `host.Host`.
+
+```
+go test ./internal/lab/sim                                         # 100 seeds and the named schedules
+go test ./internal/lab/sim -run TestSeeds -seeds 10000 -v -timeout 0
+go test ./internal/lab/sim -run TestSeeds -first 1234 -seeds 1 -story
+```
+
+A seed replays only on the commit that ran it. The quick set took 11 s on two cores. A seed costs about 0.22 s of CPU.
+
+## One run
+
+1. Found a log on 3, 5 or 9 validators, in a quarter of the runs amid crashes. The seed also draws latency, disk speed, segment size, the bound and which kinds of fault to use.
+2. Overload it with writes, retries, resends, conflicts and reads, while 30 kinds of fault and command overlap. Some faults are aimed at a validator just after it logs a change, such as an election or a swap of voters.
+3. Heal a bare majority. Each of the rest keeps a fault without end, such as a one-way cut or a hung or full disk. Within 60 s the backlog must drain, all credit must return, and each healthy validator must commit a write and serve a read.
+4. Heal all. Every member must take its seat and give the whole log.
+
+The quick set fails unless every kind of fault was injected, and retirements, transfers, repairs and handovers all happened.
+
+## Decisions
+
+| Question | Choice | Why not the other way |
+| --- | --- | --- |
+| How does a sync take time? | Each job is a coroutine that stands still inside `Sync`. The bytes become durable when it resumes. | A job that runs at once is durable before anything can go wrong. `testing/synctest` does not fix the order of goroutines. |
+| What is durable? | Each payload carries a serial number, and the disk wrapper notes which machines have synced it. A vote is checked against a copy of the disk with unsynced appends cut off. | Waiting for a power loss at the right moment catches an early acknowledgement rarely. This catches it in nine seeds out of ten. |
+| What is the backlog? | Hindsight: a write that did commit counts from its acceptance until a majority had synced it. On the wire, each session's writes without a receipt must also fit its ceiling. | The validators' own counts are what is under test. |
+| How much may be destroyed? | Only while a majority of the seats are whole, and each has the current roster on disk. | A voter that has not heard of a swap still needs the old majority. |
+
+## What is left out
+
+A rollback with no local trace runs under its old Raft ID. It fails the run if it speaks despite a peer's newer note, or backs a short log while a holder is in reach.
+Only when it is about to break a promise that it forgot, with neither in reach, is the message dropped and the folder turned into a restore that shows.
+In seeds 1 to 10,000 a validator started 7,163 times on such a folder, and **259 cases were left out**. One kind of fault exists to provoke this, by pairing the rollback with a power loss on every machine.
+
+Other limits:
+- The log store holds two locks across syncs, so repairs and trims run between the log writer's jobs and take no time. Index and checkpoint work overlaps the writer. A read job runs in one piece.
+- Logs stay small, so the limits of 16 MiB and more on memory are never reached, nor a second page of gateways.
+- Forced recovery, vouching and backups are not simulated.
+- In step 3 only one validator is cut off in part. With two, another majority may be as healthy, and no leader can serve both.
+
+## Results
+
+At commit 7efc404, seeds 1 to 10,000 passed in 4 min 16 s on 10 cores of a shared AMD EPYC machine. They cover 41 simulated hours, 428,772 faults and commands, 5.1 million acknowledged writes,
+1.2 million linearizable reads, 29,430 retired Raft IDs, 7,361 transfers, 2,070 repairs and 11,335 handovers.
+
+## Bugs found
+
+None gave a wrong answer. Each left something stuck.
+
+| Bug | Fix | Held by |
+| --- | --- | --- |
+| A follower held the start of the leader's log, but its acknowledgements had been lost before a trim. It was never sent another entry. | It announces the later of the two starts. | `TestAFollowerUnheardThroughATrimCatchesUp` |
+| A voter's own folder came back after a learner was added in its place. The learner stayed in the roster. | Drop the learner. | `TestALearnerIsDroppedWhenItsVoterReturns` |
+| A voter cut off from the leader alone refused writes for as long as the cut lasted. | Hand over to a peer with more steady links. | `TestAVoterCutOffFromTheLeaderAloneIsServed` |
+| The election backoff doubled a wait that held the stalled sync delay. A healed majority could wait three minutes. | Double only the timeout. The longest wait is now about 25 s. | `TestElectionsResumeAfterALongStall` |
+| In an idle cluster, one stall marked a disk as slow for ever, so its validator could not take over. | Time a slow disk again each second. | `TestADiskThatOnceStalledMayLeadAgain` |
+| Peers that could not yet trim a segment had no sealed IDs to mend a damaged run. Asking for them starved the repair of entries. | Seal through the trim point, and take turns. | Random seeds only (1 in 28,000) |
+| A leader with a full disk and a damaged index run refused every write that needed a lookup, and stayed. | Hand over. | Random seeds only (1 in 38,000) |
+
+The last four each showed in one or two seeds out of tens of thousands, so more of their kind may remain.
+
+The checks were wrong too, six times:
+- Twice the undetectable rollback was drawn too narrowly. It also covers a forgotten vote, and a leader's own copy of an entry.
+- A flipped byte was blamed only on the Raft IDs that existed when it was flipped.
+- A mended byte counted as damaged again when a new checkpoint happened to hold the same value.
+- A power loss could land just after the majority was chosen.
+- The healthy majority could hinge on a validator that was being removed. Such a validator never takes over, so a voter that only it can reach stays without a leader. That is still so.
+
+## Planted bugs
+
+Each was planted alone in a copy of the tree, and the quick set was run. "Seeds" is how many of its 100 failed.
+
+| Bug | Seeds | Check | Also caught by |
+| --- | --- | --- | --- |
+| The writer confirms before its sync | 100 | Vote or write not durable | every schedule |
+| A follower acknowledges before its sync | 91 | Position durable on too few disks | every schedule |
+| Voting before the term is durable | 100 | Vote not on disk | every schedule |
+| Requesting votes before the term is durable | 100 | Vote not on disk | every schedule |
+| Freeing credit on a timeout | 0 | Writes without a receipt pass the ceiling | `TestTimeoutsFreeNoCredit` |
+| A new session forgets what the last one left | 1 | The bound, in hindsight | `TestLostSessionsFreeNoCredit` |
+| A conflict keeps its credit | 38 | The backlog does not drain | `TestTimeoutsFreeNoCredit` |
+| Skipping the pending-ID check | 90 | One ID at two positions | two schedules |
+| A duplicate's receipt goes before the commit | 68 | Position durable on too few disks | two schedules |
+| Sessions open before the leader's first entry is applied | 82 | A validator stops on a gap in positions | one schedule |
+| A forwarded write is refused when its session dies | 77 | A refused write commits | one schedule |
+| An ingress resends a batch | 61 | Forwarded more often than accepted | two schedules |
+| A retired key works until the command is applied | 7 | Key retired earlier in the log | |
+| A read without a read index | 96 | Stale read | `TestAWokenLeaderServesNoStaleRead` |
+| A leader reads without asking a majority | 3 | Stale read | `TestAWokenLeaderServesNoStaleRead` |
+| Reusing a wiped node's ID | 24 | An ID returns below its announced counter | `TestAForgetfulVoterMakesNoMajority` |
+| Ignoring a restore into an empty folder | 23 | An ID returns below its announced counter | `TestAForgetfulVoterMakesNoMajority` |
+| Ignoring peers' notes | 20 | Speaks despite a newer note | |
+| Not waiting for the best log in reach | 1 | Backs a short log | `TestARolledBackVoterWaitsForTheBestLog` |
+| Trimming before the IDs are sealed | 24 | No service after the heal | |
+
+Two were missed at first. Credit freed on a timeout let in writes that were dropped later, so hindsight never counted them; that led to the check on the wire.
+Forgetting a lost session's writes needs sessions to die while commits stall, which now has its own schedule. Undoing any of the first five fixes above fails its named test.
