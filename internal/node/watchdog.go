@@ -76,9 +76,9 @@ func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) 
 		return "it reaches too few voters", func(p *peers.Peer) bool { return p.Pulse.Links > links }
 	case min(now.Sub(n.progress.bestLinkedAt), now.Sub(r.began)) > strandedTimeouts*n.peers.Timeout():
 		return "a voter that it cannot reach is left without a leader", n.progress.betterLinked
-	case n.upkeep.trouble != nil && n.shortOfSpace():
-		// An index that it has no room to rebuild would refuse every write that needs a lookup.
-		return "its disk is too full for upkeep", func(p *peers.Peer) bool { return !p.Pulse.ShortOfSpace }
+	case r.sequencer != nil && r.sequencer.LookupsFailing(now) > sessionsDue:
+		// A full or hung disk keeps it from rebuilding a damaged run, and no entry waits to show that.
+		return "it cannot look up IDs", anyone
 	}
 	return "", nil
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/ids"
@@ -90,9 +91,23 @@ const (
 type lookups struct {
 	queued  []*write
 	running int
+	// failing is set if the latest failed, and workedAt is when it was last not.
+	failing  bool
+	workedAt time.Time
 }
 
-func (s *Sequencer) startLookups() {
+// LookupsFailing is how long every lookup of an ID has failed.
+func (s *Sequencer) LookupsFailing(now time.Time) time.Duration {
+	if !s.lookups.failing {
+		return 0
+	}
+	return now.Sub(s.lookups.workedAt)
+}
+
+func (s *Sequencer) startLookups(now time.Time) {
+	if !s.lookups.failing {
+		s.lookups.workedAt = now
+	}
 	for len(s.lookups.queued) > 0 && s.lookups.running < lookupJobs {
 		n := min(len(s.lookups.queued), lookupsPer)
 		job := s.lookups.queued[:n]
@@ -114,7 +129,7 @@ func (s *Sequencer) startLookups() {
 }
 
 func (s *Sequencer) onLookup(w *write, match ids.Match, err error) {
-	switch {
+	switch s.lookups.failing = err != nil; {
 	case err != nil:
 		w.verdict = wire.Receipt_NOT_CHECKED
 	case match.Position != 0:

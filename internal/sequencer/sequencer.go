@@ -100,7 +100,7 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	s.onCommit(now, situation.Commit)
 	s.onApplied(situation.Applied)
 	s.closeSilent(now, situation.Timeout)
-	s.startLookups()
+	s.startLookups(now)
 	next = s.propose(now)
 	s.grant(now, situation)
 	return next
