@@ -173,6 +173,23 @@ func TestARolledBackVoterWaitsForTheBestLog(t *testing.T) {
 	})
 }
 
+// Random runs leave out every second vote that follows a rollback, so they cannot
+// tell whether a peer's term would have prevented it.
+func TestAStartingVoterSpendsItsVoteInItsPeersTerm(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		absent := followers[0]
+		absent.kill()
+		leader.kill()
+		w.write(followers[1], 1)
+		term := w.leader().process.said.Term
+		absent.start()
+		w.write(absent, 1)
+		if onDisk, _ := absent.durable(); onDisk.Term != term || onDisk.Vote == 0 {
+			w.failf("%s is in term %d with vote %x, and may have voted in term %d", absent, onDisk.Term, onDisk.Vote, term)
+		}
+	})
+}
+
 func TestFourOfNineAreWipedAtOnce(t *testing.T) {
 	schedule(t, 9, func(w *world, leader *machine, followers []*machine) {
 		for _, m := range append(followers[:3], leader) {
