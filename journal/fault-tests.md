@@ -36,3 +36,43 @@ Still open: when 300 gateways flood with 4 KB writes, the fair rate swings, and 
 | A conflict does not return its credit | `TestEveryExitReturnsItsCredit` |
 
 The three were planted together, and only the tests named were run against them.
+
+## A second reading
+
+Seven tests were changed after they had been written, six of them after a failure. Each change was read again, to see whether it hid a fault.
+
+| Change | Verdict |
+| --- | --- |
+| Sync failure: the error's prefix | The test was wrong. It still wants the validator's name, the cause and no panic |
+| Credit exits: a two-way cut before truncation | The test was wrong. A mute leader hears its successor, and truncates before the tail is counted. The same 10,000 writes are truncated, and other tests drain after a one-way cut |
+| Proxies: 15 idle seconds first | **It hid a fault.** The wait is gone; see below |
+| Flood: syncs of 2 ms in place of 10 | The baseline was wrong, but the disk need not have changed. The 10 ms disk is back, held to 80% of its measured capacity. The 2 ms case stays as a second test |
+| Five leader changes: the handover is asked for until the leader agrees | The test was wrong. It named a validator that had restarted moments before, and a leader that declines goes on committing. The 3 s always began at the agreement. The wait for that is bounded only by a minute |
+| Disks change at once | The test was wrong. The leader's disk was slowed first, and a leader that alone is slow should hand over |
+| Flipped bits: 6 s for a checkpoint in place of 2 | Set-up only. Validators now take turns over 5 s, and no check changed |
+
+**Checkpoints.** Without the idle seconds, the cluster refused 160 of 600 writes a second at 0.6 of capacity, while it saved 35,000 keys. A page at a time would be too coarse: one page is about 0.4 s of that disk, and the window lasts 0.15 s.
+A checkpoint is now written in steps of 8 KB, or a sixteenth of what the log took since the last step, on an eighth of the disk's time. A trim that waits for it ends the pacing. Four runs of four then refused nothing under capacity.
+The flooder gets 74 to 92 writes a second in place of 148, as the save is still going on.
+
+**The flood's capacity.** With 10 ms syncs and 4 KB writes, the disk limit is 500 a second. Offered 380, 420, 500, 1,125 and 5,000, the cluster committed 331, 320, 329, 321 and 330. So the old test asked for 400 of a cluster whose capacity is about 330.
+At full size the restored test committed 359, against 334 measured. That capacity is only two thirds of the disk limit. Throughput is checked only with `-full`.
+
+**A deaf leader** once took 4.46 s to replace. It has the longest log, so it campaigned first, and the others waited two sync delays for an election that it could not hold. A rush on a slow disk makes that delay long.
+That run left no logs, but in the simulation, with syncs of 1 to 2 s, the election began after 3.7 s. A validator that hears no majority now campaigns last, and `TestADeafLeaderDoesNotDelayTheElection` holds that. Six real failovers then took 0.69 to 0.86 s, where 1.1 to 1.8 s had been usual.
+
+**Two failures on a host with a load average of 170 to 220** were not reproduced, and neither test was changed.
+
+- The flood had 57 gateway timeouts. The generator gives that name also to a request that waited 7.5 s in its own queue. With the whole test on one core, all 111,998 timeouts were of that kind, and no request that was sent timed out. That is the likely cause.
+- The proxies test refused up to 5 writes a second under capacity. Its window holds about a quarter of a second of that load, so a longer pause of the host must cause refusals. The checkpoint's burst may have had a part. The cause is not confirmed.
+
+**The simulation's checks** were narrowed in these ways:
+
+| Change | Verdict |
+| --- | --- |
+| A forgotten vote counts as a rollback that cannot be detected | Right, but too wide: it also excused a vote that a peer's term should have prevented. With that guard removed, the quick set passed. `TestAStartingVoterSpendsItsVoteInItsPeersTerm` now fails on it |
+| A leader's own entries count among what it forgot | Right. Its copy is part of the majority |
+| A flipped byte excuses later Raft IDs while it is on the disk | Right |
+| A flipped byte excuses failed reads until the folder is wiped, and is no longer blamed once mended | As strict as before |
+| A write's span in the bound starts no later than its proposal | Stricter |
+| A validator that is being removed is the last choice for the healthy majority | **It steps around a gap that is still open.** A voter that only such a validator can reach has no leader, and refuses writes, until the cut heals. No answer is wrong |
