@@ -35,7 +35,7 @@ The quick set fails unless every kind of fault was injected, and retirements, tr
 
 A rollback with no local trace runs under its old Raft ID. It fails the run if it speaks despite a peer's newer note, or backs a short log while a holder is in reach.
 Only when it is about to break a promise that it forgot, with neither in reach, is the message dropped and the folder turned into a restore that shows.
-In seeds 1 to 10,000 a validator started 7,163 times on such a folder, and **259 cases were left out**. One kind of fault exists to provoke this, by pairing the rollback with a power loss on every machine.
+In seeds 1 to 10,000 a validator started 7,138 times on such a folder, and **261 cases were left out**. One kind of fault exists to provoke this, by pairing the rollback with a power loss on every machine.
 
 Other limits:
 - The log store holds two locks across syncs, so repairs and trims run between the log writer's jobs and take no time. Index and checkpoint work overlaps the writer. A read job runs in one piece.
@@ -45,8 +45,8 @@ Other limits:
 
 ## Results
 
-At commit 7efc404, seeds 1 to 10,000 passed in 4 min 16 s on 10 cores of a shared AMD EPYC machine. They cover 41 simulated hours, 428,772 faults and commands, 5.1 million acknowledged writes,
-1.2 million linearizable reads, 29,430 retired Raft IDs, 7,361 transfers, 2,070 repairs and 11,335 handovers.
+At commit b8d8a59, seeds 1 to 10,000 passed in 4 min 2 s on 10 cores of a shared AMD EPYC machine. They cover 41 simulated hours, 429,531 faults and commands, 5.0 million acknowledged writes,
+1.2 million linearizable reads, 29,853 retired Raft IDs, 7,675 transfers, 1,997 repairs and 11,353 handovers.
 
 ## Bugs found
 
@@ -59,8 +59,8 @@ None gave a wrong answer. Each left something stuck.
 | A voter cut off from the leader alone refused writes for as long as the cut lasted. | Hand over to a peer with more steady links. | `TestAVoterCutOffFromTheLeaderAloneIsServed` |
 | The election backoff doubled a wait that held the stalled sync delay. A healed majority could wait three minutes. | Double only the timeout. The longest wait is now about 25 s. | `TestElectionsResumeAfterALongStall` |
 | In an idle cluster, one stall marked a disk as slow for ever, so its validator could not take over. | Time a slow disk again each second. | `TestADiskThatOnceStalledMayLeadAgain` |
-| Peers that could not yet trim a segment had no sealed IDs to mend a damaged run. Asking for them starved the repair of entries. | Seal through the trim point, and take turns. | Random seeds only (1 in 28,000) |
-| A leader with a full disk and a damaged index run refused every write that needed a lookup, and stayed. | Hand over. | Random seeds only (1 in 38,000) |
+| Peers that could not yet trim a segment had no sealed IDs to mend a damaged run. Asking for them starved the repair of entries. | Seal through the trim point, and take turns. | Random seeds only |
+| A leader with a damaged index run, and a full or hung disk, refused every write that needed a lookup, and stayed. | Hand over once lookups have failed for 2 s. A first fix looked only at a full disk. | Random seeds only |
 
 The last four each showed in one or two seeds out of tens of thousands, so more of their kind may remain.
 
@@ -77,10 +77,10 @@ Each was planted alone in a copy of the tree, and the quick set was run. "Seeds"
 
 | Bug | Seeds | Check | Also caught by |
 | --- | --- | --- | --- |
-| The writer confirms before its sync | 100 | Vote or write not durable | every schedule |
-| A follower acknowledges before its sync | 91 | Position durable on too few disks | every schedule |
-| Voting before the term is durable | 100 | Vote not on disk | every schedule |
-| Requesting votes before the term is durable | 100 | Vote not on disk | every schedule |
+| The writer confirms before its sync | 100 | Vote or write not durable | twelve schedules |
+| A follower acknowledges before its sync | 91 | Position durable on too few disks | twelve schedules |
+| Voting before the term is durable | 100 | Vote not on disk | twelve schedules |
+| Requesting votes before the term is durable | 100 | Vote not on disk | twelve schedules |
 | Freeing credit on a timeout | 0 | Writes without a receipt pass the ceiling | `TestTimeoutsFreeNoCredit` |
 | A new session forgets what the last one left | 1 | The bound, in hindsight | `TestLostSessionsFreeNoCredit` |
 | A conflict keeps its credit | 38 | The backlog does not drain | `TestTimeoutsFreeNoCredit` |
