@@ -1,0 +1,45 @@
+# The hot path
+
+**Problem.** Once the leader's link was [out of the way](spreading-the-bytes.md), nine 8-core virtual machines stopped near 620,000 writes a second, with swings to 390,000.
+CPU profiles, an execution trace and a log of slow turns, all taken under that load, gave the list below. [Throughput](../docs/throughput.md) has the current figures.
+
+## Mended
+
+Costs are from 4 s profiles of about 2.5 million writes. The machines' speed varied between runs, so they are rough.
+
+| Found | Change | Before | After |
+| --- | --- | --- | --- |
+| The leader's loop was 77% busy, much of it in cache misses on the map of pending IDs | A table that fetches a whole batch's slots at once | 0.85 s | 0.25 s |
+| Each record's length is read before the next can be found, so a batch missed the cache one record at a time | Touch the batch first | 0.61 s | 0.2 to 0.45 s |
+| An ID in order was still hashed, and tested against a filter | Keep each gateway's highest ID across tables | 0.48 s | under 0.18 s |
+| Sealing kept its one worker half busy, mostly in sorting | Deal entries out by gateway first | 0.88 s | 0.21 s |
+| Every loop stalled for 20 to 120 ms, once in a million writes | Make the next ID table, and touch it, off the loop | 44 slow turns on the leader in 20 s | 2 to 10 |
+| After a stall, an append over 8 MiB grew a new buffer, which made the next one larger | Keep up to 32 MiB | appends of 200 ms | rarer; not measured alone |
+| The bench's gRPC reader copied and cleared each page | One buffer | a third of its time | gone |
+
+The stalls were the surprise. We suspected the collector, but its pauses were under 1.5 ms. These machines give free memory back to their host, and the first touch of a
+page is slow, so a fresh 12 MiB table was what stopped the loop.
+
+The price is 12 MiB for the spare table, and 32 MiB more for a moment in each seal. One ID from a clock far ahead now costs its gateway the short cut until a restart,
+where it used to be until the next table.
+
+## Looked at, and left
+
+| Suspect | What we saw |
+| --- | --- |
+| The collector | Under 1% of the CPU. A fixed heap of 700 MiB gave no gain. |
+| The log writer | A sync takes 2 to 10 ms of a commit delay of 20 to 45 ms. The rename between syncs and the 4 MiB cap did not show. Overlapping appends with syncs was not tried. |
+| The pacing of the index | It keeps up: under 35 MB owed at the peak, and the log stays within 0.5 GB of its retention. |
+| Refusals | Offered 1,400,000 a second, a validator spends 2% of a core on admission, and 6% on synthetic signatures. |
+| Raft copies each proposal | About 5% of the leader's loop. Reusing our own buffer would rely on a copy that the library's source marks for removal. |
+| TCP's congestion control | CUBIC in place of BBR on the peer links was no better. |
+
+## What is left
+
+The disk is not yet the limit. The leader's loop takes about 0.9 µs a write, which would end at about 1,100,000 a second; a third of it is applying, which another goroutine could do.
+Before that, delay is the limit. Flow control holds a write's wait near 100 ms, and a busy host or a slow path to any relay adds to every commit.
+
+When an overload begins, the fair rate falls too far, and goodput dips by up to half for a second.
+
+Ed25519 signatures are checked one at a time. Checking them in batches could halve their cost, but the batch equation accepts some signatures that the single one refuses,
+so every validator and `weir verify` would have to change together. It was not tried.

@@ -1,0 +1,11 @@
+# Batched writes at the rate that nine separate 8-core machines keep up with, and then at twice their peak.
+# Run it with --profile and --part, on a lab cluster with retention: see docs/throughput.md.
+name: peak
+interface: grpc
+gateways:
+  - {name: shops, count: 1000, payload_bytes: [128, 192], batch: 500, retry: none}
+phases:
+  - {name: warm, for: 3s, rate: 400000}
+  - {name: steady, for: 20s, rate: 620000}
+  - {name: peak, for: 10s, rate: 900000}
+  - {name: twice, for: 10s, rate: 1600000}
