@@ -154,7 +154,7 @@ func (t *weirTarget) connect(s setup, leader string) (err error) {
 }
 
 func (t *weirTarget) sign(writes []load.Write) []api.Write {
-	// Every attempt at a record may use another gateway, since only a refused one is sent again.
+	// A retry may go under another gateway. That is safe, as only refused records are retried.
 	gateway := &t.gateways[rand.IntN(len(t.gateways))]
 	signed := make([]api.Write, len(writes))
 	bodies := make([][load.BodyBytes]byte, len(writes))
