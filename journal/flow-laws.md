@@ -65,6 +65,22 @@ That made the end of a tenfold flood slow (1.4 s of refusals), so the slowing is
 - With 4 KB writes the rate swung and goodput was about half the limit. The laws had counted in writes of 250 bytes; they now use the measured mean.
 - A new leader began with no fair rate, so each failover replayed the onset (light 0.78 for that second, on real processes). It now starts from the last grant that it saw.
 
+## Longer hints at the onset: tried, and dropped
+
+A rush's first second makes about 16,000 refusals, and a third of those gateways are refused again on return, since the fair rate has fallen further meanwhile. That holds a one-minute rush's `accepted_on_return` near 0.8, though it is 0.99 afterwards.
+
+| Hints while the fair rate falls | Accepted on return (15 s, extended to a minute) | Cost |
+| --- | --- | --- |
+| Unchanged, chosen | 0.78 | |
+| Up to 2 to 6 s longer | 0.95 | Light gateways sit out the pause too: 0.84 beside rogues, 0.83 on a throttled disk |
+| Longer, but capped at 100 writes' time | 0.89 | Not examined further |
+| Longer for heavy gateways only | 0.79 | Light 0.95 on a throttled disk |
+
+## Forgeries as demand
+
+On real processes, large forged requests cut goodput to 14,000: their tails found no credit before any signature was checked, and counted as starved demand. They now count only as far as the rest of the request was genuine.
+That gave only 16,000, so most of the loss has another cause, not yet found. In requests of 32, on connections of their own, the same number of forgeries leave 40,500.
+
 ## Still weak
 
 - With every disk stalling for 150 ms about once a second, goodput was 55 to 80% of the limit under every setting tried.
