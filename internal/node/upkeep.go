@@ -18,8 +18,8 @@ const (
 	// pay off what it owes over payoffBytes of log. That keeps its load even: trims
 	// come in lumps, on every validator at once.
 	indexStep   = 192 << 10
-	payoffBytes = 192 << 20
-	leastShare  = 0.03 // flushes a table well before the next is full
+	payoffBytes = 256 << 20
+	leastShare  = 0.02 // flushes a table before the next is full
 	largestStep = 4 << 20
 	slowestStep = time.Second
 	// Otherwise it rests this many times as long as it worked, while writes arrive.
@@ -143,7 +143,8 @@ func (n *Node) inspect(now time.Time) {
 func (n *Node) indexDue(now time.Time) bool {
 	u, urgency := &n.upkeep, n.index.Urgency()
 	switch {
-	case urgency == ids.Idle:
+	case urgency == ids.Idle || urgency == ids.Spare && n.Ingress.Limiting():
+		// Budget saved up meanwhile would be spent in one step, and stall the disk.
 		u.indexBudget = min(u.indexBudget, indexStep)
 		return false
 	case urgency == ids.Pressing || !n.Ingress.Limiting():
