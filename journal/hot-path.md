@@ -29,7 +29,7 @@ where it used to be until the next table.
 | --- | --- |
 | The collector | Under 1% of the CPU. A fixed heap of 700 MiB gave no gain. |
 | The log writer | A sync takes 2 to 10 ms of a commit delay of 20 to 45 ms. The rename between syncs and the 4 MiB cap did not show. Overlapping appends with syncs was not tried. |
-| The pacing of the index | It keeps up: under 35 MB owed at the peak, and the log stays within 0.5 GB of its retention. |
+| The pacing of the index | It keeps up: under 35 MB is owed at the peak. Below the peak it rests until it is pressed, and owes up to 80 MB, with the log 0.9 GB over its retention. |
 | Refusals | Offered 1,400,000 a second, a validator spends 2% of a core on admission, and 6% on synthetic signatures. |
 | Raft copies each proposal | About 5% of the leader's loop. Reusing our own buffer would rely on a copy that the library's source marks for removal. |
 | TCP's congestion control | CUBIC in place of BBR on the peer links was no better. |
@@ -40,6 +40,7 @@ The disk is not yet the limit. The leader's loop takes about 0.9 µs a write, wh
 Before that, delay is the limit. Flow control holds a write's wait near 100 ms, and a busy host or a slow path to any relay adds to every commit.
 
 When an overload begins, the fair rate falls too far, and goodput dips by up to half for a second.
+Between sites 80 ms apart the window and the fair rate wait for each other, and goodput grows by only 6% a second.
 
 Ed25519 signatures are checked one at a time. Checking them in batches could halve their cost, but the batch equation accepts some signatures that the single one refuses,
 so every validator and `weir verify` would have to change together. It was not tried.
