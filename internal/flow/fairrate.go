@@ -57,6 +57,10 @@ func (f *FairRate) Report(wanted, starved, heavy int64) {
 // Skip forgets the reports so far. A stall says nothing about fair shares.
 func (f *FairRate) Skip() { f.wanted, f.starved, f.heavy = 0, 0, 0 }
 
+// Hurry lets the next step be a full one. It is for a cluster with no queue, where
+// a long round trip alone keeps the window in use.
+func (f *FairRate) Hurry() { f.heaviness = 0 }
+
 // Steer takes one step. fullness is how full the ingresses' shares are, and
 // capacity is the byte rate that the window stands for.
 func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity, writeBytes float64) {

@@ -34,11 +34,10 @@ type Window struct {
 	size   float64
 	limit  float64 // the bound
 
-	// The least commit delay in this period and the last. Group commit makes
-	// every delay grow with the window, so only a probe of an empty pipeline
-	// shows the true floor.
-	least, leastBefore time.Duration
-	periodStart        time.Time
+	// base is the commit delay of an empty pipeline. Group commit makes every other
+	// delay grow with the window, so only a probe can raise it.
+	base, lastProbe time.Duration
+	periodStart     time.Time
 
 	round round
 	delay time.Duration // the mean of the last round
@@ -61,7 +60,7 @@ type round struct {
 func NewWindow(now time.Time, target, firstDelay time.Duration, limit float64) *Window {
 	w := &Window{
 		target: target, scale: 1, limit: limit,
-		least: firstDelay, leastBefore: firstDelay, periodStart: now,
+		base: firstDelay, lastProbe: firstDelay, periodStart: now,
 		round: round{start: now},
 	}
 	w.size = startRate * w.Horizon().Seconds()
@@ -76,10 +75,8 @@ func (w *Window) Size() float64 { return max(w.size*w.scale, minWindow) }
 
 // Horizon is how long the window lasts at the commit rate.
 func (w *Window) Horizon() time.Duration {
-	return w.target + baseMultiple*w.base()
+	return w.target + baseMultiple*w.base
 }
-
-func (w *Window) base() time.Duration { return min(w.least, w.leastBefore) }
 
 // Delay is the recent mean time from proposal to commit.
 func (w *Window) Delay() time.Duration { return w.delay }
@@ -104,15 +101,29 @@ func (w *Window) StartProbe(now time.Time) bool {
 	return true
 }
 
-// Probed records the delay of a probe.
-func (w *Window) Probed(delay time.Duration) { w.leastBefore, w.least = w.least, delay }
+// Probed records the delay of a probe. One that meets other work on a disk is
+// far too slow, so the base creeps up, unless two running show a wholly new floor.
+func (w *Window) Probed(delay time.Duration) {
+	if both := min(delay, w.lastProbe); both > w.target/2 {
+		w.base = both
+	} else {
+		w.base = min(delay, w.base+w.base/8+250*time.Microsecond)
+	}
+	w.lastProbe = delay
+}
+
+// Unqueued reports whether the commit delay is all distance: long, but hardly
+// longer than in an empty pipeline.
+func (w *Window) Unqueued() bool {
+	return w.base > w.target/4 && w.delay > 0 && w.delay < w.base+w.base/4
+}
 
 // Commit records an entry that was proposed at one time and committed at
 // another. busy is how long the log has had uncommitted entries since the last
 // call.
 func (w *Window) Commit(proposed, now time.Time, busy time.Duration, bytes int) {
 	delay := now.Sub(proposed)
-	w.least = min(w.least, delay)
+	w.base = min(w.base, delay)
 	if max(delay, w.delay) < w.Horizon()/4 && !w.slack {
 		// One entry's speed is a floor under the cluster's, so a fast disk need
 		// not wait for whole rounds.
@@ -151,7 +162,7 @@ func (w *Window) Adjust(now, lastProposed time.Time, limit float64) {
 	case want > w.size || w.delay > horizon/2:
 		// A low rate with a short delay is low demand, and says nothing of capacity.
 		w.size += (want - w.size) / 2
-	case w.size > headroom*want && w.delay > 2*w.base()+w.target/8:
+	case w.size > headroom*want && w.delay > 2*w.base+w.target/8:
 		// Syncs this much longer than an empty one show a disk that is about half used.
 		// A window that no overload has tested yet may be many times what it can take.
 		w.size += (headroom*want - w.size) / 2

@@ -60,7 +60,7 @@ func (x *Index) Urgency() Urgency {
 	_, sealDue := x.toSeal(v)
 	switch {
 	case v.frozen >= maxFrozen,
-		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span/2,
+		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
 		min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
 	case v.frozen > 0, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v):

@@ -8,7 +8,8 @@ import (
 
 const (
 	// slowDisk is a sync delay that no healthy disk under this flow control shows.
-	slowDisk = 500 * time.Millisecond
+	slowDisk     = 500 * time.Millisecond
+	toleratedLag = 1500 * time.Millisecond
 	// A disk counts as the cause only if it is this many times slower than others.
 	slowerBy = 4
 	// strandedTimeouts is longer than a new link takes to count as steady.
@@ -61,7 +62,7 @@ func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) 
 		return "it is shutting down", anyone
 	case n.State.Cluster().Roster.Member(n.options.Name).GetLeaving():
 		return "it is being removed", anyone
-	case stalled > slowDisk && n.raft.Durable() < n.raft.Last().Index && slowerBy*n.peers.MedianSyncDelay(now, stalled) < stalled:
+	case n.diskHoldsUp(now, stalled) && n.raft.Durable() < n.raft.Last().Index && slowerBy*n.peers.MedianSyncDelay(now, stalled) < stalled:
 		// With most disks as bad, a successor would do no better, and might not even be elected.
 		matches := n.raft.Matches()
 		return "its disk is stalled", func(p *peers.Peer) bool {
@@ -81,6 +82,14 @@ func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) 
 		return "it cannot look up IDs", anyone
 	}
 	return "", nil
+}
+
+// diskHoldsUp reports whether a wait for the leader's own disk is too long. While
+// the followers commit without it, it may lag for a time, as any of them does
+// when it flushes its index in a rush.
+func (n *Node) diskHoldsUp(now time.Time, stalled time.Duration) bool {
+	sequencer := n.reign.sequencer
+	return stalled > toleratedLag || stalled > slowDisk && (sequencer == nil || sequencer.Stalled(now) > slowDisk)
 }
 
 // handOver picks the fit voter with the longest log, and reports whether there was one.

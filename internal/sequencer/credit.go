@@ -96,6 +96,9 @@ func (s *Sequencer) steer(now time.Time, slack bool) {
 			full += float64(a.session.reported.Bytes) * a.session.fullness
 		}
 	}
+	if c.window.Unqueued() {
+		c.fair.Hurry()
+	}
 	c.fair.Steer(min(step, 2*steerEvery), horizon, full/max(held, 1), c.window.Size()/horizon.Seconds(), c.writeBytes)
 }
 

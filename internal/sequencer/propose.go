@@ -17,7 +17,7 @@ const (
 	minGather, maxGather = 500 * time.Microsecond, 4 * time.Millisecond
 
 	// probeHeadStart lets a probe's sync begin before the held writes follow it.
-	probeHeadStart = time.Millisecond
+	probeHeadStart = 2 * time.Millisecond
 )
 
 // entry is a proposed entry that has not been applied.
