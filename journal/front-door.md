@@ -5,7 +5,7 @@ memory must stay bounded whatever clients send or fail to read, and readers must
 
 All figures come from a 32-core AMD EPYC virtual machine that was busy with other work (load average 25 to 45), over loopback, with no TLS.
 Runs of one benchmark differed by up to a factor of two, so trust the ratios. Tables give the median of three.
-The kept benchmarks run with `go test -run - -bench . -cpu 1 ./internal/httpapi ./internal/grpcapi`; the rejected options were throwaway code.
+The kept benchmarks run with `go test -run - -bench . -cpu 1 ./internal/frontend/httpapi ./internal/frontend/grpcapi`; the rejected options were throwaway code.
 
 ## HTTP server
 

@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/grpcapi"
-	"github.com/weirlog/weir/internal/httpapi"
-	"github.com/weirlog/weir/internal/limits"
-	"github.com/weirlog/weir/internal/metrics"
+	"github.com/weirlog/weir/internal/frontend/grpcapi"
+	"github.com/weirlog/weir/internal/frontend/httpapi"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/statuspage"
 	"github.com/weirlog/weir/internal/pki"
 	"github.com/weirlog/weir/internal/service"
-	"github.com/weirlog/weir/internal/statuspage"
 )
 
 type frontEnd interface {

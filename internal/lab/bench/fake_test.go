@@ -18,12 +18,12 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/grpcapi"
-	"github.com/weirlog/weir/internal/httpapi"
+	"github.com/weirlog/weir/internal/frontend/grpcapi"
+	"github.com/weirlog/weir/internal/frontend/httpapi"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/lab/bench"
 	"github.com/weirlog/weir/internal/lab/load"
-	"github.com/weirlog/weir/internal/limits"
-	"github.com/weirlog/weir/internal/metrics"
 	"github.com/weirlog/weir/internal/service"
 )
 

@@ -1,0 +1,93 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+const (
+	// KeepAlive is the longest that a tail stays silent.
+	KeepAlive = 5 * time.Second
+
+	// A tail that is current pauses between sends, for longer the more readers
+	// there are, so that together they make a bounded number of system calls.
+	pausePerReader = 50 * time.Microsecond
+	longestPause   = 25 * time.Millisecond
+)
+
+// Piece returns the records that can be read now, perhaps none, in a buffer to
+// be given to limits.PutBuffer.
+func (r *Reader) Piece(ctx context.Context) (*[]byte, error) {
+	piece := NewBuffer()
+	// An error that follows some records will come again with the next piece.
+	if n, err := r.appendPiece(ctx, piece, pieceRecords); err != nil && n == 0 {
+		limits.PutBuffer(piece)
+		return nil, err
+	}
+	return piece, nil
+}
+
+// Follow hands each further piece to send, until something fails or ctx ends.
+// An empty piece is a keep-alive. The token is checked again now and then, so
+// that removing it ends the tail.
+func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]byte) error) error {
+	// Two ticks with nothing sent between them make a keep-alive.
+	ticker := time.NewTicker(KeepAlive / 2)
+	defer ticker.Stop()
+	silent := false
+	for {
+		select {
+		case <-ctx.Done():
+			return ErrStopping
+		case <-r.readable():
+			if last, _ := r.svc.Applied(); last < r.Next {
+				continue // the tail starts further on
+			}
+		case <-ticker.C:
+			if err := r.svc.Authorize(token, api.RoleRead); err != nil {
+				return err
+			}
+			if !silent {
+				silent = true
+				continue
+			}
+		}
+
+		piece, err := r.Piece(ctx)
+		if err != nil {
+			return err
+		}
+		keepAlive := len(*piece) == 0
+		if err := send(piece); err != nil {
+			return err
+		}
+		if keepAlive {
+			// Make sure that the silence is the log's. Otherwise a validator that
+			// is cut off from the rest would hold its tails for ever.
+			if err := r.svc.Await(ctx, r.request.MinPosition); err != nil {
+				return err
+			}
+		}
+		silent = false
+		if r.Next > r.Last {
+			time.Sleep(min(longestPause, pausePerReader*time.Duration(r.budget.Readers.Used()-1)))
+		}
+	}
+}
+
+var atOnce = func() <-chan struct{} {
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}()
+
+// readable returns a channel that is closed once there may be a record to read.
+func (r *Reader) readable() <-chan struct{} {
+	if last, more := r.svc.Applied(); last < max(r.Next, 1) {
+		return more
+	}
+	return atOnce
+}

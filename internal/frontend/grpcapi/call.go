@@ -1,0 +1,113 @@
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+var errNotReading = status.Error(codes.Aborted, "the client stopped reading what it was sent")
+
+// call is one call of a Weir method.
+type call struct {
+	*Server
+	stream grpc.ServerStream
+	link   *link
+
+	sendMu sync.Mutex
+	// sends is raised before and after each send, so it is odd during one.
+	sends atomic.Uint64
+}
+
+func (s *Server) handler(method func(*call) error) grpc.StreamHandler {
+	return func(_ any, stream grpc.ServerStream) error {
+		err := method(&call{Server: s, stream: stream, link: linkOf(stream.Context())})
+		if cause, ok := errors.AsType[*api.Error](err); ok {
+			return weirpb.FromError(cause)
+		}
+		if _, ok := status.FromError(err); !ok {
+			s.Log.Error("a call failed unexpectedly", "cause", err)
+			return status.Error(codes.Internal, "the validator failed; its log has the cause")
+		}
+		return err
+	}
+}
+
+// context ends when the call does or the server stops.
+func (c *call) context() (context.Context, func()) {
+	ctx, cancel := context.WithCancel(c.stream.Context())
+	detach := context.AfterFunc(c.running, cancel)
+	return ctx, func() {
+		detach()
+		cancel()
+	}
+}
+
+func (c *call) authorization() string {
+	if values := metadata.ValueFromIncomingContext(c.stream.Context(), "authorization"); len(values) == 1 {
+		return values[0]
+	}
+	return ""
+}
+
+// receiveRead checks the token of a read, and only then takes in its request.
+func (c *call) receiveRead(request any) error {
+	if err := bearer.Authorize(c.svc, c.authorization(), api.RoleRead); err != nil {
+		return err
+	}
+	return c.stream.RecvMsg(request)
+}
+
+// send sends the one message that pieces hold, and takes their buffers. It is
+// safe for concurrent use.
+func (c *call) send(pieces ...*[]byte) error {
+	message := make(mem.BufferSlice, len(pieces))
+	for i, piece := range pieces {
+		message[i] = c.link.outgoing(piece)
+	}
+	c.sendMu.Lock()
+	defer c.sendMu.Unlock()
+	c.sends.Add(1)
+	defer c.sends.Add(1)
+	return c.stream.SendMsg(message)
+}
+
+// watch runs body, but ends the call if one send stays blocked for between half
+// of patience and all of it. A send has no deadline: only the handler's return
+// wakes it, and body then finishes by itself.
+func (c *call) watch(patience time.Duration, body func() error) error {
+	finished := make(chan error, 1)
+	go func() { finished <- body() }()
+
+	ticker := time.NewTicker(patience / 2)
+	defer ticker.Stop()
+	stopping := c.running.Done()
+	for before := uint64(0); ; {
+		select {
+		case err := <-finished:
+			return err
+		case <-stopping:
+			stopping, before = nil, 0
+			ticker.Reset(limits.Farewell)
+		case <-ticker.C:
+			now := c.sends.Load()
+			if now%2 == 1 && now == before {
+				return errNotReading
+			}
+			before = now
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package grpcapi
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
+
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+// sweepInterval is how often a link looks for a stall.
+const sweepInterval = 5 * time.Second
+
+// linkListener makes every connection a link.
+type linkListener struct {
+	net.Listener
+	transit *limits.Quota
+}
+
+func (l linkListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return newLink(c, l.transit), nil
+}
+
+// link is a connection that accounts for what gRPC's transport holds on its
+// behalf. The library bounds neither the messages that have partly arrived nor
+// the answers that a client leaves unread, in size across calls or in time. A
+// link that overdraws its quota, or stalls either way, closes itself.
+type link struct {
+	net.Conn
+
+	mu     sync.Mutex
+	lease  limits.Lease
+	closed bool
+	sweep  *time.Timer
+	meter  meter
+	// unsent counts the buffers that the transport has yet to hand back.
+	unsent int
+	// lastSent is when it last handed one back, or first had one.
+	lastSent time.Time
+}
+
+func newLink(c net.Conn, transit *limits.Quota) *link {
+	l := &link{Conn: c, lease: transit.Lease(), meter: newMeter()}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sweep = time.AfterFunc(sweepInterval, l.closeIfStalled)
+	return l
+}
+
+// linkAddr is how a call finds its link: gRPC shows it only the peer's address.
+type linkAddr struct {
+	net.Addr
+	link *link
+}
+
+func (l *link) RemoteAddr() net.Addr { return linkAddr{l.Conn.RemoteAddr(), l} }
+
+func linkOf(ctx context.Context) *link {
+	p, _ := peer.FromContext(ctx)
+	return p.Addr.(linkAddr).link
+}
+
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	l.mu.Lock()
+	before := l.meter.held
+	l.meter.observe(p[:n])
+	change := l.meter.held - before
+	l.mu.Unlock()
+	if change < 0 {
+		l.shrink(-change)
+	} else if change > 0 && !l.grow(change) {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// grow charges for n more bytes. If it cannot, the link is closed.
+func (l *link) grow(n int) bool {
+	l.mu.Lock()
+	ok := !l.closed && l.lease.Grow(n)
+	l.mu.Unlock()
+	if !ok {
+		l.Close()
+	}
+	return ok
+}
+
+func (l *link) shrink(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closed {
+		l.lease.Shrink(n)
+	}
+}
+
+// outgoing takes a pooled buffer that is about to be sent.
+func (l *link) outgoing(buffer *[]byte) mem.Buffer {
+	if len(*buffer) < cap(*buffer)/4 || mem.IsBelowBufferPoolingThreshold(cap(*buffer)) {
+		// A small message must not pin a large buffer while it waits.
+		exact := bytes.Clone(*buffer)
+		limits.PutBuffer(buffer)
+		if mem.IsBelowBufferPoolingThreshold(cap(exact)) {
+			return mem.SliceBuffer(exact)
+		}
+		buffer = new(exact)
+	}
+	l.grow(cap(*buffer)) // if this closes the link, the send reports it
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unsent++; l.unsent == 1 {
+		l.lastSent = time.Now()
+	}
+	return mem.NewBuffer(buffer, sentBuffers{l})
+}
+
+// sentBuffers is the mem.BufferPool to which the transport hands buffers back.
+type sentBuffers struct{ *link }
+
+func (sentBuffers) Get(n int) *[]byte { return new(make([]byte, n)) }
+
+func (l sentBuffers) Put(buffer *[]byte) {
+	l.shrink(cap(*buffer))
+	limits.PutBuffer(buffer)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unsent--
+	l.lastSent = time.Now()
+}
+
+// closeIfStalled gives unread answers twice the time, so that a stalled tail is
+// first told why it was ended.
+func (l *link) closeIfStalled() {
+	now := time.Now()
+	l.mu.Lock()
+	stalled := l.meter.begunBefore(now.Add(-limits.ReceiveTimeout)) || l.unsent > 0 && now.Sub(l.lastSent) > 2*limits.SendTimeout
+	if !stalled && !l.closed {
+		l.sweep.Reset(sweepInterval)
+	}
+	l.mu.Unlock()
+	if stalled {
+		l.Close()
+	}
+}
+
+func (l *link) Close() error {
+	l.mu.Lock()
+	l.closed = true
+	l.lease.Release()
+	l.sweep.Stop()
+	l.mu.Unlock()
+	return l.Conn.Close()
+}

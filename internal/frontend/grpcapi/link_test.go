@@ -1,0 +1,126 @@
+package grpcapi
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+func prefixed(size int) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(size)), make([]byte, size)...)
+}
+
+// Frames come from the HTTP/2 library, and reach the meter cut at random places.
+func TestMeterAgreesWithAModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	wire := bytes.NewBufferString(http2.ClientPreface)
+	framer, m := http2.NewFramer(wire, nil), newMeter()
+	var streams [4]struct {
+		unsent []byte // of the message in progress
+		sent   int
+	}
+	for step := range 20_000 {
+		i := random.IntN(len(streams))
+		s, id := &streams[i], uint32(2*i+1)
+		switch random.IntN(20) {
+		case 0:
+			check(t, framer.WritePing(false, [8]byte{}))
+		case 1:
+			check(t, framer.WriteRSTStream(id, http2.ErrCodeCancel))
+			s.unsent, s.sent = nil, 0
+		default:
+			var data, padding []byte
+			for n := random.IntN(60); n > 0; n-- {
+				if len(s.unsent) == 0 {
+					s.unsent = prefixed(random.IntN(50))
+				}
+				data, s.unsent = append(data, s.unsent[0]), s.unsent[1:]
+				if s.sent++; len(s.unsent) == 0 {
+					s.sent = 0
+				}
+			}
+			if random.IntN(3) == 0 {
+				padding = make([]byte, random.IntN(4))
+			}
+			end := random.IntN(30) == 0
+			check(t, framer.WriteDataPadded(id, end, data, padding))
+			if end {
+				s.unsent, s.sent = nil, 0
+			}
+		}
+
+		for wire.Len() > 0 {
+			m.observe(wire.Next(1 + random.IntN(40)))
+		}
+		want := 0
+		for _, s := range streams {
+			if s.sent > 0 {
+				want += partialBytes + s.sent
+			}
+		}
+		if m.held != want {
+			t.Fatalf("at step %d the meter holds %d, want %d", step, m.held, want)
+		}
+	}
+}
+
+// openLink returns a link that is being read, and a function that sends it data
+// on one stream.
+func openLink(t *testing.T, transit *limits.Quota) (*link, func(data []byte) error) {
+	client, server := net.Pipe()
+	l := newLink(server, transit)
+	t.Cleanup(func() { l.Close() })
+	go func() { _, _ = io.Copy(io.Discard, l) }()
+	_, err := io.WriteString(client, http2.ClientPreface)
+	check(t, err)
+	framer := http2.NewFramer(client, nil)
+	return l, func(data []byte) error { return framer.WriteData(1, false, data) }
+}
+
+func TestLinkClosesItself(t *testing.T) {
+	const limit = 1 << 20
+	for name, c := range map[string]struct {
+		act    func(l *link, send func([]byte) error) error
+		closes bool
+	}{
+		"not after whole messages": {func(_ *link, send func([]byte) error) error { return send(prefixed(limit / 2)) }, false},
+		"not after answers that left": {func(l *link, _ func([]byte) error) error {
+			l.outgoing(new(make([]byte, limit/2))).Free()
+			return nil
+		}, false},
+		"when a message never ends": {func(_ *link, send func([]byte) error) error { return send(prefixed(100)[:50]) }, true},
+		"when an answer never leaves": {func(l *link, _ func([]byte) error) error {
+			l.outgoing(new(make([]byte, limit/2)))
+			return nil
+		}, true},
+		"when the quota is spent": {func(_ *link, send func([]byte) error) error {
+			if send(prefixed(2*limit)) == nil {
+				return errors.New("a message larger than the quota got through")
+			}
+			return nil
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				budget := limits.New(config.Limits{BufferedBytes: limit})
+				l, send := openLink(t, &budget.Transit)
+				check(t, c.act(l, send))
+				time.Sleep(3 * limits.ReceiveTimeout)
+				if err := send(prefixed(1)); (err != nil) != c.closes || budget.Transit.Used() != 0 {
+					t.Errorf("the next send got %v, with %d bytes charged", err, budget.Transit.Used())
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package grpcapi
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+func (c *call) info() error {
+	if err := c.stream.RecvMsg(new(weirpb.InfoRequest)); err != nil {
+		return err
+	}
+	return c.stream.SendMsg(weirpb.FromInfo(c.svc.Info()))
+}
+
+func (c *call) lookup() error {
+	var request weirpb.LookupRequest
+	if err := c.receiveRead(&request); err != nil {
+		return err
+	}
+	if !api.ValidName(request.GetGateway()) {
+		return &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
+	}
+	id, cause := weirpb.ParseID("id", request.GetId())
+	if cause != nil {
+		return cause
+	}
+	ctx, cancel := c.context()
+	defer cancel()
+	record, err := c.svc.Lookup(ctx, request.GetGateway(), id, request.GetMinPosition())
+	// Neither a record nor "not found" has a field for the epoch.
+	c.stream.SetTrailer(metadata.Pairs(api.HeaderEpoch, strconv.FormatUint(c.svc.Info().Epoch, 10)))
+	if err != nil {
+		return err
+	}
+	return c.stream.SendMsg(weirpb.FromRecord(&record))
+}
+
+// read lets a failure after the first record only shorten the page. It meets
+// the next read.
+func (c *call) read() error {
+	var request weirpb.ReadRequest
+	if err := c.receiveRead(&request); err != nil {
+		return err
+	}
+	if request.GetLimit() > api.MaxPageRecords {
+		return &api.Error{Reason: api.Malformed, Field: "limit", Message: fmt.Sprintf("must be at most %d", api.MaxPageRecords)}
+	}
+	ctx, cancel := c.context()
+	defer cancel()
+	reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition())
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+
+	reader.StartPage(int(request.GetLimit()))
+	var pieces []*[]byte
+	for more := true; more; {
+		piece := feed.NewBuffer()
+		more, err = reader.AppendPage(ctx, piece)
+		if err != nil && len(pieces) == 0 && len(*piece) == 0 {
+			limits.PutBuffer(piece)
+			return err
+		}
+		if !more {
+			c.endPage(piece, reader)
+		}
+		pieces = append(pieces, piece)
+	}
+	return c.send(pieces...)
+}
+
+func (c *call) tail() error {
+	var request weirpb.TailRequest
+	if err := c.receiveRead(&request); err != nil {
+		return err
+	}
+	return c.watch(limits.SendTimeout, func() error {
+		ctx, cancel := c.context()
+		defer cancel()
+		reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition())
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+
+		send := func(piece *[]byte) error {
+			c.endPage(piece, reader)
+			return c.send(piece)
+		}
+		first, err := reader.Piece(ctx)
+		if err != nil {
+			return err
+		}
+		if err := send(first); err != nil {
+			return err
+		}
+		return reader.Follow(ctx, bearer.Token(c.authorization()), send)
+	})
+}
+
+func (c *call) open(ctx context.Context, from, minPosition uint64) (*feed.Reader, error) {
+	return feed.Open(ctx, c.svc, c.Budget, feed.Request{From: from, MinPosition: minPosition, Encode: appendRecord})
+}
+
+func (c *call) endPage(piece *[]byte, reader *feed.Reader) {
+	*piece = appendPageEnd(*piece, reader.Next, reader.Last, c.svc.Info().Epoch)
+}

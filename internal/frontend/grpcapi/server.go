@@ -1,0 +1,146 @@
+// Package grpcapi serves Weir's gRPC API, with health and reflection. Writes,
+// results and records go between the wire and the service without passing
+// through generated messages, which would cost five allocations for each.
+package grpcapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/service"
+)
+
+const (
+	callsPerConnection = 1024
+	// streamWindow lets one stream carry 40,000 ordinary writes a second over a
+	// round trip of 80 ms. It is fixed, since it is also memory.
+	streamWindow     = 1 << 20
+	connectionWindow = 16 << 20
+	maxHeaderBytes   = 8 << 10
+	handshakeTimeout = 10 * time.Second
+	// maxReflections is small because those calls are the library's, and so
+	// outside the budget.
+	maxReflections = 16
+)
+
+// Options is what a Server needs beside its service.
+type Options struct {
+	Budget  *limits.Budget
+	Metrics *metrics.Metrics
+	// TLS is nil for plain text.
+	TLS *tls.Config
+	Log *slog.Logger
+}
+
+// Server is the gRPC front end.
+type Server struct {
+	svc service.Service
+	Options
+	grpc        *grpc.Server
+	reflections *semaphore.Weighted
+
+	// running ends at Shutdown, and with it every stream.
+	running context.Context
+	stop    context.CancelFunc
+}
+
+// New returns a Server for svc.
+func New(svc service.Service, o Options) *Server {
+	s := &Server{svc: svc, Options: o, reflections: semaphore.NewWeighted(maxReflections)}
+	s.running, s.stop = context.WithCancel(context.Background())
+	s.grpc = grpc.NewServer(
+		grpc.ForceServerCodecV2(newCodec()),
+		grpc.InTapHandle(s.admit),
+		grpc.StreamInterceptor(s.limitReflection),
+		grpc.MaxRecvMsgSize(api.MaxRequestBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxConcurrentStreams(callsPerConnection),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connectionWindow),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: limits.IdleTimeout, Time: time.Minute}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	)
+
+	// The generated description would decode into generated messages. On the wire
+	// a unary method is a stream of one message each way. Write claims to take
+	// more, or gRPC would hold its request, uncharged, until the client says that
+	// it has finished.
+	s.grpc.RegisterService(&grpc.ServiceDesc{
+		ServiceName: weirpb.Weir_ServiceDesc.ServiceName,
+		Metadata:    weirpb.Weir_ServiceDesc.Metadata,
+		Streams: []grpc.StreamDesc{
+			{StreamName: "Info", Handler: s.handler((*call).info)},
+			{StreamName: "Write", Handler: s.handler((*call).write), ClientStreams: true},
+			{StreamName: "WriteStream", Handler: s.handler((*call).writeStream), ClientStreams: true, ServerStreams: true},
+			{StreamName: "Read", Handler: s.handler((*call).read)},
+			{StreamName: "Lookup", Handler: s.handler((*call).lookup)},
+			{StreamName: "Tail", Handler: s.handler((*call).tail), ServerStreams: true},
+		},
+	}, nil)
+	grpc_health_v1.RegisterHealthServer(s.grpc, health{server: s})
+	reflection.Register(s.grpc)
+	return s
+}
+
+// Serve answers the connections of l, which must not be a TLS listener. It
+// returns nil once Shutdown has been called.
+func (s *Server) Serve(l net.Listener) error {
+	// TLS goes beneath the links rather than into gRPC, as they read its frames.
+	if s.TLS != nil {
+		config := s.TLS.Clone()
+		config.NextProtos = []string{"h2"}
+		l = tls.NewListener(l, config)
+	}
+	err := s.grpc.Serve(linkListener{s.Budget.Listen(l, 0), &s.Budget.Transit})
+	if errors.Is(err, grpc.ErrServerStopped) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown stops listening, ends every stream once its accepted writes are
+// answered, and waits for that or for ctx to end.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stop()
+	defer context.AfterFunc(ctx, s.grpc.Stop)()
+	s.grpc.GracefulStop()
+	return ctx.Err()
+}
+
+// admit counts a call before any memory is spent on it.
+func (s *Server) admit(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	if !s.Budget.Calls.Take(1) {
+		return nil, weirpb.FromError(limits.ErrCalls)
+	}
+	context.AfterFunc(ctx, func() { s.Budget.Calls.Give(1) })
+	return ctx, nil
+}
+
+func (s *Server) limitReflection(impl any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if strings.HasPrefix(info.FullMethod, "/grpc.reflection.") {
+		if !s.reflections.TryAcquire(1) {
+			return status.Errorf(codes.ResourceExhausted, "%d reflection calls are in progress", maxReflections)
+		}
+		defer s.reflections.Release(1)
+	}
+	return handle(impl, stream)
+}

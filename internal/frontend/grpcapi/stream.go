@@ -1,0 +1,207 @@
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/submit"
+)
+
+const (
+	// maxUnanswered bounds the writes that a stream has taken and not answered.
+	maxUnanswered = 32_768
+	// maxWait is how long a request may wait for a core before it is refused.
+	maxWait = 100 * time.Millisecond
+	// answerPatience is how long a client may leave its answers unread.
+	answerPatience = 4 * time.Second
+	// writesPerWorker is how many writes must be waiting to start another worker.
+	writesPerWorker = 32
+)
+
+var (
+	errUnanswered = &api.Error{Reason: api.OverCapacity, RetryAfterMS: 100, Message: "this stream has too many unanswered writes"}
+	errBusy       = &api.Error{Reason: api.OverCapacity, RetryAfterMS: 100, Message: "this validator cannot check signatures as fast as they come"}
+)
+
+// writeStream is one WriteStream call. A request passes through three stages:
+//
+//	receive ─ waiting ─▶ work (on up to every core) ─ ready ─▶ answerAll
+//
+// Receive refuses by itself whatever does not fit, so it stops reading only
+// when the client has stopped reading, and such a client is soon cut off.
+type writeStream struct {
+	*call
+	// wake tells answerAll that there is something to send, or that it may end.
+	wake chan struct{}
+
+	mu    sync.Mutex
+	lease limits.Lease
+	// waiting and ready hold at most maxUnanswered jobs between them.
+	waiting       jobQueue
+	ready         jobQueue
+	waitingWrites int
+	workers       int
+	unanswered    int
+	// closed means that no more requests are taken; cause is why, if not EOF.
+	closed bool
+	cause  error
+}
+
+func (c *call) writeStream() error {
+	w := &writeStream{call: c, wake: make(chan struct{}, 1), lease: c.Budget.Bytes.Lease()}
+	defer context.AfterFunc(c.running, func() { w.close(feed.ErrStopping) })()
+	go w.receive()
+	return c.watch(answerPatience, w.answerAll)
+}
+
+func (w *writeStream) close(cause error) {
+	w.mu.Lock()
+	if !w.closed {
+		w.closed, w.cause = true, cause
+	}
+	w.mu.Unlock()
+	w.signal()
+}
+
+func (w *writeStream) signal() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (w *writeStream) receive() {
+	var raw rawMessage
+	for {
+		r, err := w.receiveWrites(&raw)
+		if err == nil {
+			if cause := w.take(r); cause != nil {
+				limits.PutBuffer(r.message)
+				err = w.refuseNow(r, cause)
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			w.close(nil)
+			return
+		}
+		if err != nil {
+			w.close(err)
+			return
+		}
+	}
+}
+
+// refuseNow may block, and meanwhile the client can fill the stream's window.
+func (w *writeStream) refuseNow(r request, cause *api.Error) error {
+	if w.link.grow(streamWindow) {
+		defer w.link.shrink(streamWindow)
+	}
+	return w.refuse(r, cause)
+}
+
+// take queues r for a worker, or says why it cannot.
+func (w *writeStream) take(r request) *api.Error {
+	now := time.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.closed:
+		return feed.ErrStopping
+	case w.unanswered+r.weight() > maxUnanswered:
+		return errUnanswered
+	case !w.lease.Grow(cap(*r.message) + submit.Footprint(r.writes)):
+		return limits.ErrBytes
+	}
+	w.unanswered += r.weight()
+	w.waitingWrites += r.weight()
+	w.waiting.push(newJob(w, r, now))
+	if w.workers == 0 || w.waitingWrites >= writesPerWorker && w.workers < runtime.GOMAXPROCS(0) {
+		w.workers++
+		go w.work()
+	}
+	return nil
+}
+
+// weight counts an empty request too, so that those are bounded as well.
+func (r request) weight() int { return max(1, r.writes) }
+
+// work submits waiting requests, which checks their signatures, until none is left.
+func (w *writeStream) work() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for first := true; w.waiting.head != nil; first = false {
+		j := w.waiting.pop()
+		w.waitingWrites -= j.weight()
+		w.mu.Unlock()
+
+		// A worker's first job never queued behind its others, so a stream makes
+		// progress however starved the process is.
+		if !first && time.Since(j.arrived) > maxWait {
+			j.refusal = errBusy
+			j.finishFunc()
+		} else {
+			j.batch = parseRequest(*j.message, j.writes)
+			j.batch.Submit(w.svc, &w.Metrics.Acks, j.finishFunc)
+		}
+		size := cap(*j.message)
+		limits.PutBuffer(j.message)
+
+		w.mu.Lock()
+		w.lease.Shrink(size)
+		w.advance(j)
+	}
+	w.workers--
+}
+
+// advance is called twice for a job, in either order: when its worker has let go
+// of it, and when its results are in. The caller holds w.mu.
+func (w *writeStream) advance(j *job) {
+	if j.halfDone = !j.halfDone; !j.halfDone {
+		w.ready.push(j)
+		w.signal()
+	}
+}
+
+// answerAll returns once the stream is closed and every request is answered. It
+// goes on after a send fails, since it is also what frees their memory.
+func (w *writeStream) answerAll() error {
+	for {
+		<-w.wake
+		w.mu.Lock()
+		ready := w.ready
+		w.ready = jobQueue{}
+		w.mu.Unlock()
+
+		answered, freed := 0, 0
+		for j := ready.pop(); j != nil; j = ready.pop() {
+			var err error
+			if j.refusal != nil {
+				err = w.refuse(j.request, j.refusal)
+			} else {
+				err = w.answer(j.tag, j.batch)
+			}
+			if err != nil {
+				w.close(err)
+			}
+			answered += j.weight()
+			freed += submit.Footprint(j.writes)
+			j.release()
+		}
+
+		w.mu.Lock()
+		w.unanswered -= answered
+		w.lease.Shrink(freed)
+		finished, cause := w.closed && w.unanswered == 0, w.cause
+		w.mu.Unlock()
+		if finished {
+			return cause
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package grpcapi
+
+import (
+	"math"
+	"strings"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/submit"
+)
+
+// The field numbers of weir.proto. Tests hold this file to the generated code.
+const (
+	requestTag, requestWrites = 1, 2
+
+	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion = 1, 2, 3, 4, 5
+
+	responseTag, responseResults, responseEpoch = 1, 2, 3
+
+	resultOutcome, resultPosition, resultDuplicate, resultReason = 1, 2, 3, 4
+	resultRetryAfter, resultPace, resultField, resultMessage     = 5, 6, 7, 8
+
+	recordPosition, recordGateway, recordID          = 1, 2, 3
+	recordKeyVersion, recordPayload, recordSignature = 4, 5, 6
+
+	pageRecords, pageNext, pageLast, pageEpoch = 1, 2, 3, 4
+)
+
+var errNotProtobuf = api.Errorf(api.Malformed, "the message is not valid protobuf")
+
+// fields steps through an encoded message.
+type fields struct {
+	rest   []byte
+	broken bool
+
+	// The current field. At most one of bytes and varint is its value.
+	number protowire.Number
+	kind   protowire.Type
+	bytes  []byte
+	varint uint64
+}
+
+func (f *fields) next() bool {
+	if len(f.rest) == 0 {
+		return false
+	}
+	var n int
+	if f.number, f.kind, n = protowire.ConsumeTag(f.rest); n >= 0 {
+		switch f.rest = f.rest[n:]; f.kind {
+		case protowire.BytesType:
+			f.bytes, n = protowire.ConsumeBytes(f.rest)
+		case protowire.VarintType:
+			f.varint, n = protowire.ConsumeVarint(f.rest)
+		default:
+			n = protowire.ConsumeFieldValue(f.number, f.kind, f.rest)
+		}
+	}
+	if f.broken = n < 0; !f.broken {
+		f.rest = f.rest[n:]
+	}
+	return !f.broken
+}
+
+// A field of the wrong type is passed over like an unknown one, as in protobuf.
+func (f *fields) isBytes(n protowire.Number) bool {
+	return f.number == n && f.kind == protowire.BytesType
+}
+
+func (f *fields) isVarint(n protowire.Number) bool {
+	return f.number == n && f.kind == protowire.VarintType
+}
+
+// surveyRequest finds a WriteRequest's tag and counts its writes, which is all
+// that a refusal needs.
+func surveyRequest(message []byte) (tag uint64, writes int, err error) {
+	f := fields{rest: message}
+	for f.next() {
+		switch {
+		case f.isVarint(requestTag):
+			tag = f.varint
+		case f.isBytes(requestWrites):
+			if writes++; writes > api.MaxRequestWrites {
+				return 0, 0, submit.ErrTooMany
+			}
+		}
+	}
+	if f.broken {
+		return 0, 0, errNotProtobuf
+	}
+	return tag, writes, nil
+}
+
+// parseRequest parses a message that surveyRequest has passed. The writes point
+// into it.
+func parseRequest(message []byte, writes int) *submit.Batch {
+	batch := submit.New(writes)
+	for f := (fields{rest: message}); f.next(); {
+		if f.isBytes(requestWrites) {
+			if cause := parseWrite(f.bytes, batch.Add()); cause != nil {
+				batch.Reject(cause)
+			}
+		}
+	}
+	return batch
+}
+
+func parseWrite(message []byte, w *api.Write) (cause *api.Error) {
+	var id []byte
+	f := fields{rest: message}
+	for f.next() {
+		switch {
+		case f.isBytes(writeGateway):
+			w.Gateway = unsafe.String(unsafe.SliceData(f.bytes), len(f.bytes))
+		case f.isBytes(writeID):
+			id = f.bytes
+		case f.isBytes(writePayload):
+			w.Payload = f.bytes
+		case f.isBytes(writeSignature):
+			w.Signature = f.bytes
+		case f.isVarint(writeKeyVersion):
+			w.KeyVersion = uint32(f.varint)
+		}
+	}
+	if f.broken {
+		return errNotProtobuf
+	}
+	w.ID, cause = weirpb.ParseID("id", id)
+	return cause
+}
+
+// resultBytes is a guess at the length of one encoded result.
+const resultBytes = 32
+
+// encodeResponse returns a WriteResponse in a pooled buffer.
+func encodeResponse(tag, epoch uint64, results []api.Result) *[]byte {
+	buffer := startResponse(tag, epoch, len(results))
+	for i := range results {
+		*buffer = appendResult(*buffer, &results[i])
+	}
+	return buffer
+}
+
+// encodeRefusal returns a WriteResponse that turns away every write. Only the
+// first result has the message, to keep the answer small.
+func encodeRefusal(tag, epoch uint64, writes int, cause *api.Error) *[]byte {
+	buffer, result := startResponse(tag, epoch, writes), submit.Failure(cause)
+	for range writes {
+		*buffer = appendResult(*buffer, &result)
+		result.Message = ""
+	}
+	return buffer
+}
+
+func startResponse(tag, epoch uint64, results int) *[]byte {
+	buffer := limits.GetBuffer(resultBytes * results)
+	*buffer = appendVarint(appendVarint(*buffer, responseTag, tag), responseEpoch, epoch)
+	return buffer
+}
+
+func appendResult(dst []byte, r *api.Result) []byte {
+	var scratch [128]byte
+	b := appendVarint(scratch[:0], resultOutcome, uint64(weirpb.FromOutcome(r.Outcome)))
+	b = appendVarint(b, resultPosition, r.Position)
+	b = appendVarint(b, resultDuplicate, protowire.EncodeBool(r.Duplicate))
+	b = appendBytes(b, resultReason, r.Reason)
+	b = appendVarint(b, resultRetryAfter, uint64(r.RetryAfterMS))
+	if r.Pace != 0 {
+		b = protowire.AppendFixed64(protowire.AppendTag(b, resultPace, protowire.Fixed64Type), math.Float64bits(r.Pace))
+	}
+	// One string that is not UTF-8 would make a client discard the whole answer.
+	b = appendBytes(b, resultField, strings.ToValidUTF8(r.Field, "?"))
+	b = appendBytes(b, resultMessage, strings.ToValidUTF8(r.Message, "?"))
+	return protowire.AppendBytes(protowire.AppendTag(dst, responseResults, protowire.BytesType), b)
+}
+
+// appendRecord appends a record to a Page.
+func appendRecord(dst []byte, r *api.Record) []byte {
+	size := sizeVarint(r.Position) + sizeBytes(len(r.Gateway)) + sizeBytes(len(r.ID)) +
+		sizeVarint(uint64(r.KeyVersion)) + sizeBytes(len(r.Payload)) + sizeBytes(len(r.Signature))
+	dst = protowire.AppendVarint(protowire.AppendTag(dst, pageRecords, protowire.BytesType), uint64(size))
+	dst = appendVarint(dst, recordPosition, r.Position)
+	dst = appendBytes(dst, recordGateway, r.Gateway)
+	dst = appendBytes(dst, recordID, r.ID[:])
+	dst = appendVarint(dst, recordKeyVersion, uint64(r.KeyVersion))
+	dst = appendBytes(dst, recordPayload, r.Payload)
+	return appendBytes(dst, recordSignature, r.Signature)
+}
+
+func appendPageEnd(dst []byte, next, last, epoch uint64) []byte {
+	return appendVarint(appendVarint(appendVarint(dst, pageNext, next), pageLast, last), pageEpoch, epoch)
+}
+
+// The functions below leave out a zero value, and take every tag to be one byte.
+
+func appendVarint(dst []byte, field protowire.Number, v uint64) []byte {
+	if v == 0 {
+		return dst
+	}
+	return protowire.AppendVarint(append(dst, byte(protowire.EncodeTag(field, protowire.VarintType))), v)
+}
+
+func appendBytes[T ~string | []byte](dst []byte, field protowire.Number, v T) []byte {
+	if len(v) == 0 {
+		return dst
+	}
+	dst = append(dst, byte(protowire.EncodeTag(field, protowire.BytesType)))
+	return append(protowire.AppendVarint(dst, uint64(len(v))), v...)
+}
+
+func sizeVarint(v uint64) int {
+	if v == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeVarint(v)
+}
+
+func sizeBytes(n int) int {
+	if n == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeBytes(n)
+}

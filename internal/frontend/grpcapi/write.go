@@ -1,0 +1,57 @@
+package grpcapi
+
+import (
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/submit"
+)
+
+// request is a WriteRequest that has been received and surveyed.
+type request struct {
+	// message is a pooled buffer, until the service is finished with the writes.
+	message *[]byte
+	tag     uint64
+	writes  int
+}
+
+func (c *call) receiveWrites(raw *rawMessage) (request, error) {
+	if err := c.stream.RecvMsg(raw); err != nil {
+		return request{}, err
+	}
+	tag, writes, err := surveyRequest(*raw.bytes)
+	if err != nil {
+		limits.PutBuffer(raw.bytes)
+		return request{}, err
+	}
+	return request{raw.bytes, tag, writes}, nil
+}
+
+func (c *call) refuse(r request, cause *api.Error) error {
+	return c.send(encodeRefusal(r.tag, c.svc.Info().Epoch, r.writes, cause))
+}
+
+func (c *call) answer(tag uint64, batch *submit.Batch) error {
+	response := encodeResponse(tag, c.svc.Info().Epoch, batch.Results)
+	batch.Release()
+	return c.send(response)
+}
+
+func (c *call) write() error {
+	r, err := c.receiveWrites(new(rawMessage))
+	if err != nil {
+		return err
+	}
+	lease, size := c.Budget.Bytes.Lease(), cap(*r.message)
+	defer lease.Release()
+	if !lease.Grow(size + submit.Footprint(r.writes)) {
+		limits.PutBuffer(r.message)
+		return c.refuse(r, limits.ErrBytes)
+	}
+
+	batch, answered := parseRequest(*r.message, r.writes), make(chan struct{})
+	batch.Submit(c.svc, &c.Metrics.Acks, func() { close(answered) })
+	limits.PutBuffer(r.message)
+	lease.Shrink(size)
+	<-answered
+	return c.answer(r.tag, batch)
+}

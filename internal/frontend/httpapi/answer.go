@@ -1,0 +1,116 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+
+	"github.com/segmentio/encoding/json"
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/submit"
+)
+
+const (
+	typeJSON   = "application/json"
+	typeNDJSON = "application/x-ndjson"
+	typeBytes  = "application/octet-stream"
+
+	// copiedBytes is the largest answer to copy into fasthttp's buffer, which a
+	// connection keeps, at its greatest size, for as long as it is open.
+	copiedBytes = 4 << 10
+
+	// reasonInternal is the reason of an error that breaks the service's contract.
+	reasonInternal api.Reason = "internal"
+)
+
+// fail answers with an error: as an api.Result on a write route.
+func (s *Server) fail(ctx *fasthttp.RequestCtx, writes bool, err error) {
+	if length := ctx.Request.Header.ContentLength(); length > prefetchBytes || length == chunked {
+		// The rest of the body may be unread, and is not worth waiting for.
+		ctx.SetConnectionClose()
+		conn(ctx).Linger()
+	}
+	cause := s.apiError(err)
+	if writes {
+		result := submit.Failure(cause)
+		answerResult(ctx, &result)
+		return
+	}
+	status := cause.Reason.HTTPStatus()
+	setStatus(ctx, status, cause.RetryAfterMS)
+	if status == http.StatusUnauthorized {
+		ctx.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
+	}
+	ctx.SetContentType(typeJSON)
+	ctx.SetBody(append(appendError(nil, cause), '\n'))
+}
+
+func (s *Server) apiError(err error) *api.Error {
+	if cause, ok := errors.AsType[*api.Error](err); ok {
+		return cause
+	}
+	s.Log.Error("a request failed unexpectedly", "cause", err)
+	return api.Errorf(reasonInternal, "the validator failed; its log has the cause")
+}
+
+// setStatus adds Retry-After to the statuses that invite a retry.
+func setStatus(ctx *fasthttp.RequestCtx, status int, retryAfterMS int64) {
+	ctx.SetStatusCode(status)
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		setNumber(ctx, fasthttp.HeaderRetryAfter, uint64(max(1, (retryAfterMS+999)/1000)))
+	}
+}
+
+func answerResult(ctx *fasthttp.RequestCtx, result *api.Result) {
+	setStatus(ctx, result.HTTPStatus(), result.RetryAfterMS)
+	ctx.SetContentType(typeJSON)
+	ctx.Response.SwapBody(append(appendResult(ctx.Response.SwapBody(nil)[:0], result), '\n'))
+}
+
+// answerJSON is for the routes that are not hot.
+func answerJSON(ctx *fasthttp.RequestCtx, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	ctx.SetContentType(typeJSON)
+	ctx.Response.SetBodyRaw(append(body, '\n'))
+	return nil
+}
+
+// answerBuffer answers with a pooled buffer. It recycles that, and calls sent,
+// once the client has the answer or has gone.
+func answerBuffer(ctx *fasthttp.RequestCtx, body *[]byte, sent func()) {
+	ctx.SetContentType(typeJSON)
+	if len(*body) <= copiedBytes {
+		ctx.SetBody(*body)
+		limits.PutBuffer(body)
+		sent()
+		return
+	}
+	ctx.SetBodyStream(&pooledBody{bytes.NewReader(*body), body, sent}, len(*body))
+}
+
+type pooledBody struct {
+	*bytes.Reader
+	buffer *[]byte
+	sent   func()
+}
+
+func (b *pooledBody) Close() error {
+	limits.PutBuffer(b.buffer)
+	b.sent()
+	return nil
+}
+
+// clip shortens a client's text for an error message.
+func clip(text []byte) string {
+	if len(text) > api.MaxNameBytes {
+		return string(text[:api.MaxNameBytes]) + "..."
+	}
+	return string(text)
+}

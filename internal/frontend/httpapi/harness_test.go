@@ -1,0 +1,176 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/fstest"
+
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/service/servicetest"
+)
+
+const (
+	readToken  = servicetest.ReadToken
+	adminToken = servicetest.AdminToken
+)
+
+// door is a Server on a real socket, over a fake service. Every answer that
+// passes through its methods is checked against the OpenAPI file, and when the
+// test ends the whole budget must have been given back.
+type door struct {
+	t testing.TB
+	*Server
+	fake   *servicetest.Fake
+	addr   string
+	url    string
+	client *http.Client
+	log    lockedBuffer
+}
+
+type lockedBuffer struct {
+	sync.Mutex
+	bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.Lock()
+	defer b.Unlock()
+	return b.Buffer.Write(p)
+}
+
+func open(t testing.TB, l config.Limits) *door { return openWith(t, l, nil) }
+
+// openWith serves TLS, unless secure is nil. Its one certificate must be its own authority.
+func openWith(t testing.TB, l config.Limits, secure *tls.Config) *door {
+	d := &door{t: t, fake: servicetest.New()}
+	budget := limits.New(config.Limits{
+		Connections: cmp.Or(l.Connections, 1000), BufferedBytes: cmp.Or(l.BufferedBytes, 64<<20), Readers: cmp.Or(l.Readers, 1000),
+	})
+	d.Server = New(d.fake, Options{
+		Budget: budget, Metrics: metrics.New(d.fake),
+		Page: fstest.MapFS{"index.html": {Data: []byte("<p>page")}, "app.js": {Data: []byte("export {}")}},
+		Log:  slog.New(slog.NewTextHandler(&d.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	d.addr = listener.Addr().String()
+	d.url = "http://" + d.addr
+	roots := x509.NewCertPool()
+	if secure != nil {
+		listener, d.url = tls.NewListener(listener, secure), "https://"+d.addr
+		roots.AddCert(secure.Certificates[0].Leaf)
+	}
+	d.client = &http.Client{
+		Transport:     &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	served := make(chan error)
+	go func() { served <- d.Serve(listener) }()
+	t.Cleanup(func() {
+		d.client.CloseIdleConnections()
+		check(t, d.Shutdown(context.Background()))
+		check(t, <-served)
+		servicetest.CheckReturned(t, budget)
+	})
+	return d
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func marshal(t testing.TB, value any) string {
+	t.Helper()
+	text, err := json.Marshal(value)
+	check(t, err)
+	return string(text)
+}
+
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+func decode[T any](t testing.TB, body []byte) (value T) {
+	t.Helper()
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&value); err != nil {
+		t.Fatalf("%v in %.200q", err, body)
+	}
+	return value
+}
+
+// begin sends a request, and leaves its answer unread.
+func (d *door) begin(method, path, token string, body io.Reader) *http.Response {
+	d.t.Helper()
+	request, err := http.NewRequest(method, d.url+path, body)
+	check(d.t, err)
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded") // as curl -d does
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := d.client.Do(request)
+	check(d.t, err)
+	return response
+}
+
+func (d *door) do(method, path, token string, body io.Reader) answer {
+	d.t.Helper()
+	response := d.begin(method, path, token, body)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	check(d.t, err)
+	a := answer{response.StatusCode, response.Header, text}
+	checkAgainstSpec(d.t, response.Request, a)
+	return a
+}
+
+func (d *door) get(path, token string) answer {
+	d.t.Helper()
+	return d.do(http.MethodGet, path, token, nil)
+}
+
+func (d *door) post(path, token, body string) answer {
+	d.t.Helper()
+	return d.do(http.MethodPost, path, token, strings.NewReader(body))
+}
+
+// dial sends raw text on a connection of its own.
+func (d *door) dial(text string) net.Conn {
+	d.t.Helper()
+	c, err := net.Dial("tcp", d.addr)
+	check(d.t, err)
+	d.t.Cleanup(func() { c.Close() })
+	_, err = io.WriteString(c, text)
+	check(d.t, err)
+	return c
+}
+
+func readAnswer(t testing.TB, c net.Conn) answer {
+	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(c), nil)
+	check(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	check(t, err)
+	return answer{response.StatusCode, response.Header, body}
+}

@@ -1,0 +1,182 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
+	q := newQuery(ctx, "gateway", "id", "min_position")
+	gateway, minPosition := q.name("gateway"), q.position("min_position")
+	id, problem := parseID(q.text("id"))
+	if problem != "" {
+		q.fail("id", problem)
+	}
+	if q.err != nil {
+		return q.err
+	}
+	record, err := s.svc.Lookup(s.running, gateway, id, minPosition)
+	if err != nil {
+		return err
+	}
+	ctx.SetContentType(typeJSON)
+	ctx.Response.SetBodyRaw(append(appendRecord(make([]byte, 0, 512), &record), '\n'))
+	return nil
+}
+
+// records reads its first piece before it answers, so that a failure gets its
+// status. One that comes later only shortens the page, and meets the next read.
+func (s *Server) records(ctx *fasthttp.RequestCtx) error {
+	q := newQuery(ctx, "from", "limit", "min_position")
+	request := feed.Request{From: q.position("from"), MinPosition: q.position("min_position")}
+	limit := q.number("limit", api.MaxPageRecords)
+	if q.err != nil {
+		return q.err
+	}
+	empty := true
+	request.Encode = func(piece []byte, r *api.Record) []byte {
+		if !empty {
+			piece = append(piece, ',')
+		}
+		empty = false
+		return appendRecord(piece, r)
+	}
+	reader, err := feed.Open(s.running, s.svc, s.Budget, request)
+	if err != nil {
+		return err
+	}
+	reader.StartPage(int(limit))
+	piece := feed.NewBuffer()
+	*piece = append(*piece, `{"records":[`...)
+	more, err := reader.AppendPage(s.running, piece)
+	if err != nil && empty {
+		limits.PutBuffer(piece)
+		reader.Close()
+		return err
+	}
+	if !more {
+		*piece = appendPageEnd(*piece, reader)
+		answerBuffer(ctx, piece, reader.Close)
+		return nil
+	}
+
+	s.answerStream(ctx, typeJSON, reader, func(w io.Writer) error {
+		defer limits.PutBuffer(piece)
+		for more {
+			if _, err := w.Write(*piece); err != nil {
+				return err
+			}
+			*piece = (*piece)[:0]
+			more, _ = reader.AppendPage(s.running, piece)
+		}
+		_, err := w.Write(appendPageEnd(*piece, reader))
+		return err
+	})
+	return nil
+}
+
+func appendPageEnd(dst []byte, reader *feed.Reader) []byte {
+	dst = strconv.AppendUint(append(dst, `],"next":`...), reader.Next, 10)
+	dst = strconv.AppendUint(append(dst, `,"last":`...), reader.Last, 10)
+	return append(dst, "}\n"...)
+}
+
+func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
+	q := newQuery(ctx, "from", "min_position")
+	request := feed.Request{
+		From: q.position("from"), MinPosition: q.position("min_position"),
+		Encode: func(piece []byte, r *api.Record) []byte { return append(appendRecord(piece, r), '\n') },
+	}
+	if q.err != nil {
+		return q.err
+	}
+	reader, err := feed.Open(s.running, s.svc, s.Budget, request)
+	if err != nil {
+		return err
+	}
+	first, err := reader.Piece(s.running)
+	if err != nil {
+		reader.Close()
+		return err
+	}
+
+	token := bearer.Token(authorization(ctx))
+	ctx.Response.Header.Set("X-Accel-Buffering", "no") // or nginx would hold records back
+	s.answerStream(ctx, typeNDJSON, reader, func(w io.Writer) error {
+		send := func(piece *[]byte) error {
+			defer limits.PutBuffer(piece)
+			if len(*piece) == 0 {
+				*piece = append(*piece, '\n')
+			}
+			_, err := w.Write(*piece)
+			return err
+		}
+		if err := send(first); err != nil {
+			return err
+		}
+		err := reader.Follow(s.running, token, send)
+		if cause, ok := errors.AsType[*api.Error](err); ok {
+			_, err = w.Write(append(appendError([]byte(`{"error":`), cause), "}\n"...))
+		}
+		return err
+	})
+	return nil
+}
+
+// answerStream answers with what produce writes, a chunk for each call, and
+// then closes reader.
+func (s *Server) answerStream(ctx *fasthttp.RequestCtx, contentType string, reader *feed.Reader, produce func(io.Writer) error) {
+	ctx.SetContentType(contentType)
+	ctx.SetBodyStream(&stream{running: s.running, conn: conn(ctx), reader: reader, produce: produce}, chunked)
+}
+
+// stream is a body that fasthttp has write itself, on the connection's own
+// goroutine. SetBodyStreamWriter would add a goroutine, a pipe and two copies.
+type stream struct {
+	running context.Context
+	conn    *limits.Conn
+	reader  *feed.Reader
+	produce func(io.Writer) error
+	chunks  io.Writer
+}
+
+var _ fasthttp.BodyWriterTo = (*stream)(nil)
+
+func (*stream) SupportsBodyWriteTo() bool { return true }
+
+// Read is here because SetBodyStream takes an io.Reader.
+func (*stream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+// WriteTo returns no count, which fasthttp does not use for a chunked body.
+func (s *stream) WriteTo(chunks io.Writer) (int64, error) {
+	s.chunks = chunks
+	defer context.AfterFunc(s.running, func() { _ = s.conn.SetWriteDeadline(time.Now().Add(limits.Farewell)) })()
+	return 0, s.produce(s)
+}
+
+// Write gives each chunk its own deadline: a stream may last, but not stall.
+func (s *stream) Write(chunk []byte) (int, error) {
+	patience := limits.SendTimeout
+	if s.running.Err() != nil {
+		patience = limits.Farewell
+	}
+	if err := s.conn.SetWriteDeadline(time.Now().Add(patience)); err != nil {
+		return 0, err
+	}
+	return s.chunks.Write(chunk)
+}
+
+func (s *stream) Close() error {
+	s.reader.Close()
+	return nil
+}

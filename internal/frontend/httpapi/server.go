@@ -1,0 +1,267 @@
+// Package httpapi serves Weir's HTTP API. Its own code neither allocates nor logs
+// for a write or a refusal, and everything that a client can make it hold counts
+// against a limits.Budget.
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
+	"github.com/valyala/fasthttp/pprofhandler"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/submit"
+	"github.com/weirlog/weir/internal/service"
+)
+
+const (
+	// headerTimeout covers the header and the first prefetchBytes of the body.
+	headerTimeout  = 10 * time.Second
+	maxHeaderBytes = 8 << 10
+	// prefetchBytes is how much of a body fasthttp reads before the handler runs.
+	prefetchBytes = 8 << 10
+	// surplusConnections is how many past the limit are told so at once.
+	surplusConnections = 256
+
+	profilePrefix = "/debug/pprof/"
+)
+
+// Options is what a Server needs beside its service. Only Page may be nil.
+type Options struct {
+	Budget  *limits.Budget
+	Metrics *metrics.Metrics
+	// Page holds the files of the status page, with index.html at its root.
+	Page fs.FS
+	Log  *slog.Logger
+}
+
+// Server is the HTTP front end.
+type Server struct {
+	svc service.Service
+	Options
+	http   fasthttp.Server
+	routes map[string]*route
+	// prefixed serves the paths that routes does not list.
+	prefixed []*route
+
+	// running ends at Shutdown, and with it every read that waits.
+	running context.Context
+	stop    context.CancelFunc
+}
+
+// route is one path. Its handler answers, or returns the error to answer with.
+type route struct {
+	method, path string
+	role         api.Role // empty if it needs no token
+	handle       func(*fasthttp.RequestCtx) error
+	// writes routes fail with an api.Result rather than an api.Error.
+	writes bool
+	// probe routes are served past the connection limit too, so that a full
+	// validator does not look dead.
+	probe bool
+}
+
+// New returns a Server for svc.
+func New(svc service.Service, o Options) *Server {
+	s := &Server{svc: svc, Options: o, routes: map[string]*route{}}
+	s.running, s.stop = context.WithCancel(context.Background())
+
+	const get, post = http.MethodGet, http.MethodPost
+	scrape := fasthttpadaptor.NewFastHTTPHandler(o.Metrics.Handler(o.Budget))
+	for _, r := range []*route{
+		{method: post, path: api.PathWrite, handle: s.write, writes: true},
+		{method: post, path: api.PathWrites, handle: s.writeBatch, writes: true},
+		{method: get, path: api.PathRecords, handle: s.records, role: api.RoleRead},
+		{method: get, path: api.PathLookup, handle: s.lookup, role: api.RoleRead},
+		{method: get, path: api.PathTail, handle: s.tail, role: api.RoleRead},
+		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead},
+		{method: get, path: api.PathInfo, handle: s.info},
+		{method: get, path: api.PathHealth, handle: health, probe: true},
+		{method: get, path: api.PathReady, handle: s.ready, probe: true},
+		{method: get, path: api.PathMetrics, handle: infallible(scrape), probe: true},
+		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleAdmin},
+		{method: get, path: api.PathGateways, handle: s.gateways, role: api.RoleAdmin},
+		{method: post, path: api.PathFetch, handle: s.fetch, role: api.RoleAdmin},
+		{method: post, path: api.PathLab, handle: s.setFaults, role: api.RoleAdmin},
+	} {
+		s.routes[r.path] = r
+	}
+	s.prefixed = []*route{
+		{method: get, path: profilePrefix, handle: infallible(pprofhandler.PprofHandler), role: api.RoleAdmin},
+	}
+	if o.Page != nil {
+		s.routePage()
+	}
+
+	s.http = fasthttp.Server{
+		Handler:      s.serve,
+		ErrorHandler: s.unreadable,
+		Logger:       panicLog{o.Log},
+		// The listener enforces the limit. This only has to stay out of its way.
+		Concurrency:    2 * (int(o.Budget.Connections.Limit()) + surplusConnections),
+		ReadBufferSize: maxHeaderBytes,
+		ReadTimeout:    headerTimeout,
+		WriteTimeout:   limits.SendTimeout,
+		IdleTimeout:    limits.IdleTimeout,
+		// Handlers read bodies themselves, so as to charge for bytes as they come.
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		CloseOnShutdown:              true,
+		LazyRequestTime:              true,
+	}
+	return s
+}
+
+// Serve answers the connections of l, which may be a TLS listener. It returns
+// nil once Shutdown has been called.
+func (s *Server) Serve(l net.Listener) error {
+	limited := s.Budget.Listen(l, surplusConnections)
+	// fasthttp forgets a Shutdown that comes before Serve.
+	defer context.AfterFunc(s.running, func() { limited.Close() })()
+	return s.http.Serve(limited)
+}
+
+// Shutdown stops listening, ends every tail and waits for the requests in
+// progress to be answered, or for ctx to end.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stop()
+	return s.http.ShutdownWithContext(ctx)
+}
+
+func (s *Server) serve(ctx *fasthttp.RequestCtx) {
+	if info := s.svc.Info(); info.LogID != (api.LogID{}) {
+		setNumber(ctx, api.HeaderEpoch, info.Epoch)
+	}
+	r := s.find(ctx.Path())
+	surplus := conn(ctx).Surplus()
+	if surplus {
+		ctx.SetConnectionClose()
+	}
+	switch {
+	case r == nil:
+		s.fail(ctx, false, api.Errorf(api.NotFound, "there is no route %q", clip(ctx.Path())))
+	case surplus && !r.probe:
+		s.fail(ctx, r.writes, limits.ErrConnections)
+		// Not 429: it is this validator that is full, and another may have room.
+		ctx.SetStatusCode(http.StatusServiceUnavailable)
+	case !r.allows(ctx):
+		s.fail(ctx, r.writes, api.Errorf(api.Malformed, "%s takes %s, not %s", r.path, r.method, clip(ctx.Method())))
+		ctx.Response.Header.Set("Allow", r.method)
+		ctx.SetStatusCode(http.StatusMethodNotAllowed)
+	default:
+		err := s.authorize(ctx, r.role)
+		if err == nil {
+			err = r.handle(ctx)
+		}
+		if err != nil {
+			s.fail(ctx, r.writes, err)
+		}
+	}
+}
+
+func (s *Server) find(path []byte) *route {
+	if r, ok := s.routes[string(path)]; ok {
+		return r
+	}
+	for _, r := range s.prefixed {
+		if bytes.HasPrefix(path, []byte(r.path)) {
+			return r
+		}
+	}
+	return nil
+}
+
+// allows takes HEAD for the public GET routes, which is how some monitors probe.
+func (r *route) allows(ctx *fasthttp.RequestCtx) bool {
+	return string(ctx.Method()) == r.method || ctx.IsHead() && r.method == http.MethodGet && r.role == ""
+}
+
+func (s *Server) authorize(ctx *fasthttp.RequestCtx, need api.Role) error {
+	if need == "" {
+		return nil
+	}
+	return bearer.Authorize(s.svc, authorization(ctx), need)
+}
+
+func authorization(ctx *fasthttp.RequestCtx) string {
+	return string(ctx.Request.Header.Peek(fasthttp.HeaderAuthorization))
+}
+
+// unreadable answers bytes that never became a request. Their route is not
+// known, so it answers with an api.Result, whose fields include an api.Error's.
+// It never quotes them, as they may hold a token.
+func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
+	if !conn(ctx).Heard() {
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			answerPlainText(plain.Conn)
+		}
+		// A client's pool would take an answer to nothing for the next request's.
+		conn(ctx).Close()
+		return
+	}
+	var overflow *fasthttp.ErrSmallBuffer
+	var timeout interface{ Timeout() bool }
+	switch {
+	case errors.As(err, &overflow):
+		err = api.Errorf(api.TooLarge, "the request's header is over %d bytes", maxHeaderBytes)
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.As(err, &timeout) && timeout.Timeout():
+		err = errSlowRequest
+	default:
+		err = api.Errorf(api.Malformed, "the request is not valid HTTP/1.1, or was cut short")
+	}
+	s.fail(ctx, true, err)
+	conn(ctx).Linger()
+}
+
+// answerPlainText tells a client that sent no TLS handshake why it gets no further.
+func answerPlainText(raw net.Conn) {
+	var response fasthttp.Response
+	result := submit.Failure(api.Errorf(api.Malformed, "this port takes TLS; use an https:// URL"))
+	response.SetStatusCode(result.HTTPStatus())
+	response.Header.SetContentType(typeJSON)
+	response.SetConnectionClose()
+	response.SetBody(append(appendResult(nil, &result), '\n'))
+	_, _ = response.WriteTo(raw) // it fits the socket's empty buffer, and the connection closes either way
+}
+
+func conn(ctx *fasthttp.RequestCtx) *limits.Conn { return ctx.Conn().(*limits.Conn) }
+
+func setNumber(ctx *fasthttp.RequestCtx, header string, n uint64) {
+	var digits [20]byte
+	ctx.Response.Header.SetBytesV(header, strconv.AppendUint(digits[:0], n, 10))
+}
+
+func infallible(handle fasthttp.RequestHandler) func(*fasthttp.RequestCtx) error {
+	return func(ctx *fasthttp.RequestCtx) error {
+		handle(ctx)
+		return nil
+	}
+}
+
+// panicLog takes fasthttp's complaints about connections, and keeps only the
+// panics that it recovered. Clients cause the rest at will, and those quote
+// malformed headers, tokens included, even with SecureErrorLogMessage.
+type panicLog struct{ log *slog.Logger }
+
+func (l panicLog) Printf(_ string, args ...any) {
+	for _, arg := range args {
+		if cause, ok := arg.(*fasthttp.ErrBodyStreamWritePanic); ok {
+			l.log.Error("a read failed unexpectedly", "cause", cause)
+		}
+	}
+}

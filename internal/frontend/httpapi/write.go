@@ -1,0 +1,100 @@
+package httpapi
+
+import (
+	"sync"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/submit"
+)
+
+// resultBytes is a guess at the length of one encoded result.
+const resultBytes = 96
+
+// exchange is the state of one write request, pooled so that it costs no
+// allocation.
+type exchange struct {
+	lease  limits.Lease
+	parser parser
+	batch  *submit.Batch
+
+	answered chan struct{}
+	// signal and releaseFunc are bound once, because binding allocates.
+	signal, releaseFunc func()
+}
+
+var exchanges sync.Pool
+
+func (s *Server) newExchange() *exchange {
+	x, ok := exchanges.Get().(*exchange)
+	if !ok {
+		x = &exchange{answered: make(chan struct{}, 1)}
+		x.signal, x.releaseFunc = func() { x.answered <- struct{}{} }, x.release
+	}
+	x.lease = s.Budget.Bytes.Lease()
+	return x
+}
+
+func (x *exchange) release() {
+	if x.batch != nil {
+		x.batch.Release()
+		x.batch = nil
+	}
+	x.lease.Release()
+	exchanges.Put(x)
+}
+
+func (s *Server) write(ctx *fasthttp.RequestCtx) error {
+	x := s.newExchange()
+	defer x.release()
+	if err := s.submit(ctx, x, false); err != nil {
+		return err
+	}
+	<-x.answered
+	answerResult(ctx, &x.batch.Results[0])
+	return nil
+}
+
+func (s *Server) writeBatch(ctx *fasthttp.RequestCtx) error {
+	x := s.newExchange()
+	if err := s.submit(ctx, x, true); err != nil {
+		x.release()
+		return err
+	}
+	<-x.answered
+	answer := limits.GetBuffer(resultBytes * len(x.batch.Results))
+	*answer = appendResults(*answer, x.batch.Results)
+	answerBuffer(ctx, answer, x.releaseFunc)
+	return nil
+}
+
+// submit reads, parses and submits the request. It frees the request's bytes
+// before the wait for a commit begins.
+func (s *Server) submit(ctx *fasthttp.RequestCtx, x *exchange, many bool) error {
+	body, err := readBody(ctx, &x.lease)
+	if err != nil {
+		return err
+	}
+	defer body.free(&x.lease)
+	text := body.text()
+	decoded, err := newBuffer(&x.lease, decodedBytes(len(text)))
+	if err != nil {
+		return err
+	}
+	defer decoded.free(&x.lease)
+
+	parse, most := (*parser).single, 1
+	if many {
+		parse, most = (*parser).batch, mostWrites(text)
+	}
+	if !x.lease.Grow(submit.Footprint(most)) {
+		return limits.ErrBytes
+	}
+	x.batch = submit.New(most)
+	if err := x.parser.run(parse, text, *decoded.bytes, x.batch); err != nil {
+		return err
+	}
+	x.batch.Submit(s.svc, &s.Metrics.Acks, x.signal)
+	return nil
+}

@@ -1,0 +1,88 @@
+// Package metrics presents a validator's status to Prometheus. No label names a
+// gateway, so the number of series depends only on the number of validators.
+package metrics
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/service"
+)
+
+// maxScrapes bounds the work that callers without a token can ask for at once.
+const maxScrapes = 4
+
+// Metrics is one validator's metrics.
+type Metrics struct {
+	// Acks is the time from a write's submission to its acknowledgement.
+	Acks Histogram
+
+	svc service.Service
+}
+
+// New returns the metrics of svc.
+func New(svc service.Service) *Metrics { return &Metrics{svc: svc} }
+
+// Handler serves the metrics, with those of budget, the runtime and the process.
+func (m *Metrics) Handler(budget *limits.Budget) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collector{m, budget},
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	// A scrape is some 20 KB, which is not worth a compressor's memory.
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, DisableCompression: true})
+}
+
+type collector struct {
+	*Metrics
+	budget *limits.Budget
+}
+
+// Describe sends nothing, which tells the registry that the series may vary.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	s, status := sink(out), c.svc.Status()
+	s.validator(&status)
+	s.flow(&status.Flow)
+	s.ingress(&status.Ingress)
+	s.storage(&status.Storage)
+	for i := range status.Validators {
+		s.peer(&status.Validators[i])
+	}
+	s.budget(c.budget)
+	out <- c.Acks.metric(describe("ack_seconds", "Time from a write's submission to its acknowledgement.", nil))
+}
+
+// sink takes the samples of one scrape. Labels come as name, value, name, value.
+type sink chan<- prometheus.Metric
+
+func (s sink) gauge(name, help string, value float64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value)
+}
+
+func (s sink) counter(name, help string, value uint64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
+}
+
+func (s sink) flag(name, help string, set bool, labels ...string) {
+	value := 0.0
+	if set {
+		value = 1
+	}
+	s.gauge(name, help, value, labels...)
+}
+
+func describe(name, help string, labels []string) *prometheus.Desc {
+	named := make(prometheus.Labels, len(labels)/2)
+	for i := 0; i < len(labels); i += 2 {
+		named[labels[i]] = labels[i+1]
+	}
+	return prometheus.NewDesc("weir_"+name, help, nil, named)
+}

@@ -1,0 +1,127 @@
+// Package submit carries the writes of one request from a front end's parser
+// to the service, and their results back, without allocating.
+package submit
+
+import (
+	"math/bits"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/service"
+)
+
+// bytesPerWrite covers a Write, its Result and that result once encoded.
+const bytesPerWrite = 512
+
+// Batch is the writes of one request.
+type Batch struct {
+	Writes []api.Write
+	// Results is complete once Submit has called done.
+	Results []api.Result
+
+	rejected []rejection
+	acks     *metrics.Histogram
+	started  time.Time
+	done     func()
+	// finishFunc is b.finish, bound once because binding allocates.
+	finishFunc func()
+}
+
+type rejection struct {
+	index int
+	cause *api.Error
+}
+
+// pools holds batches by the logarithm of their capacity.
+var pools = make([]sync.Pool, classOf(api.MaxRequestWrites)+1)
+
+func classOf(writes int) int { return bits.Len(uint(max(writes, 1) - 1)) }
+
+// Footprint is the memory to charge for a Batch of so many writes.
+func Footprint(writes int) int { return bytesPerWrite << classOf(writes) }
+
+// New returns an empty Batch with room for up to api.MaxRequestWrites writes.
+func New(writes int) *Batch {
+	class := classOf(writes)
+	if b, ok := pools[class].Get().(*Batch); ok {
+		return b
+	}
+	b := &Batch{Writes: make([]api.Write, 0, 1<<class), Results: make([]api.Result, 0, 1<<class)}
+	b.finishFunc = b.finish
+	return b
+}
+
+// Add appends an empty write for the parser to fill in.
+func (b *Batch) Add() *api.Write {
+	n := len(b.Writes)
+	b.Writes, b.Results = b.Writes[:n+1], b.Results[:n+1]
+	return &b.Writes[n]
+}
+
+// Reject marks the write added last as one that could not be parsed. It goes to
+// the service empty, where it is counted as invalid and can never be accepted,
+// and its result then names the true cause.
+func (b *Batch) Reject(cause *api.Error) {
+	last := len(b.Writes) - 1
+	b.Writes[last] = api.Write{}
+	b.rejected = append(b.rejected, rejection{last, cause})
+}
+
+// Submit hands the writes to svc, and is finished with their bytes when it
+// returns. It calls done once, perhaps before that; done must not block. The
+// Batch may be released only after both.
+func (b *Batch) Submit(svc service.Service, acks *metrics.Histogram, done func()) {
+	if len(b.Writes) == 0 {
+		done()
+		return
+	}
+	b.acks, b.started, b.done = acks, time.Now(), done
+	svc.Submit(b.Writes, b.Results, b.finishFunc)
+}
+
+func (b *Batch) finish() {
+	for _, r := range b.rejected {
+		b.Results[r.index] = Failure(r.cause)
+	}
+	var committed uint64
+	for i := range b.Results {
+		if b.Results[i].Outcome == api.Committed {
+			committed++
+		}
+	}
+	if committed > 0 {
+		b.acks.Observe(time.Since(b.started), committed)
+	}
+	b.done()
+}
+
+// Release recycles b.
+func (b *Batch) Release() {
+	clear(b.Writes)
+	clear(b.Results)
+	clear(b.rejected)
+	b.Writes, b.Results, b.rejected, b.done = b.Writes[:0], b.Results[:0], b.rejected[:0], nil
+	pools[classOf(cap(b.Writes))].Put(b)
+}
+
+// Failure is the result of a write that a front end turned away by itself: a
+// refusal if it had no room or was stopping, and otherwise invalid.
+func Failure(cause *api.Error) api.Result {
+	outcome := api.Invalid
+	if cause.Reason == api.OverCapacity || cause.Reason == api.NoLeader {
+		outcome = api.Refused
+	}
+	return api.Result{
+		Outcome: outcome, Reason: cause.Reason, RetryAfterMS: cause.RetryAfterMS,
+		Field: cause.Field, Message: cause.Message,
+	}
+}
+
+// ErrTooMany fails a request as a whole.
+var ErrTooMany = &api.Error{
+	Reason: api.TooLarge, Field: "writes",
+	Message: "a request holds at most " + strconv.Itoa(api.MaxRequestWrites) + " writes",
+}
