@@ -79,7 +79,7 @@ func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity, writeB
 	if f.idleFor += step; f.fullness > idle {
 		f.idleFor = 0
 	}
-	if f.idleFor > 2*horizon {
+	if f.idleFor > 3*horizon {
 		f.heaviness = 0 // this is no dip in a cycle: the load has gone
 	}
 	lag := max(2, heavyLag*f.heaviness)*horizon.Seconds() + patience*writeBytes/rate*min(1, math.Pow(f.fullness/underused, 4))
