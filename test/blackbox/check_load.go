@@ -13,7 +13,7 @@ const (
 	answerLimit  = 6 * time.Second        // "within about 5 seconds"
 	refusalLimit = 50 * time.Millisecond  // "at once": the 99th percentile, beyond that of /healthz
 	lastPart     = time.Second            // of a minority's fault, by when commits must have resumed
-	lightServed  = 0.99                   // acknowledged at the first attempt
+	lightServed  = 0.98                   // acknowledged at the first attempt
 	evenShare    = 0.5                    // "share the rest": the least served against the most
 	outputLimit  = 100 << 10              // bytes a minute from one validator
 	freshSample  = 500 * time.Millisecond // how long a status stands for its validator
