@@ -57,7 +57,7 @@ When a few heavy gateways make most of the load, each step of the rate moves nea
 | Up to 20, chosen | 417 | 94 ms | 0.998 | 0.98 |
 | Up to 40 | 658 | 98 ms | 0.991 | 0.96 |
 
-That made the end of a tenfold flood slow (1.4 s of refusals), so the slowing is dropped after two idle horizons (0.7 s).
+That made the end of a tenfold flood slow (1.4 s of refusals), so the slowing is dropped after three idle horizons. Two gave 0.7 s, but on six seeds of the throttled disk light was 0.94 to 0.999; three gave 0.956 on one seed and over 0.99 on the rest.
 
 ## Found by the fault tests
 
@@ -80,6 +80,23 @@ A rush's first second makes about 16,000 refusals, and a third of those gateways
 
 On real processes, large forged requests cut goodput to 14,000: their tails found no credit before any signature was checked, and counted as starved demand. They now count only as far as the rest of the request was genuine.
 That gave only 16,000, so most of the loss has another cause, not yet found. In requests of 32, on connections of their own, the same number of forgeries leave 40,500.
+
+## Found in one-minute rushes on real processes
+
+| Change | Goodput | p99 | Leader changes |
+| --- | --- | --- | --- |
+| Before | 41,682 | 103 ms | 1 |
+| The index flushes over most of a table's life, and a leader may lag 1.5 s while others commit | 42,991 | 143 ms | 0 |
+| The base delay rises by an eighth a probe at most, and the probe's head start is 2 ms | 42,830 | 90 ms | 0 |
+
+One run each. The second row also holds a fix to index budget that had been saved up and spent at once. Its p99 doubled for the last 20 s with no lag anywhere.
+We took that for two slow probes running, which would raise the horizon by four times their delay; we did not log the probes, but it has not come back since the third row.
+
+With retention on, a fixed 14% of the log's bytes for sealing gave 37,640 on nine machines. A share that follows what the index owes gave 38,200 over the same minutes.
+
+**Tried and dropped:** handing the log's writer its next sync in advance, so that it need not wait for the loop in between. Two floods gave 42,814 and 42,375 against 42,364 without it. That is within the noise, for a hundred lines of lock-free code beside the commit path. It was never committed.
+
+Across 80 ms, with every gateway heavy, the slowed controller raised goodput by only 6% a second. It now runs at full speed while the commit delay is all distance.
 
 ## Still weak
 
