@@ -96,7 +96,7 @@ With retention on, a fixed 14% of the log's bytes for sealing gave 37,640 on nin
 
 **Tried and dropped:** handing the log's writer its next sync in advance, so that it need not wait for the loop in between. Two floods gave 42,814 and 42,375 against 42,364 without it. That is within the noise, for a hundred lines of lock-free code beside the commit path. It was never committed.
 
-Across 80 ms, with every gateway heavy, the slowed controller raised goodput by only 6% a second. It now runs at full speed while the commit delay is all distance.
+Across 80 ms, with every gateway heavy, the slowed controller raised goodput by only 6% a second. It now runs at full speed while the commit delay is all distance: 150,000 a second over the first 20 s, where it had been 32,000.
 
 ## Still weak
 
