@@ -12,6 +12,9 @@ type Lane uint8
 const (
 	Control Lane = iota
 	Bulk
+
+	// Lanes is how many there are.
+	Lanes
 )
 
 // Worker is a place to do work that may wait for the disk.

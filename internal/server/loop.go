@@ -65,13 +65,9 @@ func (l *loop) work(jobs <-chan func()) {
 	}
 }
 
-// Send relies on the host and the transport numbering their lanes alike.
-func (l *loop) Send(peer string, lane host.Lane, m *wire.Message) {
-	l.links.Send(peer, transport.Lane(lane), m)
-}
-
-func (l *loop) Drop(peer string)                     { l.links.Drop(peer) }
-func (l *loop) SetPeers(addresses map[string]string) { l.links.SetPeers(addresses) }
+func (l *loop) Send(peer string, lane host.Lane, m *wire.Message) { l.links.Send(peer, lane, m) }
+func (l *loop) Drop(peer string)                                  { l.links.Drop(peer) }
+func (l *loop) SetPeers(addresses map[string]string)              { l.links.SetPeers(addresses) }
 
 func (l *loop) Go(worker host.Worker, work, done func()) {
 	l.jobs[worker] <- func() {
@@ -163,6 +159,6 @@ func (l *loop) handle(event linkEvent) {
 	case transport.Down:
 		l.node.OnLinkDown(event.Peer)
 	case transport.Received:
-		l.node.OnMessage(event.Peer, host.Lane(event.Lane), event.Message)
+		l.node.OnMessage(event.Peer, event.Lane, event.Message)
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/weirlog/weir/internal/host"
 )
 
 // FuzzFrameReader checks that any stream is read within the limit, and that
@@ -39,14 +41,14 @@ func FuzzFrameReader(f *testing.F) {
 
 func FuzzHello(f *testing.F) {
 	var valid bytes.Buffer
-	if err := writeHello(&valid, hello{Lane: Bulk, Accepted: true, Attempt: 1, Stamp: stamp{2, 3}}); err != nil {
+	if err := writeHello(&valid, hello{Lane: host.Bulk, Accepted: true, Attempt: 1, Stamp: stamp{2, 3}}); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(valid.Bytes())
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		h, err := readHello(bytes.NewReader(stream))
-		if err == nil && (h.Lane >= laneCount || !bytes.HasPrefix(stream, []byte("weir\x00\x01"))) {
+		if err == nil && (h.Lane >= host.Lanes || !bytes.HasPrefix(stream, []byte("weir\x00\x01"))) {
 			t.Fatalf("accepted %q as %+v", stream, h)
 		}
 	})

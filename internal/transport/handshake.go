@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/internal/host"
 )
 
 const (
@@ -55,9 +57,9 @@ func (p *peer[M]) dial(address string) error {
 	ctx, cancel := context.WithTimeout(p.transport.ctx, handshakeTimeout)
 	defer cancel() // closes the connections, unless they became a link
 
-	var conns [laneCount]*conn
+	var conns [host.Lanes]*conn
 	var opening errgroup.Group
-	for lane := range laneCount {
+	for lane := range host.Lanes {
 		opening.Go(func() (err error) {
 			conns[lane], err = p.connect(ctx, address)
 			return err
@@ -67,7 +69,7 @@ func (p *peer[M]) dial(address string) error {
 		return err
 	}
 	attempt := randomID()
-	if _, err := ask(conns[Bulk], hello{Lane: Bulk, Attempt: attempt}); err != nil {
+	if _, err := ask(conns[host.Bulk], hello{Lane: host.Bulk, Attempt: attempt}); err != nil {
 		return err
 	}
 
@@ -77,10 +79,10 @@ func (p *peer[M]) dial(address string) error {
 		return nil
 	}
 	p.offering = true
-	offer := hello{Lane: Control, Attempt: attempt, Stamp: p.nextStamp()}
+	offer := hello{Lane: host.Control, Attempt: attempt, Stamp: p.nextStamp()}
 	p.mu.Unlock()
 
-	answer, err := ask(conns[Control], offer)
+	answer, err := ask(conns[host.Control], offer)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -166,7 +168,7 @@ func (t *Transport[M]) greet(ctx context.Context, socket *net.TCPConn) error {
 		_ = writeHello(c, hello{})
 		return fmt.Errorf("validator %q: %w", name, err)
 	}
-	if h.Lane == Bulk {
+	if h.Lane == host.Bulk {
 		return t.peer(name).park(ctx, c, h.Attempt)
 	}
 	l, answer := t.peer(name).consider(c, h)
@@ -182,7 +184,7 @@ func (p *peer[M]) park(ctx context.Context, c *conn, attempt uint64) error {
 	p.mu.Lock()
 	p.parked, p.attempt = c, attempt
 	p.mu.Unlock()
-	if err := writeHello(c, hello{Lane: Bulk, Accepted: true, Attempt: attempt}); err != nil {
+	if err := writeHello(c, hello{Lane: host.Bulk, Accepted: true, Attempt: attempt}); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -193,12 +195,12 @@ func (p *peer[M]) park(ctx context.Context, c *conn, attempt uint64) error {
 func (p *peer[M]) consider(control *conn, offer hello) (*link[M], hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	answer := hello{Lane: Control, Attempt: offer.Attempt}
+	answer := hello{Lane: host.Control, Attempt: offer.Attempt}
 	crossed := p.offering && p.transport.options.Name < p.name || offer.Stamp.before(p.theirs)
 	if crossed || p.parked == nil || p.attempt != offer.Attempt {
 		return nil, answer
 	}
-	l := p.install([laneCount]*conn{Control: control, Bulk: p.parked})
+	l := p.install([host.Lanes]*conn{host.Control: control, host.Bulk: p.parked})
 	p.parked, p.theirs = nil, offer.Stamp
 	answer.Accepted, answer.Stamp = true, p.nextStamp()
 	return l, answer

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+
+	"github.com/weirlog/weir/internal/host"
 )
 
 const protocolVersion = 1
@@ -21,7 +23,7 @@ type preamble struct {
 // hello follows the preamble, big-endian. The dialler sends one on each
 // connection and gets one back.
 type hello struct {
-	Lane Lane
+	Lane host.Lane
 	// Accepted is set in an answer that agrees.
 	Accepted bool
 	// Attempt is random, and ties the two connections of one dial together.
@@ -62,7 +64,7 @@ func readHello(r io.Reader) (hello, error) {
 	if err := binary.Read(r, binary.BigEndian, &h); err != nil {
 		return hello{}, err
 	}
-	if h.Lane >= laneCount {
+	if h.Lane >= host.Lanes {
 		return hello{}, fmt.Errorf("the other end named unknown lane %d", h.Lane)
 	}
 	return h, nil

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/host"
 )
 
 // MaxQueued is how many messages may wait on one lane. A peer so far behind is
@@ -28,8 +30,8 @@ type link[M proto.Message] struct {
 	close  context.CancelCauseFunc
 	born   time.Time
 	opened chan struct{} // closed once the handshake is done with the connections
-	lanes  [laneCount]outbox[M]
-	conns  [laneCount]*conn
+	lanes  [host.Lanes]outbox[M]
+	conns  [host.Lanes]*conn
 }
 
 // outbox holds the messages that wait for one lane's writer.
@@ -47,7 +49,7 @@ type queued[M proto.Message] struct {
 	due     time.Time // zero unless a fault delays it
 }
 
-func newLink[M proto.Message](ctx context.Context, conns [laneCount]*conn) *link[M] {
+func newLink[M proto.Message](ctx context.Context, conns [host.Lanes]*conn) *link[M] {
 	l := &link[M]{born: time.Now(), opened: make(chan struct{}), conns: conns}
 	l.ctx, l.close = context.WithCancelCause(ctx)
 	for lane, c := range conns {
@@ -60,9 +62,9 @@ func newLink[M proto.Message](ctx context.Context, conns [laneCount]*conn) *link
 
 func (l *link[M]) open() { close(l.opened) }
 
-func (l *link[M]) discard(lane Lane) { l.lanes[lane].lost.Store(true) }
+func (l *link[M]) discard(lane host.Lane) { l.lanes[lane].lost.Store(true) }
 
-func (l *link[M]) send(lane Lane, m M, due time.Time) {
+func (l *link[M]) send(lane host.Lane, m M, due time.Time) {
 	box := &l.lanes[lane]
 	switch {
 	case box.lost.Load():
@@ -79,10 +81,10 @@ func (l *link[M]) send(lane Lane, m M, due time.Time) {
 
 // run carries messages until the link closes, and returns why it did.
 // Nothing is received after it returns.
-func (l *link[M]) run(newMessage func() M, receive func(Lane, M)) error {
+func (l *link[M]) run(newMessage func() M, receive func(host.Lane, M)) error {
 	<-l.opened
 	var running sync.WaitGroup
-	for lane := range laneCount {
+	for lane := range host.Lanes {
 		l.conns[lane].socket.buffer()
 		running.Go(func() { l.close(l.readLoop(lane, newMessage, receive)) })
 		running.Go(func() { l.close(l.writeLoop(lane)) })
@@ -91,7 +93,7 @@ func (l *link[M]) run(newMessage func() M, receive func(Lane, M)) error {
 	return context.Cause(l.ctx)
 }
 
-func (l *link[M]) readLoop(lane Lane, newMessage func() M, receive func(Lane, M)) error {
+func (l *link[M]) readLoop(lane host.Lane, newMessage func() M, receive func(host.Lane, M)) error {
 	frames := frameReader{from: l.conns[lane]}
 	for l.ctx.Err() == nil {
 		m := newMessage()
@@ -104,7 +106,7 @@ func (l *link[M]) readLoop(lane Lane, newMessage func() M, receive func(Lane, M)
 }
 
 // writeLoop sends all that gathered during its last write in the next.
-func (l *link[M]) writeLoop(lane Lane) error {
+func (l *link[M]) writeLoop(lane host.Lane) error {
 	box := &l.lanes[lane]
 	var batch []queued[M]
 	var frames []byte

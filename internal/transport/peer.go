@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/host"
 )
 
 const (
@@ -75,7 +77,7 @@ func (p *peer[M]) state() (address string, live *link[M]) {
 }
 
 // install makes a link of conns, in place of any other. The caller holds p.mu.
-func (p *peer[M]) install(conns [laneCount]*conn) *link[M] {
+func (p *peer[M]) install(conns [host.Lanes]*conn) *link[M] {
 	if p.newest != nil {
 		p.newest.close(errReplaced)
 	}
@@ -102,7 +104,7 @@ func (p *peer[M]) serve(l *link[M]) {
 	p.serving.Store(l)
 	p.logLink("link up")
 	t.deliver(Event[M]{Peer: p.name, Kind: Up})
-	cause := l.run(t.options.New, func(lane Lane, m M) {
+	cause := l.run(t.options.New, func(lane host.Lane, m M) {
 		t.deliver(Event[M]{Peer: p.name, Kind: Received, Lane: lane, Message: m})
 	})
 	p.serving.Store(nil)

@@ -20,18 +20,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/pki"
-)
-
-// Lane is one of a link's two connections.
-type Lane uint8
-
-// The lanes. Small urgent messages take Control, so that they never wait
-// behind data.
-const (
-	Control Lane = iota
-	Bulk
-	laneCount
 )
 
 // EventKind says what happened on a link.
@@ -49,7 +39,7 @@ const (
 type Event[M proto.Message] struct {
 	Peer    string
 	Kind    EventKind
-	Lane    Lane
+	Lane    host.Lane
 	Message M
 }
 
@@ -92,8 +82,8 @@ type faults struct {
 	mute, muteBulk []string
 }
 
-func (f *faults) mutes(peer string, lane Lane) bool {
-	return slices.Contains(f.mute, peer) || lane == Bulk && slices.Contains(f.muteBulk, peer)
+func (f *faults) mutes(peer string, lane host.Lane) bool {
+	return slices.Contains(f.mute, peer) || lane == host.Bulk && slices.Contains(f.muteBulk, peer)
 }
 
 // Listen starts accepting links from any validator that the CA has signed for,
@@ -128,7 +118,7 @@ func (t *Transport[M]) Addr() string { return t.listener.Addr().String() }
 
 // Send queues m and never blocks. It is encoded later, so it must not change.
 // With no link it is dropped, and a full queue closes the link.
-func (t *Transport[M]) Send(peer string, lane Lane, m M) {
+func (t *Transport[M]) Send(peer string, lane host.Lane, m M) {
 	l := t.link(peer)
 	if l == nil {
 		return
@@ -178,7 +168,7 @@ func (t *Transport[M]) SetFaults(delay time.Duration, mute, muteBulk []string) {
 	defer t.mu.RUnlock()
 	for name, p := range t.peers {
 		l := p.serving.Load()
-		for lane := range laneCount {
+		for lane := range host.Lanes {
 			if l != nil && !f.mutes(name, lane) && l.lanes[lane].lost.Load() {
 				l.close(errLost)
 			}

@@ -10,23 +10,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/pki"
 )
 
 func TestLanesKeepOrderAndLoseNothing(t *testing.T) {
 	a, b := linked(t, must(pki.NewAuthority()))
 	random := rand.New(rand.NewPCG(1, 2))
-	var sizes [laneCount][]int
+	var sizes [host.Lanes][]int
 	const count = 5000
 	for i := range count {
-		lane, size := Lane(random.IntN(2)), 8+random.IntN(1<<random.IntN(16))
+		lane, size := host.Lane(random.IntN(2)), 8+random.IntN(1<<random.IntN(16))
 		if i == count/2 {
 			size = MaxMessageBytes - 5 // with its tag and length, the very limit
 		}
 		a.Send("b", lane, numbered(uint64(len(sizes[lane])), size))
 		sizes[lane] = append(sizes[lane], size)
 	}
-	var next [laneCount]uint64
+	var next [host.Lanes]uint64
 	for range count {
 		e := b.expect(Received)
 		if n := next[e.Lane]; e.Peer != "a" || numberOf(e.Message) != n || len(e.Message.Value) != sizes[e.Lane][n] {
@@ -41,9 +42,9 @@ func TestCrossedDialsMakeOneLinkAndKeepIt(t *testing.T) {
 	for range 40 {
 		a, b := linked(t, ca)
 		for n := range uint64(20) {
-			a.Send("b", Control, numbered(n, 0))
+			a.Send("b", host.Control, numbered(n, 0))
 			b.expectNumber(n)
-			b.Send("a", Bulk, numbered(n, 0))
+			b.Send("a", host.Bulk, numbered(n, 0))
 			a.expectNumber(n)
 		}
 		a.Close()
@@ -56,7 +57,7 @@ func TestDropBringsANewLink(t *testing.T) {
 	for n := range uint64(4) {
 		a.Drop("b")
 		bounce(a, b)
-		b.Send("a", Bulk, numbered(n, 0))
+		b.Send("a", host.Bulk, numbered(n, 0))
 		a.expectNumber(n)
 	}
 }
@@ -75,7 +76,7 @@ func TestRestartedPeerReplacesItsLinkAtOnce(t *testing.T) {
 		restarted.SetPeers(map[string]string{names[0]: stays.Addr()})
 		bounce(stays)
 		restarted.expect(Up)
-		stays.Send(names[1], Control, numbered(7, 0))
+		stays.Send(names[1], host.Control, numbered(7, 0))
 		restarted.expectNumber(7)
 	}
 }
@@ -85,7 +86,7 @@ func TestBlockedBulkLaneSparesControlThenOverflows(t *testing.T) {
 	a, control := newEnd(t, ca, "a"), make(chan uint64, 1)
 	b := listen(t, ca, "b", func(e Event[message]) {
 		switch {
-		case e.Kind == Received && e.Lane == Bulk:
+		case e.Kind == Received && e.Lane == host.Bulk:
 			<-t.Context().Done()
 		case e.Kind == Received:
 			control <- numberOf(e.Message)
@@ -95,21 +96,21 @@ func TestBlockedBulkLaneSparesControlThenOverflows(t *testing.T) {
 	a.expect(Up)
 	large := numbered(0, 1<<20)
 	for range 100 {
-		a.Send("b", Bulk, large)
+		a.Send("b", host.Bulk, large)
 	}
-	a.Send("b", Control, numbered(1, 0))
+	a.Send("b", host.Control, numbered(1, 0))
 	if got := <-control; got != 1 {
 		t.Fatalf("got message %d", got)
 	}
 	for range MaxQueued {
-		a.Send("b", Bulk, large)
+		a.Send("b", host.Bulk, large)
 	}
 	a.expect(Down)
 }
 
 func TestOversizedMessageClosesTheLink(t *testing.T) {
 	a, b := linked(t, must(pki.NewAuthority()))
-	a.Send("b", Bulk, numbered(0, MaxMessageBytes))
+	a.Send("b", host.Bulk, numbered(0, MaxMessageBytes))
 	bounce(a, b)
 }
 
@@ -119,10 +120,10 @@ func TestDelayHoldsMessagesSideBySide(t *testing.T) {
 	a.SetFaults(delay, nil, nil)
 	start := time.Now()
 	for n := range uint64(count) {
-		a.Send("b", Bulk, numbered(n, 0))
+		a.Send("b", host.Bulk, numbered(n, 0))
 	}
 	a.SetFaults(0, nil, nil)
-	a.Send("b", Bulk, numbered(count, 0))
+	a.Send("b", host.Bulk, numbered(count, 0))
 	b.expectNumber(0)
 	if waited := time.Since(start); waited < delay {
 		t.Fatalf("the first message came after %v", waited)
@@ -137,19 +138,19 @@ func TestMuteIsOneWayAndLeavesNoGap(t *testing.T) {
 	a.SetFaults(0, []string{"b"}, nil)
 	a.Drop("b")
 	bounce(a, b)
-	a.Send("b", Control, numbered(1, 0))
-	b.Send("a", Control, numbered(2, 0))
+	a.Send("b", host.Control, numbered(1, 0))
+	b.Send("a", host.Control, numbered(2, 0))
 	a.expectNumber(2)
 
 	a.SetFaults(0, nil, []string{"b"})
 	bounce(a, b)
-	a.Send("b", Bulk, numbered(3, 0))
-	a.Send("b", Control, numbered(4, 0))
+	a.Send("b", host.Bulk, numbered(3, 0))
+	a.Send("b", host.Control, numbered(4, 0))
 	b.expectNumber(4)
 
 	a.SetFaults(0, nil, nil)
 	bounce(a, b)
-	a.Send("b", Bulk, numbered(5, 0))
+	a.Send("b", host.Bulk, numbered(5, 0))
 	b.expectNumber(5)
 }
 
@@ -175,7 +176,7 @@ func TestOnlyPeerCertificatesOfTheCAGetAnAnswer(t *testing.T) {
 		"other CA":    {must(other.IssuePeer("b", time.Hour)), false},
 	} {
 		c := dialAs(t, a, test.pair)
-		_ = writeHello(c, hello{Lane: Bulk}) // a refusal may already have closed the connection
+		_ = writeHello(c, hello{Lane: host.Bulk}) // a refusal may already have closed the connection
 		if _, err := readHello(c); (err == nil) != test.admit {
 			t.Errorf("%s: got %v", name, err)
 		}
@@ -239,7 +240,7 @@ func BenchmarkFanOut(b *testing.B) {
 			for b.Loop() {
 				for peer := range addresses {
 					window <- struct{}{}
-					leader.Send(peer, Bulk, m)
+					leader.Send(peer, host.Bulk, m)
 				}
 			}
 		})
