@@ -10,7 +10,7 @@ const (
 
 	PathRecords = "/v1/records" // read: GET ?from=&limit=&min_position=, answered by Page
 	PathLookup  = "/v1/lookup"  // read: GET ?gateway=&id=&min_position=, answered by Record
-	PathTail    = "/v1/tail"    // read: GET ?from=, one Record a line; an empty line is a keep-alive
+	PathTail    = "/v1/tail"    // read: GET ?from=&min_position=, one Record a line; an empty line is a keep-alive
 	PathStatus  = "/v1/status"  // read: GET, answered by Status
 
 	PathInfo    = "/v1/info" // GET, answered by Info
@@ -36,7 +36,7 @@ const (
 	MaxPageRecords   = 10_000
 	MaxPageBytes     = 4 << 20
 	MaxNameBytes     = 64
-	MaxImport        = 10_000 // gateways in one command
+	MaxNewGateways   = 10_000 // in one command
 )
 
 // Info is what a client must know before it can sign.

@@ -4,7 +4,7 @@
 // and then moves to another. A [Gateway] signs writes with one key and paces
 // all of them by the cluster's hints:
 //
-//	c, err := client.New(client.Config{Endpoints: []string{"https://weir.example:7400"}})
+//	c, err := client.New(client.Config{Endpoints: []string{"https://weir.example:7401"}})
 //	key, err := client.LoadKey("shop-17.key")
 //	gateway, err := c.Gateway(key)
 //
@@ -136,8 +136,9 @@ func (c *Client) AcceptEpoch(epoch uint64) {
 	c.newest = max(c.newest, epoch)
 }
 
-// Log is Info from a validator that has the log. It asks only the first time.
-func (c *Client) Log(ctx context.Context) (api.Info, error) {
+// Identity returns the log's ID, epoch and signature scheme. Unlike Info, it
+// needs a validator that has the log, and asks only the first time.
+func (c *Client) Identity(ctx context.Context) (api.Info, error) {
 	if info := c.learned(); info.LogID != (api.LogID{}) {
 		return info, c.checkEpoch(0)
 	}

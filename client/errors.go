@@ -68,6 +68,16 @@ func (e *WriteError) RetryAfter() time.Duration {
 	return time.Duration(e.RetryAfterMS) * time.Millisecond
 }
 
+// HasReason reports whether err is a *WriteError or an *api.Error with the
+// given reason.
+func HasReason(err error, reason api.Reason) bool {
+	if write, ok := errors.AsType[*WriteError](err); ok {
+		return write.Reason == reason
+	}
+	answer, ok := errors.AsType[*api.Error](err)
+	return ok && answer.Reason == reason
+}
+
 // outcomeOf is what an error for a whole request means for each write in it.
 func outcomeOf(err error) api.Result {
 	var answer *api.Error

@@ -25,7 +25,7 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 		return nil, fmt.Errorf("the key's gateway name, %q, is not %s", key.Gateway, api.NameRule)
 	}
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
-	return &Gateway{client: c, key: key, signer: key.Signer(), throttle: newThrottle()}, nil
+	return &Gateway{client: c, key: key, signer: key.signer(), throttle: newThrottle()}, nil
 }
 
 // Format keeps the secret out of anything that prints a Gateway.
@@ -121,7 +121,7 @@ func prepare(entries []*Entry) []outgoing {
 
 // logID returns the log to sign for. If it cannot, it tells the entries why.
 func (g *Gateway) logID(ctx context.Context, waiting []outgoing) (api.LogID, error) {
-	info, err := g.client.Log(ctx)
+	info, err := g.client.Identity(ctx)
 	if err == nil && info.Signatures != g.key.Scheme {
 		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.key.Scheme)
 	}

@@ -59,8 +59,8 @@ func TestOnlyAValidatorsWordMakesARefusal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			_, gateway := connect(t, client.Config{Endpoints: []string{serve(t, test.handle).URL}})
 			entry := entries(1)[0]
-			if gateway.TryWrite(t.Context(), entry) == nil {
-				t.Fatal("no error")
+			if err := gateway.TryWrite(t.Context(), entry); !client.HasReason(err, test.reason) {
+				t.Fatalf("the error is %v", err)
 			}
 			wantResult(t, entry, test.outcome, test.reason)
 		})

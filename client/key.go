@@ -40,21 +40,20 @@ func GenerateKey() Key {
 	return key
 }
 
-// Signer returns what signs with the key.
-func (k Key) Signer() api.Signer { return api.NewSigner(k.Scheme, k.Secret) }
+func (k Key) signer() api.Signer { return api.NewSigner(k.Scheme, k.Secret) }
 
 // PublicKey returns the bytes to register with the cluster.
 func (k Key) PublicKey() []byte {
-	public := k.Signer().PublicKey()
+	public := k.signer().PublicKey()
 	return public[:]
 }
 
 // Sign returns a write as the API takes it, for sending by other means than a Gateway.
 func (k Key) Sign(log api.LogID, id api.ID, payload []byte) api.Write {
-	return k.sign(k.Signer(), log, id, payload)
+	return k.sign(k.signer(), log, id, payload)
 }
 
-// sign takes the key's Signer, which costs as much to derive as a signature does.
+// sign takes the key's signer, which costs as much to derive as a signature does.
 func (k Key) sign(signer api.Signer, log api.LogID, id api.ID, payload []byte) api.Write {
 	signature := signer.Sign(api.AppendSigned(nil, log, k.Gateway, id, payload))
 	if payload == nil {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/weirlog/weir/api"
@@ -54,7 +53,7 @@ func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record 
 }
 
 func (c *Client) read(ctx context.Context, request func(context.Context, Transport) (epoch uint64, err error)) error {
-	if _, err := c.Log(ctx); err != nil {
+	if _, err := c.Identity(ctx); err != nil {
 		return err
 	}
 	return c.data.ask(ctx, func(ctx context.Context, t Transport) error {
@@ -74,10 +73,4 @@ func advance(next *uint64, position uint64) error {
 	}
 	*next = position + 1
 	return nil
-}
-
-// HasReason reports whether err is a validator's answer with the given reason.
-func HasReason(err error, reason api.Reason) bool {
-	var answer *api.Error
-	return errors.As(err, &answer) && answer.Reason == reason
 }

@@ -32,13 +32,19 @@ var reconnect = grpc.ConnectParams{
 	MinConnectTimeout: 3 * time.Second,
 }
 
-// Dial returns one transport for each host:port. They connect on first use. A nil
-// tlsConfig means plain text, and the token is needed only for reading.
+// Dial returns one transport for each host:port. They connect on first use, over
+// TLS; a nil tlsConfig trusts the system's authorities. The token is needed only
+// for reading.
 func Dial(addresses []string, tlsConfig *tls.Config, token string) ([]client.Transport, error) {
-	security := insecure.NewCredentials()
-	if tlsConfig != nil {
-		security = credentials.NewTLS(tlsConfig)
-	}
+	return dial(addresses, credentials.NewTLS(tlsConfig), token)
+}
+
+// DialPlain is Dial without TLS, for loopback or a trusted network.
+func DialPlain(addresses []string, token string) ([]client.Transport, error) {
+	return dial(addresses, insecure.NewCredentials(), token)
+}
+
+func dial(addresses []string, security credentials.TransportCredentials, token string) ([]client.Transport, error) {
 	var transports []client.Transport
 	for _, address := range addresses {
 		conn, err := grpc.NewClient(address,

@@ -63,7 +63,7 @@ func roundTrip(f *fixture) {
 			f.Fatalf("ID %d, %s, is not the next of a rising run of UUIDv7s", i, e.ID)
 		}
 	}
-	public := f.key.Signer().PublicKey()
+	public := [api.KeyBytes]byte(f.key.PublicKey())
 	for _, r := range f.wantLog(entries) {
 		if !api.Verify(api.Ed25519, &public, api.AppendSigned(nil, f.cluster.LogID(), r.Gateway, r.ID, r.Payload), r.Signature) {
 			f.Fatalf("the signature read at position %d does not verify", r.Position)

@@ -29,7 +29,7 @@ func (r *benchRemote) declare(flags *pflag.FlagSet) {
 	profile := all.Lookup("profile")
 	profile.Usage = "load the running cluster that this `file` describes, and start none"
 	flags.AddFlag(profile)
-	flags.StringSliceVar(&r.endpoints, "endpoints", nil, "with --profile: the `URLs` of proxies to send writes through")
+	flags.StringSliceVar(&r.endpoints, "endpoint", nil, "with --profile: the `URLs` of proxies to send writes through")
 	flags.StringVar(&r.part, "part", "1/1", "with --profile: this machine's `share` of the gateways, such as 2/4")
 	flags.StringVar(&r.startAt, "start-at", "", "with --profile: the `time` when all parts start, in RFC 3339 or Unix seconds")
 }
@@ -37,13 +37,13 @@ func (r *benchRemote) declare(flags *pflag.FlagSet) {
 // resolve returns nil if the bench is to start its own cluster.
 func (r *benchRemote) resolve(flags *pflag.FlagSet) (*bench.Remote, error) {
 	if flags.Lookup("profile").Value.String() == "" {
-		if flags.Changed("profile") || flags.Changed("endpoints") || flags.Changed("part") || flags.Changed("start-at") {
-			return nil, errors.New("--endpoints, --part and --start-at need --profile to name a file")
+		if flags.Changed("profile") || flags.Changed("endpoint") || flags.Changed("part") || flags.Changed("start-at") {
+			return nil, errors.New("--endpoint, --part and --start-at need --profile to name a file")
 		}
 		return nil, nil
 	}
-	if flags.Changed("endpoints") && flags.Changed("proxies") {
-		return nil, errors.New("give --endpoints or --proxies, not both")
+	if flags.Changed("endpoint") && flags.Changed("proxies") {
+		return nil, errors.New("give --endpoint or --proxies, not both")
 	}
 	remote := &bench.Remote{Endpoints: r.endpoints}
 	var err error

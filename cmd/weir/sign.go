@@ -63,7 +63,7 @@ func logToSignFor(cmd *cobra.Command, connection *cli.Connection, given string) 
 		return log, nil
 	}
 	err = withClient(connection, func(c *client.Client) error {
-		info, err := c.Log(cmd.Context())
+		info, err := c.Identity(cmd.Context())
 		log = info.LogID
 		return err
 	})

@@ -32,7 +32,7 @@ at another from the same position, so no record is missed or repeated.`,
 			err := reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) (err error) {
 				// A tail outlasts any outage, so a wrong address has to show first.
 				if cmd.Flags().Changed("from") {
-					_, err = c.Log(ctx)
+					_, err = c.Identity(ctx)
 				} else {
 					reader.from, err = beforeEnd(ctx, c, reader.last)
 				}

@@ -65,7 +65,7 @@ Lines may commit in any order unless you give --ordered.`,
 				if job.Gateway, err = c.Gateway(key); err != nil {
 					return err
 				}
-				info, err := c.Log(cmd.Context())
+				info, err := c.Identity(cmd.Context())
 				if err != nil {
 					return err
 				}

@@ -45,7 +45,7 @@ func run(ctx context.Context, cfg client.Config, path string, saveEvery time.Dur
 		return err
 	}
 	defer weir.Close()
-	info, err := weir.Log(ctx)
+	info, err := weir.Identity(ctx)
 	if err != nil {
 		return err
 	}

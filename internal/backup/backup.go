@@ -203,7 +203,7 @@ func report(ctx context.Context, cfg client.Config, backup folder.Summary) error
 		return err
 	}
 	defer c.Close()
-	if _, err := c.Log(ctx); err != nil {
+	if _, err := c.Identity(ctx); err != nil {
 		return err
 	}
 	_, err = c.Admin(ctx, api.Command{BackedUp: &api.Through{Position: backup.Last}})

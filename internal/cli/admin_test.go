@@ -106,7 +106,7 @@ func TestAGatewaysKeysThroughItsLife(t *testing.T) {
 
 func TestImportIsCheckedWholeAndCanBeRepeated(t *testing.T) {
 	u := newOperator(t, cluster.Options{})
-	const rows = api.MaxImport + 2000
+	const rows = api.MaxNewGateways + 2000
 	var text strings.Builder
 	fmt.Fprintln(&text, "name,public_key")
 	row := func(name string, n int) string {

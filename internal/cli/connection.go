@@ -99,11 +99,11 @@ func (c *Connection) Config() (client.Config, error) {
 	if len(profile.GRPC) == 0 {
 		return client.Config{}, Usagef("--grpc takes its addresses from the profile's grpc list, which is empty or overridden by --endpoint")
 	}
-	security := cfg.TLS
 	if strings.HasPrefix(profile.Endpoints[0], "http://") { // one setting secures both client ports
-		security = nil
+		cfg.Transports, err = grpctransport.DialPlain(profile.GRPC, profile.Token)
+	} else {
+		cfg.Transports, err = grpctransport.Dial(profile.GRPC, cfg.TLS, profile.Token)
 	}
-	cfg.Transports, err = grpctransport.Dial(profile.GRPC, security, profile.Token)
 	return cfg, Usage(err)
 }
 

@@ -24,8 +24,8 @@ func Validate(c *api.Command) error {
 	switch {
 	case set != 1:
 		return malformed("command", "exactly one field must be set, not %d", set)
-	case len(c.AddGateways) > api.MaxImport:
-		return malformed("add_gateways", "%d gateways are more than the %d that one command holds", len(c.AddGateways), api.MaxImport)
+	case len(c.AddGateways) > api.MaxNewGateways:
+		return malformed("add_gateways", "%d gateways are more than the %d that one command holds", len(c.AddGateways), api.MaxNewGateways)
 	case len(c.AddGateways) > 0:
 		return validateNewGateways(c.AddGateways)
 	case c.RotateGateway != nil:

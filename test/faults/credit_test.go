@@ -21,7 +21,7 @@ func TestEveryExitReturnsItsCredit(t *testing.T) {
 	const times, batch = 10_000, 2500
 	r := start(t, cluster.Options{Validators: 3, Disk: fastDisk, GRPC: true})
 	follower := func() int { return r.except(r.awaitWhole().leader())[0] }
-	transports, err := grpctransport.Dial(r.GRPCAddrs(), nil, "")
+	transports, err := grpctransport.DialPlain(r.GRPCAddrs(), "")
 	r.must(err)
 	for _, transport := range transports {
 		t.Cleanup(func() { _ = transport.Close() })

@@ -128,7 +128,7 @@ func (c *cluster) found(t *testing.T) {
 	for g := range merchants + rogues {
 		all = append(all, api.NewGateway{Name: fmt.Sprint(g), PublicKey: make([]byte, api.KeyBytes)})
 	}
-	for some := range slices.Chunk(all, api.MaxImport) {
+	for some := range slices.Chunk(all, api.MaxNewGateways) {
 		command, err := state.Encode(&api.Command{AddGateways: some})
 		must(t, err)
 		data, err := proto.Marshal(command)

@@ -54,7 +54,7 @@ func newSite(ctx context.Context, c *cluster.Cluster, binary, dir string) (s *si
 	if err := c.AddGateways(ctx, []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}); err != nil {
 		return nil, err
 	}
-	transports, err := grpctransport.Dial(c.GRPCAddrs(), nil, c.Token())
+	transports, err := grpctransport.DialPlain(c.GRPCAddrs(), c.Token())
 	if err != nil {
 		return nil, err
 	}

@@ -136,7 +136,7 @@ func (t *weirTarget) connect(s setup, leader string) (err error) {
 	for _, m := range s.members {
 		addresses = append(addresses, m.GRPCAddress())
 	}
-	if t.readers, err = grpctransport.Dial(addresses, nil, s.cluster.Token()); err != nil {
+	if t.readers, err = grpctransport.DialPlain(addresses, s.cluster.Token()); err != nil {
 		return err
 	}
 	for _, m := range s.entries(leader) {
@@ -144,7 +144,7 @@ func (t *weirTarget) connect(s setup, leader string) (err error) {
 			t.writers = append(t.writers, newHTTPWriter(m.HTTPAddress()))
 			continue
 		}
-		stream, err := grpctransport.Dial([]string{m.GRPCAddress()}, nil, "")
+		stream, err := grpctransport.DialPlain([]string{m.GRPCAddress()}, "")
 		if err != nil {
 			return err
 		}

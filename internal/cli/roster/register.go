@@ -19,7 +19,7 @@ import (
 
 const (
 	// perCommand keeps a command under the 1 MiB that proxies commonly allow.
-	perCommand = api.MaxImport / 2
+	perCommand = api.MaxNewGateways / 2
 	// listedPerLookup is about how many gateways are listed in the time of one request.
 	listedPerLookup = 300
 )
@@ -40,7 +40,7 @@ func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer)
 	defer cli.Progress(progress, func() string {
 		return fmt.Sprintf("checked %s; compared with %s", cli.Count(checked.Load(), "key"), cli.Count(compared.Load(), "registered gateway"))
 	})()
-	info, err := c.Log(ctx)
+	info, err := c.Identity(ctx)
 	if err != nil {
 		return nil, err
 	}

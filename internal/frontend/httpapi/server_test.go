@@ -52,8 +52,8 @@ func TestTokens(t *testing.T) {
 
 func TestAdministration(t *testing.T) {
 	d := open(t, config.Limits{})
-	command := api.Command{AddGateways: make([]api.NewGateway, api.MaxImport)}
-	if got := decode[api.CommandResult](t, d.post(api.PathAdmin, adminToken, marshal(t, command)).body); got.KeyVersion != api.MaxImport {
+	command := api.Command{AddGateways: make([]api.NewGateway, api.MaxNewGateways)}
+	if got := decode[api.CommandResult](t, d.post(api.PathAdmin, adminToken, marshal(t, command)).body); got.KeyVersion != api.MaxNewGateways {
 		t.Errorf("the service saw %d gateways", got.KeyVersion)
 	}
 	for body, want := range map[string]string{

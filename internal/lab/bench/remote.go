@@ -68,7 +68,7 @@ func register(ctx context.Context, cfg client.Config, gateways []api.NewGateway)
 		return err
 	}
 	defer admin.Close()
-	for chunk := range slices.Chunk(gateways, api.MaxImport) {
+	for chunk := range slices.Chunk(gateways, api.MaxNewGateways) {
 		await(ctx, patience, func() bool {
 			_, err = admin.Admin(ctx, api.Command{AddGateways: chunk})
 			return err == nil || final(err)

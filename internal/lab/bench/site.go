@@ -129,7 +129,7 @@ func (r *run) startProxies(ctx context.Context) error {
 	var upstreams []string
 	for _, v := range s.validators.all() {
 		if v.http.TLS != nil {
-			return errors.New("the lab's proxies speak plain HTTP, and this cluster needs TLS; leave out --proxies, or give --endpoints")
+			return errors.New("the lab's proxies speak plain HTTP, and this cluster needs TLS; leave out --proxies, or give --endpoint")
 		}
 		upstreams = append(upstreams, v.http.Address)
 	}

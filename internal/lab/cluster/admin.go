@@ -47,7 +47,7 @@ func (c *Cluster) AddGateways(ctx context.Context, gateways []api.NewGateway) er
 	if len(gateways) == 0 {
 		return nil
 	}
-	for chunk := range slices.Chunk(gateways, api.MaxImport) {
+	for chunk := range slices.Chunk(gateways, api.MaxNewGateways) {
 		if _, err := c.Admin(ctx, api.Command{AddGateways: chunk}); err != nil {
 			return err
 		}

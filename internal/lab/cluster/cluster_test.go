@@ -123,7 +123,7 @@ func TestStartAppliesItsOptionsAndResumes(t *testing.T) {
 
 func TestAddGatewaysTakesMoreThanOneCommandHolds(t *testing.T) {
 	l := newLab(t, cluster.Options{Signatures: api.Synthetic})
-	gateways := make([]api.NewGateway, api.MaxImport+1)
+	gateways := make([]api.NewGateway, api.MaxNewGateways+1)
 	for i := range gateways {
 		gateways[i] = api.NewGateway{Name: fmt.Sprint("g", i), PublicKey: fmt.Appendf(nil, "%032d", i)}
 	}
