@@ -57,7 +57,7 @@ func (c *Client) FindGateway(ctx context.Context, name string) (api.Gateway, err
 func control[T any](ctx context.Context, c *Client, target string, request any) (answer T, err error) {
 	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) error {
 		var fresh T
-		_, err := t.call(ctx, target, request, &fresh)
+		_, err := t.Call(ctx, target, request, &fresh)
 		if err == nil {
 			answer = fresh
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // Reasons that the client gives itself, beside those of package api.
@@ -21,7 +22,7 @@ const (
 
 var (
 	// ErrUnreachable marks a request that was certainly not sent.
-	ErrUnreachable = errors.New("cannot connect")
+	ErrUnreachable = endpoint.ErrUnreachable
 	// ErrWrongLog means that an endpoint serves another log than the client's.
 	ErrWrongLog = errors.New("this is another log")
 	// ErrGap means that a validator skipped a position.

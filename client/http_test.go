@@ -143,7 +143,7 @@ func TestTheTokenGoesOnlyWhereItIsNeeded(t *testing.T) {
 
 func TestTheClientLinksNoServerCode(t *testing.T) {
 	const module = "github.com/weirlog/weir/"
-	allowed := regexp.MustCompile(`^(` + module + `(api|client|client/pace)|github.com/google/uuid|github.com/segmentio/.*|golang.org/x/sys/cpu)$`)
+	allowed := regexp.MustCompile(`^(` + module + `(api|client|client/pace|internal/endpoint)|github.com/google/uuid|github.com/segmentio/.*|golang.org/x/sys/cpu)$`)
 	dependencies := func(pkg string) []string {
 		out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", pkg).Output()
 		if err != nil || len(out) == 0 {
@@ -157,7 +157,7 @@ func TestTheClientLinksNoServerCode(t *testing.T) {
 		}
 	}
 	for _, pkg := range dependencies("./grpctransport") {
-		if strings.HasPrefix(pkg, module+"internal/") || strings.Contains(pkg, "raft") {
+		if strings.HasPrefix(pkg, module+"internal/") && !allowed.MatchString(pkg) || strings.Contains(pkg, "raft") {
 			t.Errorf("package grpctransport depends on %s", pkg)
 		}
 	}

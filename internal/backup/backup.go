@@ -41,14 +41,14 @@ type Result struct {
 	Repaired int    `json:"repaired"`
 }
 
-// GapError reports that no validator in reach holds what the backup needs next.
-type GapError struct {
+// gapError reports that no validator in reach holds what the backup needs next.
+type gapError struct {
 	// Next is that entry. Oldest is the place after which some validator holds the log.
 	Next   uint64
 	Oldest *wire.Mark
 }
 
-func (e *GapError) Error() string {
+func (e *gapError) Error() string {
 	return fmt.Sprintf("the cluster has trimmed entry %d, and the validators in reach hold records only from position %d", e.Next, e.Oldest.Position+1)
 }
 
@@ -59,7 +59,10 @@ func Run(ctx context.Context, dir disk.FS, cfg client.Config, o Options, progres
 		return Result{}, err
 	}
 	progress.Set("reaching the cluster", 0, 0)
-	cluster := newCluster(cfg, label)
+	cluster, err := newCluster(cfg, label)
+	if err != nil {
+		return Result{}, err
+	}
 	defer cluster.close()
 	if _, err := cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT}); err != nil {
 		return Result{}, err
@@ -158,7 +161,7 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 				"keep this backup as it is", had.Index, end.Index)
 		}
 		err = f.FillLog(ctx, r.cluster, end, r.progress)
-		gap, isGap := errors.AsType[*GapError](err)
+		gap, isGap := errors.AsType[*gapError](err)
 		switch {
 		case !isGap:
 			r.result.Copied = f.Log.Last().Position - had.Position

@@ -1,16 +1,11 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"strconv"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +13,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/folder"
 	"github.com/weirlog/weir/internal/state"
 	"github.com/weirlog/weir/internal/wire"
@@ -29,16 +25,21 @@ const (
 	roundPause     = 200 * time.Millisecond
 )
 
-// ErrOtherLog reports a cluster that the backup is not of.
-var ErrOtherLog = errors.New("the folder is a backup of another log or epoch")
+// errOtherLog reports a cluster that the backup is not of.
+var errOtherLog = errors.New("the folder is a backup of another log or epoch")
+
+// silence is the failure of a validator that gave no answer. It names the endpoint.
+type silence struct{ error }
+
+func (s silence) Unwrap() error { return s.error }
+
+func isSilence(err error) bool { return errors.As(err, new(silence)) }
 
 // cluster fetches pieces of one epoch of one log. It stays with a validator
 // until that fails, and then moves to the next.
 type cluster struct {
-	endpoints []string
-	token     string
+	endpoints []endpoint.Endpoint
 	timeout   time.Duration
-	http      *http.Transport
 
 	// logID is zero until the first answer, for a new backup.
 	logID api.LogID
@@ -50,15 +51,17 @@ type cluster struct {
 	base *wire.Mark
 }
 
-func newCluster(cfg client.Config, label folder.Label) *cluster {
-	return &cluster{
-		endpoints: cfg.Endpoints, token: cfg.Token, timeout: cmp.Or(cfg.Timeout, client.DefaultTimeout),
-		http:  &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, DisableCompression: true},
-		logID: label.LogID, epoch: label.Epoch,
-	}
+func newCluster(cfg client.Config, label folder.Label) (c *cluster, err error) {
+	c = &cluster{timeout: cmp.Or(cfg.Timeout, client.DefaultTimeout), logID: label.LogID, epoch: label.Epoch}
+	c.endpoints, err = endpoint.New(cfg.Endpoints, endpoint.Options{Token: cfg.Token, TLS: cfg.TLS, HandshakeTimeout: c.timeout})
+	return c, err
 }
 
-func (c *cluster) close() { c.http.CloseIdleConnections() }
+func (c *cluster) close() {
+	for _, e := range c.endpoints {
+		e.Close()
+	}
+}
 
 func (c *cluster) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
 	answer, err := c.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: from})
@@ -82,7 +85,10 @@ func (c *cluster) fetch(ctx context.Context, request *wire.Fetch) (*wire.Fetched
 			if err == nil || ctx.Err() != nil {
 				return answer, ctx.Err()
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", c.endpoints[c.current], err))
+			if !isSilence(err) {
+				err = fmt.Errorf("%s: %w", c.endpoints[c.current].URL, err)
+			}
+			failures = append(failures, err)
 			c.current, c.base = (c.current+1)%len(c.endpoints), nil
 		}
 		if err := final(failures); err != nil {
@@ -102,14 +108,14 @@ func (c *cluster) fetch(ctx context.Context, request *wire.Fetch) (*wire.Fetched
 // final returns the error to give up with, if every validator in reach has said
 // something that will stay true.
 func final(failures []error) (verdict error) {
-	var best *GapError
+	var best *gapError
 	for _, err := range failures {
-		gap, isGap := errors.AsType[*GapError](err)
+		gap, isGap := errors.AsType[*gapError](err)
 		switch {
 		case isGap && (best == nil || gap.Oldest.Index < best.Oldest.Index):
 			best = gap
-		case isGap || errors.Is(err, client.ErrUnreachable):
-		case errors.Is(err, ErrOtherLog) || client.HasReason(err, api.Unauthorized) || client.HasReason(err, api.Forbidden):
+		case isGap || isSilence(err):
+		case errors.Is(err, errOtherLog) || client.HasReason(err, api.Unauthorized) || client.HasReason(err, api.Forbidden):
 			verdict = err
 		default:
 			return nil
@@ -138,7 +144,7 @@ func (c *cluster) ask(ctx context.Context, request *wire.Fetch) (*wire.Fetched, 
 	}
 	if answer.GetError() != "" {
 		if _, err := c.checkpoint(ctx); err == nil && c.base.Index >= request.At {
-			return nil, &GapError{Next: request.At, Oldest: c.base}
+			return nil, &gapError{Next: request.At, Oldest: c.base}
 		}
 	}
 	return answer, err
@@ -162,7 +168,7 @@ func (c *cluster) checkpoint(ctx context.Context) (*wire.Fetched, error) {
 		c.logID, c.epoch = logID, held.Epoch
 	}
 	if logID != c.logID {
-		return nil, fmt.Errorf("%w: it is of log %s, but the cluster holds %s; back up into a new folder", ErrOtherLog, c.logID, logID)
+		return nil, fmt.Errorf("%w: it is of log %s, but the cluster holds %s; back up into a new folder", errOtherLog, c.logID, logID)
 	}
 	if err := c.checkEpoch(held.Epoch); err != nil {
 		return nil, err
@@ -176,7 +182,7 @@ func (c *cluster) checkEpoch(epoch uint64) error {
 		return nil
 	}
 	return fmt.Errorf("%w: it is of epoch %d, but the cluster is in epoch %d, and a recovery may have given positions to other records; "+
-		"keep it, and back up into a new folder", ErrOtherLog, c.epoch, epoch)
+		"keep it, and back up into a new folder", errOtherLog, c.epoch, epoch)
 }
 
 // post returns the answer even with an error, if the validator gave that in it.
@@ -187,29 +193,18 @@ func (c *cluster) post(ctx context.Context, request *wire.Fetch) (*wire.Fetched,
 	if err != nil {
 		return nil, err
 	}
-	url := strings.TrimRight(c.endpoints[c.current], "/") + api.PathFetch
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
+	stream, epoch, err := c.endpoints[c.current].Open(ctx, api.PathFetch, &endpoint.Post{ContentType: "application/octet-stream", Body: body})
+	if answer, answered := errors.AsType[*api.Error](err); answered {
+		return nil, answer
+	} else if err != nil {
+		return nil, silence{err}
+	}
+	defer stream.Close()
+	if body, err = io.ReadAll(io.LimitReader(stream, maxAnswerBytes)); err != nil {
 		return nil, err
-	}
-	post.Header.Set("Authorization", "Bearer "+c.token)
-	post.Header.Set("Content-Type", "application/octet-stream")
-	response, err := c.http.RoundTrip(post) // which follows no redirect with the token
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", client.ErrUnreachable, err)
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes)); err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		if failure := new(api.Error); json.Unmarshal(body, failure) == nil && failure.Reason != "" {
-			return nil, failure
-		}
-		return nil, fmt.Errorf("it answered HTTP %d", response.StatusCode)
 	}
 	// Behind a proxy, each answer may be another validator's.
-	if epoch, err := strconv.ParseUint(response.Header.Get(api.HeaderEpoch), 10, 64); err == nil && request.Piece != wire.Fetch_CHECKPOINT {
+	if epoch != 0 && request.Piece != wire.Fetch_CHECKPOINT {
 		if err := c.checkEpoch(epoch); err != nil {
 			return nil, err
 		}

@@ -2,8 +2,9 @@ package config
 
 import (
 	"fmt"
-	"net/url"
 	"strings"
+
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // Profile tells the operator's commands where a cluster is and how to talk to it.
@@ -27,9 +28,6 @@ func LoadProfile(path string) (*Profile, error) {
 	if err := p.check(lines); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for i, endpoint := range p.Endpoints {
-		p.Endpoints[i] = strings.TrimRight(endpoint, "/")
-	}
 	p.Token = strings.TrimSpace(p.Token)
 	if err := resolve(path, &p.CA); err != nil {
 		return nil, err
@@ -37,14 +35,14 @@ func LoadProfile(path string) (*Profile, error) {
 	return p, nil
 }
 
-func (p *Profile) check(lines keyLines) error {
+// check also drops the endpoints' final slashes.
+func (p *Profile) check(lines keyLines) (err error) {
 	if len(p.Endpoints) == 0 {
 		return lines.errorf("endpoints", "missing; list at least one URL, such as [https://host:7401]")
 	}
-	for _, endpoint := range p.Endpoints {
-		u, err := url.Parse(endpoint)
-		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-			return lines.errorf("endpoints", "want a URL such as https://host:7401, found %q", endpoint)
+	for i, text := range p.Endpoints {
+		if p.Endpoints[i], err = endpoint.ParseURL(text); err != nil {
+			return lines.errorf("endpoints", "%w", err)
 		}
 	}
 	for _, address := range p.GRPC {

@@ -1,17 +1,15 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 const (
@@ -158,43 +156,13 @@ func isFinal(err error) bool {
 	return code < http.StatusInternalServerError && code != http.StatusTooManyRequests
 }
 
-// call makes one request: a POST of body, or a GET if that is nil. The answer
-// is decoded into result, unless that is nil.
+// call makes one request: a POST of body, or a GET if that is nil.
 func (c *Cluster) call(ctx context.Context, n *node, path string, body, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	method, encoded := http.MethodGet, []byte(nil)
-	if body != nil {
-		var err error
-		if encoded, err = json.Marshal(body); err != nil {
-			return err
-		}
-		method = http.MethodPost
+	validator := endpoint.Endpoint{URL: n.url(), Token: c.token, Transport: c.http}
+	if _, err := validator.Call(ctx, path, body, result); err != nil {
+		return fmt.Errorf("%s: %w", n.Name, err)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, n.url()+path, bytes.NewReader(encoded))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
-	request.Header.Set("Content-Type", "application/json")
-	response, err := c.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		failure := new(api.Error)
-		if json.Unmarshal(answer, failure) != nil || failure.Reason == "" {
-			return fmt.Errorf("%s answered %s", n.Name, response.Status)
-		}
-		return fmt.Errorf("%s answered: %w", n.Name, failure)
-	}
-	if result == nil {
-		return nil
-	}
-	return json.Unmarshal(answer, result)
+	return nil
 }

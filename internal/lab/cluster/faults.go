@@ -101,7 +101,7 @@ func (c *Cluster) tell(ctx context.Context, n *node) error {
 			return nil
 		}
 		n.told = nil // a request that fails may still have taken effect
-		if err := c.call(ctx, n, api.PathLab, faults, nil); err != nil {
+		if err := c.call(ctx, n, api.PathLab, faults, new(api.CommandResult)); err != nil {
 			return err
 		}
 		n.told = &faults

@@ -1,0 +1,195 @@
+// Package endpoint makes single requests of Weir's HTTP API, and tells their
+// failures apart. The public client links it, so it must import no server code.
+package endpoint
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// idleTimeout is shorter than validators' and proxies' own. A connection
+	// that they close just as it is reused makes a write's outcome unknown.
+	idleTimeout = 20 * time.Second
+	// maxAnswerBytes holds the largest page in base64, with its field names.
+	maxAnswerBytes = 4 * api.MaxPageBytes
+	maxErrorBytes  = 16 << 10
+)
+
+// ErrUnreachable marks a request that was certainly not sent.
+var ErrUnreachable = errors.New("cannot connect")
+
+// Endpoint is a validator, or a proxy in front of some. It never retries, and
+// follows no redirect, so the token goes only where the caller sent it.
+type Endpoint struct {
+	// URL has no final slash.
+	URL       string
+	Token     string
+	Transport *http.Transport
+}
+
+// ParseURL checks an endpoint's URL, and returns it without a final slash.
+func ParseURL(text string) (string, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return "", fmt.Errorf("want a URL such as https://host:7401, found %q", text)
+	}
+	return strings.TrimRight(text, "/"), nil
+}
+
+// Options is what the endpoints of one cluster share.
+type Options struct {
+	Token string
+	TLS   *tls.Config
+	// HandshakeTimeout ends a TLS handshake, which outlives its request.
+	HandshakeTimeout time.Duration
+	// IdleConnections is how many are kept for each endpoint.
+	IdleConnections int
+}
+
+// New returns an Endpoint for each URL, all on one Transport.
+func New(urls []string, o Options) ([]Endpoint, error) {
+	shared := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     o.TLS,
+		TLSHandshakeTimeout: o.HandshakeTimeout,
+		MaxIdleConnsPerHost: o.IdleConnections,
+		IdleConnTimeout:     idleTimeout,
+		DisableCompression:  true,
+	}
+	endpoints := make([]Endpoint, len(urls))
+	for i, text := range urls {
+		base, err := ParseURL(text)
+		if err != nil {
+			return nil, fmt.Errorf("endpoint: %w", err)
+		}
+		endpoints[i] = Endpoint{URL: base, Token: o.Token, Transport: shared}
+	}
+	return endpoints, nil
+}
+
+// Close releases the Transport's idle connections.
+func (e Endpoint) Close() error {
+	e.Transport.CloseIdleConnections()
+	return nil
+}
+
+// buffers hold answers until they are decoded, which copies what it keeps.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Call is Open in JSON: it posts request unless that is nil, and decodes the answer.
+func (e Endpoint) Call(ctx context.Context, target string, request, answer any) (epoch uint64, err error) {
+	var post *Post
+	if request != nil {
+		post = &Post{ContentType: "application/json"}
+		if post.Body, err = json.Marshal(request); err != nil {
+			return 0, api.Errorf(api.Malformed, "%v", err)
+		}
+	}
+	body, epoch, err := e.Open(ctx, target, post)
+	if err != nil {
+		return epoch, err
+	}
+	defer body.Close()
+	text := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(text)
+	text.Reset()
+	if _, err = text.ReadFrom(io.LimitReader(body, maxAnswerBytes)); err == nil {
+		err = json.Unmarshal(text.Bytes(), answer)
+	}
+	if err != nil {
+		return epoch, fmt.Errorf("%s: unreadable answer: %w", e.URL, err)
+	}
+	return epoch, nil
+}
+
+// Post is the content of a POST.
+type Post struct {
+	ContentType string
+	Body        []byte
+}
+
+// Open makes one request, a GET if post is nil, and returns the body of a 200.
+// The epoch is zero if the answer stated none. An error is an *api.Error if the
+// request was turned down, and wraps ErrUnreachable if nothing was sent. Any
+// other leaves open whether a validator saw the request.
+func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.ReadCloser, epoch uint64, err error) {
+	// With no connection, nothing can have left. The transport asks for another
+	// only when it is safe to send the request again.
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { connected.Store(false) },
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+	})
+	request, err := e.newRequest(ctx, target, post)
+	if err != nil {
+		return nil, 0, api.Errorf(api.Malformed, "%v", err)
+	}
+	response, err := e.Transport.RoundTrip(request)
+	if err != nil && !connected.Load() {
+		return nil, 0, fmt.Errorf("%w to %s: %w", ErrUnreachable, e.URL, err)
+	} else if err != nil {
+		return nil, 0, fmt.Errorf("%s: %w", e.URL, err)
+	}
+	epoch, _ = strconv.ParseUint(response.Header.Get(api.HeaderEpoch), 10, 64)
+	if response.StatusCode == http.StatusOK {
+		return response.Body, epoch, nil
+	}
+	defer response.Body.Close()
+	return nil, epoch, e.failure(response)
+}
+
+func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*http.Request, error) {
+	method, body := http.MethodGet, []byte(nil)
+	if post != nil {
+		method, body = http.MethodPost, post.Body
+	}
+	request, err := http.NewRequestWithContext(ctx, method, e.URL+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if post != nil {
+		request.Header.Set("Content-Type", post.ContentType)
+	}
+	if e.Token != "" && target != api.PathWrites && target != api.PathInfo {
+		request.Header.Set("Authorization", "Bearer "+e.Token)
+	}
+	return request, nil
+}
+
+// failure reads an answer other than 200. One without a reason comes from a
+// proxy, whose 5xx says nothing of whether a validator saw the request.
+func (e Endpoint) failure(response *http.Response) error {
+	var answer api.Error
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	if json.Unmarshal(text, &answer) == nil && answer.Reason != "" {
+		return &answer
+	}
+	switch status := response.StatusCode; {
+	case status == http.StatusRequestEntityTooLarge:
+		return api.Errorf(api.TooLarge, "a proxy at %s does not take a request of this size", e.URL)
+	case status >= http.StatusInternalServerError, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
+		return fmt.Errorf("%s answered HTTP %d", e.URL, status)
+	default:
+		return api.Errorf(api.Malformed, "%s answered HTTP %d, and not as Weir does; check the endpoint's URL", e.URL, status)
+	}
+}
