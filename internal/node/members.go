@@ -73,5 +73,38 @@ func (n *Node) majorityWithout(now time.Time, m *wire.Member) bool {
 			current++
 		}
 	}
-	return current > (n.State.Cluster().Roster.Voters()-1)/2
+	return n.majorityOfTheRest(current)
+}
+
+// majorityOfTheRest reports whether so many voters make a majority once one has left.
+func (n *Node) majorityOfTheRest(voters int) bool {
+	return voters > (n.State.Cluster().Roster.Voters()-1)/2
+}
+
+// learnMembers takes a peer's word that a change of members has committed. Raft
+// learns that only from a leader, and none can be elected while the voter with the
+// longest log counts votes by the old members, or takes itself for a learner.
+// Raft has no call to raise the commit index, so the replica is started again.
+func (n *Node) learnMembers() {
+	if n.raft == nil || n.raft.Leader() != 0 || !n.writer.Idle() {
+		return
+	}
+	known := max(n.raft.Commit(), n.State.Index())
+	if n.peers.Roster().Index <= known {
+		return
+	}
+	for _, p := range n.peers.Linked() {
+		if applied := p.Pulse.GetApplied().Value(); p.Trusted() && applied.Index > known && n.raft.Holds(applied) {
+			n.options.Log.Info("a peer has seen the members change", "peer", p.Name)
+			n.stopRaft()
+			// The term comes too: Raft confirms all that it knows to be committed to
+			// any leader of its term, and an older one may hold other entries there.
+			hard := n.writer.State()
+			if p.Pulse.Term > hard.Term {
+				hard.Term, hard.Vote = p.Pulse.Term, 0
+			}
+			n.writer.Save(hard.Term, hard.Vote, applied.Index, nil)
+			return
+		}
+	}
 }

@@ -270,6 +270,7 @@ func (n *Node) tick(now time.Time) {
 	}
 	n.measureProgress(now)
 	n.tendIdentity(now)
+	n.learnMembers()
 	n.orders.expire(now)
 	n.fetch(now)
 	n.keepUp(now)

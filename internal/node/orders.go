@@ -105,7 +105,7 @@ func (n *Node) moveLeader(to string) (api.CommandResult, error) {
 	if to == n.options.Name {
 		return api.CommandResult{Message: to + " leads"}, nil
 	}
-	fit := func(p *peers.Peer) bool { return to == "" || p.Name == to }
+	fit := func(p *peers.Peer) bool { return (to == "" || p.Name == to) && !n.leaving(p.Name) }
 	if !n.handOver(n.options.Now(), "an operator asked", fit) {
 		return api.CommandResult{}, api.Errorf(api.Rejected, "no such voter is current and healthy")
 	}

@@ -37,8 +37,10 @@ func (h *handover) active() bool { return h.to != 0 }
 func (n *Node) watch(now time.Time) {
 	h := &n.reign.handover
 	if !h.active() && !now.Before(h.notUntil) {
-		if why, fit := n.ownFault(now); why != "" {
-			n.handOver(now, why, fit)
+		for _, f := range n.ownFaults(now) {
+			if n.handOver(now, f.why, f.fit) {
+				break
+			}
 		}
 	}
 	switch drained := n.reign.sequencer == nil || n.reign.sequencer.Drained(); {
@@ -53,35 +55,64 @@ func (n *Node) watch(now time.Time) {
 	}
 }
 
-// ownFault says what is wrong with this leader, and which peers would do better.
-func (n *Node) ownFault(now time.Time) (why string, fit func(*peers.Peer) bool) {
+// fault is something wrong with a leader, and which peers would do better.
+type fault struct {
+	why string
+	fit func(*peers.Peer) bool
+}
+
+// ownFaults lists them all, worst first, since a peer may be fit for only one.
+func (n *Node) ownFaults(now time.Time) (faults []fault) {
 	r, anyone := n.reign, func(*peers.Peer) bool { return true }
-	stalled := n.writer.Stalled()
-	switch {
-	case !n.stopping.IsZero():
-		return "it is shutting down", anyone
-	case n.State.Cluster().Roster.Member(n.options.Name).GetLeaving():
-		return "it is being removed", anyone
-	case n.diskHoldsUp(now, stalled) && n.raft.Durable() < n.raft.Last().Index && slowerBy*n.peers.MedianSyncDelay(now, stalled) < stalled:
-		// With most disks as bad, a successor would do no better, and might not even be elected.
-		matches := n.raft.Matches()
-		return "its disk is stalled", func(p *peers.Peer) bool {
-			return slowerBy*p.SyncDelay() < stalled && matches[p.Pulse.RaftId] > n.raft.Durable()
-		}
-	case n.index.Damaged() || n.index.Full() && now.Sub(n.upkeep.indexRoomAt) > sessionsDue:
-		return "its ID index is damaged or behind", anyone
-	case r.sequencer == nil && n.raft.Established() && now.Sub(r.began) > sessionsDue && stalled <= slowDisk:
-		return "it is too far behind to open sessions", anyone
-	case r.sequencer != nil && r.sequencer.Stalled(now) > linksStall:
-		links := uint32(len(n.peers.Voters(now)))
-		return "it reaches too few voters", func(p *peers.Peer) bool { return p.Pulse.Links > links }
-	case min(now.Sub(n.progress.bestLinkedAt), now.Sub(r.began)) > strandedTimeouts*n.peers.Timeout():
-		return "a voter that it cannot reach is left without a leader", n.progress.betterLinked
-	case r.sequencer != nil && r.sequencer.LookupsFailing(now) > sessionsDue:
-		// A full or hung disk keeps it from rebuilding a damaged run, and no entry waits to show that.
-		return "it cannot look up IDs", anyone
+	add := func(why string, fit func(*peers.Peer) bool) { faults = append(faults, fault{why, fit}) }
+	if !n.stopping.IsZero() {
+		add("it is shutting down", anyone)
 	}
-	return "", nil
+	if n.leaving(n.options.Name) {
+		add("it is being removed", func(p *peers.Peer) bool { return n.canSeeOut(now, p) })
+	}
+	// With most disks as bad, a successor would do no better, and might not even be elected.
+	stalled := n.writer.Stalled()
+	if n.diskHoldsUp(now, stalled) && n.raft.Durable() < n.raft.Last().Index && slowerBy*n.peers.MedianSyncDelay(now, stalled) < stalled {
+		matches := n.raft.Matches()
+		add("its disk is stalled", func(p *peers.Peer) bool {
+			return slowerBy*p.SyncDelay() < stalled && matches[p.Pulse.RaftId] > n.raft.Durable()
+		})
+	}
+	if n.index.Damaged() || n.index.Full() && now.Sub(n.upkeep.indexRoomAt) > sessionsDue {
+		add("its ID index is damaged or behind", anyone)
+	}
+	if r.sequencer == nil && n.raft.Established() && now.Sub(r.began) > sessionsDue && stalled <= slowDisk {
+		add("it is too far behind to open sessions", anyone)
+	}
+	if r.sequencer != nil && r.sequencer.Stalled(now) > linksStall {
+		links := uint32(len(n.peers.Voters(now)))
+		add("it reaches too few voters", func(p *peers.Peer) bool { return p.Pulse.Links > links })
+	}
+	if min(now.Sub(n.progress.bestLinkedAt), now.Sub(r.began)) > strandedTimeouts*n.peers.Timeout() {
+		add("a voter that it cannot reach is left without a leader", n.progress.betterLinked)
+	}
+	// A full or hung disk keeps it from rebuilding a damaged run, and no entry waits to show that.
+	if r.sequencer != nil && r.sequencer.LookupsFailing(now) > sessionsDue {
+		add("it cannot look up IDs", anyone)
+	}
+	return faults
+}
+
+func (n *Node) leaving(name string) bool { return n.peers.Roster().Member(name).GetLeaving() }
+
+// canSeeOut reports whether a peer should take over from a leader that is being
+// removed. One that strands a voter, and reaches too few to carry out the removal,
+// would only hand back.
+func (n *Node) canSeeOut(now time.Time, successor *peers.Peer) bool {
+	// Its link to this leader stands for its own vote.
+	current := int(successor.Pulse.Links)
+	for _, p := range n.peers.Voters(now) {
+		if n.progress.behind(p.Pulse.Applied.GetIndex()) {
+			current--
+		}
+	}
+	return !n.leaving(successor.Name) && (int(successor.Pulse.Links) >= n.progress.links || n.majorityOfTheRest(current))
 }
 
 // diskHoldsUp reports whether a wait for the leader's own disk is too long. While
@@ -92,14 +123,20 @@ func (n *Node) diskHoldsUp(now time.Time, stalled time.Duration) bool {
 	return stalled > toleratedLag || stalled > slowDisk && (sequencer == nil || sequencer.Stalled(now) > slowDisk)
 }
 
-// handOver picks the fit voter with the longest log, and reports whether there was one.
+// handOver picks the fit voter with the longest log, and reports whether there was
+// one. A voter that is being removed is the last choice.
 func (n *Node) handOver(now time.Time, why string, fit func(*peers.Peer) bool) bool {
 	var best *peers.Peer
 	matches := n.raft.Matches()
+	better := func(p *peers.Peer) bool {
+		if leaving := n.leaving(p.Name); leaving != n.leaving(best.Name) {
+			return !leaving
+		}
+		return matches[p.Pulse.RaftId] > matches[best.Pulse.RaftId]
+	}
 	for _, p := range n.peers.Voters(now) {
-		able := p.Pulse.CanLead && !p.Pulse.Ailing && !n.peers.Roster().Member(p.Name).Leaving
-		if able && !n.progress.behind(p.Pulse.Applied.GetIndex()) && fit(p) &&
-			(best == nil || matches[p.Pulse.RaftId] > matches[best.Pulse.RaftId]) {
+		able := p.Pulse.CanLead && !p.Pulse.Ailing && !n.progress.behind(p.Pulse.Applied.GetIndex())
+		if able && fit(p) && (best == nil || better(p)) {
 			best = p
 		}
 	}

@@ -30,15 +30,20 @@ type election struct {
 	heardLeader time.Time
 	beatAt      time.Time
 
-	leaderlessSince time.Time
 	// turnsFrom is when the voter with the best log may campaign.
 	turnsFrom time.Time
 	yielded   bool // to a pre-vote, since the last campaign
 	terms     int  // that have begun without a leader
+
+	// chances is how long each voter has been in reach without a leader, over all
+	// its links: one that flaps must not hold the bar up for ever.
+	chances   map[uint64]time.Duration
+	countedAt time.Time
 }
 
 func (r *Replica) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
+	r.countChances(now)
 	switch {
 	case r.Leading():
 		if now.Sub(e.beatAt) >= timeout/heartbeatsPerTimeout {
@@ -95,12 +100,27 @@ func (r *Replica) belowBar(now time.Time, term, index uint64) bool {
 		return false
 	}
 	for _, p := range r.Peers.Voters(now) {
-		chance := min(now.Sub(p.LinkedAt), now.Sub(r.election.leaderlessSince))
+		chance := r.election.chances[p.Pulse.RaftId]
 		if p.Pulse.CanLead && compareLogs(p, term, index) > 0 && chance < barTimeouts*r.Peers.Timeout() {
 			return true
 		}
 	}
 	return false
+}
+
+func (r *Replica) countChances(now time.Time) {
+	e := &r.election
+	if r.leader != raft.None || r.reads.caughtUp {
+		return
+	}
+	if e.chances == nil {
+		e.chances, e.countedAt = map[uint64]time.Duration{}, now
+	}
+	step := min(now.Sub(e.countedAt), r.Peers.Timeout()) // a pause of this process gives nobody a chance
+	e.countedAt = now
+	for _, p := range r.Peers.Voters(now) {
+		e.chances[p.Pulse.RaftId] += step
+	}
 }
 
 func (r *Replica) hearLeader(now time.Time, m *raftpb.Message) {
@@ -127,20 +147,12 @@ func (r *Replica) onLeaderChange(now time.Time, newTerm bool) {
 	case newTerm:
 		// An election is under way. It takes a sync at the candidate and one at the voters.
 		// That part is not doubled, or a stall's wait would outlast the stall by minutes.
-		r.loseLeader(now, r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff)+3*r.syncDelay(now)))
+		e.turnsFrom = now.Add(r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff) + 3*r.syncDelay(now)))
 		e.terms++
 	default:
-		r.loseLeader(now, settleTime+r.Peers.RoundTrip())
+		e.turnsFrom = now.Add(settleTime + r.Peers.RoundTrip())
 	}
 	r.reads.onLeaderChange()
-}
-
-func (r *Replica) loseLeader(now time.Time, wait time.Duration) {
-	e := &r.election
-	if e.leaderlessSince.IsZero() {
-		e.leaderlessSince = now
-	}
-	e.turnsFrom = now.Add(wait)
 }
 
 // syncDelay is how long a majority's disks are taking, as far as is known.

@@ -15,13 +15,15 @@ const (
 	sweepEvery = 20 * time.Millisecond
 )
 
-// reads batches read indexes. One request is in flight, and a reader shares
-// only a request that was issued after it arrived.
+// reads batches read indexes. One request is in flight, unless its answer is
+// overdue, and a reader shares only requests that were issued after it arrived.
 type reads struct {
-	queued  []reader // for the next request
-	asked   []reader
-	context []byte // of the request in flight
-	askedAt time.Time
+	queued []reader // for the next request
+	asked  []reader
+	// A request's context is life, which is random, and then its number.
+	life     []byte
+	requests uint64
+	askedAt  time.Time
 	// answered readers wait for their index to be applied.
 	answered []reader
 	sweptAt  time.Time
@@ -31,6 +33,7 @@ type reads struct {
 }
 
 type reader struct {
+	request  uint64 // the first that it may share
 	index    uint64
 	deadline time.Time // zero for none
 	done     func(ok bool)
@@ -44,7 +47,7 @@ func (r *Replica) Barrier(deadline time.Time, done func(ok bool)) {
 		done(false)
 		return
 	}
-	q.queued = append(q.queued, reader{deadline: deadline, done: done})
+	q.queued = append(q.queued, reader{request: q.requests + 1, deadline: deadline, done: done})
 }
 
 // CaughtUp reports whether this node has applied all that was committed when it started.
@@ -63,20 +66,19 @@ func (q *reads) advance(now time.Time, r *Replica) {
 		return
 	}
 	q.asked, q.queued = append(q.asked, q.queued...), nil
-	q.context, q.askedAt = binary.LittleEndian.AppendUint64(nil, r.Random.Uint64()), now
-	r.node.ReadIndex(q.context)
+	q.requests, q.askedAt = q.requests+1, now
+	r.node.ReadIndex(binary.LittleEndian.AppendUint64(slices.Clip(q.life), q.requests))
 }
 
 func (q *reads) onLeaderChange() { q.askedAt = time.Time{} }
 
+// onIndexes takes overdue answers too. From a distant leader, every one is.
 func (q *reads) onIndexes(states []raft.ReadState) {
 	for _, state := range states {
-		if bytes.Equal(state.RequestCtx, q.context) {
-			for _, waiting := range q.asked {
-				waiting.index = state.Index
-				q.answered = append(q.answered, waiting)
-			}
-			q.asked = nil
+		number, ours := bytes.CutPrefix(state.RequestCtx, q.life)
+		for ours && len(q.asked) > 0 && q.asked[0].request <= binary.LittleEndian.Uint64(number) {
+			q.asked[0].index = state.Index
+			q.answered, q.asked = append(q.answered, q.asked[0]), q.asked[1:]
 		}
 	}
 }

@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -107,7 +108,8 @@ func Start(o Options) (*Replica, error) {
 		return nil, err
 	}
 	w.onDurable = r.onDurable
-	r.loseLeader(now, r.Peers.Timeout()/4) // a leader's heartbeat may be on its way
+	r.reads.life = binary.LittleEndian.AppendUint64(nil, r.Random.Uint64())
+	r.election.turnsFrom = now.Add(r.Peers.Timeout() / 4) // a leader's heartbeat may be on its way
 	r.Barrier(time.Time{}, func(ok bool) { r.reads.caughtUp = ok })
 	return r, nil
 }

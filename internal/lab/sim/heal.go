@@ -73,9 +73,7 @@ func (w *world) notReady(machines []*machine) string {
 func (w *world) healMajority() {
 	var healthy, spare []*machine
 	ids, knownThrough := map[*machine]uint64{}, w.ledger.applied().Index
-	// One that is on its way out never takes over, so it is the last choice.
-	staying := w.staying(shuffled(w.random, w.machines))
-	for _, m := range append(staying, without(w.machines, staying...)...) {
+	for _, m := range shuffled(w.random, w.machines) {
 		m.drive.fuse = 0
 		if id, commit := m.identity(); id != 0 {
 			spare, ids[m], knownThrough = append(spare, m), id, min(knownThrough, commit)

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/host"
+)
+
+// passUntil stops within a fraction of the latency after a path is next reached.
+func (w *world) passUntil(path string) {
+	for before, deadline := w.report.Reached[path], w.now+patience; w.report.Reached[path] == before; w.pass(w.plan.latency / 10) {
+		if w.now > deadline {
+			w.failf("the schedule never reached %q", path)
+		}
+	}
+}
+
+func (w *world) awaitServiceOf(group ...*machine) {
+	w.awaitService(func() []*machine { return group })
+}
+
+// The followers' timeouts suit the short trip to one another, so each asks for a
+// read index again before the answer to its last request is back.
+func TestReadsPassUnderADistantLeader(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		far := func(p *path) { p.detour = 40 * ms }
+		w.onPaths([]*machine{leader}, followers, far)
+		w.onPaths(followers, []*machine{leader}, far)
+		w.awaitServiceOf(followers...)
+		if w.leader() != leader {
+			w.failf("the schedule missed its mark: the leader has changed")
+		}
+	})
+}
+
+// Raft learns of commits from a leader alone. Here that dies having told only those
+// with shorter logs, and the voter with the longest cannot win under the old members.
+func TestAChangeOfMembersOutlivesItsLeader(t *testing.T) {
+	hide := func(w *world, step string, leader, unaware *machine, aware ...*machine) {
+		w.passUntil("changing members: " + step)
+		w.inject(faultNamed("hung disk"), w.machines, w.now+50*ms)
+		w.pass(5 * ms)
+		w.cut([]*machine{leader}, aware, never, host.Bulk)
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(30 * ms)
+		w.cut([]*machine{leader}, []*machine{unaware}, never, host.Control, host.Bulk)
+		w.pass(250 * ms)
+		leader.kill()
+		change, ahead, behind := w.ledger.roster().Index, unaware.process.said, aware[0].process.said
+		if ahead.Applied.GetIndex() >= change || behind.Applied.GetIndex() < change || ahead.LastIndex <= behind.LastIndex {
+			w.failf("the schedule missed its mark:\n%s", w.describe())
+		}
+	}
+	t.Run("a learner has been promoted", func(t *testing.T) {
+		schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+			w.insist(&api.Command{SetBound: new(drawBound(w.random, 3))})
+			w.await("the bound has room", w.operator.busy)
+			joiner := w.addMachine()
+			joiner.start()
+			w.insist(&api.Command{AddValidator: &api.AddValidator{Name: joiner.name, Address: joiner.address()}})
+			hide(w, "PROMOTE", leader, joiner, followers...)
+			w.awaitServiceOf(without(w.machines, leader)...)
+		})
+	})
+	t.Run("a voter has been removed", func(t *testing.T) {
+		schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+			w.insist(&api.Command{RemoveValidator: &api.Named{Name: followers[2].name}})
+			hide(w, "REMOVE", leader, followers[0], followers[1])
+			followers[2].kill()
+			w.awaitServiceOf(followers[:2]...)
+		})
+	})
+}
+
+// The voter with the best log cannot hear the others' bulk lanes, so it never wins,
+// and makes its links anew every second. The others have just started, and wait for it.
+func TestAFlappingLinkDoesNotHoldOffAnElection(t *testing.T) {
+	schedule(t, 3, func(w *world, best *machine, others []*machine) {
+		w.cut([]*machine{best}, others, w.now+100*ms, host.Bulk)
+		w.submit(best.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(100 * ms)
+		w.cut(others, []*machine{best}, never, host.Bulk)
+		for _, m := range others {
+			m.kill()
+			m.drive.slowUntil, m.drive.slowBy = never, 400*ms // an election outlasts a gap between links
+			m.start()
+		}
+		began := w.now
+		w.await("another leads", func() string {
+			if leader := w.leader(); leader == nil || leader == best {
+				return "none does"
+			}
+			return ""
+		})
+		if took := w.now - began; took < barLasts || took > 3*barLasts {
+			w.failf("the others held out for %v", took)
+		}
+	})
+}
+
+// The removal has to wait, since the other two make no majority while they are apart.
+func TestAVoterReachedOnlyThroughALeavingOneIsServed(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		leaving, stranded := followers[0], followers[1]
+		w.separate([]*machine{stranded}, never)
+		w.mend(followers)
+		w.pass(time.Second)
+		w.insist(&api.Command{RemoveValidator: &api.Named{Name: leaving.name}})
+		w.awaitServiceOf(leader, stranded)
+		w.expectNoElection(10 * time.Second)
+	})
+}
+
+// The others have a majority without the stranded voter, so the operator's wish comes first.
+func TestALeavingLeaderGoesThoughItIsBestLinked(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		w.separate(followers[:1], never)
+		w.mend([]*machine{leader, followers[0]})
+		w.pass(2 * time.Second)
+		w.insist(&api.Command{RemoveValidator: &api.Named{Name: leader.name}})
+		w.passUntil("changing members: REMOVE")
+	})
+}
