@@ -75,14 +75,26 @@ func (c *call) receiveRead(request any) error {
 // safe for concurrent use.
 func (c *call) send(pieces ...*[]byte) error {
 	message := make(mem.BufferSlice, len(pieces))
+	var charges []*charge
 	for i, piece := range pieces {
-		message[i] = c.link.outgoing(piece)
+		p := c.link.outgoing(piece)
+		if message[i] = p.Buffer; p.charge != nil {
+			charges = append(charges, p.charge)
+		}
 	}
 	c.sendMu.Lock()
 	defer c.sendMu.Unlock()
 	c.sends.Add(1)
 	defer c.sends.Add(1)
-	return c.stream.SendMsg(message)
+	err := c.stream.SendMsg(message)
+	if c.stream.Context().Err() != nil {
+		// The transport drops a message that reaches it just after its call has
+		// ended, and never hands those buffers back.
+		for _, unsent := range charges {
+			unsent.settle()
+		}
+	}
+	return err
 }
 
 // watch runs body, but ends the call if one send stays blocked for between half

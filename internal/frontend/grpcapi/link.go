@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -71,17 +72,35 @@ func linkOf(ctx context.Context) *link {
 
 func (l *link) Read(p []byte) (int, error) {
 	n, err := l.Conn.Read(p)
-	l.mu.Lock()
-	before := l.meter.held
-	l.meter.observe(p[:n])
-	change := l.meter.held - before
-	l.mu.Unlock()
-	if change < 0 {
-		l.shrink(-change)
-	} else if change > 0 && !l.grow(change) {
+	if !l.measure((*meter).observe, p[:n]) {
 		return 0, net.ErrClosed
 	}
 	return n, err
+}
+
+func (l *link) Write(p []byte) (int, error) {
+	l.measure((*meter).observeSent, p) // it can only free bytes
+	return l.Conn.Write(p)
+}
+
+// measure shows p to the meter, and charges for the change in what that holds.
+// If it cannot, the link is closed.
+func (l *link) measure(observe func(*meter, []byte), p []byte) bool {
+	l.mu.Lock()
+	before := l.meter.held
+	observe(&l.meter, p)
+	change := l.meter.held - before
+	ok := !l.closed
+	if ok && change < 0 {
+		l.lease.Shrink(-change)
+	} else if ok {
+		ok = l.lease.Grow(change)
+	}
+	l.mu.Unlock()
+	if !ok {
+		l.Close()
+	}
+	return ok
 }
 
 // grow charges for n more bytes. If it cannot, the link is closed.
@@ -103,34 +122,55 @@ func (l *link) shrink(n int) {
 	}
 }
 
+// parcel is a buffer on its way out. A small one has no charge.
+type parcel struct {
+	mem.Buffer
+	charge *charge
+}
+
 // outgoing takes a pooled buffer that is about to be sent.
-func (l *link) outgoing(buffer *[]byte) mem.Buffer {
+func (l *link) outgoing(buffer *[]byte) parcel {
 	if len(*buffer) < cap(*buffer)/4 || mem.IsBelowBufferPoolingThreshold(cap(*buffer)) {
 		// A small message must not pin a large buffer while it waits.
 		exact := bytes.Clone(*buffer)
 		limits.PutBuffer(buffer)
 		if mem.IsBelowBufferPoolingThreshold(cap(exact)) {
-			return mem.SliceBuffer(exact)
+			return parcel{Buffer: mem.SliceBuffer(exact)}
 		}
 		buffer = new(exact)
 	}
-	l.grow(cap(*buffer)) // if this closes the link, the send reports it
+	c := &charge{link: l, bytes: cap(*buffer)}
+	l.grow(c.bytes) // if this closes the link, the send reports it
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.unsent++; l.unsent == 1 {
 		l.lastSent = time.Now()
 	}
-	return mem.NewBuffer(buffer, sentBuffers{l})
+	return parcel{mem.NewBuffer(buffer, c), c}
 }
 
-// sentBuffers is the mem.BufferPool to which the transport hands buffers back.
-type sentBuffers struct{ *link }
+// charge is what one buffer costs its link. It is also the mem.BufferPool to
+// which the transport hands that buffer back.
+type charge struct {
+	link    *link
+	bytes   int
+	settled atomic.Bool
+}
 
-func (sentBuffers) Get(n int) *[]byte { return new(make([]byte, n)) }
+func (*charge) Get(n int) *[]byte { return new(make([]byte, n)) }
 
-func (l sentBuffers) Put(buffer *[]byte) {
-	l.shrink(cap(*buffer))
+func (c *charge) Put(buffer *[]byte) {
+	c.settle()
 	limits.PutBuffer(buffer)
+}
+
+// settle ends the charge, the first time that it is called.
+func (c *charge) settle() {
+	if c.settled.Swap(true) {
+		return
+	}
+	l := c.link
+	l.shrink(c.bytes)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.unsent--

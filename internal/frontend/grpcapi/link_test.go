@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -12,9 +13,15 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
 func prefixed(size int) []byte {
@@ -27,9 +34,12 @@ func TestMeterAgreesWithAModel(t *testing.T) {
 	wire := bytes.NewBufferString(http2.ClientPreface)
 	framer, m := http2.NewFramer(wire, nil), newMeter()
 	var streams [4]struct {
+		open   bool
 		unsent []byte // of the message in progress
 		sent   int
 	}
+	var answers bytes.Buffer
+	server := http2.NewFramer(&answers, nil)
 	for step := range 20_000 {
 		i := random.IntN(len(streams))
 		s, id := &streams[i], uint32(2*i+1)
@@ -38,7 +48,16 @@ func TestMeterAgreesWithAModel(t *testing.T) {
 			check(t, framer.WritePing(false, [8]byte{}))
 		case 1:
 			check(t, framer.WriteRSTStream(id, http2.ErrCodeCancel))
-			s.unsent, s.sent = nil, 0
+			s.open = false
+		case 2:
+			check(t, server.WriteData(id, false, make([]byte, random.IntN(60))))
+			check(t, server.WriteRSTStream(id, http2.ErrCodeNo))
+			s.open = false
+		case 3, 4, 5, 6:
+			if !s.open {
+				s.open, s.unsent, s.sent = random.IntN(10) > 0, nil, 0
+				check(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, EndHeaders: true, EndStream: !s.open}))
+			}
 		default:
 			var data, padding []byte
 			for n := random.IntN(60); n > 0; n-- {
@@ -55,18 +74,19 @@ func TestMeterAgreesWithAModel(t *testing.T) {
 			}
 			end := random.IntN(30) == 0
 			check(t, framer.WriteDataPadded(id, end, data, padding))
-			if end {
-				s.unsent, s.sent = nil, 0
-			}
+			s.open = s.open && !end
 		}
 
 		for wire.Len() > 0 {
 			m.observe(wire.Next(1 + random.IntN(40)))
 		}
+		for answers.Len() > 0 {
+			m.observeSent(answers.Next(1 + random.IntN(40)))
+		}
 		want := 0
 		for _, s := range streams {
-			if s.sent > 0 {
-				want += partialBytes + s.sent
+			if s.open {
+				want += streamBytes + s.sent
 			}
 		}
 		if m.held != want {
@@ -85,6 +105,7 @@ func openLink(t *testing.T, transit *limits.Quota) (*link, func(data []byte) err
 	_, err := io.WriteString(client, http2.ClientPreface)
 	check(t, err)
 	framer := http2.NewFramer(client, nil)
+	check(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndHeaders: true}))
 	return l, func(data []byte) error { return framer.WriteData(1, false, data) }
 }
 
@@ -123,4 +144,49 @@ func TestLinkClosesItself(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A message that stayed charged would count as stalled, and close the connection
+// under its other calls.
+func TestMessageThatTheServerCutsOffIsForgotten(t *testing.T) {
+	d := open(t, setup{})
+	oversized := &weirpb.WriteRequest{Writes: []*weirpb.Write{{Payload: make([]byte, 2*api.MaxRequestBytes)}}}
+	client := d.client()
+	for range 10 {
+		if _, err := client.Write(t.Context(), oversized); status.Code(err) != codes.ResourceExhausted {
+			t.Fatalf("got %v", err)
+		}
+	}
+	_, err := client.Info(t.Context(), &weirpb.InfoRequest{}) // follows whatever was still on its way
+	check(t, err)
+	servicetest.Eventually(t, "nothing is charged", func() bool { return d.Budget.Transit.Used() == 0 })
+}
+
+// droppingStream does what gRPC's transport does when a reset overtakes a send.
+type droppingStream struct {
+	grpc.ServerStream
+	ctx   context.Context
+	reset func()
+}
+
+func (s droppingStream) Context() context.Context { return s.ctx }
+
+func (s droppingStream) SendMsg(any) error {
+	s.reset()
+	return nil
+}
+
+func TestAnswerThatTheTransportDropsIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := limits.New(config.Limits{BufferedBytes: 1 << 20})
+		l, send := openLink(t, &budget.Transit)
+		ctx, reset := context.WithCancel(t.Context())
+		c := &call{stream: droppingStream{ctx: ctx, reset: reset}, link: l}
+		check(t, c.send(new(make([]byte, 1<<19))))
+		charged := budget.Transit.Used()
+		time.Sleep(3 * limits.SendTimeout)
+		if err := send(prefixed(1)); err != nil || charged != 0 {
+			t.Errorf("%d bytes stayed charged, and the next send got %v", charged, err)
+		}
+	})
 }

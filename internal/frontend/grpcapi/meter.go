@@ -10,30 +10,54 @@ const (
 	prefaceBytes     = 24
 	frameHeaderBytes = 9
 	frameData        = 0x0
+	frameHeaders     = 0x1
 	frameReset       = 0x3
 	flagEndStream    = 0x1
 	flagPadded       = 0x8
 	// A message starts with a compression flag and its length.
 	prefixBytes = 5
 
-	// partialBytes is charged for keeping track of one partial message.
-	partialBytes = 128
+	// streamBytes is charged for keeping track of one stream.
+	streamBytes = 128
 )
 
-// meter watches the bytes that a client sends, and knows how many belong to
-// messages that have begun and not ended. It judges nothing: the transport sees
-// the same bytes, and drops a client that breaks the protocol.
-type meter struct {
-	// held is the size of all partial messages.
-	held     int
-	partials map[uint32]partial
-
-	header [frameHeaderBytes]byte
+// frameHeader gathers the header of a frame, however its bytes are cut up.
+type frameHeader struct {
+	bytes  [frameHeaderBytes]byte
 	filled int
-	// What is left of the current frame: a padding length if padded, then data
-	// bytes of its stream, then skip bytes of no interest.
+}
+
+// fill takes bytes from p, and reports whether they completed the header.
+func (h *frameHeader) fill(p []byte) (n int, whole bool) {
+	n = copy(h.bytes[h.filled:], p)
+	h.filled = (h.filled + n) % frameHeaderBytes
+	return n, h.filled == 0
+}
+
+func (h *frameHeader) length() int        { return int(binary.BigEndian.Uint32(h.bytes[:]) >> 8) }
+func (h *frameHeader) kind() byte         { return h.bytes[3] }
+func (h *frameHeader) has(flag byte) bool { return h.bytes[4]&flag != 0 }
+func (h *frameHeader) stream() uint32     { return binary.BigEndian.Uint32(h.bytes[5:]) &^ (1 << 31) }
+
+// meter watches a connection's bytes, and knows how many of the client's belong
+// to messages that have begun and not ended. It judges nothing: the transport
+// sees the same bytes, and drops a client that breaks the protocol.
+type meter struct {
+	// held is the size of all partial messages, and of the entries in open.
+	held int
+	// open has each stream on which the client may still send, with its partial
+	// message. The transport discards the data of any other.
+	open map[uint32]partial
+
+	header frameHeader
+	// What is left of the client's current frame: a padding length if padded, then
+	// data bytes of its stream, then skip bytes of no interest.
 	padded     bool
 	data, skip int
+
+	// The server's current frame, and what is left of it.
+	sentHeader frameHeader
+	sentSkip   int
 }
 
 // partial is a message on its way in.
@@ -43,10 +67,9 @@ type partial struct {
 	begun  time.Time
 }
 
-func newMeter() meter { return meter{partials: map[uint32]partial{}, skip: prefaceBytes} }
+func newMeter() meter { return meter{open: map[uint32]partial{}, skip: prefaceBytes} }
 
-func (m *meter) stream() uint32 { return binary.BigEndian.Uint32(m.header[5:]) &^ (1 << 31) }
-
+// observe takes the client's next bytes.
 func (m *meter) observe(p []byte) {
 	for len(p) > 0 {
 		var n int
@@ -65,9 +88,8 @@ func (m *meter) observe(p []byte) {
 			n = min(m.skip, len(p))
 			m.skip -= n
 		default:
-			n = copy(m.header[m.filled:], p)
-			if m.filled += n; m.filled == frameHeaderBytes {
-				m.filled = 0
+			var whole bool
+			if n, whole = m.header.fill(p); whole {
 				m.beginFrame()
 			}
 		}
@@ -75,39 +97,64 @@ func (m *meter) observe(p []byte) {
 	}
 }
 
+// observeSent takes the server's next bytes. When the server ends a call in the
+// middle of a message, its reset is the only sign: the client just stops sending.
+func (m *meter) observeSent(p []byte) {
+	for len(p) > 0 {
+		var n int
+		var whole bool
+		if m.sentSkip > 0 {
+			n = min(m.sentSkip, len(p))
+			m.sentSkip -= n
+		} else if n, whole = m.sentHeader.fill(p); whole {
+			m.sentSkip = m.sentHeader.length()
+			if m.sentHeader.kind() == frameReset {
+				m.forget(m.sentHeader.stream())
+			}
+		}
+		p = p[n:]
+	}
+}
+
 func (m *meter) beginFrame() {
-	length := int(binary.BigEndian.Uint32(m.header[:]) >> 8)
-	switch m.header[3] {
-	case frameData:
-		m.data, m.padded = length, length > 0 && m.header[4]&flagPadded != 0
+	length, stream := m.header.length(), m.header.stream()
+	if m.header.kind() == frameData {
+		m.data, m.padded = length, length > 0 && m.header.has(flagPadded)
 		m.endData()
+		return
+	}
+	m.skip = length
+	switch m.header.kind() {
+	case frameHeaders:
+		if m.forget(stream); !m.header.has(flagEndStream) {
+			m.open[stream] = partial{}
+			m.held += streamBytes
+		}
 	case frameReset:
-		m.skip = length
-		m.forget()
-	default:
-		m.skip = length
+		m.forget(stream)
 	}
 }
 
-// endData forgets a message that its stream's last frame has left unfinished.
+// endData forgets a stream after its last frame, even in the middle of a message.
 func (m *meter) endData() {
-	if m.data == 0 && m.header[4]&flagEndStream != 0 {
-		m.forget()
+	if m.data == 0 && m.header.has(flagEndStream) {
+		m.forget(m.header.stream())
 	}
 }
 
-// forget removes the current stream's partial message, and returns it.
-func (m *meter) forget() partial {
-	message, ok := m.partials[m.stream()]
-	if ok {
-		m.held -= partialBytes + message.got
-		delete(m.partials, m.stream())
+func (m *meter) forget(stream uint32) {
+	if message, ok := m.open[stream]; ok {
+		m.held -= streamBytes + message.got
+		delete(m.open, stream)
 	}
-	return message
 }
 
 func (m *meter) observeData(p []byte) {
-	message := m.forget()
+	message, ok := m.open[m.header.stream()]
+	if !ok {
+		return
+	}
+	m.held -= message.got
 	for len(p) > 0 {
 		var n int
 		if message.got < prefixBytes {
@@ -120,21 +167,19 @@ func (m *meter) observeData(p []byte) {
 		}
 		p = p[n:]
 	}
-	if message.got > 0 {
-		if message.begun.IsZero() {
-			message.begun = time.Now()
-		}
-		m.held += partialBytes + message.got
-		m.partials[m.stream()] = message
+	if message.got > 0 && message.begun.IsZero() {
+		message.begun = time.Now()
 	}
+	m.held += message.got
+	m.open[m.header.stream()] = message
 }
 
 func (p *partial) size() int { return prefixBytes + int(binary.BigEndian.Uint32(p.prefix[1:])) }
 
 // begunBefore reports whether a partial message is older than t.
 func (m *meter) begunBefore(t time.Time) bool {
-	for _, message := range m.partials {
-		if message.begun.Before(t) {
+	for _, message := range m.open {
+		if message.got > 0 && message.begun.Before(t) {
 			return true
 		}
 	}
