@@ -13,7 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -74,8 +74,8 @@ func decodeBytes(raw []byte, into any) (keyLines, error) {
 		return nil, err
 	}
 	// The library's own complaint about this names no line.
-	if i := slices.IndexFunc(bytes.Split(text, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) }); i >= 0 {
-		return nil, fmt.Errorf("line %d: not UTF-8; save the file as UTF-8", i+1)
+	if i := slices.IndexFunc(bytes.Split(text, []byte("\n")), isBinary); i >= 0 {
+		return nil, fmt.Errorf("line %d: not UTF-8 text; save the file as UTF-8", i+1)
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	var document yaml.Node
@@ -97,6 +97,10 @@ func decodeBytes(raw []byte, into any) (keyLines, error) {
 	}
 }
 
+func isBinary(line []byte) bool {
+	return !utf8.Valid(line) || bytes.ContainsFunc(line, func(r rune) bool { return r < ' ' && r != '\t' && r != '\r' })
+}
+
 func decodeNode(node *yaml.Node, into any) (keyLines, error) {
 	c := checker{lines: keyLines{}, seen: map[visit]bool{}}
 	if err := c.check(node, reflect.TypeOf(into), ""); err != nil {
@@ -105,15 +109,18 @@ func decodeNode(node *yaml.Node, into any) (keyLines, error) {
 	return c.lines, plainError(node.Decode(into))
 }
 
-// plainError drops the YAML library's prefixes.
+// plainError words the YAML library's errors like this package's.
 func plainError(err error) error {
-	if typeErr, ok := errors.AsType[*yaml.TypeError](err); ok {
-		return errors.New(strings.Join(typeErr.Errors, "; "))
+	failure, ok := errors.AsType[*yaml.LoadError](err)
+	switch {
+	case !ok:
+		return err
+	case failure.Mark.Line == 0, strings.HasPrefix(failure.Message, "line "): // as an UnmarshalYAML method's does
+		return errors.New(failure.Message)
+	case failure.ContextMsg != "" && failure.ContextMark.Line != failure.Mark.Line:
+		return fmt.Errorf("line %d: %s, %s that starts on line %d", failure.Mark.Line, failure.Message, failure.ContextMsg, failure.ContextMark.Line)
 	}
-	if err != nil && strings.HasPrefix(err.Error(), "yaml: ") {
-		return errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
-	}
-	return err
+	return fmt.Errorf("line %d: %s", failure.Mark.Line, failure.Message)
 }
 
 // checker walks a document beside its Go type. The library's own strict mode

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // encode renders one of this program's own types as YAML, under a comment.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
