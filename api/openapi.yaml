@@ -7,7 +7,7 @@ info:
     docs/api.md describes the bytes that a gateway signs.
 
     Every answer of a founded cluster has a Weir-Epoch header. An unknown route is answered with 404
-    and a wrong method with 405, both in JSON. An unknown or repeated field or query parameter is an error.
+    and a wrong method with 405, both with the reason malformed. An unknown or repeated field or query parameter is an error.
   license:
     name: Apache-2.0
 servers:

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// DefaultLimit is the length of a page when the client names none.
-	DefaultLimit = 1000
+	// defaultLimit is the length of a page when the client names none.
+	defaultLimit = 1000
 
 	// A piece ends with the record that takes it past pieceBytes, which leaves
 	// room for an ordinary record in a buffer of bufferBytes.
@@ -71,10 +71,10 @@ func (r *Reader) Close() { r.budget.Readers.Give(1) }
 // NewBuffer returns a buffer for a piece, to be given to limits.PutBuffer.
 func NewBuffer() *[]byte { return limits.GetBuffer(bufferBytes) }
 
-// StartPage begins a page of at most limit records, or DefaultLimit if that is
+// StartPage begins a page of at most limit records, or defaultLimit if that is
 // zero, and about api.MaxPageBytes once encoded.
 func (r *Reader) StartPage(limit int) {
-	r.recordsLeft, r.bytesLeft = cmp.Or(limit, DefaultLimit), api.MaxPageBytes
+	r.recordsLeft, r.bytesLeft = cmp.Or(limit, defaultLimit), api.MaxPageBytes
 }
 
 // AppendPage appends the page's next piece, and reports whether more follow.

@@ -75,7 +75,7 @@ func TestTailSendsCommitsAtOnceAndKeepsAlive(t *testing.T) {
 			{2, 0, nil}, // before the tail's start
 			{2, 0, []uint64{3}},
 			{1, 0, []uint64{5}},
-			{0, 3 * KeepAlive, []uint64{0, 0, 0}},
+			{0, 3 * longestSilence, []uint64{0, 0, 0}},
 		} {
 			fake.Commit(servicetest.Writes(step.commits, 1))
 			time.Sleep(step.wait)
@@ -96,7 +96,7 @@ func TestTailEnds(t *testing.T) {
 			fake, start := servicetest.New(), time.Now()
 			_, ended := follow(t.Context(), open(t, fake, 1))
 			act(fake)
-			if cause, _ := errors.AsType[*api.Error](<-ended); cause.Reason != want || time.Since(start) > KeepAlive {
+			if cause, _ := errors.AsType[*api.Error](<-ended); cause.Reason != want || time.Since(start) > longestSilence {
 				t.Errorf("ended with %v after %v, want %s", cause, time.Since(start), want)
 			}
 		})

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// KeepAlive is the longest that a tail stays silent.
-	KeepAlive = 5 * time.Second
+	// longestSilence is the longest that a tail stays silent.
+	longestSilence = 5 * time.Second
 
 	// A tail that is current pauses between sends, for longer the more readers
 	// there are, so that together they make a bounded number of system calls.
@@ -35,7 +35,7 @@ func (r *Reader) Piece(ctx context.Context) (*[]byte, error) {
 // that removing it ends the tail.
 func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]byte) error) error {
 	// Two ticks with nothing sent between them make a keep-alive.
-	ticker := time.NewTicker(KeepAlive / 2)
+	ticker := time.NewTicker(longestSilence / 2)
 	defer ticker.Stop()
 	silent := false
 	for {

@@ -34,7 +34,7 @@ func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
 	if q.args.Has("name") {
 		name = q.name("name")
 	}
-	after, limit := q.number("after", math.MaxUint32), q.number("limit", api.MaxNewGateways)
+	after, limit := q.number("after", math.MaxUint32), q.number("limit", api.MaxPageRecords)
 	if q.err != nil {
 		return q.err
 	}

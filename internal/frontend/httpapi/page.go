@@ -53,7 +53,6 @@ func staticFile(name string, content []byte) fasthttp.RequestHandler {
 		header.Set("Content-Security-Policy", pagePolicy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("Cache-Control", "no-cache")
 		ctx.Response.SetBodyRaw(content)
 	}
 }

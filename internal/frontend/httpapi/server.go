@@ -147,6 +147,10 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 	if info := s.svc.Info(); info.LogID != (api.LogID{}) {
 		setNumber(ctx, api.HeaderEpoch, info.Epoch)
 	}
+	if !ctx.IsPost() {
+		// An answer from a cache would not be linearizable.
+		ctx.Response.Header.Set(fasthttp.HeaderCacheControl, "no-store")
+	}
 	r := s.find(ctx.Path())
 	surplus := conn(ctx).Surplus()
 	if surplus {
@@ -154,7 +158,9 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 	}
 	switch {
 	case r == nil:
-		s.fail(ctx, false, api.Errorf(api.NotFound, "there is no route %q", clip(ctx.Path())))
+		// Not api.NotFound, which a lookup at a mistyped URL would take for "never committed".
+		s.fail(ctx, false, api.Errorf(api.Malformed, "there is no route %q", clip(ctx.Path())))
+		ctx.SetStatusCode(http.StatusNotFound)
 	case surplus && !r.probe:
 		s.fail(ctx, r.writes, limits.ErrConnections)
 		// Not 429: it is this validator that is full, and another may have room.

@@ -85,7 +85,7 @@ func TestAdministration(t *testing.T) {
 
 func TestUnknownRoutesAndMethods(t *testing.T) {
 	d := open(t, config.Limits{})
-	if a := d.get("/v2/write", ""); a.status != http.StatusNotFound || decode[api.Error](t, a.body).Reason != api.NotFound {
+	if a := d.get("/v2/write", ""); a.status != http.StatusNotFound || decode[api.Error](t, a.body).Reason != api.Malformed {
 		t.Errorf("got %d %s", a.status, a.body)
 	}
 	a := d.get(api.PathWrite, "")
@@ -95,6 +95,15 @@ func TestUnknownRoutesAndMethods(t *testing.T) {
 	}
 	if a := d.do(http.MethodHead, api.PathHealth, "", nil); a.status != http.StatusOK {
 		t.Errorf("HEAD got %d", a.status)
+	}
+}
+
+func TestNoReadMayBeCached(t *testing.T) {
+	d := open(t, config.Limits{})
+	for _, path := range []string{api.PathInfo, api.PathRecords, api.PathLookup + "?gateway=a&id=" + api.ID{1}.String()} {
+		if a := d.get(path, readToken); a.header.Get("Cache-Control") != "no-store" {
+			t.Errorf("%s: got %d %v", path, a.status, a.header)
+		}
 	}
 }
 

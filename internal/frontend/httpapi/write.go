@@ -56,6 +56,7 @@ func (s *Server) write(ctx *fasthttp.RequestCtx) error {
 	return nil
 }
 
+// writeBatch may return before its answer is sent, so that releases the exchange.
 func (s *Server) writeBatch(ctx *fasthttp.RequestCtx) error {
 	x := s.newExchange()
 	if err := s.submit(ctx, x, true); err != nil {
