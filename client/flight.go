@@ -171,7 +171,7 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 		if risen != nil {
 			return results, risen
 		}
-		if why := validatorFault(results); why != nil && ctx.Err() == nil {
+		if why := validatorFault(results, err); why != nil && ctx.Err() == nil {
 			route.leave(first+i, why)
 		}
 		if results[0].Reason != Unreachable {
@@ -196,8 +196,12 @@ func checkResults(results []api.Result, want int) error {
 }
 
 // validatorFault returns the first failure that another validator might not
-// have. Being over capacity or over a share is the same everywhere.
-func validatorFault(results []api.Result) error {
+// have. Being over capacity or over a share is the same everywhere, but a
+// request that is refused as a whole has met one of the validator's own limits.
+func validatorFault(results []api.Result, whole error) error {
+	if whole != nil && results[0].Outcome == api.Refused {
+		return whole
+	}
 	for i := range results {
 		r := &results[i]
 		if r.Outcome == api.Unknown || r.Outcome == api.Refused && r.Reason.HTTPStatus() != http.StatusTooManyRequests {

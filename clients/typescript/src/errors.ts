@@ -73,6 +73,9 @@ const describe = (...parts: (string | undefined)[]) => parts.filter(Boolean).joi
 
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
+/** The status is not enough: a proxy's 503 may be JSON with a reason too, and may follow a write that got through. */
+const REFUSALS = new Set(["over_capacity", "over_share", "no_leader", "no_space", "catching_up", "repairing"]);
+
 /** What an error for a whole request means for each write in it. */
 export function outcomeOf(error: unknown): Result {
   const message = messageOf(error);
@@ -81,8 +84,8 @@ export function outcomeOf(error: unknown): Result {
 
   const { status, reason, field, retryAfterMs } = error;
   const detail = { reason, field, retryAfterMs, message: error.detail };
-  if (status === 429 || status === 503) return { outcome: "refused", ...detail };
-  return { outcome: status < 500 && status !== 408 ? "invalid" : "unknown", ...detail };
+  if (REFUSALS.has(reason)) return { outcome: "refused", ...detail };
+  return { outcome: status < 500 && status !== 408 && status !== 429 ? "invalid" : "unknown", ...detail };
 }
 
 /** Whether the log is not the one that the caller believes it to be. */

@@ -23,16 +23,21 @@ export async function submit(
   for (const { endpoint, turn } of ring.round()) {
     attempt = await submitTo(cluster, endpoint, writes, signal);
     if (attempt.error instanceof EpochError || signal?.aborted) break;
-    const fault = attempt.results.find(blamesValidator);
+    const fault = validatorFault(attempt);
     if (fault) ring.leave(turn, attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
     if (!(attempt.error instanceof UnreachableError)) break;
   }
   return attempt;
 }
 
-/** Being over capacity or over a share is the same everywhere. Other failures may not be. */
-const blamesValidator = ({ outcome, reason }: Result) =>
-  outcome === "unknown" || (outcome === "refused" && reason !== "over_capacity" && reason !== "over_share");
+/**
+ * The first failure that another validator might not have. Being over capacity or over a share is the
+ * same everywhere, but a request that is refused as a whole has met one of the validator's own limits.
+ */
+function validatorFault({ results, error }: Attempt): Result | undefined {
+  const everywhere = (reason?: string) => !error && (reason === "over_capacity" || reason === "over_share");
+  return results.find(({ outcome, reason }) => outcome === "unknown" || (outcome === "refused" && !everywhere(reason)));
+}
 
 async function submitTo(
   cluster: Cluster,

@@ -16,6 +16,8 @@ const failures: Record<string, [Script, outcome: string, reason: string | undefi
   "a closed connection": [(_, response) => void response.destroy(), "unknown", "no_answer"],
   "half an answer": [(_, response) => void response.write('{"results":[', () => response.destroy()), "unknown", "no_answer"],
   "a proxy's 503": [status(503, "<h1>No server</h1>"), "unknown", "no_answer"],
+  "a proxy's 503 in JSON": [status(503, '{"reason":"connection reset"}'), "unknown", "connection reset"],
+  "a proxy's 429 in JSON": [status(429, '{"reason":"slow down"}'), "unknown", "slow down"],
   "a proxy's 413": [status(413, ""), "invalid", "too_large"],
   "a redirect": [status(307, ""), "invalid", "malformed"],
   "a validator's 503": [status(503, '{"reason":"no_leader"}'), "refused", "no_leader"],
@@ -50,6 +52,25 @@ test("a write that found no listener is refused, not unknown", async (t) => {
   const entry = new Entry("x");
   await assert.rejects(gateway.tryWrite(entry), /refused: unreachable/);
   assert.equal(entry.inDoubt, false);
+});
+
+test("a write is not sent again when a reused connection closes", async (t) => {
+  const { client, gateway, seen } = await connect(t, (_, response) => void response.destroy());
+  await client.info();
+  await assert.rejects(gateway.tryWrite(new Entry("x")), /unknown: no_answer/);
+  assert.equal(seen.length, 1);
+});
+
+test("writes leave a validator that is at a limit of its own", async (t) => {
+  let full: string | undefined; // whichever is asked first
+  const script: Script = (seen, response) => {
+    full ??= seen.headers.host;
+    return (seen.headers.host === full ? status(503, '{"reason":"over_capacity"}') : commitAll)(seen, response);
+  };
+  const client = new Client({ endpoints: [(await fake(t, script)).url, (await fake(t, script)).url] });
+  t.after(() => client.close());
+  await assert.rejects(client.gateway(key).tryWrite(new Entry("x")), /refused: over_capacity/);
+  await client.gateway(key).tryWrite(new Entry("y"));
 });
 
 test("a failed TLS handshake is unreachable", async (t) => {
