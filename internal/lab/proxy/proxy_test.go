@@ -20,6 +20,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/ports"
+	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
@@ -181,6 +182,30 @@ func TestNothingIsResentAndNoUpstreamIsShunned(t *testing.T) {
 		}
 		if got := a.requests.Load() + b.requests.Load(); got != 3*rounds {
 			t.Errorf("the upstreams got %d requests for %d", got, 3*rounds)
+		}
+	})
+}
+
+func TestRefusalsGetThroughWhenNoUpstreamIsReady(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		const refusal = `{"outcome":"refused","reason":"no_leader"}`
+		var failedChecks atomic.Int64
+		leaderless := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.PathReady {
+				failedChecks.Add(1)
+			}
+			if r.URL.Path != api.PathHealth {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				fmt.Fprint(w, refusal)
+			}
+		}))
+		defer leaderless.Close()
+		p := start(t, Options{Kind: kind, Upstreams: []string{leaderless.Listener.Addr().String()}})
+		if kind == HAProxy { // the others make no checks
+			servicetest.Eventually(t, "the upstream is marked down", func() bool { return failedChecks.Load() > 3 })
+		}
+		if status, answer, _ := post(p.Addr(), "write"); answer != refusal {
+			t.Errorf("got %d %q", status, answer)
 		}
 	})
 }
