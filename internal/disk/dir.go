@@ -143,7 +143,7 @@ func (d *Dir) Free() (int64, error) {
 	return int64(stat.Bavail * uint64(stat.Bsize)), nil
 }
 
-// osFile is a File. Each system adds its own Sync and Born.
+// osFile is a File. Each system adds its own Sync, Allocate and Born.
 type osFile struct{ *os.File }
 
 func openFile(path string, flags int) (File, error) {

@@ -3,9 +3,14 @@
 package disk
 
 import (
+	"errors"
 	"io"
+	"syscall"
 	"time"
 )
+
+// IsFull reports whether err says that the disk, or a quota on it, is full.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // FS is one flat folder. Names hold no separators. A missing file is
 // fs.ErrNotExist and a full disk is syscall.ENOSPC, by errors.Is.
@@ -33,6 +38,9 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Allocate gives an empty file so many zero bytes, which take up space without
+	// being written. Some file systems fail with errors.ErrUnsupported.
+	Allocate(size int64) error
 	// Sync makes the file's bytes and size durable, but not its name.
 	Sync() error
 	// Born is when the file was created, which no copy preserves. It is the

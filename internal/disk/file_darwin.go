@@ -10,6 +10,16 @@ import (
 // leave the bytes in the drive's cache.
 func (f osFile) Sync() error { return f.File.Sync() }
 
+// Allocate sets the size too, since F_PREALLOCATE leaves it as it was.
+func (f osFile) Allocate(size int64) error {
+	store := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size}
+	err := withDescriptor(f.File, "preallocate", func(fd int) error { return unix.FcntlFstore(uintptr(fd), unix.F_PREALLOCATE, &store) })
+	if err != nil {
+		return err
+	}
+	return f.Truncate(size)
+}
+
 func (f osFile) Born() (time.Time, error) {
 	var stat unix.Stat_t
 	if err := withDescriptor(f.File, "fstat", func(fd int) error { return unix.Fstat(fd, &stat) }); err != nil {

@@ -10,6 +10,10 @@ import (
 // Sync leaves out the modification time, which nothing reads.
 func (f osFile) Sync() error { return withDescriptor(f.File, "fdatasync", unix.Fdatasync) }
 
+func (f osFile) Allocate(size int64) error {
+	return withDescriptor(f.File, "fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+}
+
 func (f osFile) Born() (time.Time, error) {
 	var stat unix.Statx_t
 	err := withDescriptor(f.File, "statx", func(fd int) error {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/weirlog/weir/internal/disk"
 )
 
 // TrimThrough durably removes the closed segments that hold nothing above index,
@@ -53,7 +55,7 @@ func sequencesOf(segments []*segment) []uint64 {
 // not, from the loss of a file.
 func (l *Log) removeBefore(first uint64, earlier []uint64) error {
 	err := l.first.set(l.fs, first)
-	if IsFull(err) {
+	if disk.IsFull(err) {
 		// With no record, Open starts at the oldest segment that it finds.
 		err = l.first.remove(l.fs)
 	}

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/record"
 )
 
@@ -37,7 +37,7 @@ type writer struct {
 // Append writes entries and then the state, all or nothing, with no sync. The
 // entries are consecutive, and replace any from the first one's index on.
 //
-// After an error for which IsFull is true, the log is as it was.
+// After an error for which disk.IsFull is true, the log is as it was.
 func (l *Log) Append(entries []*raftpb.Entry, s State) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
@@ -147,7 +147,7 @@ func (l *Log) extend(p []byte) error {
 		w.end += int64(len(p))
 		return nil
 	}
-	if !IsFull(err) {
+	if !disk.IsFull(err) {
 		return l.mustHold(err)
 	}
 	size, undoErr := file.Size()
@@ -162,12 +162,9 @@ func (l *Log) extend(p []byte) error {
 	return fmt.Errorf("append to the log: %w", err)
 }
 
-// IsFull reports whether err says that the disk, or a quota on it, is full.
-func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
 // unlessFull is for writes that can wait until there is space.
 func unlessFull(err error) error {
-	if IsFull(err) {
+	if disk.IsFull(err) {
 		return nil
 	}
 	return err

@@ -17,6 +17,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/disk"
+	"github.com/weirlog/weir/internal/disk/reserve"
 	"github.com/weirlog/weir/internal/flow"
 	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/ids"
@@ -63,6 +64,7 @@ type Options struct {
 	SegmentBytes int64
 	IndexSpan    int
 	// SpareBytes is the free space kept for the index, checkpoints and elections.
+	// Half as much again is held in a reserve, where nothing else can take it.
 	SpareBytes int64
 	// SpreadRate is how many bytes a second relaying must spare the leader.
 	SpreadRate float64
@@ -76,6 +78,7 @@ type Node struct {
 	State   *state.State
 
 	options Options
+	reserve *reserve.Reserve
 	log     *logstore.Log
 	writer  *replica.Writer
 	peers   *peers.Table
@@ -106,12 +109,17 @@ func Open(o Options) (*Node, error) {
 	o.TargetDelay = cmp.Or(o.TargetDelay, flow.DefaultTarget)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
-	log, found, err := logstore.Open(o.Disk, logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: o.Now})
+	reserved, err := reserve.Open(o.Disk, o.SpareBytes/2)
+	if err != nil {
+		return nil, err
+	}
+	o.Disk = reserved.Whole()
+	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: o.Now})
 	if err != nil {
 		return nil, err
 	}
 	now := o.Now()
-	n := &Node{options: o, log: log, State: &state.State{}, tickedAt: now}
+	n := &Node{options: o, reserve: reserved, log: log, State: &state.State{}, tickedAt: now}
 	n.Reader = reader.New(log, n.State)
 	n.writer = replica.NewWriter(log, found.State, o.Host, o.Now)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}

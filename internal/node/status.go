@@ -60,7 +60,7 @@ func (n *Node) listed() []*wire.Member {
 
 func (n *Node) storageStatus() api.StorageStatus {
 	status := api.StorageStatus{
-		LogBytes: n.log.Bytes(), FreeBytes: n.upkeep.free, Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
+		LogBytes: n.log.Bytes(), FreeBytes: n.freeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
 		Damaged: len(n.log.Damaged()), Repairs: n.fetcher.repairs, Transfers: n.fetcher.transfers,
 	}
 	if n.raft != nil {

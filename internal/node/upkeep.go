@@ -59,17 +59,26 @@ func (u *upkeep) onApplied(bytes int) {
 	u.indexBudget += u.indexShare * float64(bytes)
 }
 
+// freeBytes is the free space beside the reserve. A write that did not fit
+// counts at once, or the log could use up its part before the next inspection.
+func (n *Node) freeBytes() int64 {
+	if n.reserve.Short() {
+		return 0
+	}
+	return n.upkeep.free
+}
+
 // shortOfSpace is true if the disk could not take the whole backlog and still
 // keep its spare.
 func (n *Node) shortOfSpace() bool {
-	return n.upkeep.measured && n.upkeep.free < n.options.SpareBytes+n.State.Cluster().GetMaxBacklogBytes()
+	return n.upkeep.measured && n.freeBytes() < n.options.SpareBytes+n.State.Cluster().GetMaxBacklogBytes()
 }
 
 func (n *Node) keepUp(now time.Time) {
 	u := &n.upkeep
 	// A validator that the majority can do without keeps half its spare, for the
 	// index and the checkpoint that a trim needs.
-	n.writer.Hold = u.measured && u.free < n.options.SpareBytes/2 && n.votersWithRoom(now) >= n.peers.Roster().Majority()
+	n.writer.Hold = u.measured && n.freeBytes() < n.options.SpareBytes/2 && n.votersWithRoom(now) >= n.peers.Roster().Majority()
 	if n.index != nil && !n.index.Full() {
 		u.indexRoomAt = now
 	}
@@ -104,7 +113,7 @@ func (n *Node) runUpkeep(what string, work func() error, done func(ok bool)) {
 	})
 }
 
-// inspect measures the free space, looks for damage, and trims what it may.
+// inspect trims what it may, refills the reserve, measures the free space and looks for damage.
 // It goes ahead of all other upkeep, so the wait for the next starts at its end,
 // and its failure delays nothing else.
 func (n *Node) inspect(now time.Time) {
@@ -123,7 +132,7 @@ func (n *Node) inspect(now time.Time) {
 		if err == nil && dropAside {
 			err = n.log.DropAside()
 		}
-		free, freeErr = n.options.Disk.Free()
+		free, freeErr = n.reserve.Refill()
 		return errors.Join(err, freeErr, n.log.Scrub(scrubBytes))
 	}, func(ok bool) {
 		u.inspectedAt, u.damaged = n.options.Now(), len(n.log.Damaged())
@@ -147,7 +156,7 @@ func (n *Node) indexDue(now time.Time) bool {
 		// Budget saved up meanwhile would be spent in one step, and stall the disk.
 		u.indexBudget = min(u.indexBudget, indexStep)
 		return false
-	case urgency == ids.Pressing || !n.Ingress.Limiting():
+	case urgency == ids.Pressing || !n.Ingress.Limiting() || u.wantsTrim != 0 && n.shortOfSpace():
 		return true
 	}
 	return urgency == ids.Due && (u.indexBudget >= indexStep || now.Sub(u.steppedAt) >= slowestStep)

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/logstore"
 )
@@ -234,7 +235,7 @@ func (w *Writer) run(count int, work func() error, succeeded func()) {
 		unsaved := w.unsaved
 		w.unsaved = nil
 		switch {
-		case logstore.IsFull(err):
+		case disk.IsFull(err):
 			w.retryAt = w.now().Add(fullDiskWait)
 			if w.local == nil {
 				w.local = unsaved

@@ -72,7 +72,7 @@ func (f *file) change(act func() error, account func(*fileState)) (err error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
-	if err := f.disk.checkSpace("write", f.name); err != nil {
+	if err := f.disk.takeSpace("write", f.name, int64(len(p))); err != nil {
 		return 0, err
 	}
 	err = f.change(func() (err error) {
@@ -83,6 +83,14 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 		s.uncharged += int64(n)
 	})
 	return n, err
+}
+
+// Allocate writes nothing, so it takes none of the device's time.
+func (f *file) Allocate(size int64) error {
+	if err := f.disk.takeSpace("allocate", f.name, size); err != nil {
+		return err
+	}
+	return f.File.Allocate(size)
 }
 
 func (f *file) Truncate(size int64) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 type Disk struct {
 	disk.FS
 	device *device
+	room   atomic.Int64 // while it is full
 
 	mu      sync.Mutex
 	journal *journal
@@ -52,25 +54,37 @@ func (d *Disk) Close() error {
 // A sync takes syncTime, plus its file's unsynced bytes at mibPerSecond, after
 // all earlier syncs. That is in place of the real sync, since several validators
 // share the real disk. A zero rate is no limit, and with both zero syncs are real.
-// While the disk is full every write and creation fails.
+// A disk that is full has only the space of the files removed since it became so.
 func (d *Disk) Set(syncTime time.Duration, mibPerSecond float64, full, failSyncs bool) {
+	if !d.full() {
+		d.room.Store(0)
+	}
 	d.device.condition.Store(&condition{
 		syncTime: syncTime, bytesPerSecond: mibPerSecond * (1 << 20),
 		full: full, failSyncs: failSyncs, since: time.Now(),
 	})
 }
 
-func (d *Disk) checkSpace(op, name string) error {
-	if d.device.condition.Load().full {
-		return &fs.PathError{Op: op, Path: name, Err: syscall.ENOSPC}
+func (d *Disk) full() bool { return d.device.condition.Load().full }
+
+// takeSpace fails if the disk is full and so many bytes do not fit.
+func (d *Disk) takeSpace(op, name string, bytes int64) error {
+	for d.full() {
+		room := d.room.Load()
+		if room < max(bytes, 1) {
+			return &fs.PathError{Op: op, Path: name, Err: syscall.ENOSPC}
+		}
+		if d.room.CompareAndSwap(room, room-bytes) {
+			break
+		}
 	}
 	return nil
 }
 
 // Free implements disk.FS.
 func (d *Disk) Free() (int64, error) {
-	if d.device.condition.Load().full {
-		return 0, nil
+	if d.full() {
+		return d.room.Load(), nil
 	}
 	return d.FS.Free()
 }
@@ -80,7 +94,7 @@ func (d *Disk) SyncDir() error { return d.device.sync(0, d.FS.SyncDir) }
 
 // Create implements disk.FS.
 func (d *Disk) Create(name string) (disk.File, error) {
-	if err := d.checkSpace("create", name); err != nil {
+	if err := d.takeSpace("create", name, 0); err != nil {
 		return nil, err
 	}
 	d.unlink(name)
@@ -122,7 +136,21 @@ func describe(f disk.File) (size, born int64, err error) {
 // Remove implements disk.FS.
 func (d *Disk) Remove(name string) error {
 	d.unlink(name)
+	if d.full() {
+		d.room.Add(d.sizeOf(name))
+	}
 	return d.FS.Remove(name)
+}
+
+// sizeOf is zero for a file that cannot be measured.
+func (d *Disk) sizeOf(name string) int64 {
+	f, err := d.FS.Open(name)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	size, _ := f.Size()
+	return size
 }
 
 // unlink stops tracking a name that is about to go, and charges for what its file left unsynced.

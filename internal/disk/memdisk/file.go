@@ -174,6 +174,11 @@ func (h *handle) Truncate(size int64) error {
 	return nil
 }
 
+func (h *handle) Allocate(size int64) error {
+	_, err := h.WriteAt(make([]byte, size), 0)
+	return err
+}
+
 func (h *handle) Sync() error {
 	h.disk.mu.Lock()
 	defer h.disk.mu.Unlock()
