@@ -22,6 +22,18 @@ The options below were weighed on paper unless a measurement is given. [The form
 Two names of one counter file can come only from copying a folder over another, since a rename is atomic.
 That catches one restore that the counter misses: after the log restarts from a checkpoint, the restored segments are void and the log looks whole, though the folder's other files have gone back.
 
+## A disk that something else fills
+
+Credit stops while 128 MiB is still free, but another program can take that. A trim then needs space three times before it frees any: for its entry, for the sealed IDs and for a checkpoint.
+
+| Option | Standing |
+| --- | --- |
+| One reserve file, removed when space runs low | Whatever is filling the disk takes it all before the operator arrives. |
+| Cutting one file short, by what each write needs | Frees no inode, and on a file system that shares extents perhaps no space. |
+| **Sixteen files, one removed for each write that does not fit** | Chosen. The log may use only eight, or a validator that is catching up would leave nothing for the IDs. |
+
+The files are allocated and not written: 64 MiB would be six seconds of the reference disk. Only writes, creations and renames are tried again, never a sync.
+
 ## What the tests can see
 
 The crash tests compare the log with a model, after a power loss at every operation of 40 seeded runs, and through 7,500 lives with failed syncs and full disks.

@@ -156,7 +156,7 @@ func (n *Node) indexDue(now time.Time) bool {
 		// Budget saved up meanwhile would be spent in one step, and stall the disk.
 		u.indexBudget = min(u.indexBudget, indexStep)
 		return false
-	case urgency == ids.Pressing || !n.Ingress.Limiting() || u.wantsTrim != 0 && n.shortOfSpace():
+	case urgency == ids.Pressing || !n.Ingress.Limiting():
 		return true
 	}
 	return urgency == ids.Due && (u.indexBudget >= indexStep || now.Sub(u.steppedAt) >= slowestStep)

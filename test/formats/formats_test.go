@@ -13,6 +13,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/disk/reserve"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
@@ -111,6 +112,11 @@ func writeSamples(t *testing.T, set string) {
 	must(t, os.RemoveAll(set))
 	weir(t, "backup", filepath.Join(set, "backup"), "--profile", c.ProfilePath())
 	must(t, c.Stop(ctx, 0))
+	reserved, err := filepath.Glob(filepath.Join(c.DataDir(0), reserve.Prefix+"*"))
+	must(t, err)
+	for _, path := range reserved { // they hold nothing but space
+		must(t, os.Remove(path))
+	}
 	must(t, os.CopyFS(filepath.Join(set, "data"), os.DirFS(c.DataDir(0))))
 }
 

@@ -55,8 +55,7 @@ type file struct {
 
 func (f file) WriteAt(p []byte, offset int64) (written int, err error) {
 	err = f.folder.withRoom(func() error {
-		n, err := f.File.WriteAt(p[written:], offset+int64(written))
-		written += n
+		written, err = f.File.WriteAt(p, offset)
 		return err
 	})
 	return written, err
