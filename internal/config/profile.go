@@ -36,14 +36,16 @@ func LoadProfile(path string) (*Profile, error) {
 }
 
 // check also drops the endpoints' final slashes.
-func (p *Profile) check(lines keyLines) (err error) {
+func (p *Profile) check(lines keyLines) error {
 	if len(p.Endpoints) == 0 {
 		return lines.errorf("endpoints", "missing; list at least one URL, such as [https://host:7401]")
 	}
 	for i, text := range p.Endpoints {
-		if p.Endpoints[i], err = endpoint.ParseURL(text); err != nil {
-			return lines.errorf("endpoints", "%w", err)
+		base, ok := endpoint.ParseURL(text)
+		if !ok {
+			return lines.errorf("endpoints", "want a URL such as https://host:7401, found %q", text)
 		}
+		p.Endpoints[i] = base
 	}
 	for _, address := range p.GRPC {
 		if err := CheckDialAddress(address); err != nil {

@@ -46,13 +46,10 @@ type Endpoint struct {
 	Transport *http.Transport
 }
 
-// ParseURL checks an endpoint's URL, and returns it without a final slash.
-func ParseURL(text string) (string, error) {
+// ParseURL returns an endpoint's URL without a final slash, if text is one.
+func ParseURL(text string) (base string, ok bool) {
 	u, err := url.Parse(text)
-	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-		return "", fmt.Errorf("want a URL such as https://host:7401, found %q", text)
-	}
-	return strings.TrimRight(text, "/"), nil
+	return strings.TrimRight(text, "/"), err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != ""
 }
 
 // Options is what the endpoints of one cluster share.
@@ -78,9 +75,9 @@ func New(urls []string, o Options) ([]Endpoint, error) {
 	}
 	endpoints := make([]Endpoint, len(urls))
 	for i, text := range urls {
-		base, err := ParseURL(text)
-		if err != nil {
-			return nil, fmt.Errorf("endpoint: %w", err)
+		base, ok := ParseURL(text)
+		if !ok {
+			return nil, fmt.Errorf("endpoint %q is not a URL such as https://host:7401", text)
 		}
 		endpoints[i] = Endpoint{URL: base, Token: o.Token, Transport: shared}
 	}
