@@ -6,19 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/state"
 )
-
-func withClient(connection *cli.Connection, use func(*client.Client) error) error {
-	c, err := connection.Open()
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	return use(c)
-}
 
 // admin is what the commands that inspect or change a cluster share.
 type admin struct {
@@ -79,16 +69,4 @@ func (a *admin) settings(cmd *cobra.Command) (*cli.Overview, error) {
 		return nil, api.Errorf(api.CatchingUp, "no validator that answered has a log; a new cluster needs `weir found`")
 	}
 	return overview, err
-}
-
-// newParent returns a command that only holds others.
-func newParent(use, short string, children ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{
-		Use: use, Short: short,
-		// Without these two, a mistyped child prints the help and succeeds.
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(children...)
-	return cmd
 }

@@ -39,7 +39,7 @@ The folder keeps its records when the cluster trims them, unless you give --prun
 				return err
 			}
 			defer dir.Close()
-			result, err := withProgress(cmd, func(progress *folder.Progress) (backup.Result, error) {
+			result, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (backup.Result, error) {
 				return backup.Run(cmd.Context(), dir, cfg, options, progress)
 			})
 			if err != nil {
@@ -58,11 +58,4 @@ The folder keeps its records when the cluster trims them, unless you give --prun
 	flags.BoolVar(&options.Repair, "repair", false, "read the whole backup, and fetch again whatever is damaged")
 	flags.Var((*cli.Size)(&options.SegmentBytes), "file-size", "start a new file of records after about this much")
 	return cmd
-}
-
-// withProgress shows how a long job is going, on standard error.
-func withProgress[T any](cmd *cobra.Command, job func(*folder.Progress) (T, error)) (T, error) {
-	var progress folder.Progress
-	defer cli.Progress(cmd.ErrOrStderr(), progress.String)()
-	return job(&progress)
 }

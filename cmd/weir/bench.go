@@ -3,18 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/bench"
-	"github.com/weirlog/weir/internal/lab/report"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
@@ -29,7 +26,7 @@ type benchFlags struct {
 
 func newBenchCommand() *cobra.Command {
 	var f benchFlags
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "bench [FILE]",
 		Short: "Run a scenario against real processes and check every answer",
 		Long: `Starts the validators and proxies that a scenario file describes, offers its load,
@@ -45,7 +42,7 @@ gateways there for good.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: f.run,
 	}
-	flags, tuning := command.Flags(), &f.options.Cluster
+	flags, tuning := cmd.Flags(), &f.options.Cluster
 	f.outputs.declare(flags)
 	flags.Float64Var(&f.options.Scale, "scale", 1, "`factor` for the rates, gateway counts and disk rates")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed, in place of the file's")
@@ -62,12 +59,12 @@ gateways there for good.`,
 	flags.Int64Var(&tuning.SegmentBytes, "segment-bytes", 0, "size of a log segment, so that a short run reaches a trim")
 	flags.IntVar(&tuning.IndexSpan, "index-span", 0, "IDs in a run of the index, so that a short run reaches a flush")
 	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write the load generator's CPU profile to this `file`")
-	command.AddCommand(newBenchMergeCommand())
-	return command
+	cmd.AddCommand(newBenchMergeCommand())
+	return cmd
 }
 
-func (f *benchFlags) run(command *cobra.Command, args []string) error {
-	if err := f.prepare(command, args); err != nil {
+func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
+	if err := f.prepare(cmd, args); err != nil {
 		return cli.Usage(err)
 	}
 	// Each collection makes the generator late for a moment, and its heap is small.
@@ -85,17 +82,17 @@ func (f *benchFlags) run(command *cobra.Command, args []string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	result, err := bench.Run(command.Context(), f.options)
+	result, err := bench.Run(cmd.Context(), f.options)
 	if result == nil {
 		return err
 	}
 	fmt.Fprintln(f.options.Progress)
-	return errors.Join(f.outputs.deliver(result, command.OutOrStdout()), err)
+	return errors.Join(f.outputs.deliver(result, cmd.OutOrStdout()), err)
 }
 
-func (f *benchFlags) prepare(command *cobra.Command, args []string) (err error) {
-	o, flags := &f.options, command.Flags()
-	o.Progress = command.ErrOrStderr()
+func (f *benchFlags) prepare(cmd *cobra.Command, args []string) (err error) {
+	o, flags := &f.options, cmd.Flags()
+	o.Progress = cmd.ErrOrStderr()
 	if len(args) > 0 {
 		o.Scenario, err = scenario.Load(args[0])
 	} else {
@@ -125,72 +122,4 @@ func (f *benchFlags) prepare(command *cobra.Command, args []string) (err error) 
 		o.Cluster.Binary, err = os.Executable()
 	}
 	return errors.Join(err, f.outputs.check())
-}
-
-func newBenchMergeCommand() *cobra.Command {
-	var outputs benchOutputs
-	command := &cobra.Command{
-		Use:     "merge PART.json...",
-		Short:   "Join the reports of a run's parts, and check that they saw the same log",
-		Example: "  weir bench merge part*.json --report whole.json",
-		Args:    cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, paths []string) (err error) {
-			parts := make([]*report.Run, len(paths))
-			for i, path := range paths {
-				if parts[i], err = report.ReadPart(path); err != nil {
-					return cli.Usage(err)
-				}
-			}
-			whole, err := report.Merge(parts)
-			if err != nil {
-				return cli.Usage(err)
-			}
-			return outputs.deliver(report.Build(whole), command.OutOrStdout())
-		},
-	}
-	outputs.declare(command.Flags())
-	return command
-}
-
-// benchOutputs is where a report goes.
-type benchOutputs struct{ report, plot string }
-
-func (o *benchOutputs) declare(flags *pflag.FlagSet) {
-	flags.StringVar(&o.report, "report", "", "write the report to this JSON `file`")
-	flags.StringVar(&o.plot, "plot", "", "draw the run in this SVG `file`")
-}
-
-// check fails before a long run rather than after it.
-func (o *benchOutputs) check() error {
-	for _, path := range []string{o.report, o.plot} {
-		if path == "" {
-			continue
-		}
-		_, missing := os.Lstat(path)
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
-		if err == nil {
-			err = file.Close()
-		}
-		if err == nil && missing != nil {
-			err = os.Remove(path)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (o *benchOutputs) deliver(result *report.Report, out io.Writer) error {
-	err := result.Summary(out)
-	if o.report != "" {
-		err = errors.Join(err, result.WriteFile(o.report))
-	}
-	if o.plot != "" {
-		err = errors.Join(err, result.WritePlot(o.plot))
-	}
-	if len(result.Violations) > 0 {
-		err = errors.Join(err, errors.New("a promise broke; see the violations above"))
-	}
-	return err
 }

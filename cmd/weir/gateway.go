@@ -1,11 +1,6 @@
 package main
 
 import (
-	"cmp"
-	"encoding/base64"
-	"fmt"
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
@@ -67,7 +62,7 @@ file again is harmless.`,
   weir gateway import merchants.csv --check`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			list, err := readRoster(args[0])
+			list, err := roster.ReadFile(args[0])
 			if err != nil {
 				return err
 			}
@@ -75,57 +70,19 @@ file again is harmless.`,
 				cmd.PrintErrf("ignoring the columns %q\n", list.Ignored)
 			}
 			if check {
-				return a.printRoster(cmd, list)
+				return cli.PrintGateways(cmd.OutOrStdout(), list.Gateways, a.json)
 			}
-			return withClient(&a.connection, func(c *client.Client) error { return a.register(cmd, c, list) })
+			return a.connection.Use(func(c *client.Client) error {
+				outcome, err := list.Register(cmd.Context(), c, cmd.ErrOrStderr())
+				if err != nil {
+					return err
+				}
+				return a.print(cmd, outcome, outcome.String())
+			})
 		},
 	})
 	cmd.Flags().BoolVar(&check, "check", false, "only read the file, and print its gateways as they were understood")
 	return cmd
-}
-
-func readRoster(path string) (list *roster.Roster, err error) {
-	file := os.Stdin
-	if path != "-" {
-		if file, err = os.Open(path); err != nil {
-			return nil, cli.Usage(err)
-		}
-		defer file.Close()
-	}
-	if list, err = roster.Read(file); err != nil {
-		return nil, cli.Usagef("nothing was imported from %s:\n%w", path, err)
-	}
-	return list, nil
-}
-
-func (a *admin) printRoster(cmd *cobra.Command, list *roster.Roster) error {
-	return a.printGateways(cmd, func(yield func(api.Gateway, error) bool) {
-		for _, row := range list.Rows {
-			if !yield(api.Gateway{Name: row.Name, Weight: row.Weight, Keys: [][]byte{row.PublicKey}}, nil) {
-				return
-			}
-		}
-	})
-}
-
-func (a *admin) register(cmd *cobra.Command, c *client.Client, list *roster.Roster) error {
-	plan, err := list.Plan(cmd.Context(), c, cmd.ErrOrStderr())
-	if err != nil {
-		return fmt.Errorf("nothing was imported:\n%w", err)
-	}
-	if err := plan.Apply(cmd.Context(), c, cmd.ErrOrStderr()); err != nil {
-		return err
-	}
-	text := "registered " + cli.Count(len(plan.New), "gateway")
-	if plan.Known > 0 {
-		text += fmt.Sprintf("; %s had been registered already", cli.Number(plan.Known))
-	}
-	if plan.OtherWeight > 0 {
-		text += fmt.Sprintf(", %s with another weight, which only `weir gateway weight` changes", cli.Number(plan.OtherWeight))
-	}
-	return a.print(cmd, map[string]int{
-		"registered": len(plan.New), "already_registered": plan.Known, "with_another_weight": plan.OtherWeight,
-	}, text)
 }
 
 func newGatewayListCommand() *cobra.Command {
@@ -138,48 +95,15 @@ func newGatewayListCommand() *cobra.Command {
   weir gateway list shop-17 --json`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withClient(&a.connection, func(c *client.Client) error {
-				if len(args) == 0 {
-					return a.printGateways(cmd, c.Gateways(cmd.Context()))
+			return a.connection.Use(func(c *client.Client) error {
+				gateways := c.Gateways(cmd.Context())
+				if len(args) == 1 {
+					gateways = func(yield func(api.Gateway, error) bool) { yield(c.FindGateway(cmd.Context(), args[0])) }
 				}
-				return a.printGateways(cmd, func(yield func(api.Gateway, error) bool) { yield(c.FindGateway(cmd.Context(), args[0])) })
+				return cli.PrintGateways(cmd.OutOrStdout(), gateways, a.json)
 			})
 		},
 	})
-}
-
-// printGateways has columns of fixed width and the name last, so that a million
-// rows line up without being held in memory.
-func (a *admin) printGateways(cmd *cobra.Command, gateways func(yield func(api.Gateway, error) bool)) error {
-	const row = "%-44s  %-8s  %-7v  %s\n"
-	out := cli.NewLines(cmd.OutOrStdout())
-	headed := false
-	for g, err := range gateways {
-		if err == nil && a.json {
-			err = cli.PrintJSON(out, g)
-		} else if err == nil && len(g.Keys) > 0 {
-			if !headed {
-				fmt.Fprintf(out, row, "PUBLIC KEY", "VERSIONS", "WEIGHT", "GATEWAY")
-				headed = true
-			}
-			_, err = fmt.Fprintf(out, row, base64.StdEncoding.EncodeToString(g.Keys[len(g.Keys)-1]), liveVersions(g), g.Weight, cli.Printable(g.Name))
-		}
-		if err != nil {
-			return cmp.Or(err, out.Flush())
-		}
-	}
-	return out.Flush()
-}
-
-func liveVersions(g api.Gateway) string {
-	switch oldest, newest := int(g.Retired)+1, len(g.Keys); {
-	case oldest > newest:
-		return "revoked"
-	case oldest == newest:
-		return fmt.Sprint(newest)
-	default:
-		return fmt.Sprintf("%d-%d", oldest, newest)
-	}
 }
 
 func newGatewayWeightCommand() *cobra.Command {

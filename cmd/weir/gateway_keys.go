@@ -2,12 +2,10 @@ package main
 
 import (
 	"cmp"
-	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -102,7 +100,7 @@ A write names its key's version; with --key, that is noted in the key file.`,
 				return a.print(cmd, result, result.Message+"; its key file needs "+line)
 			}
 			key.Gateway, key.Version = args[0], result.KeyVersion
-			if err := replaceKey(keyFile, key); err != nil {
+			if err := cli.ReplaceKey(keyFile, key); err != nil {
 				return fmt.Errorf("the key is rotated, but %s still needs %s: %w", keyFile, line, err)
 			}
 			return a.print(cmd, result, result.Message+", as "+keyFile+" now says")
@@ -111,18 +109,6 @@ A write names its key's version; with --key, that is noted in the key file.`,
 	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this key `file`")
 	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "let the older keys go on signing")
 	return cmd
-}
-
-// replaceKey rewrites a key file, leaving a whole key there at every moment.
-func replaceKey(path string, key client.Key) error {
-	draft := path + "." + rand.Text()
-	if err := client.SaveKey(draft, key); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, path); err != nil {
-		return errors.Join(err, os.Remove(draft))
-	}
-	return nil
 }
 
 func newGatewayRetireCommand() *cobra.Command {

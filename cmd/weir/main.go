@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -20,35 +19,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	server.Version = version()
-	root, started := newRootCommand(), false
-	onStart(root, func() { started = true })
-	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return
-	}
-	code, advice := cli.ExitCode(err), cli.Advice(err)
-	if !started {
-		code, advice = cli.ExitUsage, fmt.Sprintf("See `%s --help`.", cmd.CommandPath())
-	}
-	fmt.Fprintln(os.Stderr, "weir:", cli.PrintableLines(err.Error()))
-	if advice != "" {
-		fmt.Fprintln(os.Stderr, advice)
-	}
-	os.Exit(code)
-}
-
-// onStart has every command call started once its flags and arguments have
-// passed, since cobra does not mark its own errors.
-func onStart(cmd *cobra.Command, started func()) {
-	if run := cmd.RunE; run != nil {
-		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			started()
-			return run(cmd, args)
-		}
-	}
-	for _, child := range cmd.Commands() {
-		onStart(child, started)
-	}
+	os.Exit(cli.Execute(ctx, newRootCommand()))
 }
 
 func newRootCommand() *cobra.Command {
@@ -60,12 +31,9 @@ func newRootCommand() *cobra.Command {
   weir write hello
   weir read
   weir status`,
-		Version:       version(),
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Version: version(),
 	}
-	root.AddCommand(newVersionCommand())
-	root.AddCommand(newProxyCommand())
+	root.AddCommand(newVersionCommand(), newProxyCommand())
 	addGroup(root, "Write and read",
 		newWriteCommand(),
 		newSignCommand(),
@@ -108,4 +76,16 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		command.GroupID = title
 		root.AddCommand(command)
 	}
+}
+
+// newParent returns a command that only holds others.
+func newParent(use, short string, children ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: use, Short: short,
+		// Without these two, a mistyped child prints the help and succeeds.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(children...)
+	return cmd
 }

@@ -34,17 +34,10 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 
 // print runs read with a client and a printer.
 func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.RecordPrinter) error) error {
-	return withClient(&r.connection, func(c *client.Client) error {
+	return r.connection.Use(func(c *client.Client) error {
 		printer := r.format.Printer(cmd.OutOrStdout())
 		return cmp.Or(read(c, printer), printer.Flush())
 	})
-}
-
-// beforeEnd returns the position n records before the end, or the oldest held.
-func beforeEnd(ctx context.Context, c *client.Client, n uint64) (uint64, error) {
-	page, err := c.Read(ctx, client.Query{Limit: 1})
-	oldest := page.Next - uint64(len(page.Records))
-	return max(oldest, page.Last+1-min(n, page.Last)), err
 }
 
 func newReadCommand() *cobra.Command {
@@ -109,7 +102,7 @@ func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli
 func (r *readerFlags) readRange(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) (err error) {
 	query := client.Query{From: r.from, MinPosition: minPosition}
 	if r.last > 0 {
-		if query.From, err = beforeEnd(ctx, c, r.last); err != nil {
+		if query.From, err = cli.BeforeEnd(ctx, c, r.last); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/folder"
 )
 
@@ -12,7 +14,7 @@ func newRecoverCommand() *cobra.Command {
 	var (
 		o       offline
 		options folder.RecoveryOptions
-		yes     bool
+		confirm cli.Confirmation
 	)
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -26,42 +28,33 @@ and choose the one with the highest last term, and then the highest last entry.`
 		Example: `  weir recover --config v2/weir.yaml`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg, founder, err := o.load()
-			if err != nil {
-				return err
-			}
-			dir, err := openExisting(cfg.Data)
-			if err != nil {
-				return err
-			}
-			defer dir.Close()
-			options.Founder = founder
-			recovery, err := withProgress(cmd, func(progress *folder.Progress) (*folder.Recovery, error) {
-				return folder.PlanRecovery(cmd.Context(), dir, options, progress)
-			})
-			if err != nil {
-				return err
-			}
-			if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
-				return err
-			}
-			if !yes {
-				warning := fmt.Sprintf("Every write after position %d will be lost for good, even if it was acknowledged, "+
-					"and so will any other that this folder lacks.", recovery.End.Position)
-				if err := confirm(cmd, warning); err != nil {
+			return o.withData(func(dir disk.FS, founder folder.Founder) error {
+				options.Founder = founder
+				recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
+					return folder.PlanRecovery(cmd.Context(), dir, options, progress)
+				})
+				if err != nil {
 					return err
 				}
-			}
-			if err := recovery.Carry(); err != nil {
-				return err
-			}
-			return printNextSteps(cmd.OutOrStdout(), cfg.Name, recovery)
+				if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
+					return err
+				}
+				warning := fmt.Sprintf("Every write after position %d will be lost for good, even if it was acknowledged, "+
+					"and so will any other that this folder lacks.", recovery.End.Position)
+				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
+					return err
+				}
+				if err := recovery.Carry(); err != nil {
+					return err
+				}
+				return cli.PrintNextSteps(cmd.OutOrStdout(), founder.Name, recovery)
+			})
 		},
 	}
 	o.epochFlags(cmd, false)
 	flags := cmd.Flags()
 	flags.BoolVar(&options.NewAddresses, "new-addresses", false, "take the validators' addresses from the configuration's peers")
 	flags.BoolVar(&options.DropFromDamage, "drop-from-damage", false, "if the log is damaged, lose everything from the first damage on")
-	flags.BoolVar(&yes, "yes", false, "do not ask")
+	confirm.Flags(flags)
 	return cmd
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/folder"
 )
@@ -25,7 +26,7 @@ run "weir found". Writes after the backup's end are lost. The backup is left as 
 			if err != nil {
 				return err
 			}
-			backup, err := openExisting(args[0])
+			backup, err := cli.OpenFolder(args[0])
 			if err != nil {
 				return err
 			}
@@ -36,7 +37,7 @@ run "weir found". Writes after the backup's end are lost. The backup is left as 
 			}
 			defer dir.Close()
 			options.Founder = founder
-			recovery, err := withProgress(cmd, func(progress *folder.Progress) (*folder.Recovery, error) {
+			recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 				return folder.Restore(cmd.Context(), backup, dir, options, progress)
 			})
 			if err != nil {
@@ -45,7 +46,7 @@ run "weir found". Writes after the backup's end are lost. The backup is left as 
 			if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
 				return err
 			}
-			return printNextSteps(cmd.OutOrStdout(), cfg.Name, recovery)
+			return cli.PrintNextSteps(cmd.OutOrStdout(), cfg.Name, recovery)
 		},
 	}
 	o.epochFlags(cmd, true)

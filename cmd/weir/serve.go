@@ -10,14 +10,16 @@ import (
 
 	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/layout"
 	"github.com/weirlog/weir/internal/pki"
 	"github.com/weirlog/weir/internal/server"
 )
 
 func newServeCommand() *cobra.Command {
-	var path, format string
-	var check bool
+	var (
+		file   cli.ConfigFile
+		format string
+		check  bool
+	)
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one validator",
@@ -27,16 +29,16 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
   weir serve --config weir-v1/weir.yaml --check`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg, err := config.Load(path)
+			cfg, err := file.Load()
 			if err != nil {
-				return cli.Usage(err)
+				return err
 			}
 			log, err := newLogger(cmd.ErrOrStderr(), format, cfg)
 			if err := cmp.Or(err, pki.Check(cfg)); err != nil {
 				return cli.Usage(err)
 			}
 			if check {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s and its certificates are in order\n", path)
+				fmt.Fprintf(cmd.OutOrStdout(), "%s and its certificates are in order\n", file.Path)
 				return nil
 			}
 			slog.SetDefault(log)
@@ -45,7 +47,7 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&path, "config", layout.ConfigFile, "the validator's configuration `file`")
+	file.Flags(flags)
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.BoolVar(&check, "check", false, "check the configuration and the certificates, and exit")
 	return cmd

@@ -62,7 +62,7 @@ func logToSignFor(cmd *cobra.Command, connection *cli.Connection, given string) 
 		}
 		return log, nil
 	}
-	err = withClient(connection, func(c *client.Client) error {
+	err = connection.Use(func(c *client.Client) error {
 		info, err := c.Identity(cmd.Context())
 		log = info.LogID
 		return err

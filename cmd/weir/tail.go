@@ -34,12 +34,12 @@ at another from the same position, so no record is missed or repeated.`,
 				if cmd.Flags().Changed("from") {
 					_, err = c.Identity(ctx)
 				} else {
-					reader.from, err = beforeEnd(ctx, c, reader.last)
+					reader.from, err = cli.BeforeEnd(ctx, c, reader.last)
 				}
 				if err != nil {
 					return err
 				}
-				return reader.follow(ctx, c, printer)
+				return cli.Follow(ctx, c, reader.from, reader.limit, printer.Print)
 			})
 			if errors.Is(err, context.Canceled) {
 				return nil // the usual way for a tail to end
@@ -49,17 +49,4 @@ at another from the same position, so no record is missed or repeated.`,
 	}
 	reader.declare(cmd, "the next to commit")
 	return cmd
-}
-
-func (r *readerFlags) follow(ctx context.Context, c *client.Client, printer *cli.RecordPrinter) error {
-	printed := uint64(0)
-	for record, err := range c.Tail(ctx, r.from) {
-		if err == nil {
-			err = printer.Print(&record)
-		}
-		if printed++; err != nil || printed == r.limit {
-			return err
-		}
-	}
-	return nil
 }

@@ -48,12 +48,12 @@ profile and compare them. Neither changes anything. The exit code is 1 if there 
 }
 
 func verifyFolder(cmd *cobra.Command, a *admin, path string) error {
-	dir, err := openExisting(path)
+	dir, err := cli.OpenFolder(path)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	verdict, err := withProgress(cmd, func(progress *folder.Progress) (folder.Verdict, error) {
+	verdict, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (folder.Verdict, error) {
 		return folder.Verify(cmd.Context(), dir, progress)
 	})
 	if err == nil && !a.json {
@@ -71,7 +71,7 @@ func verifyCluster(cmd *cobra.Command, a *admin, from, through uint64) error {
 	if err != nil {
 		return err
 	}
-	verdict, err := withProgress(cmd, func(progress *folder.Progress) (crosscheck.Verdict, error) {
+	verdict, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (crosscheck.Verdict, error) {
 		return crosscheck.Run(cmd.Context(), cfg, from, through, progress)
 	})
 	if err != nil {

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -57,7 +55,7 @@ Lines may commit in any order unless you give --ordered.`,
 				job.Format = bulk.Whole
 			}
 			job.Input, job.InputName, job.Notes = input, name, cmd.ErrOrStderr()
-			return withClient(&writer.connection, func(c *client.Client) error {
+			return writer.connection.Use(func(c *client.Client) error {
 				key, err := writer.signing.Key(&writer.connection)
 				if err != nil {
 					return err
@@ -70,7 +68,7 @@ Lines may commit in any order unless you give --ordered.`,
 					return err
 				}
 				job.GatewayName, job.Log = key.Gateway, info.LogID
-				return runWrite(cmd, &job, asJSON)
+				return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON)
 			})
 		},
 	}
@@ -84,44 +82,6 @@ Lines may commit in any order unless you give --ordered.`,
 	flags.BoolVar(&asJSON, "json", false, "print each write's result as a line of JSON")
 	cmd.MarkFlagsMutuallyExclusive("id", "fresh")
 	return cmd
-}
-
-func runWrite(cmd *cobra.Command, job *bulk.Job, asJSON bool) error {
-	out := cli.NewLines(cmd.OutOrStdout())
-	results := json.NewEncoder(out)
-	var only *client.Entry
-	job.Report = func(line int, entry *client.Entry) error {
-		if entry.Committed() {
-			only = entry
-		}
-		if !asJSON {
-			return nil
-		}
-		return results.Encode(struct {
-			Line int    `json:"line"`
-			ID   api.ID `json:"id"`
-			api.Result
-		}{line, entry.ID, entry.Result})
-	}
-	defer out.Flush()
-	return job.Run(cmd.Context(), func(s bulk.Summary) error {
-		switch {
-		case asJSON:
-		case s.Committed == 0:
-			fmt.Fprintln(out, "nothing to write")
-		case s.Committed == 1 && s.Duplicates == 1:
-			fmt.Fprintf(out, "already at position %d, with ID %s\n", s.First, only.ID)
-		case s.Committed == 1:
-			fmt.Fprintf(out, "committed at position %d, with ID %s\n", s.First, only.ID)
-		default:
-			fmt.Fprintf(out, "committed %s writes between positions %d and %d", cli.Number(s.Committed), s.First, s.Last)
-			if s.Duplicates > 0 {
-				fmt.Fprintf(out, "; %s of them had been committed already", cli.Number(s.Duplicates))
-			}
-			fmt.Fprintln(out)
-		}
-		return out.Flush()
-	})
 }
 
 // writerFlags is what `weir write` and `weir sign` share.

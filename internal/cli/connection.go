@@ -8,13 +8,11 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/config"
@@ -107,46 +105,16 @@ func (c *Connection) Config() (client.Config, error) {
 	return cfg, Usage(err)
 }
 
-// Open returns a client for the cluster.
-func (c *Connection) Open() (*client.Client, error) {
+// Use runs use with a client for the cluster.
+func (c *Connection) Use(use func(*client.Client) error) error {
 	cfg, err := c.Config()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	opened, err := client.New(cfg)
-	return opened, Usage(err)
-}
-
-// Signing is the flags that say which key signs.
-type Signing struct {
-	path    string
-	gateway string
-	version uint32
-}
-
-// Flags declares the flags.
-func (s *Signing) Flags(flags *pflag.FlagSet) {
-	flags.StringVar(&s.path, "key", "", "the gateway's key `file` (default $WEIR_KEY, or "+devKey+" beside the profile)")
-	flags.StringVar(&s.gateway, "gateway", "", "the gateway's `name`, in place of the one in the key file")
-	flags.Uint32Var(&s.version, "key-version", 0, "the key's `version`, in place of the one in the key file")
-}
-
-// Key loads the key.
-func (s *Signing) Key(c *Connection) (client.Key, error) {
-	named := cmp.Or(s.path, os.Getenv("WEIR_KEY"))
-	path := cmp.Or(named, filepath.Join(filepath.Dir(c.profilePath()), devKey))
-	key, err := client.LoadKey(path)
-	if errors.Is(err, fs.ErrNotExist) && named == "" {
-		return key, Usagef("no key to sign with: give --key, or make one with `weir gateway keygen NAME`")
-	} else if err != nil {
-		return key, Usage(err)
+	if err != nil {
+		return Usage(err)
 	}
-	key.Gateway, key.Version = cmp.Or(s.gateway, key.Gateway), cmp.Or(s.version, key.Version)
-	if key.Gateway == "" {
-		return key, Usagef("%s names no gateway; give --gateway", path)
-	}
-	if !api.ValidName(key.Gateway) {
-		return key, Usagef("the gateway's name, %q, is not %s", key.Gateway, api.NameRule)
-	}
-	return key, nil
+	defer opened.Close()
+	return use(opened)
 }

@@ -116,8 +116,8 @@ var advice = map[api.Reason]string{
 	api.NoSpace:        "Give the validators more disk, or free some with `weir trim`.",
 }
 
-// Advice says what to do about an error, or returns "".
-func Advice(err error) string {
+// adviceFor says what to do about an error, or returns "".
+func adviceFor(err error) string {
 	var (
 		write       *client.WriteError
 		answer      *api.Error

@@ -18,14 +18,19 @@ func suggest(key string, fields map[string]reflect.Type) string {
 			return fmt.Sprintf("should it be indented under %q?", name)
 		}
 	}
-	best, bestDistance := "", min(len(key)/3+2, 4)
+	if meant, ok := Closest(key, names); ok {
+		return fmt.Sprintf("did you mean %q?", meant)
+	}
+	return "the keys here are " + strings.Join(names, ", ")
+}
+
+// Closest returns the name that typed is most likely a misspelling of, if any.
+func Closest(typed string, names []string) (best string, ok bool) {
+	bestDistance := min(len(typed)/3+2, 4)
 	for _, name := range names {
-		if d := levenshtein.ComputeDistance(strings.ToLower(key), name); d < bestDistance {
+		if d := levenshtein.ComputeDistance(strings.ToLower(typed), name); d < bestDistance {
 			best, bestDistance = name, d
 		}
 	}
-	if best != "" {
-		return fmt.Sprintf("did you mean %q?", best)
-	}
-	return "the keys here are " + strings.Join(names, ", ")
+	return best, best != ""
 }

@@ -9,11 +9,18 @@ import (
 	"github.com/weirlog/weir/internal/wire"
 )
 
-// NeedsVouch reports whether Vouch would change the named validator's folder.
-// It fails if a move alone does not explain the folder's state.
-func (f *Folder) NeedsVouch(name string) (bool, error) {
+// ExamineMove describes the named validator's folder, and reports whether Vouch
+// would change it. It fails if a move alone does not explain the folder's state.
+func ExamineMove(dir disk.FS, name string) (summary Summary, needsVouch bool, err error) {
+	f, err := Inspect(dir)
+	if err != nil {
+		return summary, false, err
+	}
 	local, err := f.vouchedIdentity(name)
-	return local != nil || f.found.OnlyMoved, err
+	if err == nil {
+		summary, err = f.Summary()
+	}
+	return summary, local != nil || f.found.OnlyMoved, errors.Join(err, f.Close())
 }
 
 // vouchedIdentity returns the identity that a vouch brings back, or nil if the

@@ -38,11 +38,11 @@ type Job struct {
 	// Patience is how long to go on while nothing commits. Zero means one attempt.
 	Patience time.Duration
 
-	// Report hears of each write that was tried, in the input's order.
-	Report func(line int, entry *client.Entry) error
 	// Notes takes progress and remarks.
 	Notes io.Writer
 
+	// report hears of each write that was tried, in the input's order.
+	report func(line int, entry *client.Entry) error
 	total  int    // writes in the input, if known
 	digest string // of their payloads, if known
 	run    *run
@@ -58,9 +58,9 @@ type Summary struct {
 	First, Last uint64
 }
 
-// Run writes the input. It calls conclude with the summary before it forgets a
-// finished run, so that being killed before that is said is still an interruption.
-func (j *Job) Run(ctx context.Context, conclude func(Summary) error) error {
+// execute calls conclude with the summary before it forgets a finished run, so
+// that being killed before that is said is still an interruption.
+func (j *Job) execute(ctx context.Context, conclude func(Summary) error) error {
 	if err := j.check(ctx); err != nil {
 		return err
 	}

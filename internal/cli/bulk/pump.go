@@ -53,7 +53,7 @@ func (j *Job) pump(ctx context.Context) (summary Summary, err error) {
 		err = cmp.Or(err, c.err)
 		for i, entry := range c.entries {
 			summary.add(entry)
-			err = cmp.Or(err, j.Report(c.items[i].line, entry))
+			err = cmp.Or(err, j.report(c.items[i].line, entry))
 		}
 		if reported.Store(int64(summary.Committed)); err != nil {
 			stopReading()

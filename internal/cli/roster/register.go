@@ -24,18 +24,43 @@ const (
 	listedPerLookup = 300
 )
 
-// Plan is what registering a roster would do.
-type Plan struct {
-	New []api.NewGateway `json:"-"`
-	// Known counts the rows that are registered already, with that key.
+// Outcome is what became of a roster's rows.
+type Outcome struct {
+	Registered int `json:"registered"`
+	// Known counts the rows that were registered already, with that key.
 	Known int `json:"already_registered"`
 	// OtherWeight counts those of them whose weight differs. They keep the one they have.
 	OtherWeight int `json:"with_another_weight"`
 }
 
-// Plan compares the roster with the cluster. It fails if a key does not suit the
-// log's scheme, or a name is taken by another key.
-func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer) (*Plan, error) {
+func (o Outcome) String() string {
+	text := "registered " + cli.Count(o.Registered, "gateway")
+	if o.Known > 0 {
+		text += fmt.Sprintf("; %s had been registered already", cli.Number(o.Known))
+	}
+	if o.OtherWeight > 0 {
+		text += fmt.Sprintf(", %s with another weight, which only `weir gateway weight` changes", cli.Number(o.OtherWeight))
+	}
+	return text
+}
+
+// Register adds the gateways that the cluster lacks. It adds none if a key does
+// not suit the log's scheme, or a name is taken by another key.
+func (r *Roster) Register(ctx context.Context, c *client.Client, progress io.Writer) (Outcome, error) {
+	p, err := r.compare(ctx, c, progress)
+	if err != nil {
+		return Outcome{}, fmt.Errorf("nothing was imported:\n%w", err)
+	}
+	return p.outcome, p.apply(ctx, c, progress)
+}
+
+// plan is what registering a roster would do.
+type plan struct {
+	missing []api.NewGateway
+	outcome Outcome
+}
+
+func (r *Roster) compare(ctx context.Context, c *client.Client, progress io.Writer) (*plan, error) {
 	var checked, compared atomic.Int64
 	defer cli.Progress(progress, func() string {
 		return fmt.Sprintf("checked %s; compared with %s", cli.Count(checked.Load(), "key"), cli.Count(compared.Load(), "registered gateway"))
@@ -51,7 +76,7 @@ func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer)
 	for i := range r.Rows {
 		unregistered[r.Rows[i].Name] = &r.Rows[i]
 	}
-	plan := new(Plan)
+	p := new(plan)
 	var clashes problems
 	for gateway, err := range r.candidates(ctx, c) {
 		if err != nil {
@@ -66,17 +91,18 @@ func (r *Roster) Plan(ctx context.Context, c *client.Client, progress io.Writer)
 		if !slices.ContainsFunc(gateway.Keys, func(key []byte) bool { return bytes.Equal(key, row.PublicKey) }) {
 			clashes.add(row.Line, fmt.Errorf("%s is registered with another key; `weir gateway rotate` changes one", row.Name))
 		}
-		plan.Known++
+		p.outcome.Known++
 		if float32(gateway.Weight) != float32(row.Weight) {
-			plan.OtherWeight++
+			p.outcome.OtherWeight++
 		}
 	}
 	for _, row := range r.Rows {
 		if unregistered[row.Name] != nil {
-			plan.New = append(plan.New, row.NewGateway)
+			p.missing = append(p.missing, row.NewGateway)
 		}
 	}
-	return plan, cli.WithCode(cli.ExitRejected, clashes.err())
+	p.outcome.Registered = len(p.missing)
+	return p, cli.WithCode(cli.ExitRejected, clashes.err())
 }
 
 // candidates yields the registered gateways that the roster may name: all of
@@ -118,14 +144,13 @@ func (r *Roster) checkKeys(scheme api.Scheme, checked *atomic.Int64) error {
 	return unusable.err()
 }
 
-// Apply registers the new gateways.
-func (p *Plan) Apply(ctx context.Context, c *client.Client, progress io.Writer) error {
+func (p *plan) apply(ctx context.Context, c *client.Client, progress io.Writer) error {
 	var added atomic.Int64
 	describe := func() string {
-		return fmt.Sprintf("registered %s of %s", cli.Number(added.Load()), cli.Count(len(p.New), "gateway"))
+		return fmt.Sprintf("registered %s of %s", cli.Number(added.Load()), cli.Count(len(p.missing), "gateway"))
 	}
 	defer cli.Progress(progress, describe)()
-	for gateways := range slices.Chunk(p.New, perCommand) {
+	for gateways := range slices.Chunk(p.missing, perCommand) {
 		if _, err := c.Admin(ctx, api.Command{AddGateways: gateways}); err != nil {
 			return fmt.Errorf("%s: %w\nImport the file again to go on from there", describe(), err)
 		}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/state"
 )
 
@@ -251,4 +253,28 @@ func (p *problems) err() error {
 		return fmt.Errorf("%s\nand %d more bad rows", strings.Join(p.shown, "\n"), p.count-len(p.shown))
 	}
 	return errors.New(strings.Join(p.shown, "\n"))
+}
+
+// ReadFile is Read for a path, or for standard input if that is "-".
+func ReadFile(path string) (list *Roster, err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return nil, cli.Usage(err)
+		}
+		defer file.Close()
+	}
+	if list, err = Read(file); err != nil {
+		return nil, cli.Usagef("nothing was imported from %s:\n%w", path, err)
+	}
+	return list, nil
+}
+
+// Gateways yields the rows as the cluster would list them. It never yields an error.
+func (r *Roster) Gateways(yield func(api.Gateway, error) bool) {
+	for _, row := range r.Rows {
+		if !yield(api.Gateway{Name: row.Name, Weight: row.Weight, Keys: [][]byte{row.PublicKey}}, nil) {
+			return
+		}
+	}
 }

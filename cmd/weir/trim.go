@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/cli"
+)
+
+func newTrimCommand() *cobra.Command {
+	var (
+		a       admin
+		through api.Through
+		confirm cli.Confirmation
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "trim --through POSITION",
+		Short: "Delete old records from every validator",
+		Long: `Delete the records up to a position from every validator, for good. The cut is rounded
+down to a batch. Their IDs are still remembered, so a late retry is not written again.`,
+		Example: `  weir trim --through 1000000 --yes`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if through.Position == 0 {
+				return cli.Usagef("--through must name the last position to delete")
+			}
+			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), fmt.Sprintf("This deletes every record through position %d for good.", through.Position)); err != nil {
+				return err
+			}
+			return a.do(cmd, api.Command{Trim: &through})
+		},
+	})
+	cmd.Flags().Uint64Var(&through.Position, "through", 0, "the last `position` to delete")
+	confirm.Flags(cmd.Flags())
+	return cmd
+}

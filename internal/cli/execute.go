@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/weirlog/weir/internal/config"
+)
+
+// Execute runs the command that the arguments name, explains any failure, and
+// returns the exit code.
+func Execute(ctx context.Context, root *cobra.Command) int {
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetFlagErrorFunc(explainFlag)
+	started := false
+	prepare(root, &started)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	code, advice := ExitCode(err), adviceFor(err)
+	if !started {
+		code, advice = ExitUsage, fmt.Sprintf("See `%s --help`.", cmd.CommandPath())
+	}
+	root.PrintErrln("weir:", PrintableLines(err.Error()))
+	if advice != "" {
+		root.PrintErrln(advice)
+	}
+	return code
+}
+
+// prepare has every command explain wrong arguments, and set started once its
+// flags and arguments have passed, since cobra does not mark its own errors.
+func prepare(cmd *cobra.Command, started *bool) {
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if check(cmd, args) != nil {
+				return explainArguments(cmd, args)
+			}
+			return nil
+		}
+	}
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return run(cmd, args)
+		}
+	}
+	for _, child := range cmd.Commands() {
+		prepare(child, started)
+	}
+}
+
+func explainArguments(cmd *cobra.Command, args []string) error {
+	if cmd.HasSubCommands() && cmd.Use == cmd.Name() {
+		var names []string
+		for _, child := range cmd.Commands() {
+			names = append(names, child.Name())
+		}
+		return fmt.Errorf("unknown command %q; `%s` has %s", args[0], cmd.CommandPath(), strings.Join(names, ", "))
+	}
+	return fmt.Errorf("found %s, but the usage is: %s", Count(len(args), "argument"), cmd.UseLine())
+}
+
+func explainFlag(cmd *cobra.Command, err error) error {
+	unknown, ok := errors.AsType[*pflag.NotExistError](err)
+	if !ok {
+		return err
+	}
+	if unknown.GetSpecifiedName() == "token" {
+		return fmt.Errorf("%w; a token goes in the profile or in $WEIR_TOKEN, where other users cannot see it", err)
+	}
+	var names []string
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) { names = append(names, flag.Name) })
+	// A long flag with one dash is read as a run of short ones.
+	typed := cmp.Or(unknown.GetSpecifiedShortnames(), unknown.GetSpecifiedName())
+	if meant, ok := config.Closest(typed, names); ok {
+		return fmt.Errorf("%w; did you mean --%s?", err, meant)
+	}
+	return err
+}
