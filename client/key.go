@@ -141,10 +141,10 @@ func ParseKey(text []byte) (Key, error) {
 	preamble, _, _ := strings.Cut(string(text), "-----BEGIN")
 	for line := range strings.Lines(preamble) {
 		name, value, _ := strings.Cut(line, ":")
-		switch value = strings.TrimSpace(value); name {
-		case "Gateway":
+		switch value = strings.TrimSpace(value); strings.ToLower(strings.TrimSpace(name)) { // people type these lines
+		case "gateway":
 			key.Gateway = value
-		case "Key-Version":
+		case "key-version":
 			version, err := strconv.ParseUint(value, 10, 32)
 			if err != nil {
 				return Key{}, fmt.Errorf("its Key-Version, %q, is not a whole number", value)

@@ -80,3 +80,17 @@ func TestPrintingAKeyShowsNoSecret(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionTypedByHandIsRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "shop.key")
+	if err := client.SaveKey(path, client.GenerateKey()); err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if key, err := client.ParseKey(append([]byte(" key-version : 2\n"), text...)); err != nil || key.Version != 2 {
+		t.Errorf("got %v and %v", key, err)
+	}
+}

@@ -59,8 +59,10 @@ func publicKeyOf(args []string, keyFile string) (public []byte, key client.Key, 
 		return nil, key, cli.Usagef("give either PUBLIC_KEY or --key; `weir gateway keygen NAME` makes both")
 	}
 	if len(args) == 2 {
-		public, err = roster.ParsePublicKey(args[1])
-		return public, key, cli.Usage(err)
+		if public, err = roster.ParsePublicKey(args[1]); err != nil {
+			return nil, key, cli.Usagef("%w; a key file goes after --key", err)
+		}
+		return public, key, nil
 	}
 	if key, err = client.LoadKey(keyFile); err != nil {
 		return nil, key, cli.Usage(err)

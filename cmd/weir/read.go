@@ -27,7 +27,7 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	r.format.Flags(flags)
 	flags.Uint64Var(&r.from, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
 	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")
-	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records")
+	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records; 0 is no limit")
 	cmd.MarkFlagsMutuallyExclusive("from", "last")
 	cmd.MarkFlagsMutuallyExclusive("json", "raw")
 }
@@ -59,6 +59,9 @@ before the command began is there. The columns are position, gateway, ID and pay
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if gateway != "" && id == "" {
 				return cli.Usagef("--gateway goes with --id")
+			}
+			if cmd.Flags().Changed("last") && reader.last == 0 {
+				return nil // and not the whole log
 			}
 			return reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) error {
 				if id != "" {

@@ -56,11 +56,13 @@ func verifyFolder(cmd *cobra.Command, a *admin, path string) error {
 	verdict, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (folder.Verdict, error) {
 		return folder.Verify(cmd.Context(), dir, progress)
 	})
-	if err == nil && !a.json {
-		err = verdict.Print(cmd.OutOrStdout())
-	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if !a.json {
+		if err := verdict.Print(cmd.OutOrStdout()); err != nil {
+			return err
+		}
 	}
 	checked := fmt.Sprintf("checked %s, and looked up %s", cli.Count(verdict.Signatures, "signature"), cli.Count(verdict.Lookups, "ID"))
 	return conclude(cmd, a, verdict, checked, verdict.Problems, verdict.ProblemCount)

@@ -29,6 +29,9 @@ func TestMistakesNeedNoClusterToBeExplained(t *testing.T) {
 		"NAME HOST:PEER_PORT":   {"validator", "add", "v4"},
 		"found 1 argument":      {"serve", "weir.yaml"},
 		"--config must name":    {"vouch"},
+		"wants a whole number":  {"read", "--from", "-1"},
+		"put -- before":         {"write", "-12.50"},
+		"goes after --key":      {"gateway", "add", "shop", "shop.key"},
 		"1 to 32 validators":    {"dev", "--validators", "0"},
 		"not a URL":             {"status", "--endpoint", "v1:7401"},
 		"such as 128MiB":        {"bound", "--max-backlog-bytes", "1,5GiB"},
@@ -225,4 +228,18 @@ func TestAStoppingLeaderWaitsForItsSuccessor(t *testing.T) {
 	}
 	_, after, _ := strings.Cut(string(log), "it is shutting down")
 	wantText(t, after, "new leader")
+}
+
+func TestTheWrongPortOrSchemeIsNamed(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1, GRPC: true})
+	u.fails(cli.ExitFailure, "not its gRPC or peer port", "status", "--timeout", "1s", "--endpoint", "http://"+u.cluster.GRPCAddrs()[0])
+	u.fails(cli.ExitTryLater, "starts with http://", "status", "--endpoint", "https://"+u.cluster.HTTPAddrs()[0])
+}
+
+func TestTheLastZeroRecordsAreNone(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	u.ok("write", "hello")
+	if records := u.records("--last", "0"); len(records) > 0 {
+		t.Errorf("got %+v", records)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -69,6 +70,10 @@ func explainArguments(cmd *cobra.Command, args []string) error {
 }
 
 func explainFlag(cmd *cobra.Command, err error) error {
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && errors.As(err, new(*strconv.NumError)) {
+		flag := invalid.GetFlag()
+		return fmt.Errorf("--%s wants %s, found %q", flag.Name, describeType(flag.Value.Type()), invalid.GetValue())
+	}
 	unknown, ok := errors.AsType[*pflag.NotExistError](err)
 	if !ok {
 		return err
@@ -83,5 +88,23 @@ func explainFlag(cmd *cobra.Command, err error) error {
 	if meant, ok := config.Closest(typed, names); ok {
 		return fmt.Errorf("%w; did you mean --%s?", err, meant)
 	}
+	if _, notNumber := strconv.ParseFloat(typed, 64); notNumber == nil {
+		return fmt.Errorf("%w; put -- before an argument that starts with a dash", err)
+	}
 	return err
+}
+
+// describeType words one of the flag types that package strconv parses.
+func describeType(name string) string {
+	switch {
+	case name == "bool":
+		return "true or false"
+	case name == "uint16":
+		return "a whole number from 0 to 65535"
+	case strings.HasPrefix(name, "uint"):
+		return "a whole number, not below zero"
+	case strings.HasPrefix(name, "int"):
+		return "a whole number"
+	}
+	return "a number"
 }

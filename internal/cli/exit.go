@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -126,6 +127,10 @@ func adviceFor(err error) string {
 	switch {
 	case errors.As(err, &certificate):
 		return "Name the cluster's CA in the profile or with --ca, and use a host name that its certificates list."
+	case errors.As(err, new(tls.RecordHeaderError)):
+		return "That port serves plain text, so its URL starts with http://."
+	case strings.Contains(err.Error(), "malformed HTTP"): // net/http has no type for it
+		return "That port does not speak HTTP. Name the validator's HTTP port, not its gRPC or peer port."
 	case errors.Is(err, client.ErrUnreachable):
 		return "Check that the cluster is running, and that the profile or --endpoint points at its HTTP ports."
 	case errors.As(err, &write):

@@ -81,14 +81,14 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 	line := p.line[:0]
 	if !p.format.Raw {
 		line = append(strconv.AppendUint(line, r.Position, 10), '\t')
-		line = append(AppendPrintable(line, []byte(r.Gateway)), '\t')
+		line = append(appendPrintable(line, []byte(r.Gateway)), '\t')
 		line = append(append(line, r.ID.String()...), '\t')
 		if r.Trimmed {
 			line = append(line, "(trimmed)"...)
 		}
 	}
 	if p.escape {
-		line = AppendPrintable(line, r.Payload)
+		line = appendPrintable(line, r.Payload)
 	} else {
 		line = append(line, r.Payload...)
 	}

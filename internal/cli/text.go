@@ -14,10 +14,10 @@ import (
 	"golang.org/x/term"
 )
 
-// AppendPrintable appends text with whatever a terminal might act on, or hide,
+// appendPrintable appends text with whatever a terminal might act on, or hide,
 // written as an escape: control characters, direction marks and bytes that are
 // not UTF-8.
-func AppendPrintable(dst, text []byte) []byte {
+func appendPrintable(dst, text []byte) []byte {
 	for len(text) > 0 {
 		if plain := plainPrefix(text); plain > 0 {
 			dst, text = append(dst, text[:plain]...), text[plain:]
@@ -48,8 +48,8 @@ func plainPrefix(text []byte) (n int) {
 	return n
 }
 
-// Printable is AppendPrintable for a string.
-func Printable(text string) string { return string(AppendPrintable(nil, []byte(text))) }
+// Printable is appendPrintable for a string.
+func Printable(text string) string { return string(appendPrintable(nil, []byte(text))) }
 
 // PrintableLines is Printable, but keeps line breaks and tabs.
 func PrintableLines(text string) string {
@@ -57,9 +57,9 @@ func PrintableLines(text string) string {
 	for {
 		end := strings.IndexAny(text, "\n\t")
 		if end < 0 {
-			return string(AppendPrintable(out, []byte(text)))
+			return string(appendPrintable(out, []byte(text)))
 		}
-		out = append(AppendPrintable(out, []byte(text[:end])), text[end])
+		out = append(appendPrintable(out, []byte(text[:end])), text[end])
 		text = text[end+1:]
 	}
 }

@@ -24,7 +24,7 @@ const (
 	DefaultConnections   = 16_384
 	DefaultBufferedBytes = 256 << 20
 	DefaultReaders       = 1024
-	DefaultLogLevel      = "info"
+	defaultLogLevel      = "info"
 )
 
 const (
@@ -44,7 +44,7 @@ func Load(path string) (*Validator, error) {
 	v.Limits.Connections = cmp.Or(v.Limits.Connections, DefaultConnections)
 	v.Limits.BufferedBytes = cmp.Or(v.Limits.BufferedBytes, DefaultBufferedBytes)
 	v.Limits.Readers = cmp.Or(v.Limits.Readers, DefaultReaders)
-	v.LogLevel = cmp.Or(v.LogLevel, DefaultLogLevel)
+	v.LogLevel = cmp.Or(v.LogLevel, defaultLogLevel)
 	v.FoundingTokenSHA256 = strings.ToLower(v.FoundingTokenSHA256)
 
 	err = cmp.Or(v.checkRequired(lines), v.checkAddresses(lines), v.checkClientTLS(lines), v.checkTuning(lines))
@@ -134,7 +134,7 @@ func (v *Validator) checkAddresses(lines keyLines) error {
 		if !api.ValidName(name) {
 			return lines.errorf("peers", "%q is not %s", name, api.NameRule)
 		}
-		if err := CheckDialAddress(address); err != nil {
+		if err := checkDialAddress(address); err != nil {
 			return lines.errorf(key, "%w", err)
 		}
 		if other, ok := taken[address]; ok {
@@ -195,8 +195,8 @@ func (v *Validator) checkTuning(lines keyLines) error {
 	return nil
 }
 
-// CheckDialAddress reports why another machine could not dial address.
-func CheckDialAddress(address string) error {
+// checkDialAddress reports why another machine could not dial address.
+func checkDialAddress(address string) error {
 	host, err := splitAddress(address)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ type logOpener func(disk.FS, logstore.Options) (*logstore.Log, logstore.Recovery
 
 func open(dir disk.FS, openLog logOpener, segmentBytes int64) (f *Folder, err error) {
 	f = &Folder{dir: dir, segmentBytes: cmp.Or(segmentBytes, logstore.DefaultSegmentBytes)}
-	if f.Label, err = ReadLabel(dir); err != nil {
+	if f.Label, err = readLabel(dir); err != nil {
 		return nil, err
 	}
 	if f.Log, f.found, err = openLog(dir, logstore.Options{SegmentBytes: segmentBytes, Salt: random()}); err != nil {

@@ -39,8 +39,8 @@ type Label struct {
 	Through uint64 `json:"through,omitempty"`
 }
 
-// ReadLabel returns the zero Label for a folder that has none.
-func ReadLabel(dir disk.FS) (label Label, err error) {
+// readLabel returns the zero Label for a folder that has none.
+func readLabel(dir disk.FS) (label Label, err error) {
 	data, err := disk.ReadChecked(dir, labelFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return label, nil
@@ -76,7 +76,7 @@ func removeLabel(dir disk.FS) error {
 
 // CheckServable fails for a folder that a validator must not take for its own.
 func CheckServable(dir disk.FS) error {
-	label, err := ReadLabel(dir)
+	label, err := readLabel(dir)
 	if err != nil {
 		return err
 	}

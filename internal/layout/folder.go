@@ -155,8 +155,8 @@ func (f *Folder) Token() string { return f.state.Token }
 // ProfilePath is the operator's profile.
 func (f *Folder) ProfilePath() string { return filepath.Join(f.dir, ProfileFile) }
 
-// AuthorityDir holds the secrets that no validator needs.
-func (f *Folder) AuthorityDir() string { return filepath.Join(f.dir, authorityDir) }
+// authorityDir holds the secrets that no validator needs.
+func (f *Folder) authorityDir() string { return filepath.Join(f.dir, authorityDir) }
 
 // ValidatorDir is the folder to copy to the named validator's host.
 func (f *Folder) ValidatorDir(name string) string { return filepath.Join(f.dir, name) }
@@ -254,7 +254,7 @@ func appendNew(list []string, s string) []string {
 	return append(list, s)
 }
 
-func (f *Folder) statePath() string { return filepath.Join(f.AuthorityDir(), stateFile) }
+func (f *Folder) statePath() string { return filepath.Join(f.authorityDir(), stateFile) }
 
 func (f *Folder) save() error {
 	return writeFile(f.statePath(), encode("Kept by `weir init` and `weir certs`. Whoever has this file can join and administer the cluster.", f.state))

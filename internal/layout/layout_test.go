@@ -102,7 +102,7 @@ func TestRunningAgainOnlyFillsGaps(t *testing.T) {
 		t.Error("the files changed")
 	}
 
-	check(t, os.RemoveAll(f.AuthorityDir()))
+	check(t, os.RemoveAll(f.authorityDir()))
 	_, err = Create(dir, threeHosts())
 	expectError(t, err, "bring that back")
 }

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// MaxMessageBytes is the largest encoded message. Sending a larger one closes the link.
-const MaxMessageBytes = 8 << 20
+// maxMessageBytes is the largest encoded message. Sending a larger one closes the link.
+const maxMessageBytes = 8 << 20
 
 // A frame is a big-endian length and then that many bytes of protobuf.
 // TLS guards its integrity.
@@ -23,8 +23,8 @@ func appendFrame(dst []byte, m proto.Message) ([]byte, error) {
 		return nil, err
 	}
 	size := len(dst) - start - lengthBytes
-	if size > MaxMessageBytes {
-		return nil, fmt.Errorf("tried to send a message of %d bytes, over the limit of %d", size, MaxMessageBytes)
+	if size > maxMessageBytes {
+		return nil, fmt.Errorf("tried to send a message of %d bytes, over the limit of %d", size, maxMessageBytes)
 	}
 	binary.BigEndian.PutUint32(dst[start:], uint32(size))
 	return dst, nil
@@ -43,8 +43,8 @@ func (r *frameReader) read(into proto.Message) error {
 		return err
 	}
 	size := binary.BigEndian.Uint32(r.length[:])
-	if size > MaxMessageBytes {
-		return fmt.Errorf("received a frame of %d bytes, over the limit of %d", size, MaxMessageBytes)
+	if size > maxMessageBytes {
+		return fmt.Errorf("received a frame of %d bytes, over the limit of %d", size, maxMessageBytes)
 	}
 	r.body = slices.Grow(r.body[:0], int(size))[:size]
 	if _, err := io.ReadFull(r.from, r.body); err != nil {

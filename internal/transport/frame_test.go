@@ -26,7 +26,7 @@ func FuzzFrameReader(f *testing.F) {
 			messages = append(messages, m)
 			again = must(appendFrame(again, m))
 		}
-		if len(reader.body) > MaxMessageBytes {
+		if len(reader.body) > maxMessageBytes {
 			t.Fatalf("the buffer grew to %d bytes", len(reader.body))
 		}
 		reader = frameReader{from: bytes.NewReader(again)}

@@ -124,3 +124,5 @@ func bounce(ends ...*end) {
 		e.expect(Up)
 	}
 }
+
+func (t *Transport[M]) Addr() string { return t.listener.Addr().String() }

@@ -12,9 +12,9 @@ import (
 	"github.com/weirlog/weir/internal/host"
 )
 
-// MaxQueued is how many messages may wait on one lane. A peer so far behind is
+// maxQueued is how many messages may wait on one lane. A peer so far behind is
 // better served by a new link than by old messages.
-const MaxQueued = 1 << 15
+const maxQueued = 1 << 15
 
 // Why this end closed a link.
 var (
@@ -69,7 +69,7 @@ func (l *link[M]) send(lane host.Lane, m M, due time.Time) {
 	switch {
 	case box.lost.Load():
 		l.close(errLost)
-	case box.pending.Add(1) > MaxQueued:
+	case box.pending.Add(1) > maxQueued:
 		l.close(errOverflow)
 	case l.ctx.Err() == nil:
 		box.mu.Lock()

@@ -113,9 +113,6 @@ func Listen[M proto.Message](o Options[M]) (*Transport[M], error) {
 	return t, nil
 }
 
-// Addr is the address that the transport listens on.
-func (t *Transport[M]) Addr() string { return t.listener.Addr().String() }
-
 // Send queues m and never blocks. It is encoded later, so it must not change.
 // With no link it is dropped, and a full queue closes the link.
 func (t *Transport[M]) Send(peer string, lane host.Lane, m M) {

@@ -22,7 +22,7 @@ func TestLanesKeepOrderAndLoseNothing(t *testing.T) {
 	for i := range count {
 		lane, size := host.Lane(random.IntN(2)), 8+random.IntN(1<<random.IntN(16))
 		if i == count/2 {
-			size = MaxMessageBytes - 5 // with its tag and length, the very limit
+			size = maxMessageBytes - 5 // with its tag and length, the very limit
 		}
 		a.Send("b", lane, numbered(uint64(len(sizes[lane])), size))
 		sizes[lane] = append(sizes[lane], size)
@@ -102,7 +102,7 @@ func TestBlockedBulkLaneSparesControlThenOverflows(t *testing.T) {
 	if got := <-control; got != 1 {
 		t.Fatalf("got message %d", got)
 	}
-	for range MaxQueued {
+	for range maxQueued {
 		a.Send("b", host.Bulk, large)
 	}
 	a.expect(Down)
@@ -110,7 +110,7 @@ func TestBlockedBulkLaneSparesControlThenOverflows(t *testing.T) {
 
 func TestOversizedMessageClosesTheLink(t *testing.T) {
 	a, b := linked(t, must(pki.NewAuthority()))
-	a.Send("b", host.Bulk, numbered(0, MaxMessageBytes))
+	a.Send("b", host.Bulk, numbered(0, maxMessageBytes))
 	bounce(a, b)
 }
 

@@ -25,7 +25,7 @@ import (
 
 // Limits on one file.
 const (
-	MaxGateways  = 1_000_000
+	maxGateways  = 1_000_000
 	maxFileBytes = 512 << 20
 	// headerWithin is how many rows may stand above the header, such as a title.
 	headerWithin     = 20
@@ -153,8 +153,8 @@ func (r *Roster) readRows(rows *csv.Reader, at columns) error {
 			if first := r.Rows[earlier]; first.Weight != gateway.Weight || !bytes.Equal(first.PublicKey, gateway.PublicKey) {
 				problems.add(line, fmt.Errorf("%s is also on line %d, with another key or weight", gateway.Name, first.Line))
 			}
-		case len(r.Rows) == MaxGateways:
-			return fmt.Errorf("line %d: over %d gateways; split the file", line, MaxGateways)
+		case len(r.Rows) == maxGateways:
+			return fmt.Errorf("line %d: over %d gateways; split the file", line, maxGateways)
 		default:
 			seen[gateway.Name] = len(r.Rows)
 			r.Rows = append(r.Rows, Row{gateway, line})

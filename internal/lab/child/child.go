@@ -251,11 +251,11 @@ func (p *Program) exitError(what string, status syscall.WaitStatus) error {
 	if status.Signaled() {
 		how = status.Signal().String()
 	}
-	return fmt.Errorf("%s %s (%s); from %s:\n%s", p.spec.Name, what, how, p.spec.Log, p.LastOutput())
+	return fmt.Errorf("%s %s (%s); from %s:\n%s", p.spec.Name, what, how, p.spec.Log, p.lastOutput())
 }
 
-// LastOutput returns the end of the log, or the start of a panic near its end.
-func (p *Program) LastOutput() string {
+// lastOutput returns the end of the log, or the start of a panic near its end.
+func (p *Program) lastOutput() string {
 	const searched, shown = 1 << 20, 4 << 10
 	log, err := os.Open(p.spec.Log)
 	if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// RecordOverhead is what the disk limit assumes a record adds to its payload.
-const RecordOverhead = 90
+// recordOverhead is what the disk limit assumes a record adds to its payload.
+const recordOverhead = 90
 
 // Scenario is one file, with its defaults filled in.
 type Scenario struct {
@@ -100,7 +100,7 @@ type Phase struct {
 
 // RecordBytes is the mean size of the group's records, as the disk limit counts it.
 func (g *Group) RecordBytes() float64 {
-	return float64(g.PayloadBytes.Min+g.PayloadBytes.Max)/2 + RecordOverhead
+	return float64(g.PayloadBytes.Min+g.PayloadBytes.Max)/2 + recordOverhead
 }
 
 func (p *Phase) share(g *Group) float64 {
