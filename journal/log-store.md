@@ -34,6 +34,13 @@ Credit stops while 128 MiB is still free, but another program can take that. A t
 
 The files are allocated and not written: 64 MiB would be six seconds of the reference disk. Only writes, creations and renames are tried again, never a sync.
 
+## Bad sectors
+
+Writing a peer's copy over one frame is not enough: the write reads the rest of its first and last blocks, and fails there. So a repair zeroes those blocks, and the neighbours are then repaired in their turn.
+
+Taking every `EIO` at start-up for damage would let one outage of shared storage retire a majority's Raft IDs. Only a file that is otherwise readable counts as damaged.
+The tests use a disk in memory that behaves so. No real failing drive was tried.
+
 ## What the tests can see
 
 The crash tests compare the log with a model, after a power loss at every operation of 40 seeded runs, and through 7,500 lives with failed syncs and full disks.

@@ -21,7 +21,7 @@ const (
 	TempSuffix = ".tmp"
 )
 
-// ErrDamaged reports a checked file whose bytes are not those once written.
+// ErrDamaged reports a checked file whose bytes are unreadable, or not those once written.
 var ErrDamaged = errors.New("damaged file")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -101,7 +101,9 @@ func ReadChecked(fs FS, name string) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %s has an impossible size of %d bytes", ErrDamaged, name, size)
 	}
 	content := make([]byte, size)
-	if _, err := f.ReadAt(content, 0); err != nil {
+	if _, err := f.ReadAt(content, 0); IsUnreadable(err) {
+		return nil, fmt.Errorf("%w: %s cannot be read: %w", ErrDamaged, name, err)
+	} else if err != nil {
 		return nil, err
 	}
 	body, sum := content[:size-crc32.Size], content[size-crc32.Size:]

@@ -12,6 +12,10 @@ import (
 // IsFull reports whether err says that the disk, or a quota on it, is full.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// IsUnreadable reports whether a read failed with what a bad sector gives, as
+// does a block that fails the file system's own checksum.
+func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
+
 // FS is one flat folder. Names hold no separators. A missing file is
 // fs.ErrNotExist and a full disk is syscall.ENOSPC, by errors.Is.
 // All methods, and those of File, are safe for concurrent use.

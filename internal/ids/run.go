@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"math"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/weirlog/weir/internal/disk"
 )
@@ -96,7 +95,7 @@ func (r *run) readError(err error) error {
 		return &damageError{r, "is missing"}
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return &damageError{r, "is cut short"}
-	case errors.Is(err, syscall.EIO):
+	case disk.IsUnreadable(err):
 		return &damageError{r, "cannot be read: " + err.Error()}
 	}
 	return fmt.Errorf("read %s: %w", r.name, err)

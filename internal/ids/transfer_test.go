@@ -103,6 +103,28 @@ func TestDamagedPrimaryDataIsRepairedFromPeers(t *testing.T) {
 	n.checkEvery(1)
 }
 
+func TestABadSectorIsDamage(t *testing.T) {
+	h := newHistory().grow(seeded(1), 2000)
+	n, peer := newNode(t, h, Options{Span: 1000}), sealedNode(t, h, Options{Span: 64}, Idle)
+	n.sealAndTrim(1000)
+	n.settle(Spare)
+	for _, prefix := range []string{sealedPrefix, derivedPrefix} {
+		must(t, n.disk.SpoilSector(n.files(prefix)[0], 0))
+	}
+	for p := uint64(1); p <= 2000; p++ {
+		if err := n.check(h.key(p), p); err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatalf("the key at %d gave %v", p, err)
+		}
+	}
+	if !n.Damaged() {
+		t.Fatal("the damage went unnoticed")
+	}
+	n.fetchAll(peer, 1000)
+	n.settle(Spare)
+	must(t, n.Verify())
+	n.checkEvery(1)
+}
+
 func TestBadMessages(t *testing.T) {
 	h := newHistory().grow(seeded(1), 100)
 	peer, n := sealedNode(t, h, Options{Span: 64}, Spare), newNode(t, h, Options{Span: 64})

@@ -19,7 +19,7 @@ const (
 	scrubReadBytes = 1 << 20
 )
 
-// DamageError reports an entry that fails its checksum. Repair mends it.
+// DamageError reports an entry that fails its checksum or cannot be read. Repair mends it.
 type DamageError struct{ Index, Term uint64 }
 
 func (e *DamageError) Error() string {
@@ -119,7 +119,7 @@ func (l *Log) repair(e *raftpb.Entry) error {
 
 // overwrite replaces the one frame of run.
 func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
-	stored, err := readAt(run.file, run.offset(), run.bytes())
+	stored, bad, err := run.readEnds()
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,17 @@ func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
 		(headerGood && (old.kind != mended.kind || old.dataSum != mended.dataSum)) {
 		return errors.New("the copy differs from what was stored")
 	}
-	if _, err := run.file.WriteAt(p, run.offset()); err != nil {
+	// A bad block loses its state frames, which only a closed segment can do without.
+	if len(bad) > 0 && run.sequence == l.writer.segment.sequence {
+		if err := l.rotate(); err != nil {
+			return err
+		}
+	}
+	p, offset, err := run.widen(p, bad)
+	if err != nil {
+		return err
+	}
+	if _, err := run.file.WriteAt(p, offset); err != nil {
 		return err
 	}
 	return l.mustHold(run.file.Sync())

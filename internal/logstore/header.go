@@ -29,8 +29,8 @@ const (
 	flagRestarts = 1
 )
 
-// errUnreadable reports a part of a segment that is missing or fails its
-// checksum, as opposed to an error from the disk.
+// errUnreadable reports a part of a segment that is missing, fails its checksum
+// or lies in a bad block, as opposed to a failure of the whole disk.
 var errUnreadable = errors.New("unreadable")
 
 type header struct {
@@ -68,8 +68,12 @@ func (h *header) encode() []byte {
 }
 
 // readHeader reads the header of the segment that is named for sequence.
-func readHeader(f disk.File, sequence uint64) (header, error) {
+func readHeader(f disk.File, size int64, sequence uint64) (header, error) {
 	copies, err := readAt(f, 0, framesOffset)
+	if disk.IsUnreadable(err) {
+		copies, _, err = readSegment(f, size)
+		copies = copies[:min(len(copies), framesOffset)]
+	}
 	if err != nil {
 		return header{}, err
 	}

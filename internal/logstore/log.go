@@ -7,7 +7,7 @@
 //     earlier than the last that was synced.
 //  2. Synced frames are never truncated. A later frame overrides a suffix, so
 //     a crash cannot take the term, the vote or the counter back.
-//  3. No read returns bytes that fail their checksum.
+//  3. No read returns bytes that fail their checksum. A bad sector counts as such.
 //  4. A folder that shows any sign of having forgotten something opens as
 //     suspect, and stays so until the caller has taken a new identity.
 //

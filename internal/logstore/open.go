@@ -27,7 +27,7 @@ type Recovery struct {
 
 // Open recovers the log in a folder, or starts one. All that it returns is durable.
 //
-// It fails only on an error from the disk or with ErrNewerFormat. Of any other
+// It fails only if the disk does, beyond a few bad sectors, or with ErrNewerFormat. Of any other
 // folder it keeps the longest good prefix, and sets the other segments aside.
 func Open(fs disk.FS, o Options) (*Log, Recovery, error) {
 	l, found, err := inspect(fs, o)
@@ -173,6 +173,13 @@ func (l *Log) resume(found *survey) error {
 			return err
 		}
 		l.setBytes(w.segment, t.end)
+	}
+	if last := blockOf(w.segment.bytes - 1); slices.Contains(t.bad, last) && last >= t.end {
+		// Nothing can be appended to a bad block.
+		if _, err := file.WriteAt(make([]byte, blockBytes), last); err != nil {
+			return err
+		}
+		l.setBytes(w.segment, last+blockBytes)
 	}
 	w.end = w.segment.bytes
 	if err := l.sync(); err != nil || !found.found.any() {

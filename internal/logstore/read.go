@@ -3,10 +3,12 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/record"
 )
 
@@ -88,8 +90,8 @@ func (l *Log) readStretches(lo, hi uint64, budget int64) (entries []*raftpb.Entr
 // stretch is consecutive entries of one segment, to be fetched with one read.
 // It holds the file, and frames are never moved, so it stays valid without mu.
 type stretch struct {
-	file        *sharedFile
-	seed        seed
+	file *sharedFile
+	*header
 	first       uint64
 	slots       []slot
 	endsSegment bool
@@ -107,7 +109,7 @@ func (l *Log) stretchFrom(lo, hi uint64, budget int64) (run stretch, err error) 
 		fit := sort.Search(wanted, func(i int) bool { return slots[i].end()-int64(slots[0].offset) > budget })
 		count := max(1, fit)
 		run = stretch{
-			file: s.file.hold(), seed: s.seed, first: lo, slots: slots[:count],
+			file: s.file.hold(), header: &s.header, first: lo, slots: slots[:count],
 			endsSegment: count == len(slots) && s != l.active(), overrides: l.overrides,
 		}
 	})
@@ -117,13 +119,18 @@ func (l *Log) stretchFrom(lo, hi uint64, budget int64) (run stretch, err error) 
 // fetch reads a stretch and releases its file. It calls visit for each entry,
 // until visit returns false. A frame that is not whole must not be used.
 func (s *stretch) fetch(visit func(index uint64, f frame, whole bool) bool) error {
-	data, err := readAt(s.file, s.offset(), s.bytes())
+	data, bad, err := readAround(s.file, s.offset(), s.bytes())
+	if disk.IsUnreadable(err) {
+		err = nil // What it did not reach counts as damaged too.
+	}
 	if err = errors.Join(err, s.file.release()); err != nil {
 		return fmt.Errorf("read entry %d: %w", s.first, err)
 	}
 	for i, at := range s.slots {
 		index, start := s.first+uint64(i), min(int64(at.offset)-s.offset(), int64(len(data)))
 		f, ok := parseFrame(data[start:], s.seed, int64(at.offset))
+		// A bad block needs its repair even if it did hold zeros.
+		ok = ok && !slices.ContainsFunc(bad, func(block int64) bool { return block < f.end && f.offset < block+blockBytes })
 		if !visit(index, f, ok && f.kind.isEntry() && f.mark.Index == index && f.intact(s.seed)) {
 			break
 		}

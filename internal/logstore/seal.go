@@ -50,7 +50,7 @@ type summary struct {
 
 func readSummary(f disk.File, size int64, s seed) (summary, error) {
 	guess := min(size, summaryGuessBytes)
-	p, err := readAt(f, size-guess, guess)
+	p, _, err := readAround(f, size-guess, guess)
 	if err != nil {
 		return summary{}, err
 	}
@@ -65,7 +65,7 @@ func readSummary(f disk.File, size int64, s seed) (summary, error) {
 	}
 	if length <= int64(len(p)) {
 		p = p[int64(len(p))-length:]
-	} else if p, err = readAt(f, offset, length); err != nil {
+	} else if p, _, err = readAround(f, offset, length); err != nil {
 		return summary{}, err
 	}
 	if s.sum(offset, p) != binary.LittleEndian.Uint32(trailer[4:]) {
@@ -87,7 +87,7 @@ func readSummary(f disk.File, size int64, s seed) (summary, error) {
 
 // readIndex fills in the slots.
 func (m *summary) readIndex(f disk.File, s seed) error {
-	p, err := readAt(f, m.indexOffset, m.indexBytes)
+	p, _, err := readAround(f, m.indexOffset, m.indexBytes)
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (f *closedFile) readSeal(withSlots bool) (contents, error) {
 
 // readFrames returns the contents as a scan gives them.
 func (f *closedFile) readFrames() (contents, error) {
-	data, err := readAt(f, 0, min(f.size, maxFrameOffset))
+	data, _, err := readSegment(f, f.size)
 	if err != nil {
 		return contents{}, err
 	}

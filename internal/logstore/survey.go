@@ -38,6 +38,7 @@ type tail struct {
 	// unproven is the bytes of the prefix that no frame shows to be synced.
 	unproven []byte
 	born     int64
+	bad      []int64 // the blocks that could not be read
 }
 
 // candidate is a file with a segment's name. Its segment is nil if it has no good header.
@@ -114,7 +115,7 @@ func (s *survey) readCandidates() ([]candidate, error) {
 func (s *survey) readCandidate(sequence uint64) (c candidate, err error) {
 	c.sequence = sequence
 	err = s.withFile(sequence, func(f disk.File, size int64) error {
-		h, err := readHeader(f, sequence)
+		h, err := readHeader(f, size, sequence)
 		if err != nil {
 			return err
 		}
@@ -206,11 +207,11 @@ func (s *survey) findTail(linked []candidate) error {
 }
 
 func scanTail(f disk.File, s *segment) (tail, error) {
-	data, err := readAt(f, 0, min(s.bytes, maxFrameOffset))
+	data, bad, err := readSegment(f, s.bytes)
 	if err != nil {
 		return tail{}, fmt.Errorf("read %s: %w", s.name(), err)
 	}
-	t := tail{evidence: gatherEvidence(data, s.seed)}
+	t := tail{evidence: gatherEvidence(data, s.seed), bad: bad}
 	t.prefix = replay(data, &s.header, t.proven)
 	t.unproven = slices.Clone(data[min(t.proven, t.end, int64(len(data))):min(t.end, int64(len(data)))])
 	t.born, err = birthOf(f)
@@ -227,6 +228,10 @@ func (s *survey) judge(unusable []candidate) error {
 		s.found.Moved = s.tail.born != last.born
 		if s.tail.end < s.tail.proven {
 			s.found.add("%s is damaged after byte %d, in a part that had been synced", last.name(), s.tail.end)
+			s.salvage(s.tail.evidence)
+		} else if bad := s.tail.bad; len(bad) > 0 && bad[len(bad)-1]+blockBytes > s.tail.end {
+			// It looks like a torn tail, but the proof of a sync may be what was lost.
+			s.found.add("%s cannot be read after byte %d", last.name(), s.tail.end)
 			s.salvage(s.tail.evidence)
 		}
 	}

@@ -91,6 +91,21 @@ func (d *Disk) FlipByte(name string, offset int64, mask byte) error {
 	return nil
 }
 
+// SectorBytes is the size of a bad sector.
+const SectorBytes = 4096
+
+// SpoilSector makes the sector around an offset fail with syscall.EIO, until one
+// write covers all of it. As on Linux, a write to part of it fails too.
+func (d *Disk) SpoilSector(name string, offset int64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	file, err := d.find("spoil", name)
+	if err == nil {
+		file.bad = append(file.bad, offset-offset%SectorBytes)
+	}
+	return err
+}
+
 // Clone is a block snapshot: the same files with the same birth times, all synced.
 func (d *Disk) Clone() *Disk {
 	d.mu.Lock()

@@ -23,6 +23,7 @@ type inode struct {
 	dirty   []span // what the next sync will write
 	// shortest is the least size that data has had since the last sync.
 	shortest int
+	bad      []int64 // the offsets of sectors that cannot be read
 }
 
 func resized(b []byte, size int) []byte {
@@ -44,6 +45,10 @@ func (n *inode) write(p []byte, offset int) {
 		return
 	}
 	n.dirty = append(n.dirty, written)
+}
+
+func (n *inode) touchesBad(from, to int64) bool {
+	return from < to && slices.ContainsFunc(n.bad, func(sector int64) bool { return sector < to && from < sector+SectorBytes })
 }
 
 // writeBack makes blocks durable, as far as the durable size reaches.
@@ -123,6 +128,9 @@ func (h *handle) ReadAt(p []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, fs.ErrInvalid
 	}
+	if h.file.touchesBad(offset, min(offset+int64(len(p)), int64(len(h.file.data)))) {
+		return 0, syscall.EIO
+	}
 	n := copy(p, h.file.data[min(offset, int64(len(h.file.data))):])
 	if n < len(p) {
 		return n, io.EOF
@@ -149,6 +157,11 @@ func (h *handle) WriteAt(p []byte, offset int64) (int, error) {
 		if err == nil {
 			err = syscall.ENOSPC
 		}
+	}
+	end := offset + int64(n)
+	h.file.bad = slices.DeleteFunc(h.file.bad, func(sector int64) bool { return offset <= sector && sector+SectorBytes <= end })
+	if h.file.touchesBad(offset, end) {
+		return 0, syscall.EIO
 	}
 	h.file.write(p[:n], int(offset))
 	return n, err

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/disk/memdisk"
 )
 
 func TestATrimRestoresServiceWithNoByteFree(t *testing.T) {
@@ -31,4 +33,31 @@ func TestATrimRestoresServiceWithNoByteFree(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBadSectorsAreRepairedFromPeers(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.plan.payloadBytes = 5 * memdisk.SectorBytes
+		w.write(leader, 20)
+		w.pass(6 * time.Second) // for a checkpoint
+		victim, spoiled := followers[0], uint64(0)
+		id := victim.process.node.Status().RaftID
+		victim.kill()
+		names, err := victim.drive.disk.List()
+		for _, name := range names {
+			if inLog(name) && victim.sizeOf(name) > 4*memdisk.SectorBytes {
+				err = errors.Join(err, victim.drive.disk.SpoilSector(name, 2*memdisk.SectorBytes))
+				spoiled++
+			}
+		}
+		if err = errors.Join(err, victim.drive.disk.SpoilSector("state-checkpoint", 0)); err != nil {
+			w.failf("spoiling sectors: %v", err)
+		}
+		victim.start()
+		w.write(victim, 1)
+		w.pass(2 * time.Second)
+		if status := victim.process.node.Status(); status.RaftID != id || status.Storage.Repairs < max(spoiled, 1) || status.Storage.Damaged > 0 {
+			w.failf("Raft ID %s is now %s, with %+v", id, status.RaftID, status.Storage)
+		}
+	})
 }
