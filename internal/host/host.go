@@ -25,6 +25,8 @@ const (
 	LogWriter Worker = iota
 	Upkeep
 	Readers
+	// Lookups find IDs. Writes wait for them, so no catch-up read may be in their way.
+	Lookups
 
 	// Workers is how many there are.
 	Workers

@@ -26,14 +26,20 @@ type rig struct {
 	now  time.Time
 	jobs []func()
 
-	onFree   func() error
-	writeErr error
+	onFree       func() error
+	writeErr     error
+	readersStuck bool
 }
 
 func (r *rig) Send(string, host.Lane, *wire.Message) {}
 func (r *rig) Drop(string)                           {}
 func (r *rig) SetPeers(map[string]string)            {}
-func (r *rig) Go(_ host.Worker, work, done func())   { r.jobs = append(r.jobs, work, done) }
+
+func (r *rig) Go(worker host.Worker, work, done func()) {
+	if worker != host.Readers || !r.readersStuck {
+		r.jobs = append(r.jobs, work, done)
+	}
+}
 
 func (r *rig) Free() (int64, error) { return 1 << 40, r.onFree() }
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxServing bounds the pieces being read for others, which share the readers with ID lookups.
+	// maxServing bounds the pieces being read for others.
 	maxServing      = 16
 	fetchEntryBytes = 1 << 20
 )

@@ -115,7 +115,7 @@ func (s *Sequencer) startLookups(now time.Time) {
 		s.lookups.running++
 
 		matches, errs := make([]ids.Match, n), make([]error, n)
-		s.Go(host.Readers, func() {
+		s.Go(host.Lookups, func() {
 			for i, w := range job {
 				matches[i], errs[i] = s.Index.Find(w.key, w.payload())
 			}

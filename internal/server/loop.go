@@ -19,6 +19,7 @@ const (
 	// blocks the loop. The simulation checks that.
 	queuedJobs    = 256
 	readerWorkers = 6
+	lookupWorkers = 4
 )
 
 type linkEvent = transport.Event[*wire.Message]
@@ -45,7 +46,7 @@ func newLoop() *loop {
 		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
-	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers} {
+	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: lookupWorkers} {
 		l.jobs[worker] = make(chan func(), queuedJobs)
 		for range count {
 			l.workers.Go(func() { l.work(l.jobs[worker]) })

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/state"
+)
+
+var testSigner = api.NewSigner(api.Ed25519, [api.KeyBytes]byte{1})
+
+func (r *rig) addGateway() {
+	key := testSigner.PublicKey()
+	stored, err := state.Encode(&api.Command{AddGateways: []api.NewGateway{{Name: "g", PublicKey: key[:]}}})
+	r.must(err)
+	r.Order(stored, func(_ api.CommandResult, err error) { r.must(err) })
+	r.await("the gateway is known", func() bool { return r.State.Gateways.Count() == 1 })
+}
+
+// write commits a write of that gateway's.
+func (r *rig) write(id api.ID, payload []byte) api.Result {
+	signature := testSigner.Sign(api.AppendSigned(nil, r.Info().LogID, "g", id, payload))
+	writes, results := []api.Write{{Gateway: "g", ID: id, Payload: payload, Signature: signature[:]}}, make([]api.Result, 1)
+	answered := false
+	r.Ingress.Submit(writes, results, func() { answered = true })
+	r.await("the write is answered", func() bool { return answered })
+	if results[0].Outcome != api.Committed {
+		r.t.Fatalf("a write got %+v", results[0])
+	}
+	return results[0]
+}
+
+func TestALookupDoesNotWaitForCatchUpReads(t *testing.T) {
+	r := newRig(t)
+	r.addGateway()
+	r.write(api.ID{1}, nil)
+	r.write(api.ID{2}, nil)
+	r.readersStuck = true
+	if retry := r.write(api.ID{1}, nil); !retry.Duplicate || retry.Position != 1 {
+		t.Fatalf("the retry got %+v", retry)
+	}
+}
