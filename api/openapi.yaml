@@ -8,6 +8,7 @@ info:
 
     Every answer of a founded cluster has a Weir-Epoch header. An unknown route is answered with 404
     and a wrong method with 405, both with the reason malformed. An unknown or repeated field or query parameter is an error.
+    A later release may add fields and reasons to answers, so a client must not reject those that it does not know.
   license:
     name: Apache-2.0
 servers:

@@ -34,7 +34,7 @@ on Ctrl-C. Run again with the same folder, it resumes with the same data.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVarP(&options.Validators, "validators", "n", 9, "how many validators to run")
-	flags.StringVar(&options.Dir, "dir", dev.DefaultDir, "`folder` for the data, the logs and the profile")
+	flags.StringVar(&options.Dir, "dir", layout.DevDir, "`folder` for the data, the logs and the profile")
 	flags.IntVar(&options.HTTPPort, "port", layout.DefaultPort, "the first HTTP port; gRPC starts 100 above it and peers 200 above; 0 picks free ports")
 	return cmd
 }

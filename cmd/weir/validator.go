@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/config"
 )
 
 func newValidatorCommand() *cobra.Command {
@@ -27,6 +28,9 @@ that lost its disk needs no command: start it again.`,
   weir validator add reports 10.0.0.20:7403 --replica`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := config.CheckDialAddress(args[1]); err != nil {
+				return cli.Usagef("the peer address: %w", err)
+			}
 			return a.do(cmd, api.Command{AddValidator: &api.AddValidator{Name: args[0], Address: args[1], Replica: replica}})
 		},
 	})

@@ -32,6 +32,7 @@ func TestMistakesNeedNoClusterToBeExplained(t *testing.T) {
 		"wants a whole number":  {"read", "--from", "-1"},
 		"put -- before":         {"write", "-12.50"},
 		"goes after --key":      {"gateway", "add", "shop", "shop.key"},
+		"want a port from 1":    {"validator", "add", "v4", "v4.example:74030"},
 		"1 to 32 validators":    {"dev", "--validators", "0"},
 		"not a URL":             {"status", "--endpoint", "v1:7401"},
 		"such as 128MiB":        {"bound", "--max-backlog-bytes", "1,5GiB"},

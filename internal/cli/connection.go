@@ -16,14 +16,11 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/layout"
 	"github.com/weirlog/weir/internal/pki"
 )
 
-// What `weir dev` leaves in the folder where it runs.
-const (
-	devProfile = "weir-dev/profile.yaml"
-	devKey     = "demo.key"
-)
+const devProfile = layout.DevDir + "/" + layout.ProfileFile
 
 // Connection is the flags that say which cluster to talk to.
 type Connection struct {
@@ -59,7 +56,7 @@ func (c *Connection) Profile() (*config.Profile, error) {
 	profile, err := config.LoadProfile(path)
 	if errors.Is(err, fs.ErrNotExist) && path == devProfile {
 		if len(c.endpoints) == 0 {
-			return nil, Usagef("no cluster to talk to: run `weir dev` in this folder, or give --profile or --endpoint")
+			return nil, Usagef("no cluster to talk to: run `weir dev` in this folder, or name a profile with --profile or $WEIR_PROFILE")
 		}
 		profile = new(config.Profile)
 	} else if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/layout"
 )
 
 // Signing is the flags that say which key signs.
@@ -23,7 +24,7 @@ type Signing struct {
 
 // Flags declares the flags.
 func (s *Signing) Flags(flags *pflag.FlagSet) {
-	flags.StringVar(&s.path, "key", "", "the gateway's key `file` (default $WEIR_KEY, or "+devKey+" beside the profile)")
+	flags.StringVar(&s.path, "key", "", "the gateway's key `file` (default $WEIR_KEY, or "+layout.DevKeyFile+" beside the profile)")
 	flags.StringVar(&s.gateway, "gateway", "", "the gateway's `name`, in place of the one in the key file")
 	flags.Uint32Var(&s.version, "key-version", 0, "the key's `version`, in place of the one in the key file")
 }
@@ -31,7 +32,7 @@ func (s *Signing) Flags(flags *pflag.FlagSet) {
 // Key loads the key.
 func (s *Signing) Key(c *Connection) (client.Key, error) {
 	named := cmp.Or(s.path, os.Getenv("WEIR_KEY"))
-	path := cmp.Or(named, filepath.Join(filepath.Dir(c.profilePath()), devKey))
+	path := cmp.Or(named, filepath.Join(filepath.Dir(c.profilePath()), layout.DevKeyFile))
 	key, err := client.LoadKey(path)
 	if errors.Is(err, fs.ErrNotExist) && named == "" {
 		return key, Usagef("no key to sign with: give --key, or make one with `weir gateway keygen NAME`")

@@ -134,7 +134,7 @@ func (v *Validator) checkAddresses(lines keyLines) error {
 		if !api.ValidName(name) {
 			return lines.errorf("peers", "%q is not %s", name, api.NameRule)
 		}
-		if err := checkDialAddress(address); err != nil {
+		if err := CheckDialAddress(address); err != nil {
 			return lines.errorf(key, "%w", err)
 		}
 		if other, ok := taken[address]; ok {
@@ -195,8 +195,8 @@ func (v *Validator) checkTuning(lines keyLines) error {
 	return nil
 }
 
-// checkDialAddress reports why another machine could not dial address.
-func checkDialAddress(address string) error {
+// CheckDialAddress reports why another machine could not dial address.
+func CheckDialAddress(address string) error {
 	host, err := splitAddress(address)
 	if err != nil {
 		return err

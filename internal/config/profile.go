@@ -48,7 +48,7 @@ func (p *Profile) check(lines keyLines) error {
 		p.Endpoints[i] = base
 	}
 	for _, address := range p.GRPC {
-		if err := checkDialAddress(address); err != nil {
+		if err := CheckDialAddress(address); err != nil {
 			return lines.errorf("grpc", "%w", err)
 		}
 	}

@@ -29,6 +29,11 @@ const (
 	ProfileFile = "profile.yaml"
 	ConfigFile  = "weir.yaml"
 
+	// DevDir is the folder of `weir dev`, where the other commands look first.
+	// DevKeyFile is its gateway's key.
+	DevDir     = "weir-dev"
+	DevKeyFile = "demo.key"
+
 	authorityDir = "authority"
 	stateFile    = "cluster.yaml"
 	bundleFile   = "ca.crt"
@@ -155,8 +160,8 @@ func (f *Folder) Token() string { return f.state.Token }
 // ProfilePath is the operator's profile.
 func (f *Folder) ProfilePath() string { return filepath.Join(f.dir, ProfileFile) }
 
-// authorityDir holds the secrets that no validator needs.
-func (f *Folder) authorityDir() string { return filepath.Join(f.dir, authorityDir) }
+// authorityPath holds the secrets that no validator needs.
+func (f *Folder) authorityPath() string { return filepath.Join(f.dir, authorityDir) }
 
 // ValidatorDir is the folder to copy to the named validator's host.
 func (f *Folder) ValidatorDir(name string) string { return filepath.Join(f.dir, name) }
@@ -254,7 +259,7 @@ func appendNew(list []string, s string) []string {
 	return append(list, s)
 }
 
-func (f *Folder) statePath() string { return filepath.Join(f.authorityDir(), stateFile) }
+func (f *Folder) statePath() string { return filepath.Join(f.authorityPath(), stateFile) }
 
 func (f *Folder) save() error {
 	return writeFile(f.statePath(), encode("Kept by `weir init` and `weir certs`. Whoever has this file can join and administer the cluster.", f.state))

@@ -102,7 +102,7 @@ func TestRunningAgainOnlyFillsGaps(t *testing.T) {
 		t.Error("the files changed")
 	}
 
-	check(t, os.RemoveAll(f.authorityDir()))
+	check(t, os.RemoveAll(f.authorityPath()))
 	_, err = Create(dir, threeHosts())
 	expectError(t, err, "bring that back")
 }

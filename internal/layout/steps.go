@@ -22,7 +22,7 @@ func (f *Folder) PrintFoundingSteps(w io.Writer) {
 	founders := f.state.Plan.Members
 	fmt.Fprintf(w, "Laid out a cluster in %s:\n\n", f.dir)
 	f.printMembers(w, founders)
-	fmt.Fprintf(w, "\n%s holds the CA key and the first admin token. No validator needs it: keep it somewhere safe.\n", f.authorityDir())
+	fmt.Fprintf(w, "\n%s holds the CA key and the first admin token. No validator needs it: keep it somewhere safe.\n", f.authorityPath())
 	if len(founders) < 3 {
 		fmt.Fprintln(w, "With fewer than three validators, the cluster stops when any one does.")
 	}

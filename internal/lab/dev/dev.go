@@ -18,12 +18,8 @@ import (
 	"github.com/weirlog/weir/internal/layout"
 )
 
-// DefaultDir is where the other commands look for a profile.
-const DefaultDir = "weir-dev"
-
 const (
 	gateway     = "demo"
-	keyFile     = "demo.key"
 	stopTimeout = 15 * time.Second
 )
 
@@ -39,7 +35,7 @@ func Run(ctx context.Context, o cluster.Options, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	if err := registerDemo(ctx, c, filepath.Join(o.Dir, keyFile)); err != nil {
+	if err := registerDemo(ctx, c, filepath.Join(o.Dir, layout.DevKeyFile)); err != nil {
 		return err
 	}
 	printUsage(out, c, o.Dir)
@@ -70,7 +66,7 @@ func registerDemo(ctx context.Context, c *cluster.Cluster, path string) error {
 		return err
 	}
 	err = c.AddGateways(ctx, []api.NewGateway{{Name: gateway, PublicKey: key.PublicKey()}})
-	if answer, ok := errors.AsType[*api.Error](err); ok && answer.Reason == api.Rejected {
+	if client.HasReason(err, api.Rejected) {
 		return nil
 	}
 	return err
@@ -110,7 +106,7 @@ func printUsage(out io.Writer, c *cluster.Cluster, dir string) {
 		"weir status",
 	}
 	where := "In another terminal, in this folder"
-	if filepath.Clean(dir) != DefaultDir {
+	if filepath.Clean(dir) != layout.DevDir {
 		where = "In another terminal"
 		commands = append([]string{"export WEIR_PROFILE=" + layout.Quote(c.ProfilePath())}, commands...)
 	}
