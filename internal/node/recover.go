@@ -136,7 +136,8 @@ func (n *Node) recover(now time.Time) {
 		n.place(commit)
 		return
 	}
-	n.replay(max(commit, provenByConfChanges(r.tail)))
+	commit = max(commit, provenByConfChanges(r.tail))
+	n.replay(commit)
 	end := n.log.Last().Index
 	if r.cutAt != 0 {
 		end = r.cutAt - 1
