@@ -24,6 +24,25 @@ func (s *site) withEntry(path string, position uint64, use func(log *logstore.Lo
 	s.must(errors.Join(use(log, found.State, index), log.Close()))
 }
 
+// batchFrom restarts a validator, to find in its log the first batch of several
+// records that reaches a position.
+func (s *site) batchFrom(node int, position uint64) (batch record.Batch) {
+	s.t.Helper()
+	s.checkLog(node)
+	s.must(s.Stop(s.context(), node))
+	for ; batch.Count < 2; position = batch.Last() + 1 {
+		s.withEntry(s.DataDir(node), position, func(log *logstore.Log, _ logstore.State, index uint64) error {
+			entries, err := log.Entries(index, index+1, 0)
+			s.must(err)
+			batch, _ = record.BatchOf(entries[0])
+			return nil
+		})
+	}
+	s.must(s.Restart(node))
+	s.awaitVoters(upTo(s.Size())...)
+	return batch
+}
+
 // damage flips a bit of the entry that holds a position, as a bad disk would. It
 // returns the position before that entry, and the entry's own in the commands' words.
 func (s *site) damage(path string, position uint64) (intact uint64, positions string) {

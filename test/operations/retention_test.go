@@ -66,9 +66,14 @@ func TestReadingBelowTheTrimPoint(t *testing.T) {
 	s := start(t, cluster.Options{})
 	s.write(600)
 	s.refused("the log ends at position 600", "trim", "--through", "601", "--yes")
-	first := s.trim(410, 0, 1, 2)
-	if first < 401 || first > 411 {
-		t.Fatalf("a trim through 410, in batches of 20, left position %d first", first)
+	// A request that is refused in part spans entries, so only the log can say where they end.
+	whole, straddled := s.batchFrom(0, 201), s.batchFrom(0, 401)
+	if first := s.trim(whole.Last(), 0, 1, 2); first != whole.Last()+1 {
+		t.Fatalf("a trim through %d, where a batch ends, left position %d first", whole.Last(), first)
+	}
+	first := s.trim(straddled.Last()-1, 0, 1, 2)
+	if first != straddled.First {
+		t.Fatalf("a trim into the batch from %d to %d left position %d first", straddled.First, straddled.Last(), first)
 	}
 	for i := range 3 {
 		c := s.client(i)
