@@ -47,6 +47,7 @@ type attempt struct {
 	acceptedAt time.Duration
 	bound      int64
 	ruledOut   bool
+	answered   bool
 }
 
 func (w *world) newKey() (signer api.Signer, public []byte) {
@@ -181,6 +182,7 @@ func (w *world) onSubmitted(p *process, attempts []*attempt, results []api.Resul
 // onResult holds an answer to the truth.
 func (w *world) onResult(p *process, a *attempt, r api.Result) {
 	w.trace(uint64(a.serial), r.Position, uint64(r.RetryAfterMS))
+	a.answered = true
 	l, witness := &w.ledger, "an answer from "+p.name
 	truthful := !a.forged || r.Outcome == api.Refused
 	switch {
@@ -189,7 +191,9 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 		truthful = truthful && (r.Duplicate || !a.receipted && !a.committedBefore)
 		a.receipted = a.receipted || !r.Duplicate
 	case r.Outcome == api.Refused || r.Outcome == api.Unknown:
-		truthful = truthful && r.RetryAfterMS > 0
+		// Overload is refused on the spot, before the write can wait for anything.
+		overload := r.Reason == api.OverCapacity || r.Reason == api.OverShare
+		truthful = truthful && r.RetryAfterMS > 0 && (!overload || a.ruledOut)
 		if len(w.load.outbox) < maxOutbox && w.chance(0.7) {
 			w.load.outbox = append(w.load.outbox, a.content)
 		}

@@ -13,14 +13,18 @@ import (
 
 // schedule plays a script that random seeds rarely reach, on a quiet cluster and
 // under all the usual checks. The cluster must then heal.
-func schedule(t *testing.T, validators int, script func(w *world, leader *machine, followers []*machine)) {
+func schedule(t *testing.T, validators int, script func(w *world, leader *machine, followers []*machine), changes ...func(*plan)) {
 	t.Helper()
 	for seed := range uint64(3) {
-		w := newWorld(newRandom(seed), plan{
+		p := plan{
 			validators: validators, segmentBytes: 2 << 10, indexSpan: 32,
 			bound:   api.Bound{MaxBacklog: int64(4 * validators), MaxBacklogBytes: int64(validators * record.MaxBytes)},
 			latency: ms, grain: ms / 10, syncDelay: 4 * ms, bytesPerSecond: 1 << 20, payloadBytes: 50, requestGap: 10 * ms,
-		}, storyWriter())
+		}
+		for _, change := range changes {
+			change(&p)
+		}
+		w := newWorld(newRandom(seed), p, storyWriter())
 		_, err := w.play(func() {
 			w.found()
 			w.write(w.leader(), 3)
