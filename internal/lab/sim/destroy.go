@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/disk/memdisk"
+	"github.com/weirlog/weir/internal/disk/reserve"
 	"github.com/weirlog/weir/internal/wire"
 )
 
@@ -139,14 +141,19 @@ func (m *machine) rollBack() {
 	m.drive.disk = m.oldBackup().Clone()
 }
 
-// flipByte damages any file, most often a large one. At the very end of the log
+// flipByte damages any file that holds data, most often a large one. At the very end of the log
 // that looks like a torn write, and so is a small rollback.
 func (m *machine) flipByte() {
 	names, err := m.drive.disk.List()
-	if err != nil || m.drive.disk.Used() == 0 {
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, reserve.Prefix) })
+	var bytes int64
+	for _, name := range names {
+		bytes += m.sizeOf(name)
+	}
+	if err != nil || bytes == 0 {
 		return
 	}
-	offset := m.random.Int64N(m.drive.disk.Used())
+	offset := m.random.Int64N(bytes)
 	if m.chance(0.3) {
 		names, offset = shuffled(m.random, names), m.random.Int64N(200)
 	}

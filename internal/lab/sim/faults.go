@@ -61,7 +61,8 @@ var faults = []fault{
 	{"hung disk", each(func(m *machine, until time.Duration) { m.drive.hungUntil = until })},
 	{"full disk", each(func(m *machine, until time.Duration) {
 		disk := m.drive.disk
-		disk.SetCapacity(disk.Used() + pick(m.random, 0, 500, spareBytes/2+4000, spareBytes+m.plan.bound.MaxBacklogBytes+4000))
+		// The least leaves no room even once the validator has given up its reserve.
+		disk.SetCapacity(disk.Used() + pick(m.random, -min(spareBytes, disk.Used()), 0, 500, spareBytes/2+4000, spareBytes+m.plan.bound.MaxBacklogBytes+4000))
 		m.at(until, func() { disk.SetCapacity(memdisk.Unlimited) })
 	})},
 	{"failing syncs", each(func(m *machine, until time.Duration) {
