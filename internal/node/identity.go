@@ -117,7 +117,12 @@ func (n *Node) tendIdentity(now time.Time) {
 	}
 	member := n.peers.Roster().Member(n.options.Name)
 	if member.Has(id) {
-		me.minted, me.movedID = false, 0
+		if me.minted = false; me.movedID != 0 {
+			// The folder must forget it at once, or a vouch would bring it back in this one's place.
+			me.movedID = 0
+			n.writer.SetLocal(n.local(id))
+			n.writer.Flush()
+		}
 	} else if me.checked && member != nil && !me.minted {
 		n.retire("the cluster no longer lists it")
 		return

@@ -211,7 +211,9 @@ func (l *ledger) append(e *raftpb.Entry) {
 
 func (l *ledger) onCluster() {
 	cluster := l.state.Cluster()
-	l.quorum = min(l.quorum, cluster.Roster.Majority())
+	if !cluster.Regrowing { // no write commits meanwhile
+		l.quorum = min(l.quorum, cluster.Roster.Majority())
+	}
 	l.configs = append(l.configs, config{l.state.Index(), cluster.Conf})
 	l.bounds = append(l.bounds, boundChange{index: l.state.Index(), writes: cluster.MaxBacklog})
 }

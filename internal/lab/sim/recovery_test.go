@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	datafolder "github.com/weirlog/weir/internal/folder"
+	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/state"
+)
+
+// afterAStorm has the operator act on folders as a random storm left them. Those
+// commands draw on the process's one source of randomness, so the seeds take turns.
+func afterAStorm(t *testing.T, leftOut []string, act func(*world), mustReach ...string) {
+	t.Helper()
+	const share = 10 // of the seeds of TestSeeds
+	reached := map[string]int{}
+	for i := range max(*seedCount/share, 1) {
+		seed := *firstSeed + i
+		cryptotest.SetGlobalRandom(t, seed)
+		random := newRandom(seed)
+		p := drawPlan(random)
+		p.faults = slices.DeleteFunc(append(p.faults, faultNamed("partition")), func(f fault) bool { return slices.Contains(leftOut, f.name) })
+		w := newWorld(random, p, storyWriter())
+		report, err := w.play(func() {
+			w.found()
+			w.storm()
+			act(w)
+			w.healAll()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		for path, count := range report.Reached {
+			reached[path] += count
+		}
+	}
+	for _, path := range mustReach {
+		t.Logf("%9d %s", reached[path], path)
+		if reached[path] == 0 && *seedCount >= quickSeeds {
+			t.Errorf("no run reached %q", path)
+		}
+	}
+}
+
+// stopForWork keeps validators down, with sound disks, and returns the voters whose folders are intact.
+func (w *world) stopForWork(machines []*machine) (intact []*machine) {
+	for _, m := range machines {
+		m.kill()
+		m.downUntil, m.drive.fuse = never, 0
+		if id, _ := m.identity(); id != 0 && id == w.ledger.roster().Member(m.name).GetVoter() {
+			intact = append(intact, m)
+		}
+	}
+	w.pass(0) // the answers that had left them arrive
+	return intact
+}
+
+// Some are started before the vouch, and so have retired their IDs, or even begun to rejoin.
+func TestVouchingLosesNothing(t *testing.T) {
+	const majorityMoved, startedFirst = "a majority moved", "started before the vouch"
+	afterAStorm(t, nil, func(w *world) {
+		moved := w.stopForWork(pick(w.random, w.machines, w.victims()))
+		if len(moved) > len(w.machines)/2 {
+			w.reach(majorityMoved)
+		}
+		w.startLoad(w.now + 2*time.Second)
+		for _, m := range moved {
+			m.spoil(false)
+			m.drive.disk = m.drive.disk.Copy()
+			if w.chance(0.5) {
+				w.reach(startedFirst)
+				m.downUntil = 0
+				m.start()
+			}
+		}
+		for _, m := range moved {
+			w.pass(w.around(200 * ms))
+			w.stopForWork([]*machine{m})
+			if err := datafolder.Vouch(m.drive.disk, m.name); err != nil {
+				w.failf("vouching for %s: %v", m, err)
+			}
+			m.downUntil = 0
+			m.start()
+		}
+	}, majorityMoved, startedFirst)
+}
+
+// A vouch that came this late would trade a vote for an ID that is no longer listed.
+func TestALateVouchLeavesARejoinedVoterAlone(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
+		m := followers[0]
+		m.spoil(false)
+		m.drive.disk = m.drive.disk.Copy()
+		m.start()
+		w.passUntil("changing members: PROMOTE")
+		w.pass(50 * ms)
+		m.kill()
+		if err := datafolder.Vouch(m.drive.disk, m.name); err != nil {
+			w.failf("vouching for %s: %v", m, err)
+		}
+	})
+}
+
+// The cluster grows again from any one folder, however stale, amid a second storm.
+func TestAForcedRecoveryKeepsWhatItsFolderHeld(t *testing.T) {
+	const lostWrites, keptTail = "acknowledged writes lost", "uncommitted entries kept"
+	// The gateways and the operator would have to unlearn what these had told them.
+	leftOut := []string{"key change", "add validator", "remove validator"}
+	afterAStorm(t, leftOut, func(w *world) {
+		laggard := pick(w.random, w.machines...)
+		w.mend(w.machines)
+		w.startLoad(w.now + time.Second)
+		w.pass(w.between(0, 500*ms))
+		w.separate([]*machine{laggard}, never)
+		w.pass(w.between(0, 500*ms))
+		intact := w.stopForWork(append([]*machine{laggard}, without(w.machines, laggard)...))
+		w.pass(time.Second)
+
+		last := w.ledger.last
+		common, end := w.ledger.beginEpoch(w.forceRecovery(intact))
+		if end.Position < last {
+			w.reach(lostWrites)
+		}
+		if end.Position > common.Position {
+			w.reach(keptTail)
+		}
+		w.mend(w.machines)
+		w.storm()
+	}, lostWrites, keptTail)
+}
+
+// forceRecovery follows the runbook on the first folder that allows it, and empties the others.
+func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit uint64) {
+	for _, m := range candidates {
+		options := datafolder.RecoveryOptions{Founder: datafolder.Founder{Name: m.name, Lab: true, SegmentBytes: w.plan.segmentBytes}}
+		recovery, err := datafolder.PlanRecovery(context.Background(), m.drive.disk, options, new(datafolder.Progress))
+		if err != nil {
+			w.tell("%s cannot be recovered: %v", m, err)
+			continue
+		}
+		_, commit = m.identity()
+		if err := recovery.Carry(); err != nil {
+			w.failf("recovering %s: %v", m, err)
+		}
+		w.tell("%s is recovered by force, through %+v", m, recovery.End)
+		for _, other := range w.machines {
+			if other.past.backups = nil; other != m {
+				other.wipe()
+			}
+		}
+		m.spoil(false)
+		return m, min(commit, recovery.End.Index)
+	}
+	w.failf("none of %v can be recovered", candidates)
+	return nil, 0
+}
+
+// beginEpoch makes a recovered folder the truth. It must agree with the old truth
+// as far as it knew that to be committed. What it lacks may commit anew.
+func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end record.Mark) {
+	l.checkBound()
+	f, err := datafolder.Inspect(survivor.drive.disk)
+	if err != nil {
+		l.w.failf("reading the recovered folder: %v", err)
+	}
+	defer f.Close()
+	commit, end = min(commit, l.applied().Index), f.Log.Last()
+	for ; ; l.marks = l.marks[:len(l.marks)-1] {
+		if common, err = f.Log.MarkAt(l.applied().Index); err == nil && common == l.applied() && common != end {
+			break
+		}
+		if l.applied().Index <= commit {
+			l.w.failf("the recovery has lost entry %d, which %s knew to be committed", commit, survivor)
+		}
+	}
+	for _, c := range l.contents {
+		if c.position > common.Position {
+			delete(l.at, c.position)
+			*c.write = write{gateway: c.gateway, id: c.id}
+		}
+		c.accepted, c.lost = nil, c.lost && c.position != 0
+	}
+	l.state, l.last, l.quorum = &state.State{}, common.Position, 1
+	l.state.Restore(f.Snapshot)
+	for l.applied().Index < end.Index {
+		tail, err := f.Log.Entries(l.applied().Index+1, end.Index+1, math.MaxInt32)
+		if err != nil {
+			l.w.failf("reading the recovered log: %v", err)
+		}
+		for _, e := range tail {
+			l.append(e)
+		}
+	}
+	// The recovered records are exempt from needing a majority, and all others start afresh.
+	for _, c := range l.contents {
+		if c.holders, c.majority = 0, 0; c.position != 0 {
+			c.holders = math.MaxUint32
+		}
+	}
+	l.configs, l.bounds, l.quorum = nil, nil, 2 // of the fewest voters that may take writes
+	clear(l.leaders)
+	clear(l.proposed)
+	l.onCluster()
+	l.bounds[0].index = 0 // for a founder that loses its checkpoint
+	return common, end
+}
