@@ -19,8 +19,8 @@ import (
 // callTimeout is longer than a validator ever keeps a request waiting.
 const callTimeout = 15 * time.Second
 
-// call posts body, or makes a GET if that is nil. A failure that the validator
-// stated is an *api.Error.
+// call posts body, or makes a GET if that is nil. The answer is JSON, unless it goes
+// to an io.Writer. A failure that the validator stated is an *api.Error.
 func (r *rig) call(ctx context.Context, node int, path string, body, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -44,6 +44,10 @@ func (r *rig) call(ctx context.Context, node int, path string, body, answer any)
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
+		if raw, ok := answer.(io.Writer); ok {
+			_, err := io.Copy(raw, response.Body)
+			return err
+		}
 		return json.NewDecoder(response.Body).Decode(answer)
 	}
 	failure := new(api.Error)

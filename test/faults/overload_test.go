@@ -178,54 +178,6 @@ func wantThroughput(t *testing.T, got, usual, part float64) {
 	}
 }
 
-// floodedLimit is the disk limit of a floodedDisk, in bulky writes a second.
-const floodedLimit = 500
-
-func floodedDisk(sync time.Duration) cluster.Disk {
-	return cluster.Disk{Sync: sync, MiBPerSecond: floodedLimit * bulkyBytes / float64(mebibyte)}
-}
-
-// Syncs take a good part of a slow disk's time, so its capacity has to be measured.
-func TestTenfoldFloodCausesNoElection(t *testing.T) {
-	disk := floodedDisk(slowDisk.Sync)
-	calm := start(t, cluster.Options{Disk: disk})
-	calm.offer(bulkyOneShots, floodedLimit)
-	calm.awaitAcks(floodedLimit)
-	measured := calm.awaitAcks(size(2, 20) * floodedLimit)
-	calm.traffic.stop()
-	flood(newRig(t, clustertest.Start(t, lab(cluster.Options{Disk: fastDisk}))), disk, measured)
-}
-
-// With a short sync, the disk limit itself is within reach.
-func TestTenfoldFloodKeepsTheDiskBusy(t *testing.T) {
-	flood(start(t, cluster.Options{Disk: fastDisk}), floodedDisk(2*time.Millisecond), floodedLimit)
-}
-
-// flood fills the caches on fast disks, and then goes on against slow ones.
-func flood(r *rig, disk cluster.Disk, usual float64) {
-	t := r.t
-	r.offer(bulkyOneShots, 10*floodedLimit)
-	term := r.awaitWhole().term()
-	r.awaitAcks(cacheFill)
-
-	r.setDisks(disk, r.all()...)
-	r.awaitAcks(3 * floodedLimit)
-	memory, refused := r.peakMemory(r.all()...), r.traffic.tally().Refused
-	goodput := r.awaitAcks(size(10, 120) * floodedLimit)
-	grown, refusedBytes := r.peakMemory(r.all()...)-memory, (r.traffic.tally().Refused-refused)*bulkyBytes
-
-	t.Logf("memory grew by %d MiB in all, while %d MiB was refused", grown/mebibyte, refusedBytes/mebibyte)
-	if grown >= refusedBytes/2 {
-		t.Error("memory grows with what is refused")
-	}
-	if tally := r.traffic.tally(); tally.Unknown > 0 {
-		t.Errorf("%d writes were neither committed nor refused: %v", tally.Unknown, tally.Reasons)
-	}
-	r.must(staysIn(term)(r.view()))
-	wantThroughput(t, goodput, usual, 0.8)
-	r.audit()
-}
-
 func TestSlowMinorityDoesNotSetThePace(t *testing.T) {
 	const diskLimit = 2000
 	usualDisk := cluster.Disk{Sync: 2 * time.Millisecond, MiBPerSecond: diskLimit * bulkyBytes / float64(mebibyte)}

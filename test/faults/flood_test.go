@@ -1,0 +1,138 @@
+package faults
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+)
+
+// floodedLimit is the disk limit of a floodedDisk, in bulky writes a second.
+const floodedLimit = 500
+
+func floodedDisk(sync time.Duration) cluster.Disk {
+	return cluster.Disk{Sync: sync, MiBPerSecond: floodedLimit * bulkyBytes / float64(mebibyte)}
+}
+
+// Syncs take a good part of a slow disk's time, so its capacity has to be measured.
+func TestTenfoldFloodCausesNoElection(t *testing.T) {
+	disk := floodedDisk(slowDisk.Sync)
+	calm := start(t, cluster.Options{Disk: disk})
+	calm.offer(bulkyOneShots, floodedLimit)
+	calm.awaitAcks(floodedLimit)
+	measured := calm.awaitAcks(size(2, 20) * floodedLimit)
+	calm.traffic.stop()
+	flood(newRig(t, clustertest.Start(t, lab(cluster.Options{Disk: fastDisk}))), disk, measured)
+}
+
+// With a short sync, the disk limit itself is within reach.
+func TestTenfoldFloodKeepsTheDiskBusy(t *testing.T) {
+	flood(start(t, cluster.Options{Disk: fastDisk}), floodedDisk(2*time.Millisecond), floodedLimit)
+}
+
+// flood fills the caches on fast disks, goes on against slow ones, and ends against hung ones.
+func flood(r *rig, disk cluster.Disk, usual float64) {
+	t := r.t
+	r.offer(bulkyOneShots, 10*floodedLimit)
+	term := r.awaitWhole().term()
+	r.awaitAcks(cacheFill)
+
+	r.setDisks(disk, r.all()...)
+	r.awaitAcks(3 * floodedLimit)
+	before := r.leastLiveMemory()
+	peak, refused := r.peakMemory(r.all()...), r.traffic.tally().Refused
+	writes := size(10, 120) * floodedLimit
+	goodput := r.awaitAcks(writes)
+	grown, refusedBytes := r.peakMemory(r.all()...)-peak, (r.traffic.tally().Refused-refused)*bulkyBytes
+
+	t.Logf("peak memory grew by %d MiB in all, while %d MiB was refused", grown/mebibyte, refusedBytes/mebibyte)
+	if grown >= refusedBytes/2 {
+		t.Error("peak memory grows with what is refused")
+	}
+	// The peak moves with the collector's timing. What survives a collection must not.
+	const noise, bytesPerID = 4 * mebibyte, 100
+	for i, after := range r.leastLiveMemory() {
+		t.Logf("the live memory of %s went from %d KiB to %d KiB", r.Name(i), before[i]>>10, after>>10)
+		if after-before[i] > int64(noise+writes*bytesPerID) {
+			t.Error("that is not flat")
+		}
+	}
+	if tally := r.traffic.tally(); tally.Unknown > 0 {
+		t.Errorf("%d writes were neither committed nor refused: %v", tally.Unknown, tally.Reasons)
+	}
+	r.must(staysIn(term)(r.view()))
+	wantThroughput(t, goodput, usual, 0.8)
+
+	leader := r.leader()
+	r.setDisks(hungDisk, r.all()...)
+	r.wantPromptRefusals(leader)
+	r.wantPromptRefusals(r.except(leader)[0])
+	r.setDisks(disk, r.all()...)
+	r.audit()
+}
+
+// leastLiveMemory gives the least that each validator holds after a collection,
+// over enough writes for its caches to go through their cycle.
+func (r *rig) leastLiveMemory() []int64 {
+	const samples, cycle = 10, 10 * mebibyte / bulkyBytes
+	least := slices.Repeat([]int64{math.MaxInt64}, r.Size())
+	for range samples {
+		r.awaitAcks(cycle / samples)
+		r.atOnce(r.all(), func(i int) error {
+			live, err := r.liveMemory(i)
+			least[i] = min(least[i], live)
+			return err
+		})
+	}
+	return least
+}
+
+func (r *rig) liveMemory(node int) (live int64, err error) {
+	var profile bytes.Buffer
+	if err := r.call(r.ctx, node, "/debug/pprof/heap?gc=1&debug=1", nil, &profile); err != nil {
+		return 0, err
+	}
+	_, figure, _ := bytes.Cut(profile.Bytes(), []byte("# HeapAlloc = "))
+	_, err = fmt.Sscan(string(figure), &live)
+	return live, err
+}
+
+// wantPromptRefusals needs every disk hung, so that nothing that waits for a commit
+// can answer. It times each refusal against a write with a stub of a signature, which is
+// turned away as soon as it is parsed. On a machine of any speed the two are level,
+// and a refusal that waited in any queue of its own would nearly always lose.
+func (r *rig) wantPromptRefusals(node int) {
+	r.t.Helper()
+	r.await(r.Name(node)+" to run out of credit", func(view) bool {
+		return !slices.ContainsFunc(r.send(r.ctx, node, r.pen.writes(200)...), func(a api.Result) bool { return a.Outcome != api.Refused })
+	})
+	timed := func(w *write) (api.Result, time.Duration) {
+		began := time.Now()
+		return r.send(r.ctx, node, w)[0], time.Since(began)
+	}
+	const races = 200
+	won := 0
+	for range races {
+		stub := r.pen.write()
+		stub.Signature, stub.attempt.Purpose = stub.Signature[:1], check.Forged
+		control, controlTook := timed(stub)
+		answer, took := timed(r.pen.write())
+		if control.Reason != api.BadSignature || answer.Outcome != api.Refused || answer.RetryAfterMS <= 0 {
+			r.t.Fatalf("with no credit, %s answered a write with %+v, and a stub with %+v", r.Name(node), answer, control)
+		}
+		if took < controlTook {
+			won++
+		}
+	}
+	r.t.Logf("%s refused sooner than it rejected a stub in %d races of %d", r.Name(node), won, races)
+	if won < races/4 {
+		r.t.Error("its refusals wait for something")
+	}
+}
