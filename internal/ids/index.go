@@ -1,8 +1,8 @@
 // Package ids remembers every (gateway, ID) that the log has ever held, in
 // bounded memory.
 //
-// New keys go into a table in memory. A full table is written out as a derived
-// run, under four bytes a key, which only says where in the log to look. Before
+// New keys go into a table in memory. It is written out in parts as derived
+// runs, about four bytes a key, which only say where in the log to look. Before
 // the log trims, its records are sealed into runs that hold whole keys; those
 // are primary data. Runs are immutable files that each cover a range of
 // positions, so the folder needs no manifest. Groups summarise the runs in
@@ -65,8 +65,8 @@ type Stats struct {
 	Runs      int
 }
 
-// Index maps keys to positions. Add and IsNew belong to one goroutine, the
-// loop. The other methods are safe on any goroutine.
+// Index maps keys to positions. Add, BoundReplay and IsNew belong to one
+// goroutine, the loop. The other methods are safe on any goroutine.
 type Index struct {
 	store
 	log   Source
@@ -144,7 +144,7 @@ func (x *Index) Add(position uint64, key record.Key) {
 func (x *Index) freeze() {
 	x.active.settle()
 	x.active = nil
-	x.update(func(v *view) { v.frozen++ })
+	x.update(func(v *view) { v.frozen, v.cut = v.frozen+1, nil })
 }
 
 // boundary is the end of the span that holds position.

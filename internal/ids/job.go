@@ -80,11 +80,6 @@ func (x *Index) stepJob(j *job, maxBytes int) (written int, err error) {
 	return w.flush(maxBytes)
 }
 
-// newFlushJob writes a frozen table, from a position on, as a derived run.
-func newFlushJob(t *table, from uint64) *job {
-	return &job{shape: shape{derived, extent{from, t.last}}, temp: "flush", entries: t.entries(from), summary: t.summary}
-}
-
 func (s *store) newMergeJob(sources chain) (*job, error) {
 	j := &job{
 		shape: shape{sources[0].run.kind, extent{sources[0].first, sources.end()}},
@@ -148,7 +143,7 @@ func (c *derivedCollector) add(position uint64, r *record.Record) {
 
 func (c *derivedCollector) finish() (stream, summary) {
 	c.table.settle()
-	return c.table.entries(c.table.first), c.table.summary
+	return c.table.entries(extent{c.table.first, c.table.last}), c.table.summary
 }
 
 type sealedCollector struct {

@@ -9,7 +9,7 @@ const (
 	// maxMergeRuns bounds a merge of runs that are too small to fill a level.
 	maxMergeRuns = 32
 	// harmfulRuns is how many runs, short of the last level, make merging due.
-	harmfulRuns = 512
+	harmfulRuns = 2048
 	// vainReadBytes is how many bytes of merging are worth one read in vain.
 	vainReadBytes = 32
 	// readAheadPages is shared by the runs of one merge.

@@ -53,6 +53,9 @@ func (m *model) act() {
 	case n < 25:
 		m.history.grow(m.rng, 1+m.rng.IntN(min(m.options.Span, 100)))
 		m.apply()
+		if n < 8 {
+			m.BoundReplay(1<<30, 1)
+		}
 	case n < 60:
 		for range m.rng.IntN(12) {
 			limit := 1 << (8 + m.rng.IntN(10))

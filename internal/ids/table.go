@@ -23,8 +23,9 @@ type table struct {
 	// reader that looks here first cannot miss one.
 	batch [batchSlots]atomic.Uint64
 
-	batched int // how many in batch are not yet in the slots
-	last    uint64
+	batched    int // how many in batch are not yet in the slots
+	last       uint64
+	uncutBytes int // of log, since the last cut
 	summary
 }
 
@@ -125,11 +126,12 @@ func (t *table) addTo(f filter) {
 	}
 }
 
-// entries returns the derived entries from a position on, in order.
-func (t *table) entries(from uint64) stream {
-	slots := make([]uint64, 0, t.last-from+1)
+// entries returns the derived entries of some settled positions, in order. Any
+// goroutine may call it.
+func (t *table) entries(of extent) stream {
+	slots := make([]uint64, 0, of.count())
 	for i := range t.slots {
-		if slot := t.slots[i].Load(); slot != 0 && t.position(slot) >= from {
+		if slot := t.slots[i].Load(); slot != 0 && of.first <= t.position(slot) && t.position(slot) <= of.last {
 			slots = append(slots, slot)
 		}
 	}

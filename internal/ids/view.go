@@ -83,7 +83,8 @@ func (c chain) damaged() bool {
 // table, or else in both a group and the chain.
 type view struct {
 	tables []*table
-	frozen int // how many of the tables, from the first, will not change
+	frozen int  // how many of the tables, from the first, will not change
+	cut    *cut // the latest of the table that is not frozen, or nil
 	groups groups
 	chain  chain
 	// garbage names the files that Work has yet to remove.

@@ -58,12 +58,13 @@ func (x *Index) toSeal(v *view) (e extent, due bool) {
 func (x *Index) Urgency() Urgency {
 	v := x.view.Load()
 	_, sealDue := x.toSeal(v)
+	_, flushDue := v.toFlush()
 	switch {
 	case v.frozen >= maxFrozen,
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
 		min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
-	case v.frozen > 0, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v):
+	case flushDue, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v):
 		return Due
 	case v.toMerge != nil, x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+x.span/2 > v.tables[0].limit:
 		return Spare
@@ -103,9 +104,9 @@ func (x *Index) step(maxBytes int, spare bool) (int, error) {
 			w.scanning = x.newScanJob(sealed, x.fitToSpace(seal))
 		}
 	}
-	// A table that is about to be sealed needs no derived run, unless sealing is failing.
-	if w.flushing == nil && v.frozen > 0 && (w.scanning == nil || w.scanning.last < v.tables[0].last || w.scanFailed) {
-		w.flushing = newFlushJob(v.tables[0], v.chain.end()+1)
+	// Keys that are about to be sealed need no derived run, unless sealing is failing.
+	if c, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || w.scanning.last < c.last || w.scanFailed) {
+		w.flushing = newFlushJob(c, v.chain.end()+1)
 	}
 	switch {
 	case w.flushing != nil:

@@ -37,6 +37,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 		for position, r := range batch.All() {
 			n.index.Add(position, r.Key)
 		}
+		n.index.BoundReplay(len(e.Data), n.options.ReplayBytes)
 		n.Ingress.Committed(n.tickedAt, batch)
 		n.applied.Position = batch.Last()
 	}

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// A checkpoint bounds the replay at start-up.
-	checkpointEvery = 256 << 20
 	// After a command each validator waits its turn, so that a majority's disks stay free.
 	checkpointQuiet, checkpointSpread = time.Second, 4 * time.Second
 
@@ -46,7 +44,7 @@ func (n *Node) checkpointDue(now time.Time) bool {
 	if u.changed != n.State.Changed() {
 		u.changed, u.changedAt = n.State.Changed(), now
 	}
-	return u.unsavedBytes >= checkpointEvery || u.trimWaits() ||
+	return u.unsavedBytes >= n.options.ReplayBytes || u.trimWaits() ||
 		commanded && now.Sub(u.changedAt) >= checkpointQuiet+time.Duration(n.stagger(n.State.Cluster())*float64(checkpointSpread))
 }
 

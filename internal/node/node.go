@@ -37,7 +37,8 @@ const (
 	// A longer gap between ticks is a pause of this process, not silence from others.
 	longestTick = 150 * time.Millisecond
 
-	defaultSpareBytes = 128 << 20
+	defaultSpareBytes  = 128 << 20
+	defaultReplayBytes = 64 << 20
 )
 
 // Options is a validator's surroundings and settings.
@@ -66,6 +67,9 @@ type Options struct {
 	// SpareBytes is the free space kept for the index, checkpoints and elections.
 	// Half as much again is held in a reserve, where nothing else can take it.
 	SpareBytes int64
+	// ReplayBytes is how much log is applied between saves of the state and the IDs.
+	// A restart reads that much again, and what came while they were being saved.
+	ReplayBytes int
 	// SpreadRate is how many bytes a second relaying must spare the leader.
 	SpreadRate float64
 }
@@ -108,6 +112,7 @@ type Node struct {
 func Open(o Options) (*Node, error) {
 	o.TargetDelay = cmp.Or(o.TargetDelay, flow.DefaultTarget)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
+	o.ReplayBytes = cmp.Or(o.ReplayBytes, defaultReplayBytes)
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
 	reserved, err := reserve.Open(o.Disk, o.SpareBytes/2)
 	if err != nil {

@@ -29,6 +29,7 @@ type rig struct {
 	onFree       func() error
 	writeErr     error
 	readersStuck bool
+	bytesRead    int
 }
 
 func (r *rig) Send(string, host.Lane, *wire.Message) {}
@@ -60,14 +61,30 @@ func (f rigFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{Disk: memdisk.New(), t: t, now: time.Unix(1e9, 0), onFree: func() error { return nil }}
+func (r *rig) Open(name string) (disk.File, error) {
+	f, err := r.Disk.Open(name)
+	return rigFile{f, r}, err
+}
+
+func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.rig.bytesRead += len(p)
+	return f.File.ReadAt(p, offset)
+}
+
+// start opens the node, with some of its settings.
+func (r *rig) start(o Options) {
+	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
+	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
 	var err error
-	r.Node, err = Open(Options{
-		Name: "a", Seeds: map[string]string{"a": "a:1"}, Disk: r, Host: r, IndexSpan: 32, Wake: func() {},
-		Now: func() time.Time { return r.now }, Random: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
-	})
+	r.Node, err = Open(o)
 	r.must(err)
+}
+
+func newRig(t *testing.T) *rig { return newRigWith(t, Options{IndexSpan: 32}) }
+
+func newRigWith(t *testing.T, o Options) *rig {
+	r := &rig{Disk: memdisk.New(), t: t, now: time.Unix(1e9, 0), onFree: func() error { return nil }}
+	r.start(o)
 	r.await("it has a Raft ID", func() bool { return r.peers.Self.RaftID != 0 })
 	r.Found(api.Found{}, func(_ api.CommandResult, err error) { r.must(err) })
 	r.await("it takes writes", r.Ingress.Ready)

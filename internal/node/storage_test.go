@@ -1,7 +1,9 @@
 package node
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/state"
@@ -38,5 +40,32 @@ func TestALookupDoesNotWaitForCatchUpReads(t *testing.T) {
 	r.readersStuck = true
 	if retry := r.write(api.ID{1}, nil); !retry.Duplicate || retry.Position != 1 {
 		t.Fatalf("the retry got %+v", retry)
+	}
+}
+
+// These writes are far too few to fill a table of the ID index.
+func TestARestartReadsLittleOfTheLog(t *testing.T) {
+	const writes, payloadBytes = 300, 16 << 10
+	settings := Options{SegmentBytes: 16 * payloadBytes, ReplayBytes: 16 * payloadBytes, SpareBytes: 1 << 20}
+	r := newRigWith(t, settings)
+	r.addGateway()
+	idAt := func(position int) api.ID { return api.ID{1, byte(position >> 8), byte(position)} }
+	payload := make([]byte, payloadBytes)
+	for position := 1; position <= writes; position++ {
+		r.write(idAt(position), payload)
+	}
+
+	r.PowerLoss(rand.New(rand.NewPCG(1, 2)))
+	r.bytesRead, r.jobs = 0, nil
+	r.start(settings)
+	r.upkeep.inspectedAt = r.now.Add(time.Hour) // What an inspection scrubs is no part of starting.
+	r.await("it takes writes", r.Ingress.Ready)
+	if limit := 4 * settings.ReplayBytes; r.bytesRead > limit {
+		t.Errorf("a restart read %d bytes, over the limit of %d", r.bytesRead, limit)
+	}
+	for position := 1; position <= writes; position += 7 {
+		if retry := r.write(idAt(position), payload); !retry.Duplicate || retry.Position != uint64(position) {
+			t.Fatalf("the retry of write %d got %+v", position, retry)
+		}
 	}
 }

@@ -107,6 +107,7 @@ func (m *machine) start() {
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
 		SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
+		ReplayBytes: int(4 * m.plan.segmentBytes),
 	})
 	switch {
 	case err == nil:
