@@ -24,4 +24,4 @@ Since founders also get their first checkpoint by fetching, every cluster start 
 
 - We thought that a follower needed to tell the leader of its new base only while its log was empty. One that held the leader's base but whose acknowledgements had been lost stayed stuck. The simulation found it within minutes; [its page](simulation.md) lists the others.
 - We saved the gateways one second after they changed, on all validators at once. That stalled every disk together, and put the p99 of the first second at 65 ms instead of 15. They now take turns.
-- We expected a restart to be quick because it reads only the tail. It also replays what the ID index has not flushed, which is up to a few hundred megabytes. After a power loss on all nine, with reads capped at 11 MiB/s, that took about 35 s.
+- We expected a restart to be quick because it reads only the tail. It also replays what the ID index has not flushed, which was up to a few hundred megabytes. After a power loss on all nine, with reads capped at 11 MiB/s, that took about 35 s. [Flushing in parts](id-index.md#bounding-the-replay) cut the bytes to about a third.

@@ -48,6 +48,20 @@ A lookup opens the file and closes it again. That replaces a descriptor cache an
 Copying files is cheaper for the sender, but validators cut their runs at different places, so a change of peer would throw away
 up to 6 GB. A request names a range and the last key received. Any peer can go on from there.
 
+## Bounding the replay
+
+Restarting nine validators with reads capped at 11 MiB/s took 41 s. The replay began at the last derived run: up to a span of writes, 246 MiB, and three quarters of another while that was flushed at a rush's pace.
+A span counts writes, so with large payloads there was no useful bound at all.
+
+| Option | MiB read at a restart: least, median, most | Cost in a rush | Standing |
+| --- | --- | --- | --- |
+| Whole tables, and a checkpoint every 256 MiB | 224, 340, 478 | 1.57% of the log's bytes | measured |
+| **A run and a checkpoint every 64 MiB, from a table that stays in use** | 81, 121, 183 | 1.67%, and 41 more syncs in 980 MiB | measured |
+| Smaller tables | about the same | A quarter of the slack before the index is full and commits wait | on paper |
+| Temporary parts, then the whole table again | about the same | 1.1% more | on paper |
+
+The price is four times as many runs until they are merged, so the count that forces a merge rose from 512 to 2,048. Scrubbing, at 4 MiB/s, and loading filters now wait for the replay.
+
 ## The loop
 
 A cache miss took about 190 ns on the test machine, and the first version paid two for each write.

@@ -69,3 +69,17 @@ func TestARestartReadsLittleOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingElseIsReadWhileTheReplayWaitsForTheDisk(t *testing.T) {
+	r := newRig(t)
+	r.addGateway()
+	r.must(r.Close())
+	r.readersStuck = true
+	r.start(Options{})
+	r.await("the replay has begun", func() bool { return r.recovery.reading })
+	before, since := r.bytesRead, r.now
+	r.await("inspections have been due", func() bool { return r.now.Sub(since) > 4*inspectEvery })
+	if r.bytesRead != before {
+		t.Fatalf("%d bytes were read", r.bytesRead-before)
+	}
+}

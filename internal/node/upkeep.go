@@ -84,6 +84,7 @@ func (n *Node) keepUp(now time.Time) {
 	}
 	switch {
 	case u.working:
+	case n.recovery.reading: // Scrubbing and loading filters would compete with the replay for the disk.
 	case now.Sub(u.inspectedAt) >= inspectEvery:
 		n.inspect(now)
 	case n.index == nil || n.recovery.held || now.Before(u.restUntil):
