@@ -249,6 +249,7 @@ func TestFindWhileEverythingMoves(t *testing.T) {
 	for p := uint64(2); p <= n.history.last() && !t.Failed(); {
 		if !n.Full() {
 			n.Add(p, n.history.key(p))
+			n.BoundReplay(1000, 20_000)
 			p++
 		}
 	}
