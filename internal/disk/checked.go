@@ -12,6 +12,9 @@ import (
 // A checked file is small, and is replaced and read whole:
 //
 //	"weirchk1" | data | CRC-32C of all that precedes (4, little-endian)
+//
+// Every later version must keep the checksum, or this one would take its files for
+// damaged and replace them.
 const (
 	checkedMagic = "weirchk1"
 	// MaxCheckedBytes is the most data that a checked file can hold.
@@ -112,7 +115,8 @@ func ReadChecked(fs FS, name string) ([]byte, error) {
 	}
 	data, known := bytes.CutPrefix(body, []byte(checkedMagic))
 	if !known {
-		return nil, fmt.Errorf("%s is in a format that this version does not know", name)
+		return nil, fmt.Errorf("%s starts with %q, and this release reads %q: a newer one may have written it",
+			name, body[:len(checkedMagic)], checkedMagic)
 	}
 	return data, nil
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +20,9 @@ var ErrLocked = errors.New("in use by another process")
 type Dir struct {
 	path   string
 	folder *os.File // holds the lock, which therefore needs no file of its own
+
+	syncing sync.Mutex
+	syncErr error
 }
 
 // OpenDir locks the folder at path, after making it if it is missing.
@@ -46,7 +50,11 @@ func OpenDir(path string) (*Dir, error) {
 
 // makeDurably makes path and its missing parents, and syncs each new name.
 func makeDurably(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(path); err == nil {
+		// Whoever made it may not have synced its name. The parent may be closed to us.
+		_ = syncParent(path)
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := makeDurably(filepath.Dir(path)); err != nil {
@@ -55,6 +63,10 @@ func makeDurably(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	return syncParent(path)
+}
+
+func syncParent(path string) error {
 	parent, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -131,8 +143,16 @@ func (d *Dir) List() ([]string, error) {
 	return names, nil
 }
 
-// SyncDir implements FS.
-func (d *Dir) SyncDir() error { return d.folder.Sync() }
+// SyncDir implements FS. Linux reports a lost write to one sync only, which may be
+// another caller's. So syncs take turns, and after a failure they all fail.
+func (d *Dir) SyncDir() error {
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	if d.syncErr == nil {
+		d.syncErr = d.folder.Sync()
+	}
+	return d.syncErr
+}
 
 // Free implements FS.
 func (d *Dir) Free() (int64, error) {
@@ -140,7 +160,7 @@ func (d *Dir) Free() (int64, error) {
 	if err := withDescriptor(d.folder, "statfs", func(fd int) error { return unix.Fstatfs(fd, &stat) }); err != nil {
 		return 0, err
 	}
-	return int64(stat.Bavail * uint64(stat.Bsize)), nil
+	return availableBytes(&stat), nil
 }
 
 // osFile is a File. Each system adds its own Sync, Allocate and Born.

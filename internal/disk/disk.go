@@ -47,7 +47,7 @@ type File interface {
 	Allocate(size int64) error
 	// Sync makes the file's bytes and size durable, but not its name.
 	Sync() error
-	// Born is when the file was created, which no copy preserves. It is the
-	// zero time on a file system that does not record it.
+	// Born is when the file was created, which on Linux no copy of a file
+	// preserves. It is the zero time on a file system that does not record it.
 	Born() (time.Time, error)
 }

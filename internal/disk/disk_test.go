@@ -39,10 +39,22 @@ func TestEveryFSKeepsTheContract(t *testing.T) {
 	defer lab.Close()
 	for name, folder := range map[string]disk.FS{"real": openDir(t, t.TempDir()), "memory": memdisk.New(), "lab": lab} {
 		t.Run(name, func(t *testing.T) {
+			checkAllocate(t, folder)
 			checkFiles(t, folder)
 			checkNames(t, folder)
 		})
 	}
+}
+
+func checkAllocate(t *testing.T, folder disk.FS) {
+	f, err := folder.Create("space")
+	check(t, err)
+	check(t, f.Allocate(5000))
+	content := bytes.Repeat([]byte{1}, 5001)
+	if n, err := f.ReadAt(content, 0); !errors.Is(err, io.EOF) || !bytes.Equal(content[:n], make([]byte, 5000)) {
+		t.Fatalf("an allocated file gave %d bytes, not 5000 zeros: %v", n, err)
+	}
+	check(t, errors.Join(f.Close(), folder.Remove("space")))
 }
 
 func checkFiles(t *testing.T, folder disk.FS) {

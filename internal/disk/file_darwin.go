@@ -7,7 +7,7 @@ import (
 )
 
 // Sync is os.File's, which on macOS is F_FULLFSYNC. A plain fsync there would
-// leave the bytes in the drive's cache.
+// leave the bytes in the drive's cache; Go settles for one only on a mount that refuses the other.
 func (f osFile) Sync() error { return f.File.Sync() }
 
 // Allocate sets the size too, since F_PREALLOCATE leaves it as it was.
@@ -27,3 +27,5 @@ func (f osFile) Born() (time.Time, error) {
 	}
 	return time.Unix(stat.Btim.Unix()), nil
 }
+
+func availableBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Bsize)) }

@@ -28,3 +28,7 @@ func (f osFile) Born() (time.Time, error) {
 	}
 	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)), nil
 }
+
+// availableBytes counts in fragments. Bsize is only the best size for a transfer,
+// which on a folder shared with a virtual machine can be far larger.
+func availableBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }

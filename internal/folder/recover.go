@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,9 +19,6 @@ import (
 	"github.com/weirlog/weir/internal/state"
 	"github.com/weirlog/weir/internal/wire"
 )
-
-// derivedIDsPrefix starts the names of the index's files that the log can rebuild.
-const derivedIDsPrefix = "ids-derived-"
 
 // Founder is the validator from which a cluster grows again, and its configuration.
 type Founder struct {
@@ -195,7 +191,7 @@ func (r *Recovery) Carry() error {
 		return err
 	}
 	if r.staleIDs {
-		if err := removeDerivedIDs(r.dir); err != nil {
+		if err := ids.RemoveDerived(r.dir); err != nil {
 			return err
 		}
 	}
@@ -229,14 +225,4 @@ func (r *Recovery) beginEpoch(f *Folder) error {
 		return err
 	}
 	return r.snapshot.Save(r.dir, state.Snapshot{})
-}
-
-func removeDerivedIDs(dir disk.FS) error {
-	names, err := dir.List()
-	for _, name := range names {
-		if strings.HasPrefix(name, derivedIDsPrefix) {
-			err = errors.Join(err, dir.Remove(name))
-		}
-	}
-	return errors.Join(err, dir.SyncDir())
 }

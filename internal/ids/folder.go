@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/weirlog/weir/internal/disk"
 )
 
 // File names are a prefix and the first and last position. A run takes its
@@ -33,6 +35,17 @@ func parseName(name, prefix string, k kind) (s shape, ok bool) {
 	s.kind = k
 	_, err := fmt.Sscanf(name, prefix+"-%d-%d", &s.first, &s.last)
 	return s, err == nil && s.valid() && name == s.nameWith(prefix)
+}
+
+// RemoveDerived durably deletes the runs that the log can rebuild. No Index may be at work.
+func RemoveDerived(fs disk.FS) error {
+	names, err := fs.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, derivedPrefix) {
+			err = errors.Join(err, fs.Remove(name))
+		}
+	}
+	return errors.Join(err, fs.SyncDir())
 }
 
 // readFolder makes the longest chain that the files allow.

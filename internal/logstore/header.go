@@ -19,7 +19,8 @@ import (
 //	"weir-log" | version (4) | flags (4) | sequence (8) | salt (8) | born (8) | created (8)
 //	| previous entry: index (8), term (8), position (8) | CRC (4)
 //
-// Every later version must keep the magic, the version and the CRC where they are.
+// Every later version must keep the magic, the version and the CRC where they are. One
+// that adds a kind of frame must raise the version, or the frame passes for a torn tail.
 const (
 	headerMagic   = "weir-log"
 	formatVersion = 1
@@ -88,12 +89,16 @@ func readHeader(f disk.File, size int64, sequence uint64) (header, error) {
 		if version := binary.LittleEndian.Uint32(p[8:]); version > formatVersion {
 			return header{}, fmt.Errorf("%s has version %d: %w", segmentName(sequence), version, ErrNewerFormat)
 		}
+		flags := binary.LittleEndian.Uint32(p[12:])
+		if flags&^flagRestarts != 0 {
+			return header{}, fmt.Errorf("%s has the flags %#x: %w", segmentName(sequence), flags, ErrNewerFormat)
+		}
 		number := func(i int) uint64 { return binary.LittleEndian.Uint64(p[16+8*i:]) }
 		if number(0) == sequence {
 			return header{
 				sequence: sequence, salt: number(1), born: int64(number(2)), created: int64(number(3)),
 				previous: record.Mark{Index: number(4), Term: number(5), Position: number(6)},
-				restarts: binary.LittleEndian.Uint32(p[12:])&flagRestarts != 0,
+				restarts: flags&flagRestarts != 0,
 				seed:     seed(sum),
 			}, nil
 		}

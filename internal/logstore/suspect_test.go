@@ -253,9 +253,16 @@ func TestACopyOfALiveFolderOpensAsAGoodPrefix(t *testing.T) {
 }
 
 func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
+	const versionAt, flagsAt = len(headerMagic), len(headerMagic) + 4
+	checkRefused(t, versionAt, formatVersion+1)
+	checkRefused(t, flagsAt, flagRestarts<<1)
+}
+
+func checkRefused(t *testing.T, offset int, value byte) {
+	t.Helper()
 	d := memdisk.New()
 	p := (&header{sequence: 1}).encode()[:headerBytes-4]
-	p[len(headerMagic)] = formatVersion + 1
+	p[offset] = value
 	putFile(t, d, segmentName(1), binary.LittleEndian.AppendUint32(p, crc32.Checksum(p, castagnoli)))
 	changes := d.Changes()
 	if _, _, err := Open(d, Options{}); !errors.Is(err, ErrNewerFormat) || d.Changes() != changes {

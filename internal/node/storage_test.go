@@ -1,12 +1,18 @@
 package node
 
 import (
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/wire"
 )
 
 var testSigner = api.NewSigner(api.Ed25519, [api.KeyBytes]byte{1})
@@ -81,5 +87,31 @@ func TestNothingElseIsReadWhileTheReplayWaitsForTheDisk(t *testing.T) {
 	r.await("inspections have been due", func() bool { return r.now.Sub(since) > 4*inspectEvery })
 	if r.bytesRead != before {
 		t.Fatalf("%d bytes were read", r.bytesRead-before)
+	}
+}
+
+func TestANewerIdentityOrCheckpointIsRefused(t *testing.T) {
+	encode := func(m proto.Message) []byte {
+		data, err := proto.Marshal(m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return data
+	}
+	for what, store := range map[string]func(*rig) error{
+		"identity": func(r *rig) error {
+			stored := r.writer.Durable()
+			stored.Local = encode(&wire.Local{Format: 2})
+			return r.log.Append(nil, stored)
+		},
+		"checkpoint": func(r *rig) error {
+			return disk.WriteChecked(r, "state-checkpoint", encode(&wire.Checkpoint{Format: 2}))
+		},
+	} {
+		r := newRig(t)
+		r.must(errors.Join(store(r), r.Close()))
+		if _, err := Open(r.options); err == nil || !strings.Contains(err.Error(), "has format 2, and this release reads format 1") {
+			t.Errorf("a newer %s gave %v", what, err)
+		}
 	}
 }
