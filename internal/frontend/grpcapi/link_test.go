@@ -152,14 +152,19 @@ func TestMessageThatTheServerCutsOffIsForgotten(t *testing.T) {
 	d := open(t, setup{})
 	oversized := &weirpb.WriteRequest{Writes: []*weirpb.Write{{Payload: make([]byte, 2*api.MaxRequestBytes)}}}
 	client := d.client()
+	bystander, err := client.WriteStream(t.Context())
+	check(t, err)
 	for range 10 {
 		if _, err := client.Write(t.Context(), oversized); status.Code(err) != codes.ResourceExhausted {
 			t.Fatalf("got %v", err)
 		}
 	}
-	_, err := client.Info(t.Context(), &weirpb.InfoRequest{}) // follows whatever was still on its way
+	_, err = client.Info(t.Context(), &weirpb.InfoRequest{}) // follows whatever was still on its way
 	check(t, err)
 	servicetest.Eventually(t, "nothing is charged", func() bool { return d.Budget.Transit.Used() == 0 })
+	check(t, bystander.Send(&weirpb.WriteRequest{}))
+	_, err = bystander.Recv()
+	check(t, err)
 }
 
 // droppingStream does what gRPC's transport does when a reset overtakes a send.
