@@ -147,7 +147,8 @@ func (v *validator) Admin(ctx context.Context, command *api.Command) (api.Comman
 		}
 	})
 	if !ok {
-		return api.CommandResult{}, errStopping
+		// Not errStopping, which invites a retry as if nothing had happened: the leader may have the command.
+		return api.CommandResult{}, api.Errorf(api.LeaderLost, "the validator is stopping, so the command may or may not take effect; it is safe to repeat")
 	}
 	if o.err == nil && command.Found == nil && command.MoveLeader == nil {
 		v.refresh() // so that the caller's next request here sees the change

@@ -89,11 +89,12 @@ func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err er
 
 func (r *Reader) appendPiece(ctx context.Context, dst *[]byte, limit int) (n int, err error) {
 	lane := r.budget.History
-	last, _ := r.svc.Applied()
-	if r.Next+liveRecords > last {
+	// Set now, as a page that a failure cuts short must not look like the end of the log.
+	r.Last, _ = r.svc.Applied()
+	if r.Next+liveRecords > r.Last {
 		lane = r.budget.Live
 	}
-	if lane.Run(ctx, last, func() { n, err = r.scan(dst, min(limit, r.step)) }) != nil {
+	if lane.Run(ctx, r.Last, func() { n, err = r.scan(dst, min(limit, r.step)) }) != nil {
 		return 0, ErrStopping
 	}
 	return n, err

@@ -44,6 +44,25 @@ func TestPiecesStaySmallWhateverTheRecords(t *testing.T) {
 	}
 }
 
+// damaged fails each scan after its first record.
+type damaged struct{ *servicetest.Fake }
+
+func (d damaged) Scan(from uint64, _ int, visit func(*api.Record)) (next, last uint64, err error) {
+	_, _, err = d.Fake.Scan(from, 1, visit)
+	return 0, 0, errors.Join(err, api.Errorf(api.Repairing, "the next entry is damaged"))
+}
+
+func TestAPageCutShortIsNotTheEndOfTheLog(t *testing.T) {
+	fake := servicetest.New()
+	fake.Commit(servicetest.Writes(5, 1))
+	reader := open(t, fake, 1)
+	reader.svc = damaged{fake}
+	reader.StartPage(0)
+	if more, err := reader.AppendPage(t.Context(), NewBuffer()); more || err == nil || reader.Next != 2 || reader.Last != 5 {
+		t.Errorf("more is %v, next %d and last %d, with %v", more, reader.Next, reader.Last, err)
+	}
+}
+
 // follow runs a tail in a synctest bubble. Sent returns the first position of
 // each piece since it was last called, with zero for a keep-alive.
 func follow(ctx context.Context, reader *Reader) (sent func() []uint64, ended <-chan error) {
