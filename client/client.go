@@ -44,7 +44,8 @@ type Config struct {
 	Transports []Transport
 
 	// LogID, if set, is the only log that the client will sign for or read.
-	// Otherwise it keeps to the first that it meets.
+	// Otherwise it keeps to the first that it meets. Read and Lookup check this
+	// only before their first request; Tail checks each validator that it follows.
 	LogID api.LogID
 	// Epoch, if set, is the epoch that the caller last saw, so that a recovery
 	// forced since then is reported as an EpochError.

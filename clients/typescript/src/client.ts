@@ -20,7 +20,10 @@ export interface Config {
   token?: string;
   /** For https endpoints, such as { ca }. The default trusts Node's authorities. */
   tls?: ConnectionOptions;
-  /** The only log that the client will sign for or read. Otherwise it keeps to the first that it meets. */
+  /**
+   * The only log that the client will sign for or read. Otherwise it keeps to the first that it meets.
+   * Reads and lookups check this only before their first request; a tail checks each validator that it follows.
+   */
   logId?: string;
   /** The epoch that the caller last saw, so that a recovery forced since then is an EpochError. */
   epoch?: number;

@@ -1,0 +1,63 @@
+# What Weir relies on
+
+Before the first release we read the code against the documents or source of what it builds on, and ran each suspicion on the network side against real servers.
+When one of these versions rises, read its rows again.
+
+## The network
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| A POST is resent only if none of it was written, unless it has an `Idempotency-Key` | Go 1.26.8, `net/http`: `shouldRetryRequest`, `isReplayable` | `TestAWriteIsNotResentWhenAReusedConnectionCloses` | None. curl 7.88 does resend, and shows only the second answer, so [the API](../docs/api.md#outcomes) warns of it. |
+| Nothing leaves before `GotConn`, and `RoundTrip` follows no redirect | the same, `transport.go` | `TestAWriteThatReachesNobodyIsRefused`, `TestOnlyAValidatorsWordMakesARefusal` | None |
+| `node:http` never resends, and sends nothing before `secureConnect`. The TypeScript client does not use `fetch` | Observed in Node 20.20: of 1,023 requests called unreachable over TLS 1.2 and 1.3, none arrived | `gateway.test.ts` | Mended: any 429 or 503 with a JSON `reason`, even a proxy's, was taken for a refusal. |
+| A body that is cut short is detected, and an unread one never becomes the next request | fasthttp 1.80.0: `streaming.go`, `serveConnCounted` | `TestBodyCutShortCommitsNothing`, `TestConcurrentBatchesKeepTheirBytes` | None. The library gives a plain EOF for a short body, and we compare the lengths. |
+| A body stream is closed after it is sent, and shutdown waits for requests in progress | the same: `writeBodyStream`, `ShutdownWithContext` | `TestStalledReadersBlockNeitherWritesNorShutdown`, `TestShutdownAnswersAcceptedWrites` | None |
+| gRPC retries by itself only a stream that no server processed | gRPC-Go 1.85.0: `shouldRetry` in `stream.go` | No test; service configurations are off | None |
+| gRPC hands back each buffer that it is given | Not promised: `preprocessData` drops one that a reset overtakes | `TestAnswerThatTheTransportDropsIsForgotten` | Mended: 48,000 cancelled reads left 5 MB charged to their connection. |
+| A client finishes or resets each message that it begins | Not promised: once the server resets the stream, gRPC-Go's client just stops | `TestMessageThatTheServerCutsOffIsForgotten` | Mended: one oversized request closed its connection 34 s later, under its other calls. |
+| `Stop` ends a graceful stop at once | Not promised: `stop` in `server.go` first waits for handshakes | No test | Left: a silent connection to the gRPC port delays the exit by up to 10 s. Writes have been answered by then. |
+| Our own check of peer certificates runs on every handshake, in both directions | Go 1.26.8, `tls.Config.VerifyConnection`; resumption is off | `TestOnlyPeerCertificatesOfTheCAGetAnAnswer` | None |
+| Only a key's holder can sign for it | `crypto/ed25519` accepts keys of small order, so we refuse to register them | `TestAKeyThatAnyoneCanSignForIsRefused`, `TestSigningVectors` | None |
+| A proxy sends a POST on only if it was never sent, and passes refusals through | HAProxy 2.6's manual, `retry-on`; observed in nginx 1.22 | `TestNothingIsResentAndNoUpstreamIsShunned`, `TestRefusalsGetThroughWhenNoUpstreamIsReady` | Mended: with no leader HAProxy answered 503 itself, so writes were `unknown` and `min_position` reads failed. |
+| A proxy streams tails, keeps idle ones, and lets Weir name an oversized body | Observed in both, over TLS: a tail idle for 75 s, and bodies of 4.5 MB | `TestTailsStreamOrAreRefusedByName` | None |
+| Nothing caches a read | `Cache-Control: no-store` | `TestNoReadMayBeCached` | Mended: no such header was sent. |
+| The validator is started again after any death | Observed in systemd 252 and Podman 4.3, in a virtual machine | No test | Mended: `on-failure` covers neither SIGHUP in systemd nor a reboot in Podman. |
+
+The same reading found these between Weir's own parts:
+
+| Mismatch | Now | Held by |
+| --- | --- | --- |
+| An unknown route said `not_found`, which a lookup takes for "never committed" | It says `malformed` | `TestUnknownRoutesAndMethods` |
+| Both clients stayed with a validator that was at its own connection or byte limit | They move on over HTTP. Over gRPC a refusal for bytes looks like any other, and they stay | `TestWritesLeaveAValidatorThatIsAtALimitOfItsOwn` |
+| A command that a stop interrupted was answered `catching_up`, though it might take effect | It says `leader_lost` | `TestACommandThatAStopInterruptsMayHaveTakenEffect` |
+| A scan that failed after some records would have made a page look like the end of the log. Today's reader never does so | The page names the true end | `TestAPageCutShortIsNotTheEndOfTheLog` |
+| Pages and lookups do not name their log | Left: a running client does not notice a new log founded at the same address with the same token. Tails and writes do | No test |
+
+## Raft
+
+All of `go.etcd.io/raft/v3` 3.7.0.
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| Acknowledgements and votes leave only once their entries, and all earlier ones, are synced | `newStorageAppendMsg`, `stableTo` | `TestSeeds` checks each against the disk | None |
+| A candidate's term is durable before it asks for votes | Not promised: `raft.send` | `TestATermIsNotWonTwice` | Known, and guarded by us. |
+| A majority can elect a leader after a change of members | Not promised: a change takes effect on apply, and only a leader tells of commits (`hup`, `promotable`) | `TestAChangeOfMembersOutlivesItsLeader` | Mended: a healthy majority could elect nobody. Commits are now learnt from peers' pulses too. |
+| A log with two changes of members starts with the first committed | Our duty: `hasUnappliedConfChanges` looks only at committed entries | `TestReplayAppliesAChangeOfMembersThatALaterOneProves` | Mended: a full ID index let Raft start too soon. In principle that could have lost a write. |
+| Each read index is answered under its own context, or dropped | `stepLeader`, `read_only.go` | `TestReadsPassUnderADistantLeader`, `TestAWokenLeaderServesNoStaleRead` | Mended: we kept only the newest request, so followers 80 ms from their leader could starve reads. |
+| An unavailable snapshot sends nothing, and `Entries` may return none | `maybeSendSnapshot`; the second is outside the contract, and holds in `raftLog.slice` | `TestAFollowerUnheardThroughATrimCatchesUp` | None |
+| A transfer skips pre-vote and ends after an election timeout; a pre-vote changes no term | `Step`, `tickHeartbeat` | `TestSeeds` | None |
+
+## Files
+
+Manual pages are those of Linux man-pages 6.03.
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| `fdatasync` covers data and size; a name needs a sync of its folder | fsync(2) | `TestPowerLossAtEveryOperation` | Mended, with no test: the name of a data folder that already existed was never synced. |
+| A failed sync is reported | fsync(2), but once for each descriptor, and the next may succeed without the bytes | `TestBytesOfAFailedSyncAreWrittenAgain`, `TestAFailedSyncOfTheFolderIsFinal` | Mended: the index could consume the log's error on their shared folder. Those syncs now take turns, and a failure is final. |
+| `rename` is atomic | rename(2), for other processes; across a crash, only the file system's journal | The crash tests, on a modelled disk | It can fail for lack of space, and now draws on the reserve. |
+| `fallocate` takes space, and removing the file frees it | fallocate(2) for the first; snapshots can break the second | The reserve's tests | A limit, in the [runbook](../docs/runbook.md). |
+| Free blocks are counted in `f_frsize` | statvfs(3) | `TestFreeSpaceIsCountedInFragments` | Mended: `f_bsize` gave 256 times too much on virtiofs. |
+| A birth time is set at creation and never changes | statx(2), inode(7); it may be absent, and on macOS a copy can keep it | `suspect_test.go` | A limit, in [the log's format](../docs/format-log.md). |
+| A sync on macOS is `F_FULLFSYNC` | Go 1.26, `os.File.Sync` | Only compiled | None |
+| A bad sector reads as `EIO`, and writing its whole block heals it | Not promised; modelled, and never tried on a drive | `badblock_test.go` | Mended: it was not handled. |
