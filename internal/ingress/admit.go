@@ -31,7 +31,6 @@ type candidate struct {
 // scratch is the working memory of one Submit.
 type scratch struct {
 	candidates []candidate
-	signed     []byte
 	starved    demand // within its share, but without credit
 }
 
@@ -54,9 +53,12 @@ func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func())
 	waiting, genuine := false, 1.0
 	if screened := len(s.candidates); screened > 0 {
 		in.mu.Unlock()
-		in.verify(s, results)
-		genuine = float64(len(s.candidates)) / float64(screened)
+		checked := in.verify(s, results)
 		in.mu.Lock()
+		if !checked {
+			in.refuseUnchecked(s, results)
+		}
+		genuine = float64(len(s.candidates)) / float64(screened)
 		waiting = in.accept(s, results, done)
 	}
 	in.reportStarved(s.starved, genuine)
@@ -187,22 +189,6 @@ func (in *Ingress) reportStarved(d demand, genuine float64) {
 		s.wanted.bytes += bytes
 		s.wanted.heavy += int64(genuine * float64(d.heavy))
 	}
-}
-
-func (in *Ingress) verify(s *scratch, results []api.Result) {
-	cluster := in.State.Cluster()
-	log, scheme := api.LogID(cluster.LogId), api.Scheme(cluster.Signatures)
-	kept := s.candidates[:0]
-	for _, c := range s.candidates {
-		s.signed = api.AppendSigned(s.signed[:0], log, c.gateway.Name, c.record.ID, c.record.Payload)
-		if api.Verify(scheme, c.gateway.Key(c.record.KeyVersion), s.signed, c.record.Signature) {
-			kept = append(kept, c)
-			continue
-		}
-		results[c.at] = invalid(api.BadSignature, "signature",
-			"does not match this log's identity, the gateway, the ID and the payload under that key version")
-	}
-	s.candidates = kept
 }
 
 // accept takes credit for the candidates that still fit, and reports whether any did.

@@ -28,6 +28,9 @@ type Options struct {
 	// Refresh waits briefly until the state is known to be current, and reports
 	// whether it is. Submit calls it before it says that a gateway or key is unknown.
 	Refresh func() bool
+	// RunChecks calls check for each number below count, perhaps on several cores,
+	// or returns false if they are too busy. Submit calls it for real signatures.
+	RunChecks func(count int, check func(i int)) bool
 }
 
 // Ingress is shared between the goroutines that call Submit and the

@@ -56,9 +56,10 @@ type Options struct {
 	// Random makes identities and keys too, so a server's must be unpredictable.
 	Random *rand.Rand
 	Log    *slog.Logger
-	// Wake and Refresh are the ingress's.
-	Wake    func()
-	Refresh func() bool
+	// Wake, Refresh and RunChecks are the ingress's.
+	Wake      func()
+	Refresh   func() bool
+	RunChecks func(count int, check func(i int)) bool
 
 	// Zero means the default for each of these.
 	TargetDelay  time.Duration
@@ -130,7 +131,7 @@ func Open(o Options) (*Node, error) {
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.Ingress = ingress.New(ingress.Options{
-		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh,
+		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks,
 		Random: rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})
 

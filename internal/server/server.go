@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/cpu"
 	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/disk/labdisk"
 	"github.com/weirlog/weir/internal/folder"
@@ -42,6 +43,17 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 
+	requests, err := cpu.NewTurns(requestsPerMillisecond)
+	if err != nil {
+		return err
+	}
+	defer requests.Close()
+	checks, err := cpu.NewChecks()
+	if err != nil {
+		return err
+	}
+	defer checks.Close()
+
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
 		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log,
@@ -54,10 +66,11 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer l.links.Close()
 	defer l.stop()
 
-	v := &validator{loop: l, foundingToken: foundingToken}
+	v := &validator{loop: l, requests: requests, foundingToken: foundingToken}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
-		Disk: dir, Host: l, Now: time.Now, Random: secureRandom(), Log: log, Wake: l.wake, Refresh: l.refresh,
+		Disk: dir, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
+		Wake: l.wake, Refresh: l.refresh, RunChecks: checks.Run,
 	}
 	if cfg.Lab != nil {
 		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {
