@@ -43,11 +43,6 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 
-	requests, err := cpu.NewTurns(requestsPerMillisecond)
-	if err != nil {
-		return err
-	}
-	defer requests.Close()
 	checks, err := cpu.NewChecks()
 	if err != nil {
 		return err
@@ -66,7 +61,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer l.links.Close()
 	defer l.stop()
 
-	v := &validator{loop: l, requests: requests, foundingToken: foundingToken}
+	v := &validator{loop: l, foundingToken: foundingToken}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: dir, Host: l, Now: time.Now, Random: secureRandom(), Log: log,

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/cpu"
 	"github.com/weirlog/weir/internal/reader"
 	"github.com/weirlog/weir/internal/state"
 	"github.com/weirlog/weir/internal/wire"
@@ -19,17 +18,12 @@ const (
 	readWait = 3 * time.Second
 	// refreshWait is short, as a write is waiting to hear that its gateway is unknown.
 	refreshWait = 500 * time.Millisecond
-
-	// One core reads and answers about so many requests in a millisecond, and each
-	// costs about as much as so many more writes inside one.
-	requestsPerMillisecond, writesPerRequest = 32, 16
 )
 
 // validator is service.Service over a running node.
 type validator struct {
 	*loop
 	*reader.Reader
-	requests      *cpu.Turns
 	foundingToken []byte
 	setFaults     func(api.Faults) // nil outside a lab
 }
@@ -48,9 +42,6 @@ func (v *validator) Status() api.Status {
 }
 
 func (v *validator) Submit(writes []api.Write, results []api.Result, done func()) {
-	for range 1 + len(writes)/writesPerRequest {
-		v.requests.Take()
-	}
 	v.node.Ingress.Submit(writes, results, done)
 }
 
