@@ -1,39 +1,28 @@
-// Package cpu keeps clients' work from starving a validator's protocol.
-//
-// Go has no priorities. Once requests fill the run queues, every message from a
-// peer waits behind them, commits slow down, and flow control takes that for a
-// slow disk. So requests wait here instead, and are let through about a
-// millisecond's work at a time, whenever the runtime has nothing else to run.
 package cpu
 
 import (
 	"cmp"
 	"os"
-	"runtime"
 	"syscall"
 )
 
-// Turns hands out turns in rounds, first come first served. A round begins only
+// turns hands out turns in rounds, first come first served. A round begins only
 // after the runtime has polled the network, which it does when a core runs out
 // of work. So an idle process never waits long for one, and in a busy process
-// whatever takes no turns goes first. Two Turns share the cores equally.
-type Turns struct {
+// whatever takes no turns goes first.
+type turns struct {
 	free chan struct{}
 	low  chan struct{} // asks for a round
 	// ended is closed when there will be no more rounds.
 	ended, stop chan struct{}
 }
 
-// NewTurns returns Turns for work of which perMillisecond units take one core
-// about a millisecond.
-func NewTurns(perMillisecond int) (*Turns, error) {
+func newTurns(round int) (*turns, error) {
 	out, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	// Rounds follow one another, so on many cores each must be longer.
-	round := perMillisecond * max(1, runtime.GOMAXPROCS(0)/4)
-	t := &Turns{free: make(chan struct{}, round), low: make(chan struct{}, 1), ended: make(chan struct{}), stop: make(chan struct{})}
+	t := &turns{free: make(chan struct{}, round), low: make(chan struct{}, 1), ended: make(chan struct{}), stop: make(chan struct{})}
 	go func() {
 		defer close(t.ended)
 		defer out.Close()
@@ -43,8 +32,8 @@ func NewTurns(perMillisecond int) (*Turns, error) {
 	return t, nil
 }
 
-// Take waits for a turn. After Close it returns at once.
-func (t *Turns) Take() {
+// take waits for a turn. After close it returns at once.
+func (t *turns) take() {
 	select {
 	case <-t.free:
 		if t.runningLow() {
@@ -59,22 +48,21 @@ func (t *Turns) Take() {
 	}
 }
 
-// Close lets every waiter through.
-func (t *Turns) Close() {
+func (t *turns) close() {
 	close(t.stop)
 	<-t.ended
 }
 
-func (t *Turns) runningLow() bool { return len(t.free) <= cap(t.free)/2 }
+func (t *turns) runningLow() bool { return len(t.free) <= cap(t.free)/2 }
 
-func (t *Turns) askForRound() {
+func (t *turns) askForRound() {
 	select {
 	case t.low <- struct{}{}:
 	default:
 	}
 }
 
-func (t *Turns) deal(out, in *os.File) {
+func (t *turns) deal(out, in *os.File) {
 	for {
 		select {
 		case <-t.low:

@@ -50,15 +50,12 @@ func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func())
 
 	in.mu.Lock()
 	in.screen(s, results)
-	waiting, genuine := false, 1.0
+	waiting, genuine := false, in.checks.genuinePart()
 	if screened := len(s.candidates); screened > 0 {
 		in.mu.Unlock()
-		checked := in.verify(s, results)
+		fullness := in.verify(s, results)
 		in.mu.Lock()
-		if !checked {
-			in.refuseUnchecked(s, results)
-		}
-		genuine = float64(len(s.candidates)) / float64(screened)
+		genuine = in.onVerified(s, results, screened, fullness)
 		waiting = in.accept(s, results, done)
 	}
 	in.reportStarved(s.starved, genuine)
@@ -180,8 +177,8 @@ func (in *Ingress) want(d *demand, c *candidate) {
 }
 
 // reportStarved counts a request's starved writes as demand. They may not have
-// been verified, so they count only as far as the rest of it was genuine: large
-// forged requests would otherwise drive the fair rate down.
+// been verified, so they count only as far as the writes around them were genuine:
+// forgeries would otherwise drive the fair rate down.
 func (in *Ingress) reportStarved(d demand, genuine float64) {
 	if s := in.session; s != nil {
 		bytes := int64(genuine * float64(d.bytes))

@@ -28,9 +28,8 @@ type Options struct {
 	// Refresh waits briefly until the state is known to be current, and reports
 	// whether it is. Submit calls it before it says that a gateway or key is unknown.
 	Refresh func() bool
-	// RunChecks calls check for each number below count, perhaps on several cores,
-	// or returns false if they are too busy. Submit calls it for real signatures.
-	RunChecks func(count int, check func(i int)) bool
+	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
+	RunChecks func(count int, check func(i int)) (fullness float64)
 }
 
 // Ingress is shared between the goroutines that call Submit and the
@@ -52,6 +51,7 @@ type Ingress struct {
 	opening     opening
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
+	checks      checkLoad
 	tally       tally
 	finished    []*request // to call once mu is released
 }

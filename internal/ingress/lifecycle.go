@@ -62,6 +62,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	}
 	for !now.Before(s.sendAt()) {
 		message, writes := s.forward(now)
+		message.Fullness = max(message.Fullness, float32(in.checks.at(now).used()))
 		in.tally.forwarded += uint64(writes)
 		in.Send(s.leader.Name, host.Bulk, &wire.Message{Forward: message})
 	}

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -8,25 +9,29 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// busyWait is the hint for a write that there was no time to check.
-const busyWait = 100 * time.Millisecond
+const (
+	// busyWait is the hint for a write that there was no time to check.
+	busyWait = 150 * time.Millisecond
+	// checksFade is how long a check counts toward the load on the cores.
+	checksFade = 100 * time.Millisecond
+)
 
 var signedPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// verify drops the candidates whose signatures are wrong. It returns false if
-// the cores are too busy to check any.
-func (in *Ingress) verify(s *scratch, results []api.Result) bool {
+// verify drops the candidates whose signatures are wrong, and reports how full
+// the queue of checks was. At 1 or more it has checked none. It runs without mu.
+func (in *Ingress) verify(s *scratch, results []api.Result) (fullness float64) {
 	cluster := in.State.Cluster()
 	log, scheme := api.LogID(cluster.LogId), api.Scheme(cluster.Signatures)
 	if scheme == api.Synthetic { // too cheap to be worth a turn
 		for i := range s.candidates {
 			s.candidates[i].verify(log, scheme, results)
 		}
-	} else if !in.RunChecks(len(s.candidates), func(i int) { s.candidates[i].verify(log, scheme, results) }) {
-		return false
+	} else {
+		fullness = in.RunChecks(len(s.candidates), func(i int) { s.candidates[i].verify(log, scheme, results) })
 	}
 	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool { return results[c.at].Outcome == api.Invalid })
-	return true
+	return fullness
 }
 
 func (c *candidate) verify(log api.LogID, scheme api.Scheme, results []api.Result) {
@@ -39,10 +44,52 @@ func (c *candidate) verify(log api.LogID, scheme api.Scheme, results []api.Resul
 	}
 }
 
-// refuseUnchecked drops every candidate. They may be forged, so they are no demand.
-func (in *Ingress) refuseUnchecked(s *scratch, results []api.Result) {
-	for _, c := range s.candidates {
+// onVerified takes the outcome of verify for so many screened writes, and refuses
+// them if they went unchecked. It returns the part of the request's starved
+// writes that should count as demand.
+func (in *Ingress) onVerified(s *scratch, results []api.Result, screened int, fullness float64) (genuine float64) {
+	load := in.checks.at(in.Now())
+	load.offered += float64(screened)
+	load.fullness += float64(screened) * min(fullness, 1)
+	if fullness < 1 {
+		load.checked += float64(screened)
+		load.genuine += float64(len(s.candidates))
+		return float64(len(s.candidates)) / float64(screened)
+	}
+	for i := range s.candidates {
+		c := &s.candidates[i]
+		in.want(&s.starved, c)
 		results[c.at] = refusal(api.OverCapacity, in.gate.Jitter(busyWait), in.gate.Pace(weighted(c.size, c.gateway)))
 	}
 	s.candidates = s.candidates[:0]
+	return load.excess()
+}
+
+// checkLoad counts recent writes, so that cores which cannot keep up lower the
+// fair rate as a full window does. Forgeries must not lower it: forgers obey no
+// pace, and would have the cores to themselves.
+type checkLoad struct {
+	offered, checked, genuine float64
+	fullness                  float64 // of the queue, summed over the offered
+	fadedAt                   time.Time
+}
+
+func (l *checkLoad) at(now time.Time) *checkLoad {
+	if age := now.Sub(l.fadedAt); age > checksFade/16 {
+		left := math.Exp(-float64(age) / float64(checksFade))
+		*l = checkLoad{l.offered * left, l.checked * left, l.genuine * left, l.fullness * left, now}
+	}
+	return l
+}
+
+// genuinePart is the part of writes that pass. With none checked lately, it is 1.
+func (l *checkLoad) genuinePart() float64 { return (l.genuine + 1) / (l.checked + 1) }
+
+// used is how full the genuine writes alone would keep the queue of checks.
+func (l *checkLoad) used() float64 { return min(1, l.genuinePart()*l.fullness/(l.checked+1)) }
+
+// excess is the part of the unchecked writes that the cores would have had no
+// time for even with no forgeries.
+func (l *checkLoad) excess() float64 {
+	return max(0, l.genuinePart()*l.offered-l.checked) / max(1, l.offered-l.checked)
 }

@@ -59,7 +59,7 @@ type Options struct {
 	// Wake, Refresh and RunChecks are the ingress's.
 	Wake      func()
 	Refresh   func() bool
-	RunChecks func(count int, check func(i int)) bool
+	RunChecks func(count int, check func(i int)) (fullness float64)
 
 	// Zero means the default for each of these.
 	TargetDelay  time.Duration
