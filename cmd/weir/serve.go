@@ -10,6 +10,7 @@ import (
 
 	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/cpu"
 	"github.com/weirlog/weir/internal/pki"
 	"github.com/weirlog/weir/internal/server"
 )
@@ -43,6 +44,7 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 			}
 			slog.SetDefault(log)
 			go pki.WarnOfExpiry(cmd.Context(), log, cfg)
+			cpu.AddThreadForDisk()
 			return server.Run(cmd.Context(), cfg, log)
 		},
 	}

@@ -17,54 +17,75 @@ const (
 	checksPerMillisecond = 16
 	// waitingMilliseconds bounds each queue, as work for all the cores.
 	waitingMilliseconds = 40
+	// piece is the most checks that one turn covers.
+	piece = 8
 )
 
 // Checks runs signature checks in turns, and refuses those that would wait long.
 type Checks struct {
-	turns *turns
-	cores int
-	// The checks that wait, by the size of their requests. They count apart, so
-	// that no number of batches shuts out a single write.
-	small, large atomic.Int64
+	limit int
+	// Requests of one piece have their own queue, so that no number of batches
+	// shuts out a single write.
+	small, large queue
+}
+
+type queue struct {
+	turns   *turns
+	waiting atomic.Int64
 }
 
 // NewChecks returns Checks for all the process's cores.
 func NewChecks() (*Checks, error) {
 	cores := runtime.GOMAXPROCS(0)
+	c := &Checks{limit: cores * waitingMilliseconds * checksPerMillisecond}
 	// Rounds follow one another, so on many cores each must be longer.
-	turns, err := newTurns(checksPerMillisecond * max(1, cores/4))
-	return &Checks{turns: turns, cores: cores}, err
+	round := checksPerMillisecond * max(1, cores/2)
+	var err error
+	if c.small.turns, err = newTurns(round); err != nil {
+		return nil, err
+	}
+	if c.large.turns, err = newTurns(round); err != nil {
+		c.small.turns.close()
+		return nil, err
+	}
+	return c, nil
 }
 
 // Run calls check for each number below count, on several cores if there are
 // many, and waits for them. It reports how full their queue was. At 1 or more
 // it calls none.
 func (c *Checks) Run(count int, check func(i int)) (fullness float64) {
-	waiting, workers := &c.small, 1
-	if count > checksPerMillisecond {
-		waiting, workers = &c.large, min(c.cores, count/checksPerMillisecond)
+	q := &c.small
+	if count > piece {
+		q = &c.large
 	}
-	ahead := waiting.Add(int64(count)) - int64(count)
-	if fullness = float64(ahead) / float64(c.cores*waitingMilliseconds*checksPerMillisecond); fullness >= 1 {
-		waiting.Add(-int64(count))
-		return fullness
-	}
-	var taken atomic.Int64
-	work := func() {
-		for i := int(taken.Add(1)) - 1; i < count; i = int(taken.Add(1)) - 1 {
-			c.turns.take()
-			check(i)
-			waiting.Add(-1)
+	ahead := q.waiting.Add(int64(count)) - int64(count)
+	switch fullness = float64(ahead) / float64(c.limit); {
+	case fullness >= 1:
+		q.waiting.Add(-int64(count))
+	case count <= piece:
+		q.run(0, count, check)
+	default:
+		// All the pieces queue at once. One at a time, each would go to the back.
+		var pieces sync.WaitGroup
+		for from := 0; from < count; from += piece {
+			pieces.Go(func() { q.run(from, min(from+piece, count), check) })
 		}
+		pieces.Wait()
 	}
-	var others sync.WaitGroup
-	for range workers - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
 	return fullness
 }
 
+func (q *queue) run(from, to int, check func(i int)) {
+	q.turns.take(int64(to - from))
+	for i := from; i < to; i++ {
+		check(i)
+	}
+	q.waiting.Add(int64(from - to))
+}
+
 // Close lets every check run without a turn.
-func (c *Checks) Close() { c.turns.close() }
+func (c *Checks) Close() {
+	c.small.turns.close()
+	c.large.turns.close()
+}

@@ -2,8 +2,12 @@ package cpu
 
 import (
 	"cmp"
+	"context"
 	"os"
+	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // turns hands out turns in rounds, first come first served. A round begins only
@@ -11,10 +15,13 @@ import (
 // of work. So an idle process never waits long for one, and in a busy process
 // whatever takes no turns goes first.
 type turns struct {
-	free chan struct{}
-	low  chan struct{} // asks for a round
-	// ended is closed when there will be no more rounds.
-	ended, stop chan struct{}
+	round int64
+	free  *semaphore.Weighted
+	taken atomic.Int64  // since the round began
+	low   chan struct{} // asks for a round
+
+	dealing context.Context
+	close   context.CancelFunc
 }
 
 func newTurns(round int) (*turns, error) {
@@ -22,65 +29,37 @@ func newTurns(round int) (*turns, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &turns{free: make(chan struct{}, round), low: make(chan struct{}, 1), ended: make(chan struct{}), stop: make(chan struct{})}
-	go func() {
-		defer close(t.ended)
-		defer out.Close()
-		defer in.Close()
-		t.deal(out, in)
-	}()
+	t := &turns{round: int64(round), free: semaphore.NewWeighted(int64(round)), low: make(chan struct{}, 1)}
+	t.dealing, t.close = context.WithCancel(context.Background())
+	go t.deal(out, in)
 	return t, nil
 }
 
-// take waits for a turn. After close it returns at once.
-func (t *turns) take() {
-	select {
-	case <-t.free:
-		if t.runningLow() {
-			t.askForRound()
-		}
-	default:
-		t.askForRound()
+// take waits for n turns, which must be at most half a round: whoever it then
+// waits behind has asked for the next. After close it returns at once.
+func (t *turns) take(n int64) {
+	if t.free.Acquire(t.dealing, n) == nil && t.taken.Add(n) >= t.round/2 {
 		select {
-		case <-t.free:
-		case <-t.ended:
+		case t.low <- struct{}{}:
+		default:
 		}
-	}
-}
-
-func (t *turns) close() {
-	close(t.stop)
-	<-t.ended
-}
-
-func (t *turns) runningLow() bool { return len(t.free) <= cap(t.free)/2 }
-
-func (t *turns) askForRound() {
-	select {
-	case t.low <- struct{}{}:
-	default:
 	}
 }
 
 func (t *turns) deal(out, in *os.File) {
+	defer out.Close()
+	defer in.Close()
+	defer t.close() // without rounds, work is merely unordered
 	for {
 		select {
 		case <-t.low:
-		case <-t.stop:
+		case <-t.dealing.Done():
 			return
 		}
 		if awaitPoll(out, in) != nil {
-			return // without rounds, work is merely unordered
+			return
 		}
-		for range cap(t.free) {
-			select {
-			case t.free <- struct{}{}:
-			default:
-			}
-		}
-		if t.runningLow() {
-			t.askForRound()
-		}
+		t.free.Release(t.taken.Swap(0))
 	}
 }
 

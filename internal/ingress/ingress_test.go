@@ -16,23 +16,28 @@ import (
 // rig is an ingress with an open session, and a leader played by the test.
 type rig struct {
 	*Ingress
+	signer api.Signer
 	now    time.Time
 	sent   []*wire.Message
 	grant  *wire.Grant
 	nextID byte
 }
 
-func newRig(t testing.TB, ceiling int64) *rig {
-	snapshot, err := state.Found(state.Founding{Found: api.Found{Signatures: api.Synthetic}, Members: []*wire.Member{{Name: "a", Voter: 1}}})
+func newRig(t testing.TB, ceiling int64) *rig { return newRigWith(t, api.Synthetic, ceiling) }
+
+func newRigWith(t testing.TB, scheme api.Scheme, ceiling int64) *rig {
+	signer := api.NewSigner(scheme, [api.KeyBytes]byte{})
+	key := signer.PublicKey()
+	snapshot, err := state.Found(state.Founding{Found: api.Found{Signatures: scheme}, Members: []*wire.Member{{Name: "a", Voter: 1}}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := state.DecodePage(0, &wire.GatewayPage{Gateways: []*wire.GatewayPage_Gateway{{Name: "shop", Weight: 1, Keys: make([]byte, api.KeyBytes)}}})
+	page, err := state.DecodePage(0, &wire.GatewayPage{Gateways: []*wire.GatewayPage_Gateway{{Name: "shop", Weight: 1, Keys: key[:]}}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	snapshot.Pages = []*state.Page{page}
-	r, s := &rig{now: time.Unix(1e9, 0)}, &state.State{}
+	r, s := &rig{signer: signer, now: time.Unix(1e9, 0)}, &state.State{}
 	s.Restore(snapshot)
 	r.Ingress = New(Options{
 		State: s, Random: rand.New(rand.NewPCG(1, 2)), Now: func() time.Time { return r.now }, Wake: func() {},
@@ -62,7 +67,7 @@ func (r *rig) give(receipts ...*wire.Receipt) {
 func (r *rig) write(change func(*api.Write)) *api.Result {
 	r.nextID++
 	w := api.Write{Gateway: "shop", ID: api.ID{r.nextID}, Payload: []byte("pay")}
-	signature := api.NewSigner(api.Synthetic, [32]byte{}).Sign(api.AppendSigned(nil, api.LogID{}, w.Gateway, w.ID, w.Payload))
+	signature := r.signer.Sign(api.AppendSigned(nil, api.LogID{}, w.Gateway, w.ID, w.Payload))
 	if w.Signature = signature[:]; change != nil {
 		change(&w)
 	}

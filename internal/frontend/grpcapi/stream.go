@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
@@ -23,16 +22,18 @@ const (
 	answerPatience = 4 * time.Second
 	// writesPerWorker is how many writes must be waiting to start another worker.
 	writesPerWorker = 32
+	// workerBytes is charged for a worker's stack.
+	workerBytes = 16 << 10
 )
 
 var (
 	errUnanswered = &api.Error{Reason: api.OverCapacity, RetryAfterMS: 100, Message: "this stream has too many unanswered writes"}
-	errBusy       = &api.Error{Reason: api.OverCapacity, RetryAfterMS: 100, Message: "this validator cannot check signatures as fast as they come"}
+	errBusy       = &api.Error{Reason: api.OverCapacity, RetryAfterMS: 100, Message: "this validator cannot take this stream's requests as fast as they come"}
 )
 
 // writeStream is one WriteStream call. A request passes through three stages:
 //
-//	receive ─ waiting ─▶ work (on up to every core) ─ ready ─▶ answerAll
+//	receive ─ waiting ─▶ work (on many cores) ─ ready ─▶ answerAll
 //
 // Receive refuses by itself whatever does not fit, so it stops reading only
 // when the client has stopped reading, and such a client is soon cut off.
@@ -48,6 +49,7 @@ type writeStream struct {
 	ready         jobQueue
 	waitingWrites int
 	workers       int
+	starting      int // workers that have yet to run
 	unanswered    int
 	// closed means that no more requests are taken; cause is why, if not EOF.
 	closed bool
@@ -122,8 +124,10 @@ func (w *writeStream) take(r request) *api.Error {
 	w.unanswered += r.weight()
 	w.waitingWrites += r.weight()
 	w.waiting.push(newJob(w, r, now))
-	if w.workers == 0 || w.waitingWrites >= writesPerWorker && w.workers < runtime.GOMAXPROCS(0) {
+	// Writes should wait in the service, not here: only it can tell gateways how fast to send.
+	if w.workers == 0 || w.waitingWrites >= writesPerWorker*(w.starting+1) && w.lease.Grow(workerBytes) {
 		w.workers++
+		w.starting++
 		go w.work()
 	}
 	return nil
@@ -136,6 +140,7 @@ func (r request) weight() int { return max(1, r.writes) }
 func (w *writeStream) work() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.starting--
 	for first := true; w.waiting.head != nil; first = false {
 		j := w.waiting.pop()
 		w.waitingWrites -= j.weight()
@@ -157,7 +162,9 @@ func (w *writeStream) work() {
 		w.lease.Shrink(size)
 		w.advance(j)
 	}
-	w.workers--
+	if w.workers--; w.workers > 0 {
+		w.lease.Shrink(workerBytes)
+	}
 }
 
 // advance is called twice for a job, in either order: when its worker has let go

@@ -16,6 +16,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/submit"
 	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
@@ -126,29 +127,34 @@ func TestSpentBudgetRefusesLargeRequestsOnly(t *testing.T) {
 	d.accept(stream, 2, writes[:1])
 }
 
-func TestStreamUsesEveryCoreAndThenRefuses(t *testing.T) {
+func TestStreamAddsWorkersWhileItsBudgetLastsAndThenRefuses(t *testing.T) {
 	var verifying atomic.Int64
 	proceed := make(chan struct{})
 	d := open(t, setup{onSubmit: func() {
 		verifying.Add(1)
 		<-proceed
 	}})
-	cores := runtime.GOMAXPROCS(0)
+	workers := runtime.GOMAXPROCS(0) + 3
 	stream, writes := d.openStream(), servicetest.Writes(writesPerWorker, 1)
-	for n := range cores + 1 {
+	for n := range workers {
 		check(t, stream.Send(weirpb.FromWrites(uint64(n), writes)))
-		servicetest.Eventually(t, "another core verifies", func() bool { return verifying.Load() == int64(min(n+1, cores)) })
+		servicetest.Eventually(t, "another worker submits", func() bool { return verifying.Load() == int64(n+1) })
 	}
+	// What is left of the budget holds one more request, but no worker for it.
+	spent := d.Budget.Bytes.Limit() - d.Budget.Bytes.Used() - int64(submit.Footprint(len(writes))+workerBytes)
+	if !d.Budget.Bytes.Take(spent) {
+		t.Fatal("the budget is in use")
+	}
+	defer d.Budget.Bytes.Give(spent)
+	check(t, stream.Send(weirpb.FromWrites(uint64(workers), writes)))
 	// An answer from the receiver shows that it has queued all that came before.
-	for range maxUnanswered / api.MaxRequestWrites {
-		check(t, stream.Send(weirpb.FromWrites(1000, servicetest.Writes(api.MaxRequestWrites, 1))))
-	}
+	check(t, stream.Send(weirpb.FromWrites(1000, servicetest.Writes(api.MaxRequestWrites, 1))))
 	receive(t, stream)
 	time.Sleep(maxWait)
 	close(proceed)
 
 	for {
-		if tag, results := receive(t, stream); tag == uint64(cores) {
+		if tag, results := receive(t, stream); tag == uint64(workers) {
 			checkRefused(t, results, len(writes), errBusy)
 			return
 		}
