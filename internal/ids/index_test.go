@@ -84,6 +84,18 @@ func TestFullUntilWorkHelps(t *testing.T) {
 	}
 }
 
+func TestACutIsFlushedWithoutMakingAnotherTable(t *testing.T) {
+	n := settledNode(t, 1024, 100)
+	n.BoundReplay(1<<30, 1)
+	if n.settle(Spare); n.spare.Load() != nil {
+		t.Fatal("the next table was made long before it is needed")
+	}
+	if n.open(); n.Covered() != 100 {
+		t.Fatalf("a restart knows %d keys", n.Covered())
+	}
+	n.checkEvery(1)
+}
+
 func TestSealOnAQuietLog(t *testing.T) {
 	n := settledNode(t, DefaultSpan, 10)
 	n.sealAndTrim(10)

@@ -43,11 +43,16 @@ func (x *Index) nextTable(first uint64) *table {
 	return t
 }
 
+// wantsSpare reports that the next table is lacking, and needed within half a span.
+func (x *Index) wantsSpare(v *view) bool {
+	return x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+x.span/2 > v.tables[0].limit
+}
+
 // prepareTable makes the spare table and touches its memory. In a virtual
 // machine that can take 50 ms, for which the loop would otherwise stand still.
 func (x *Index) prepareTable() {
 	const slotsPerPage = 4096 / 8
-	if x.spare.Load() != nil {
+	if !x.wantsSpare(x.view.Load()) {
 		return
 	}
 	t := newTable(1, x.span)

@@ -66,7 +66,7 @@ func (x *Index) Urgency() Urgency {
 		return Pressing
 	case flushDue, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v):
 		return Due
-	case v.toMerge != nil, x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+x.span/2 > v.tables[0].limit:
+	case v.toMerge != nil, x.wantsSpare(v):
 		return Spare
 	}
 	return Idle
