@@ -75,6 +75,12 @@ func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 func (r *rig) start(o Options) {
 	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
 	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
+	o.RunChecks = func(count int, check func(int)) (fullness float64) {
+		for i := range count {
+			check(i)
+		}
+		return 0
+	}
 	var err error
 	r.Node, err = Open(o)
 	r.must(err)
