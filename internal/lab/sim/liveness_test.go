@@ -25,9 +25,7 @@ func (w *world) awaitServiceOf(group ...*machine) {
 // read index again before the answer to its last request is back.
 func TestReadsPassUnderADistantLeader(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
-		far := func(p *path) { p.detour = 40 * ms }
-		w.onPaths([]*machine{leader}, followers, far)
-		w.onPaths(followers, []*machine{leader}, far)
+		w.plan.distant[leader.number] = true
 		w.awaitServiceOf(followers...)
 		if w.leader() != leader {
 			w.failf("the schedule missed its mark: the leader has changed")

@@ -9,6 +9,9 @@ import (
 	"github.com/weirlog/weir/internal/wire"
 )
 
+// detour is the extra time, one way, between two sites.
+const detour = 40 * ms
+
 // network is the paths between machines, by sender and receiver.
 type network [maxMachines][maxMachines]path
 
@@ -17,8 +20,6 @@ type path struct {
 	// A cut loses what is sent on a lane. A stall delivers it afterwards, as TCP does.
 	cutUntil   [2]time.Duration
 	stallUntil time.Duration
-	// detour is added to the plan's latency.
-	detour time.Duration
 
 	noiseUntil time.Duration
 	noise      noise
@@ -113,7 +114,10 @@ func (p *process) Send(peer string, lane host.Lane, m *wire.Message) {
 	if !p.mayLeave(to, m) || s == nil || s.closed || p.now < path.cutUntil[lane] {
 		return
 	}
-	arrival := max(p.now, path.stallUntil) + path.detour + p.between(p.plan.latency, p.plan.latency*5/4)
+	arrival := max(p.now, path.stallUntil) + p.between(p.plan.latency, p.plan.latency*5/4)
+	if p.plan.distant[p.number] != p.plan.distant[to.number] {
+		arrival += detour
+	}
 	noisy := p.now < path.noiseUntil
 	if noisy {
 		if p.chance(path.noise.loss) {

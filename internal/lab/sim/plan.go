@@ -21,6 +21,8 @@ type plan struct {
 	spreadRate float64
 
 	latency time.Duration // one way
+	// distant puts machines at a second site.
+	distant [maxMachines]bool
 	// grain is the longest that a loop takes to get round to Advance.
 	grain time.Duration
 	// encode sends messages through their wire format, which is slow.
@@ -62,6 +64,11 @@ func drawPlan(random *rand.Rand) plan {
 	p.bound = drawBound(random, p.validators)
 	if random.IntN(2) == 0 {
 		p.retention = drawRetention(random)
+	}
+	if random.IntN(5) == 0 {
+		for i := range p.distant {
+			p.distant[i] = random.IntN(3) == 0
+		}
 	}
 	share := pick(random, 0.25, 0.5, 1)
 	for len(p.faults) == 0 {
