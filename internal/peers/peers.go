@@ -152,11 +152,12 @@ func (t *Table) Voters(now time.Time) []*Peer {
 	return slices.DeleteFunc(t.Members(now), func(p *Peer) bool { return !t.Votes(p.Name, p.Pulse.RaftId) })
 }
 
-// SteadyLinks counts the reachable voters whose links work both ways: they have
-// lasted for longer than the far end would keep one that it cannot hear.
+// SteadyLinks counts the reachable voters whose links work both ways, and have
+// lasted for longer than a dead one would. The far end's word is needed too, as it
+// may have a longer timeout.
 func (t *Table) SteadyLinks(now time.Time) (links int) {
 	for _, p := range t.Voters(now) {
-		if now.Sub(p.LinkedAt) > (deadLinkTimeouts+1)*t.timeout {
+		if p.Pulse.Trusts && now.Sub(p.LinkedAt) > (deadLinkTimeouts+1)*t.timeout {
 			links++
 		}
 	}
@@ -273,6 +274,7 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 	}
 	pulse.LogId, pulse.Epoch, pulse.RaftId = self.LogID, self.Epoch, self.RaftID
 	pulse.Run, pulse.StartCounter, pulse.Notes = self.Run, self.StartCounter, t.Notes.on(p.Name)
+	pulse.Trusts = p.Trusted()
 	if t.roster != nil {
 		pulse.RosterIndex = t.roster.Index
 		if len(p.Pulse.GetLogId()) == 0 || p.Pulse.RosterIndex < t.roster.Index {

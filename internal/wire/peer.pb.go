@@ -302,6 +302,7 @@ type Pulse struct {
 	CanLead         bool                   `protobuf:"varint,13,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	Ailing          bool                   `protobuf:"varint,14,opt,name=ailing,proto3" json:"ailing,omitempty"` // it would rather not lead
 	Links           uint32                 `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`   // voters that it can reach
+	Trusts          bool                   `protobuf:"varint,25,opt,name=trusts,proto3" json:"trusts,omitempty"` // the receiver, having heard it on both lanes of this link
 	LastIndex       uint64                 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm        uint64                 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied         *Mark                  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -449,6 +450,13 @@ func (x *Pulse) GetLinks() uint32 {
 		return x.Links
 	}
 	return 0
+}
+
+func (x *Pulse) GetTrusts() bool {
+	if x != nil {
+		return x.Trusts
+	}
+	return false
 }
 
 func (x *Pulse) GetLastIndex() uint64 {
@@ -1484,7 +1492,7 @@ const file_peer_proto_rawDesc = "" +
 	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x12,\n" +
 	"\aoutline\x18\f \x01(\v2\x12.weir.wire.OutlineR\aoutline\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xf3\x05\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\x8b\x06\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1501,7 +1509,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rresigned_term\x18\f \x01(\x04R\fresignedTerm\x12\x19\n" +
 	"\bcan_lead\x18\r \x01(\bR\acanLead\x12\x16\n" +
 	"\x06ailing\x18\x0e \x01(\bR\x06ailing\x12\x14\n" +
-	"\x05links\x18\x0f \x01(\rR\x05links\x12\x1d\n" +
+	"\x05links\x18\x0f \x01(\rR\x05links\x12\x16\n" +
+	"\x06trusts\x18\x19 \x01(\bR\x06trusts\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12)\n" +

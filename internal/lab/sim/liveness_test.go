@@ -33,6 +33,18 @@ func TestReadsPassUnderADistantLeader(t *testing.T) {
 	})
 }
 
+// The stranded voter reaches only the second site, so it has the longer timeout, and
+// keeps each dead link for long enough to look steady to the leader.
+func TestAStrandedVoterWithALongTimeoutIsServed(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.plan.distant[followers[1].number] = true
+		w.pass(10 * time.Second) // round trips are averaged
+		w.cut([]*machine{leader}, followers[:1], never, host.Bulk)
+		w.pass(2 * time.Second)
+		w.awaitServiceOf(followers...)
+	})
+}
+
 // Raft learns of commits from a leader alone. Here that dies having told only those
 // with shorter logs, and the voter with the longest cannot win under the old members.
 func TestAChangeOfMembersOutlivesItsLeader(t *testing.T) {
