@@ -1,8 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -42,7 +44,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	}
 	data, isCommand := record.CommandOf(e)
 	var stored wire.Command
-	if !isCommand || proto.Unmarshal(data, &stored) != nil {
+	if !isCommand || unmarshalWhole(data, &stored) != nil {
 		return Applied{}, fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", s.index)
 	}
 	var applied Applied
@@ -67,10 +69,24 @@ func Encode(c *api.Command) (*wire.Command, error) {
 // Decode is the inverse of Encode, and validates the command.
 func Decode(stored *wire.Command) (*api.Command, error) {
 	var c api.Command
-	if err := json.Unmarshal(stored.GetJson(), &c); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(stored.GetJson()))
+	decoder.DisallowUnknownFields() // for the reason that unmarshalWhole gives
+	if err := decoder.Decode(&c); err != nil {
 		return nil, err
 	}
 	return &c, Validate(&c)
+}
+
+// unmarshalWhole fails at a field that this release does not know. To apply the
+// rest would be to part silently from the validators that do know it.
+func unmarshalWhole(data []byte, m proto.Message) error {
+	if err := proto.Unmarshal(data, m); err != nil {
+		return err
+	}
+	if len(m.ProtoReflect().GetUnknown()) > 0 {
+		return errors.New("it has an unknown field")
+	}
+	return nil
 }
 
 func (s *State) run(c *api.Command) (api.CommandResult, error) {

@@ -127,8 +127,11 @@ func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64) (*r
 func (s *State) applyConfChange(data []byte) (Applied, error) {
 	var change raftpb.ConfChangeV2
 	var member wire.MemberChange
-	if err := cmp.Or(proto.Unmarshal(data, &change), proto.Unmarshal(change.Context, &member)); err != nil {
-		return Applied{}, fmt.Errorf("entry %d: %w", s.index, err)
+	if err := cmp.Or(proto.Unmarshal(data, &change), unmarshalWhole(change.Context, &member)); err != nil {
+		return Applied{}, fmt.Errorf("entry %d: %w; a newer release may have written it", s.index, err)
+	}
+	if _, known := wire.MemberChange_Step_name[int32(member.Step)]; !known {
+		return Applied{}, fmt.Errorf("entry %d changes a member in an unknown way; a newer release may have written it", s.index)
 	}
 	draft := s.draft()
 	if !change.LeaveJoint() && !changeRoster(draft.Roster, &member) {
