@@ -119,7 +119,11 @@ func (m *machine) backUp() {
 
 func (m *machine) oldBackup() *memdisk.Disk {
 	b := pick(m.random, m.past.backups...)
-	m.past.flips = append(m.past.flips, b.flips...)
+	for _, f := range b.flips {
+		if !slices.Contains(m.past.flips, f) { // or each restore would double the list
+			m.past.flips = append(m.past.flips, f)
+		}
+	}
 	m.past.tainted = m.past.tainted || b.tainted
 	return b.disk
 }
