@@ -37,6 +37,16 @@ Still open: when 300 gateways flood with 4 KB writes, the fair rate swings, and 
 
 The three were planted together, and only the tests named were run against them.
 
+## A flood's checks on a machine of any speed
+
+| Claim | Check | Why not the plain way |
+| --- | --- | --- |
+| Refusals are immediate | With every disk hung, each of 200 refusals races a write with a stub of a signature, and must win a quarter of the time. They won 94 to 117. With a planted wait of 1 ms they won none | A limit in milliseconds measures the host |
+| Memory is flat | Each validator's heap after a forced collection, at its lowest over one cycle of its cache, may grow by 4 MiB plus 100 bytes an ID. It grew by at most 2 MiB while 2.5 GiB was refused | Peak memory moves with the collector. Keeping a quarter of each refused write passed that limit, and fails this one by 11 MiB of growth or more |
+| 0.8 of capacity commits | The simulation measures capacity, offers ten times that, and checks every two seconds: 0.88 at worst | Real processes on two cores run short of CPU first, so they are held to it only with `-full` |
+
+Real processes need a while to get there after their disks slow down. The first 5,000 writes measured came at 0.72 to 0.88 of the disk limit, and 60,000 at 0.85.
+
 ## A second reading
 
 Seven tests were changed after they had been written, six of them after a failure. Each change was read again, to see whether it hid a fault.
@@ -50,6 +60,9 @@ Seven tests were changed after they had been written, six of them after a failur
 | Five leader changes: the handover is asked for until the leader agrees | The test was wrong. It named a validator that had restarted moments before, and a leader that declines goes on committing. The 3 s always began at the agreement. The wait for that is bounded only by a minute |
 | Disks change at once | The test was wrong. The leader's disk was slowed first, and a leader that alone is slow should hand over |
 | Flipped bits: 6 s for a checkpoint in place of 2 | Set-up only. Validators now take turns over 5 s, and no check changed |
+
+**A trim through 410** was expected to leave 401 first, and the test was widened to 401 to 411 when it did not. The test was wrong: it took each request of 20 writes for one entry, and a request that is refused in part is several.
+The wider check would have passed a cut inside an entry. The test now reads the entries' ends from the log, and wants the exact position for a cut at one and a cut inside one.
 
 **Checkpoints.** Without the idle seconds, the cluster refused 160 of 600 writes a second at 0.6 of capacity, while it saved 35,000 keys. A page at a time would be too coarse: one page is about 0.4 s of that disk, and the window lasts 0.15 s.
 A checkpoint is now written in steps of 8 KB, or a sixteenth of what the log took since the last step, on an eighth of the disk's time. A trim that waits for it ends the pacing. Four runs of four then refused nothing under capacity.
@@ -75,4 +88,4 @@ That run left no logs, but in the simulation, with syncs of 1 to 2 s, the electi
 | A flipped byte excuses later Raft IDs while it is on the disk | Right |
 | A flipped byte excuses failed reads until the folder is wiped, and is no longer blamed once mended | As strict as before |
 | A write's span in the bound starts no later than its proposal | Stricter |
-| A validator that is being removed is the last choice for the healthy majority | **It steps around a gap that is still open.** A voter that only such a validator can reach has no leader, and refuses writes, until the cut heals. No answer is wrong |
+| A validator that is being removed is the last choice for the healthy majority | It stepped around a fault in the product. That is mended, and the change is undone |

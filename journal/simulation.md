@@ -11,16 +11,23 @@ go test ./internal/lab/sim -run TestSeeds -seeds 10000 -v -timeout 0
 go test ./internal/lab/sim -run TestSeeds -first 1234 -seeds 1 -story
 ```
 
-A seed replays only on the commit that ran it. The quick set took 11 s on two cores. A seed costs about 0.22 s of CPU.
+A seed replays only on the commit that ran it. A seed costs about 0.22 s of CPU.
 
 ## One run
 
-1. Found a log on 3, 5 or 9 validators, in a quarter of the runs amid crashes. The seed also draws latency, disk speed, segment size, the bound and which kinds of fault to use.
+1. Found a log on 3, 5 or 9 validators, in a quarter of the runs amid crashes. The seed also draws latency, a second site 40 ms away, disk speed, segment size, the bound and which kinds of fault to use.
 2. Overload it with writes, retries, resends, conflicts and reads, while 30 kinds of fault and command overlap. Some faults are aimed at a validator just after it logs a change, such as an election or a swap of voters.
 3. Heal a bare majority. Each of the rest keeps a fault without end, such as a one-way cut or a hung or full disk. Within 60 s the backlog must drain, all credit must return, and each healthy validator must commit a write and serve a read.
 4. Heal all. Every member must take its seat and give the whole log.
 
 The quick set fails unless every kind of fault was injected, and retirements, transfers, repairs and handovers all happened.
+
+Two more tests run a tenth as many seeds, and have the operator act after step 2:
+
+- **Vouching.** Some or all voters' folders are moved. Half are started first, so that they retire their IDs. Nothing may be lost.
+- **Forced recovery.** One folder, usually stale, is recovered and the rest are emptied. The truth is cut back to where that folder agrees with it, which must include all that it knew to be committed. The cluster then regrows through a second storm.
+
+Those commands use the process's own randomness, so these seeds run one at a time. The recovery's storms change no keys or members, since the checks cannot unlearn them.
 
 ## Decisions
 
@@ -40,7 +47,7 @@ In seeds 1 to 10,000 a validator started 7,138 times on such a folder, and **261
 Other limits:
 - The log store holds two locks across syncs, so repairs and trims run between the log writer's jobs and take no time. Index and checkpoint work overlaps the writer. A read job runs in one piece.
 - Logs stay small, so the limits of 16 MiB and more on memory are never reached, nor a second page of gateways.
-- Forced recovery, vouching and backups are not simulated.
+- Backups and restores are not simulated.
 - In step 3 only one validator is cut off in part. With two, another majority may be as healthy, and no leader can serve both.
 
 ## Results
@@ -59,17 +66,34 @@ None gave a wrong answer. Each left something stuck.
 | A voter cut off from the leader alone refused writes for as long as the cut lasted. | Hand over to a peer with more steady links. | `TestAVoterCutOffFromTheLeaderAloneIsServed` |
 | The election backoff doubled a wait that held the stalled sync delay. A healed majority could wait three minutes. | Double only the timeout. The longest wait is now about 25 s. | `TestElectionsResumeAfterALongStall` |
 | In an idle cluster, one stall marked a disk as slow for ever, so its validator could not take over. | Time a slow disk again each second. | `TestADiskThatOnceStalledMayLeadAgain` |
-| Peers that could not yet trim a segment had no sealed IDs to mend a damaged run. Asking for them starved the repair of entries. | Seal through the trim point, and take turns. | Random seeds only |
-| A leader with a damaged index run, and a full or hung disk, refused every write that needed a lookup, and stayed. | Hand over once lookups have failed for 2 s. A first fix looked only at a full disk. | Random seeds only |
+| Peers that could not yet trim a segment had no sealed IDs to mend a damaged run. Asking for them starved the repair of entries. | Seal through the trim point, and take turns. | `TestPeersThatCannotYetTrimMendSealedIDs`, `TestIDsThatNoPeerCanGiveHoldUpNoRepair` |
+| A leader with a damaged index run, and a full or hung disk, refused every write that needed a lookup, and stayed. | Hand over once lookups have failed for 2 s. A first fix looked only at a full disk. | `TestALeaderThatCannotLookUpIDsHandsOver` |
+| A stranded voter had a longer timeout than the leader, so its dead links lasted long enough to count as steady. | A pulse says whether its sender hears both lanes. | `TestAStrandedVoterWithALongTimeoutIsServed` |
+| A validator that had rejoined after a move kept its old ID on disk for up to 2 s. A vouch then cost it its vote. | Save at once. The gap is now one sync. | `TestALateVouchLeavesARejoinedVoterAlone` |
 
-The last four each showed in one or two seeds out of tens of thousands, so more of their kind may remain.
+The fourth to the seventh each showed in one or two seeds out of tens of thousands, so more of their kind may remain.
 
-The checks were wrong too, six times:
+### Found by reading
+
+Random seeds had missed these. Each came from reading the code against the Raft library's, and has a test that failed before the fix.
+
+| Bug | Fix | Held by |
+| --- | --- | --- |
+| A follower asked for a read index again after 100 ms plus its own round trips, and dropped the earlier answer. Under a leader 80 ms away it served no default read. Every simulated path had had the same latency. | Number the requests. An answer serves all who were waiting when its request left. | `TestReadsPassUnderADistantLeader` |
+| A leader committed a change of members, told only voters with shorter logs, and died. The longest log belonged to one that took itself for a learner, or still needed a removed voter. Nobody could win. | Without a leader, take the commit from a peer's pulse. | `TestAChangeOfMembersOutlivesItsLeader` |
+| Replay stopped at a full ID index, and Raft began before a change of members that a later one proved committed. An election under members two changes old could have lost writes. | Wait for the index. | `TestReplayAppliesAChangeOfMembersThatALaterOneProves`, in `internal/node` |
+| The wait for the best log in reach began anew with each link, so one that flapped held off elections for ever. | Add up the time in reach. | `TestAFlappingLinkDoesNotHoldOffAnElection` |
+| A validator that was being removed never took over, even as the only link to a voter. | It is the last choice. It hands back only to a peer that is as well linked, or can complete the removal. | `TestAVoterReachedOnlyThroughALeavingOneIsServed`, `TestALeavingLeaderGoesThoughItIsBestLinked` |
+
+Raft has no call that raises the commit index. A made-up heartbeat would do it, but would also name a leader and draw an answer. So the replica is started again from a saved index, by the path that every restart takes.
+
+### Wrong checks
+
+The checks were wrong five times:
 - Twice the undetectable rollback was drawn too narrowly. It also covers a forgotten vote, and a leader's own copy of an entry.
 - A flipped byte was blamed only on the Raft IDs that existed when it was flipped.
 - A mended byte counted as damaged again when a new checkpoint happened to hold the same value.
 - A power loss could land just after the majority was chosen.
-- The healthy majority could hinge on a validator that was being removed. Such a validator never takes over, so a voter that only it can reach stays without a leader. That is still so.
 
 ## Planted bugs
 
@@ -99,4 +123,4 @@ Each was planted alone in a copy of the tree, and the quick set was run. "Seeds"
 | Trimming before the IDs are sealed | 24 | No service after the heal | |
 
 Two were missed at first. Credit freed on a timeout let in writes that were dropped later, so hindsight never counted them; that led to the check on the wire.
-Forgetting a lost session's writes needs sessions to die while commits stall, which now has its own schedule. Undoing any of the first five fixes above fails its named test.
+Forgetting a lost session's writes needs sessions to die while commits stall, which now has its own schedule. Undoing any of the fixes above fails its named test.
