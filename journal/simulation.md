@@ -52,7 +52,7 @@ Other limits:
 
 ## Results
 
-At commit b8d8a59, seeds 1 to 10,000 passed in 4 min 2 s on 10 cores of a shared AMD EPYC machine. They cover 41 simulated hours, 429,531 faults and commands, 5.0 million acknowledged writes,
+Seeds 1 to 10,000 pass with every fix below. The counts are from an earlier run, at commit b8d8a59, which passed in 4 min 2 s on 10 cores of a shared AMD EPYC machine. They cover 41 simulated hours, 429,531 faults and commands, 5.0 million acknowledged writes,
 1.2 million linearizable reads, 29,853 retired Raft IDs, 7,675 transfers, 1,997 repairs and 11,353 handovers.
 
 ## Bugs found
