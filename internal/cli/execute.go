@@ -25,11 +25,11 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	code, advice := ExitCode(err), adviceFor(err)
+	code, advice := exitCode(err), adviceFor(err)
 	if !started {
 		code, advice = ExitUsage, fmt.Sprintf("See `%s --help`.", cmd.CommandPath())
 	}
-	root.PrintErrln("weir:", PrintableLines(err.Error()))
+	root.PrintErrln("weir:", printableLines(err.Error()))
 	if advice != "" {
 		root.PrintErrln(advice)
 	}

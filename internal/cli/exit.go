@@ -57,8 +57,8 @@ func Usage(err error) error { return WithCode(ExitUsage, err) }
 // Usagef builds a Usage error.
 func Usagef(format string, args ...any) error { return Usage(fmt.Errorf(format, args...)) }
 
-// ExitCode returns the code for a command's error.
-func ExitCode(err error) int {
+// exitCode returns the code for a command's error.
+func exitCode(err error) int {
 	var (
 		coded  codedError
 		write  *client.WriteError
@@ -81,7 +81,7 @@ func ExitCode(err error) int {
 
 // worthWaitingFor reports whether a later attempt might end differently.
 func worthWaitingFor(err error) bool {
-	code := ExitCode(err)
+	code := exitCode(err)
 	return code == ExitTryLater || code == ExitUnknown || code == ExitFailure
 }
 

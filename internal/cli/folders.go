@@ -48,6 +48,6 @@ func PrintNextSteps(w io.Writer, name string, r *folder.Recovery) error {
 		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until a majority has joined.\n", strings.Join(others, ", "))
 	}
 	text.WriteString("Clients stop at the new epoch until they accept it. Backups need a new folder.\n")
-	_, err := io.WriteString(w, PrintableLines(text.String()))
+	_, err := io.WriteString(w, printableLines(text.String()))
 	return err
 }

@@ -44,7 +44,7 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 			continue
 		}
 		o.Silent[answer.Endpoint] = answer.Err.Error()
-		if failure == nil || ExitCode(failure) == ExitTryLater {
+		if failure == nil || exitCode(failure) == ExitTryLater {
 			failure = answer.Err
 		}
 	}

@@ -51,8 +51,8 @@ func plainPrefix(text []byte) (n int) {
 // Printable is appendPrintable for a string.
 func Printable(text string) string { return string(appendPrintable(nil, []byte(text))) }
 
-// PrintableLines is Printable, but keeps line breaks and tabs.
-func PrintableLines(text string) string {
+// printableLines is Printable, but keeps line breaks and tabs.
+func printableLines(text string) string {
 	var out []byte
 	for {
 		end := strings.IndexAny(text, "\n\t")

@@ -17,7 +17,7 @@ func TestNothingPrintableCanSteerATerminal(t *testing.T) {
 			t.Errorf("%q became %q, want %q", text, got, want)
 		}
 	}
-	if got := PrintableLines("a\n\tb\rc"); got != "a\n\tb\\rc" {
+	if got := printableLines("a\n\tb\rc"); got != "a\n\tb\\rc" {
 		t.Errorf("got %q", got)
 	}
 }
