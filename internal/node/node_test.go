@@ -74,12 +74,6 @@ func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 // start opens the node, with some of its settings.
 func (r *rig) start(o Options) {
 	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
-	o.RunChecks = func(count int, check func(int)) float64 {
-		for i := range count {
-			check(i)
-		}
-		return 0
-	}
 	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
 	o.RunChecks = func(count int, check func(int)) (fullness float64) {
 		for i := range count {
