@@ -104,7 +104,7 @@ func ReadChecked(fs FS, name string) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %s has an impossible size of %d bytes", ErrDamaged, name, size)
 	}
 	content := make([]byte, size)
-	if _, err := f.ReadAt(content, 0); IsUnreadable(err) {
+	if _, err := ReadAt(fs, f, content, 0); IsUnreadable(err) {
 		return nil, fmt.Errorf("%w: %s cannot be read: %w", ErrDamaged, name, err)
 	} else if err != nil {
 		return nil, err

@@ -149,7 +149,9 @@ func (d *Dir) SyncDir() error {
 	d.syncing.Lock()
 	defer d.syncing.Unlock()
 	if d.syncErr == nil {
-		d.syncErr = d.folder.Sync()
+		if err := d.folder.Sync(); err != nil {
+			d.syncErr = fmt.Errorf("%w: %w", ErrFolderSync, err)
+		}
 	}
 	return d.syncErr
 }

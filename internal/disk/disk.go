@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// ErrFolderSync reports a failed SyncDir. Every later one fails too, until the folder is opened again.
+var ErrFolderSync = errors.New("the data folder could not be synced")
+
 // IsFull reports whether err says that the disk, or a quota on it, is full.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 

@@ -50,7 +50,7 @@ func (c *cursor) nextPage(limit int) page {
 			}
 		}
 		c.ahead = c.buffer[:min(limit, int(r.pages-c.number))*pageBytes]
-		if c.err = r.readAt(c.file, c.ahead, int64(c.number)*pageBytes); c.err != nil {
+		if c.err = c.store.readAt(r, c.file, c.ahead, int64(c.number)*pageBytes); c.err != nil {
 			return nil
 		}
 	}

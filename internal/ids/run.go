@@ -112,8 +112,8 @@ func (s *store) open(r *run) (disk.File, error) {
 	return file, nil
 }
 
-func (r *run) readAt(file disk.File, buffer []byte, offset int64) error {
-	if n, err := file.ReadAt(buffer, offset); n < len(buffer) {
+func (s *store) readAt(r *run, file disk.File, buffer []byte, offset int64) error {
+	if n, err := disk.ReadAt(s.fs, file, buffer, offset); n < len(buffer) {
 		return r.readError(err)
 	}
 	return nil
@@ -152,7 +152,7 @@ func (s *store) readFences(r *run) (fences, error) {
 	}
 	defer file.Close()
 	data := make([]byte, r.fenceBytes)
-	if err := r.readAt(file, data, int64(r.pages)*pageBytes); err != nil {
+	if err := s.readAt(r, file, data, int64(r.pages)*pageBytes); err != nil {
 		return nil, err
 	}
 	f, ok := decodeFences(data)
@@ -194,7 +194,7 @@ func (s *store) readRun(of shape) (*run, error) {
 		return nil, r.readError(err)
 	}
 	tail := make([]byte, min(r.size, maxFooterBytes+trailerBytes))
-	if err := r.readAt(file, tail, r.size-int64(len(tail))); err != nil {
+	if err := s.readAt(r, file, tail, r.size-int64(len(tail))); err != nil {
 		return nil, err
 	}
 	if len(tail) < trailerBytes {

@@ -72,7 +72,7 @@ func (x *Index) resume(s shape) *incoming {
 	// are written again. Earlier ones were synced before it was asked for.
 	tail := make([]byte, min(w.offset, 2*replyEntryBytes))
 	w.offset -= int64(len(tail))
-	if err = errors.Join(err, w.run.readAt(file, tail, w.offset), file.Truncate(w.offset+int64(len(tail)))); err != nil {
+	if err = errors.Join(err, x.readAt(w.run, file, tail, w.offset), file.Truncate(w.offset+int64(len(tail)))); err != nil {
 		w.discard()
 		return nil
 	}

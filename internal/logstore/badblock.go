@@ -53,31 +53,38 @@ func readSegment(f disk.File, size int64) (data []byte, bad []int64, err error) 
 	return data, bad, err
 }
 
+// readAround calls a block bad only if it fails after the disk has been seen to work.
+func (s *stretch) readAround(offset, size int64) (p []byte, bad []int64, err error) {
+	if p, err = readAt(s.file, offset, size); !disk.IsUnreadable(err) {
+		return p, nil, err
+	}
+	if err := disk.Outage(s.fs); err != nil {
+		return nil, nil, err
+	}
+	return readAround(s.file, offset, size)
+}
+
 // readEnds returns the start of the stretch's one frame, which holds its header,
 // and the bad blocks among those that it starts and ends in.
 func (s *stretch) readEnds() (start []byte, bad []int64, err error) {
-	start, bad, err = readAround(s.file, s.offset(), min(s.bytes(), blockBytes))
+	start, bad, err = s.readAround(s.offset(), min(s.bytes(), blockBytes))
 	if err != nil {
 		return nil, nil, err
 	}
-	_, badEnd, err := readAround(s.file, s.offset()+s.bytes()-1, 1)
+	_, badEnd, err := s.readAround(s.offset()+s.bytes()-1, 1)
 	return start, append(bad, badEnd...), err
 }
 
 // widen returns p, the stretch's bytes, with zeros out to the edges of any bad
 // block that it starts or ends in. A write to part of a block has to read the rest,
 // while a write to all of it lets the drive replace the sector.
-func (s *stretch) widen(p []byte, bad []int64) (wide []byte, from int64, err error) {
-	size, err := s.file.Size()
-	if err != nil {
-		return nil, 0, err
-	}
+func (s *stretch) widen(p []byte, bad []int64) (wide []byte, from int64) {
 	from, to := s.offset(), s.offset()+s.bytes()
 	if first := blockOf(from); slices.Contains(bad, first) {
 		from = first
 	}
 	if last := blockOf(to - 1); slices.Contains(bad, last) {
-		to = max(to, min(last+blockBytes, size))
+		to = last + blockBytes
 	}
 	wide = make([]byte, to-from)
 	if from == 0 {
@@ -85,5 +92,5 @@ func (s *stretch) widen(p []byte, bad []int64) (wide []byte, from int64, err err
 		copy(wide, h.encode())
 	}
 	copy(wide[s.offset()-from:], p)
-	return wide, from, nil
+	return wide, from
 }

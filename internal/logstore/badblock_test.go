@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"reflect"
@@ -34,8 +35,8 @@ func eachBadBlock(t *testing.T, test func(f *fixture, name string, first, last b
 
 func TestABadBlockIsRepairedInARunningLog(t *testing.T) {
 	eachBadBlock(t, func(f *fixture, name string, _, last bool) {
-		if last {
-			return // It holds the seal, or takes the appends: see the next test.
+		if last && name == f.log.active().name() {
+			return // It takes the appends: see the next test.
 		}
 		if mendAll(t, f.log, f.model) == 0 {
 			t.Fatalf("%s: no damage was found", name)
@@ -95,16 +96,37 @@ func TestMoreBadBlocksThanOneReadTriesAreRepaired(t *testing.T) {
 func TestADiskThatReadsNothingIsLeftAlone(t *testing.T) {
 	f := blockFixture(t)
 	check(t, f.log.Close())
-	files := contentOf(t, f.disk)
-	for name, content := range files {
-		for offset := 0; offset < len(content); offset += memdisk.SectorBytes {
-			check(t, f.disk.SpoilSector(name, int64(offset)))
-		}
-	}
+	files := spoilAll(t, f.disk)
 	if _, _, err := Open(f.disk, f.options); !disk.IsUnreadable(err) {
 		t.Fatalf("Open gave %v", err)
 	}
 	if !reflect.DeepEqual(contentOf(t, f.disk.Clone()), files) { // A clone has no bad sectors.
 		t.Fatal("Open changed the folder")
 	}
+}
+
+func TestARunningLogTakesNoOutageForDamage(t *testing.T) {
+	f := blockFixture(t)
+	check(t, f.log.Scrub(math.MaxInt))
+	files := spoilAll(t, f.disk)
+	if err := f.log.Scrub(math.MaxInt); !errors.Is(err, disk.ErrOutage) || len(f.log.Damaged()) > 0 {
+		t.Fatalf("Scrub gave %v, and %d entries count as damaged", err, len(f.log.Damaged()))
+	}
+	if err := f.log.Repair(f.model.entry(60)); !errors.Is(err, disk.ErrOutage) {
+		t.Fatalf("Repair gave %v", err)
+	}
+	if !reflect.DeepEqual(contentOf(t, f.disk.Clone()), files) {
+		t.Fatal("the folder changed")
+	}
+}
+
+// spoilAll makes every sector unreadable, and returns what the files held.
+func spoilAll(t *testing.T, d *memdisk.Disk) map[string][]byte {
+	files := contentOf(t, d)
+	for name, content := range files {
+		for offset := 0; offset < len(content); offset += memdisk.SectorBytes {
+			check(t, d.SpoilSector(name, int64(offset)))
+		}
+	}
+	return files
 }

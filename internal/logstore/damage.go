@@ -141,12 +141,34 @@ func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
 			return err
 		}
 	}
-	p, offset, err := run.widen(p, bad)
-	if err != nil {
-		return err
-	}
+	p, offset := run.widen(p, bad)
 	if _, err := run.file.WriteAt(p, offset); err != nil {
 		return err
 	}
+	if len(bad) > 0 {
+		if err := l.resealPast(run, offset+int64(len(p))); err != nil {
+			return err
+		}
+	}
 	return l.mustHold(run.file.Sync())
+}
+
+// resealPast gives run's closed segment a new seal, if zeros up to end may have
+// reached the old one. No scan could make it: the zeros took state frames too.
+func (l *Log) resealPast(run *stretch, end int64) error {
+	size, err := run.file.Size()
+	if err != nil {
+		return err
+	}
+	var seal []byte
+	err = l.withEntry(run.first, func(s *segment) {
+		if end > s.slots[len(s.slots)-1].end() {
+			seal = encodeSeal(&s.contents, s.seed, size)
+			l.setBytes(s, size+int64(len(seal)))
+		}
+	})
+	if err == nil && seal != nil {
+		_, err = run.file.WriteAt(seal, size)
+	}
+	return err
 }

@@ -90,6 +90,7 @@ func (l *Log) readStretches(lo, hi uint64, budget int64) (entries []*raftpb.Entr
 // stretch is consecutive entries of one segment, to be fetched with one read.
 // It holds the file, and frames are never moved, so it stays valid without mu.
 type stretch struct {
+	fs   disk.FS
 	file *sharedFile
 	*header
 	first       uint64
@@ -109,7 +110,7 @@ func (l *Log) stretchFrom(lo, hi uint64, budget int64) (run stretch, err error) 
 		fit := sort.Search(wanted, func(i int) bool { return slots[i].end()-int64(slots[0].offset) > budget })
 		count := max(1, fit)
 		run = stretch{
-			file: s.file.hold(), header: &s.header, first: lo, slots: slots[:count],
+			fs: l.fs, file: s.file.hold(), header: &s.header, first: lo, slots: slots[:count],
 			endsSegment: count == len(slots) && s != l.active(), overrides: l.overrides,
 		}
 	})
@@ -119,7 +120,7 @@ func (l *Log) stretchFrom(lo, hi uint64, budget int64) (run stretch, err error) 
 // fetch reads a stretch and releases its file. It calls visit for each entry,
 // until visit returns false. A frame that is not whole must not be used.
 func (s *stretch) fetch(visit func(index uint64, f frame, whole bool) bool) error {
-	data, bad, err := readAround(s.file, s.offset(), s.bytes())
+	data, bad, err := s.readAround(s.offset(), s.bytes())
 	if disk.IsUnreadable(err) {
 		err = nil // What it did not reach counts as damaged too.
 	}

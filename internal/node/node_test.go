@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type rig struct {
 
 	onFree       func() error
 	writeErr     error
+	folderErr    error
+	readsToFail  int // with EIO
 	readersStuck bool
 	bytesRead    int
 }
@@ -43,6 +46,8 @@ func (r *rig) Go(worker host.Worker, work, done func()) {
 }
 
 func (r *rig) Free() (int64, error) { return 1 << 40, r.onFree() }
+
+func (r *rig) SyncDir() error { return cmp.Or(r.folderErr, r.Disk.SyncDir()) }
 
 func (r *rig) Create(name string) (disk.File, error) {
 	f, err := r.Disk.Create(name)
@@ -67,6 +72,10 @@ func (r *rig) Open(name string) (disk.File, error) {
 }
 
 func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.rig.readsToFail > 0 {
+		f.rig.readsToFail--
+		return 0, syscall.EIO
+	}
 	f.rig.bytesRead += len(p)
 	return f.File.ReadAt(p, offset)
 }

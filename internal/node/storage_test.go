@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -114,4 +115,57 @@ func TestANewerIdentityOrCheckpointIsRefused(t *testing.T) {
 			t.Errorf("a newer %s gave %v", what, err)
 		}
 	}
+}
+
+func (r *rig) awaitFailure(want error) {
+	r.t.Helper()
+	for deadline := r.now.Add(time.Minute); r.Err() == nil && r.now.Before(deadline); {
+		r.turn()
+	}
+	if !errors.Is(r.Err(), want) {
+		r.t.Fatalf("the validator's failure is %v, want %v", r.Err(), want)
+	}
+}
+
+func TestAnOutageDuringTheReplayCostsNoVote(t *testing.T) {
+	r := newRig(t)
+	r.addGateway()
+	for until := r.now.Add(10 * time.Second); r.now.Before(until); {
+		r.turn()
+	}
+	r.write(api.ID{1}, nil)
+	raftID := r.peers.Self.RaftID
+	r.PowerLoss(rand.New(rand.NewPCG(1, 2)))
+	r.jobs = nil
+	r.start(Options{IndexSpan: 32})
+	r.readsToFail = math.MaxInt
+	r.awaitFailure(disk.ErrOutage)
+
+	r.readsToFail, r.jobs = 0, nil
+	r.start(Options{IndexSpan: 32})
+	r.await("it takes writes", r.Ingress.Ready)
+	if retry := r.write(api.ID{1}, nil); !retry.Duplicate || r.peers.Self.RaftID != raftID {
+		t.Fatalf("the retry got %+v, and the Raft ID went from %x to %x", retry, raftID, r.peers.Self.RaftID)
+	}
+}
+
+func TestOneFailedReadOfACheckedFileIsNoDamage(t *testing.T) {
+	r := newRig(t)
+	r.must(disk.WriteChecked(r, "note", []byte("kept")))
+	r.readsToFail = 1
+	if data, err := disk.ReadChecked(r, "note"); err != nil || string(data) != "kept" {
+		t.Fatalf("read %q, %v", data, err)
+	}
+	r.readsToFail = math.MaxInt
+	if _, err := disk.ReadChecked(r, "note"); !errors.Is(err, disk.ErrOutage) || errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("with no file readable: %v", err)
+	}
+}
+
+// Only a restart can sync the folder again, and until then nothing could be trimmed.
+func TestAFailedSyncOfTheFolderStopsTheValidator(t *testing.T) {
+	r := newRig(t)
+	r.addGateway()
+	r.folderErr = disk.ErrFolderSync
+	r.awaitFailure(disk.ErrFolderSync)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/host"
 	"github.com/weirlog/weir/internal/ids"
 	"github.com/weirlog/weir/internal/logstore"
@@ -104,6 +105,8 @@ func (n *Node) runUpkeep(what string, work func() error, done func(ok bool)) {
 		switch {
 		case errors.Is(err, logstore.ErrUnrepairable):
 			n.fail(fmt.Errorf("%s: %w; once started again, the validator will rejoin by itself", what, err))
+		case errors.Is(err, disk.ErrFolderSync):
+			n.fail(fmt.Errorf("%s: %w", what, err))
 		case err != nil && u.trouble == nil:
 			n.options.Log.Warn("disk work failed, and will be tried again", "work", what, "error", err)
 			u.trouble, u.troubledJob = fmt.Errorf("%s: %w", what, err), what
