@@ -11,17 +11,23 @@ const (
 	TypicalWrite = 250.0
 	minFairRate  = 0.1 * TypicalWrite
 
-	targetFullness = 0.7 // leaves room for the top of each commit cycle
-	starvedPenalty = 14
-	// patience slows the controller when gateways write rarely, since a change
-	// then takes several of their writes to show. Halving it makes the rate swing.
-	patience = 4
-	// The more of the load that the rate holds back, the more a step moves it. With
-	// all of it held back, the controller takes this many horizons, not two.
-	heavyLag = 20
-	// Below this fullness the cluster is plainly underused, and patience fades.
-	underused = 0.75 * targetFullness
-	idle      = 0.2
+	targetFullness = 0.68 // leaves room for the top of each commit cycle
+	starvedPenalty = 12
+	// damping weighs the change in fullness, in horizons. Fullness is the sum of past
+	// excess, so a rate that answered only to its level would swing.
+	damping = 10
+
+	// The more of the load that the rate holds back, the more a step moves it. The
+	// controller takes from lightLag horizons with none held back to heavyLag with all.
+	lightLag, heavyLag = 0.5, 10
+
+	// How fast the measures follow their samples, per horizon. Heaviness falls slowly,
+	// since heavy gateways that were just refused are missing from the demand.
+	fullnessPace                 = 3
+	heavinessRise, heavinessFall = 4, 1.0 / 3
+
+	// Below this fullness the cluster is plainly underused.
+	underused = 0.525
 )
 
 // FairRate steers the byte rate that each gateway may have, so that the window
@@ -32,7 +38,7 @@ type FairRate struct {
 	wanted, starved, heavy float64
 	// heaviness is the part of the load that the rate holds back, or nearly.
 	heaviness float64
-	idleFor   time.Duration
+	capacity  float64 // at the last step
 }
 
 // NewFairRate starts from the rate that the last leader had found, or from zero.
@@ -40,7 +46,7 @@ func NewFairRate(rate float64) FairRate {
 	if rate == 0 {
 		return FairRate{}
 	}
-	return FairRate{rate: rate, fullness: targetFullness}
+	return FairRate{rate: rate, fullness: targetFullness, heaviness: 1}
 }
 
 // Rate is in bytes a second for a gateway of weight 1. Zero is no limit.
@@ -57,33 +63,49 @@ func (f *FairRate) Report(wanted, starved, heavy int64) {
 // Skip forgets the reports so far. A stall says nothing about fair shares.
 func (f *FairRate) Skip() { f.wanted, f.starved, f.heavy = 0, 0, 0 }
 
-// Hurry lets the next step be a full one. It is for a cluster with no queue, where
-// a long round trip alone keeps the window in use.
-func (f *FairRate) Hurry() { f.heaviness = 0 }
+// Steer takes one step. fullness is how full the ingresses' shares are.
+func (f *FairRate) Steer(step time.Duration, window *Window, fullness, writeBytes float64) {
+	horizon := window.Horizon().Seconds()
+	horizons := step.Seconds() / horizon
+	rise, starved := f.measure(horizons, fullness)
+	capacity, lastCapacity := window.Size()/horizon, f.capacity
+	f.capacity = capacity
 
-// Steer takes one step. fullness is how full the ingresses' shares are, and
-// capacity is the byte rate that the window stands for.
-func (f *FairRate) Steer(step, horizon time.Duration, fullness, capacity, writeBytes float64) {
-	f.fullness += (fullness - f.fullness) * min(1, float64(step)/float64(horizon))
-	if f.wanted > 0 {
-		f.heaviness += (f.heavy/f.wanted - f.heaviness) * min(1, float64(step)/float64(2*horizon))
-	}
-	excess := targetFullness/max(f.fullness, 0.1) - 1 - starvedPenalty*f.starved/max(f.wanted, 1)
-	f.Skip()
-
+	// Without a queue it is the window that runs out, not the cluster. Then the rate
+	// keeps step with the window as it grows, and is slow to cut and quick to rise.
+	queued := window.queued()
 	top := 2 * capacity
-	rate := f.rate
-	if rate == 0 {
-		rate = top
+	switch {
+	case f.rate == 0 && starved == 0:
+		return
+	case f.rate == 0:
+		f.rate = top
+	case lastCapacity > 0:
+		f.rate *= math.Pow(capacity/lastCapacity, 1-queued)
 	}
-	if f.idleFor += step; f.fullness > idle {
-		f.idleFor = 0
-	}
-	if f.idleFor > 3*horizon {
-		f.heaviness = 0 // this is no dip in a cycle: the load has gone
-	}
-	lag := max(2, heavyLag*f.heaviness)*horizon.Seconds() + patience*writeBytes/rate*min(1, math.Pow(f.fullness/underused, 4))
-	if f.rate = max(rate*math.Exp(excess*step.Seconds()/lag), minFairRate); f.rate >= top {
+	excess := targetFullness/max(f.fullness, 0.1) - 1 - starvedPenalty*min(1, 3*queued)*starved - damping*queued*rise
+
+	// A change takes one write of each gateway to show, but an underused cluster need not wait for that.
+	patience := writeBytes / f.rate * min(1, math.Pow(f.fullness/underused, 4))
+	lag := max(lightLag, heavyLag*queued*f.heaviness)*horizon + patience
+	if f.rate = max(f.rate*math.Exp(excess*step.Seconds()/lag), minFairRate); f.rate >= top {
 		f.rate = 0
 	}
+}
+
+// measure uses up the reports of a step that lasted some horizons. It returns the
+// rise in fullness per horizon, and the part of the demand that found no credit.
+func (f *FairRate) measure(horizons, fullness float64) (rise, starved float64) {
+	rise = (fullness - f.fullness) * min(1/horizons, fullnessPace)
+	f.fullness += rise * horizons
+	if f.wanted > 0 {
+		heaviness, pace := f.heavy/f.wanted, heavinessFall
+		if heaviness > f.heaviness {
+			pace = heavinessRise
+		}
+		f.heaviness += (heaviness - f.heaviness) * min(1, pace*horizons)
+		starved = f.starved / f.wanted
+	}
+	f.Skip()
+	return rise, starved
 }

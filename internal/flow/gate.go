@@ -15,8 +15,13 @@ const (
 	// reserve is the part of an ingress's credit that is kept for light gateways.
 	// Across it, the recent use allowed falls by a factor of e to the reserveSpan.
 	reserve, reserveSpan = 0.25, 9
-	// Recent use fades over two seconds.
-	recentStep, recentSteps = 125 * time.Millisecond, 16
+	// Recent use fades over two seconds, and present use over a quarter of one.
+	useStep                   = 125 * time.Millisecond
+	recentSteps, presentSteps = 16, 2
+
+	// A hint trusts the fair rate to last this many times as long as it has so far.
+	// After a burst or a stall it is gone again in a moment.
+	foresight = 3
 )
 
 // Gate applies the fair rate at one ingress. Each gateway has a leaky bucket,
@@ -26,12 +31,13 @@ const (
 type Gate struct {
 	random     *rand.Rand
 	rate       float64
+	since      time.Time // when limiting began
 	horizon    time.Duration
 	writeBytes float64
 
 	clock   float64
 	clockAt time.Time
-	step    uint32   // of recentStep
+	step    uint32   // of useStep
 	buckets []bucket // by gateway number
 
 	// The queue of gateways that were told to come back for credit.
@@ -43,8 +49,9 @@ type bucket struct {
 	emptyAt  float64 // on the virtual clock
 	inFlight float32
 	last     float32 // the latest charge, which may exceed the depth
-	recent   float32 // decayed use
-	recentAt uint32
+
+	recent, present float32 // faded use
+	fadedAt         uint32
 }
 
 // NewGate returns a gate that limits nobody.
@@ -55,6 +62,9 @@ func NewGate(random *rand.Rand) *Gate {
 // Set takes the leader's latest figures.
 func (g *Gate) Set(now time.Time, fairRate, writeBytes float64, horizon time.Duration) {
 	g.Advance(now)
+	if !g.Limiting() {
+		g.since = now
+	}
 	g.rate, g.writeBytes, g.horizon = fairRate, writeBytes, horizon
 }
 
@@ -63,7 +73,7 @@ func (g *Gate) Advance(now time.Time) {
 	if elapsed := now.Sub(g.clockAt); elapsed > 0 {
 		g.clock += g.rate * elapsed.Seconds()
 		g.clockAt = now
-		g.step = uint32(now.UnixNano() / int64(recentStep))
+		g.step = uint32(now.UnixNano() / int64(useStep))
 	}
 }
 
@@ -104,21 +114,30 @@ func (g *Gate) MayUse(gateway uint32, ahead, free float64) bool {
 	if free >= reserve {
 		return true
 	}
-	b := g.bucket(gateway)
-	return float64(g.recent(b)+b.inFlight)+ahead <= g.writeBytes*math.Exp(reserveSpan*free/reserve)
+	b := g.faded(gateway)
+	return float64(b.recent+b.inFlight)+ahead <= g.writeBytes*math.Exp(reserveSpan*free/reserve)
 }
 
-// Heavy reports whether a gateway has lately written at half the fair rate or more.
-func (g *Gate) Heavy(gateway uint32) bool {
-	return g.Limiting() && float64(g.recent(g.bucket(gateway))) >= g.rate/2*(recentStep*recentSteps).Seconds()
-}
-
-func (g *Gate) recent(b *bucket) float32 {
-	if age := g.step - b.recentAt; age > 0 {
-		b.recent *= float32(math.Exp(-float64(age) / recentSteps))
-		b.recentAt = g.step
+// Heaviness is 1 for a gateway that is writing at half the fair rate or more, and
+// falls toward 0 below that, so that a falling rate is warned of the load that it nears.
+func (g *Gate) Heaviness(gateway uint32) float64 {
+	if !g.Limiting() {
+		return 0
 	}
-	return b.recent
+	b := g.faded(gateway)
+	near := min(1, 2*float64(b.present+b.inFlight)/(g.rate*(presentSteps*useStep).Seconds()))
+	return near * near
+}
+
+// faded returns a gateway's bucket with its use brought up to date.
+func (g *Gate) faded(gateway uint32) *bucket {
+	b := g.bucket(gateway)
+	if age := float64(g.step - b.fadedAt); age > 0 {
+		b.recent *= float32(math.Exp(-age / recentSteps))
+		b.present *= float32(math.Exp(-age / presentSteps))
+		b.fadedAt = g.step
+	}
+	return b
 }
 
 // Hold counts a write as in flight here, until Release.
@@ -134,8 +153,9 @@ func (g *Gate) Release(gateway uint32, amount float32) {
 
 // Charge fills a gateway's bucket.
 func (g *Gate) Charge(gateway uint32, amount float32) {
-	b := g.bucket(gateway)
-	b.recent = g.recent(b) + amount
+	b := g.faded(gateway)
+	b.recent += amount
+	b.present += amount
 	if g.Limiting() {
 		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
 		b.last = amount
@@ -151,22 +171,27 @@ func (g *Gate) Pace(amount float32) float64 { return g.rate / float64(amount) }
 func (g *Gate) Wait(gateway uint32) time.Duration {
 	spread, drain := g.horizon.Seconds(), 0.0
 	if g.Limiting() {
-		drain = max(0, g.level(gateway)-g.depth()/4) / g.rate
-		spread += g.writeBytes / g.rate
+		foreseen := foresight * g.clockAt.Sub(g.since).Seconds()
+		drain = clamp((g.level(gateway)-g.depth()/4)/g.rate, 0, foreseen)
+		spread += min(g.writeBytes/g.rate, foreseen)
 	}
 	return min(time.Duration((drain+g.random.Float64()*spread)*float64(time.Second)), longestHint)
 }
 
 // WaitForCredit is Wait for a gateway that was within its share but found no
-// credit. After a burst there are many, so each gets its own time to return,
-// spaced at the rate that the ingress's share can take.
+// credit. After a burst there are many, so each gets its own time to return. New
+// writes keep coming too, so returns are spaced to fit the reserve of the ingress's share.
 func (g *Gate) WaitForCredit(now time.Time, gateway uint32, bytes int, share float64) time.Duration {
-	spacing := time.Duration(float64(g.horizon) * min(float64(bytes)/max(share, 1), 1))
+	spacing := time.Duration(float64(g.horizon) * min(float64(bytes)/max(reserve*share, 1), 1))
 	if gateway != g.lastInQueue || !now.Equal(g.queuedAt) { // a gateway returns with one write, however many were refused
 		g.lastReturn = now.Add(min(max(g.lastReturn.Sub(now), 0)+spacing, longestQueue))
 		g.lastInQueue, g.queuedAt = gateway, now
 	}
-	return max(g.Wait(gateway), g.lastReturn.Sub(now))
+	turn := g.lastReturn.Sub(now)
+	if turn == longestQueue { // those that a full queue turns away must not return together
+		turn = time.Duration(g.random.Int64N(int64(longestQueue)))
+	}
+	return max(g.Wait(gateway), turn)
 }
 
 // Jitter spreads a fixed wait over half to one and a half times its length.

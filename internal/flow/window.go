@@ -15,7 +15,7 @@ const (
 	// It holds the waits down under a flood that keeps the window full.
 	meanDelay  = 0.6
 	slowGrowth = 1.0 / 12 // of the shortfall, each round
-	headroom   = 2        // over the present rate, on a disk that is plainly busy
+	headroom   = 1.5      // over the present rate, on a disk that is plainly busy
 
 	minWindow = 32 << 10
 	// startRate sizes the first window, in bytes a second. It only has to be
@@ -112,10 +112,13 @@ func (w *Window) Probed(delay time.Duration) {
 	w.lastProbe = delay
 }
 
-// Unqueued reports whether the commit delay is all distance: long, but hardly
-// longer than in an empty pipeline.
-func (w *Window) Unqueued() bool {
-	return w.base > w.target/4 && w.delay > 0 && w.delay < w.base+w.base/4
+// queued is the part of the commit delay that an empty pipeline would not have.
+// Near zero the delay is all distance, and the cluster has capacity to spare.
+func (w *Window) queued() float64 {
+	if w.delay <= w.base {
+		return 0
+	}
+	return 1 - float64(w.base)/float64(w.delay)
 }
 
 // Commit records an entry that was proposed at one time and committed at
@@ -145,6 +148,7 @@ func (w *Window) Adjust(now, lastProposed time.Time, limit float64) {
 	}
 	want := w.round.bytes / w.round.busy.Seconds() * horizon.Seconds()
 	w.delay = time.Duration(w.round.byteDelay / w.round.bytes * float64(time.Second))
+	neverIdle := w.round.busy > now.Sub(w.round.start)*9/10
 	w.round = round{start: now}
 
 	if !w.slack {
@@ -161,11 +165,11 @@ func (w *Window) Adjust(now, lastProposed time.Time, limit float64) {
 		w.size += (want - w.size) * slowGrowth
 	case want > w.size || w.delay > horizon/2:
 		// A low rate with a short delay is low demand, and says nothing of capacity.
-		w.size += (want - w.size) / 2
-	case w.size > headroom*want && w.delay > 2*w.base+w.target/8:
+		w.size += (want - w.size) * max(0.5, 1-w.queued())
+	case w.size > headroom*want && neverIdle && w.delay > 2*w.base+time.Millisecond:
 		// Syncs this much longer than an empty one show a disk that is about half used.
 		// A window that no overload has tested yet may be many times what it can take.
-		w.size += (headroom*want - w.size) / 2
+		w.size += (headroom*want - w.size) / 4
 	}
 	w.size = clamp(w.size, minWindow, limit)
 }

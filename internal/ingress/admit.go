@@ -37,6 +37,12 @@ type scratch struct {
 // demand is bytes of writes, and the part of them that heavy gateways sent.
 type demand struct{ bytes, heavy int64 }
 
+// ahead is the earlier writes of a request, which have passed but hold nothing yet.
+type ahead struct {
+	all flow.Amount
+	own float64 // the charge of the present run of one gateway's writes
+}
+
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
 // Submit is service.Service's. Admission is tried twice: before the signature
@@ -126,17 +132,16 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 	if in.session != nil {
 		in.session.considerRequest(len(s.candidates))
 	}
-	var ahead flow.Amount
-	var ownAhead float64 // of the present run of one gateway's writes
+	var passed ahead
 	kept := s.candidates[:0]
 	for _, c := range s.candidates {
 		if len(kept) > 0 && kept[len(kept)-1].gateway != c.gateway {
-			ownAhead = 0
+			passed.own = 0
 		}
-		if in.admits(now, &c, ahead, ownAhead, results, &s.starved) {
+		if in.admits(now, &c, passed, results, &s.starved) {
 			kept = append(kept, c)
-			ahead = ahead.Plus(flow.OneWrite(c.size))
-			ownAhead += float64(weighted(c.size, c.gateway))
+			passed.all = passed.all.Plus(flow.OneWrite(c.size))
+			passed.own += float64(weighted(c.size, c.gateway))
 		}
 	}
 	s.candidates = kept
@@ -144,7 +149,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 
 // admits applies the session, the fair share, the credit and the ceiling to one
 // write, and fills in its refusal if it fails any.
-func (in *Ingress) admits(now time.Time, c *candidate, ahead flow.Amount, ownAhead float64, results []api.Result, starved *demand) bool {
+func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []api.Result, starved *demand) bool {
 	session, number := in.session, c.gateway.Number
 	var reason api.Reason
 	var wait time.Duration
@@ -155,9 +160,9 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead flow.Amount, ownAhe
 		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
 	case session.grant.Stop != "":
 		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(outageWait)
-	case !in.gate.WithinShare(number, ownAhead, session.free(ahead)):
+	case !in.gate.WithinShare(number, passed.own, session.free(passed.all)):
 		reason, wait = api.OverShare, in.gate.Wait(number)
-	case !session.fits(ahead, c.size, in.gate.MayUse(number, ownAhead, 0)) || !in.gate.MayUse(number, ownAhead, session.free(ahead)):
+	case !in.hasCredit(c, passed):
 		in.want(starved, c)
 		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))
 	default:
@@ -168,12 +173,16 @@ func (in *Ingress) admits(now time.Time, c *candidate, ahead flow.Amount, ownAhe
 	return false
 }
 
+// hasCredit reports whether there is room for a write that its gateway may use.
+func (in *Ingress) hasCredit(c *candidate, passed ahead) bool {
+	lightest := in.gate.MayUse(c.gateway.Number, passed.own, 0)
+	return in.session.fits(passed.all, c.size, lightest) && in.gate.MayUse(c.gateway.Number, passed.own, in.session.free(passed.all))
+}
+
 // want counts a write that is within its share as demand.
 func (in *Ingress) want(d *demand, c *candidate) {
 	d.bytes += int64(c.size)
-	if in.gate.Heavy(c.gateway.Number) {
-		d.heavy += int64(c.size)
-	}
+	d.heavy += int64(float64(c.size) * in.gate.Heaviness(c.gateway.Number))
 }
 
 // reportStarved counts a request's starved writes as demand. They may not have
@@ -194,7 +203,7 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		if !in.admits(now, c, flow.Amount{}, 0, results, &s.starved) {
+		if !in.admits(now, c, ahead{}, results, &s.starved) {
 			continue
 		}
 		if r == nil {

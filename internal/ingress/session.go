@@ -97,16 +97,25 @@ func (s *session) fits(ahead flow.Amount, size int, light bool) bool {
 	return s.held.Bytes+ahead.Bytes < credit && after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
 }
 
-// used is how full the tightest of the limits is, counting those ahead.
-func (s *session) used(ahead flow.Amount, creditBytes int64) float64 {
+// used is how full some credit and the ceiling are, counting those ahead.
+func (s *session) used(ahead flow.Amount, creditBytes int64) (ofCredit, ofCeiling float64) {
 	backlog, ceiling := s.backlog().Plus(ahead), s.grant.Ceiling.Value()
-	return min(1, max(
-		float64(s.held.Bytes+ahead.Bytes)/float64(max(creditBytes, 1)),
-		float64(backlog.Writes)/float64(max(ceiling.Writes, 1)),
-		float64(backlog.Bytes)/float64(max(ceiling.Bytes, 1))))
+	part := func(held, limit int64) float64 { return min(1, float64(held)/float64(max(limit, 1))) }
+	return part(s.held.Bytes+ahead.Bytes, creditBytes), max(part(backlog.Writes, ceiling.Writes), part(backlog.Bytes, ceiling.Bytes))
 }
 
-func (s *session) free(ahead flow.Amount) float64 { return 1 - s.used(ahead, s.credit()) }
+// free is the unused part of the tightest limit.
+func (s *session) free(ahead flow.Amount) float64 {
+	ofCredit, ofCeiling := s.used(ahead, s.credit())
+	return 1 - max(ofCredit, ofCeiling)
+}
+
+// fullness is what the fair rate steers by. The ceiling may run fuller than the
+// share, since it does not grow with the goodput that it allows.
+func (s *session) fullness() float64 {
+	ofShare, ofCeiling := s.used(flow.Amount{}, s.grant.ShareBytes)
+	return max(1-flow.Unreserved(1-ofShare), ofCeiling)
+}
 
 // take accepts a write, and reports whether the loop has something new to do.
 func (s *session) take(r *record.Record, accepted slot) (wake bool) {
@@ -151,7 +160,7 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
 		GrantSeen: s.grant.Number, WantedBytes: s.wanted.bytes, StarvedBytes: s.starved, HeavyBytes: s.wanted.heavy,
 		Held:     wire.AmountOf(s.held),
-		Fullness: float32(1 - flow.Unreserved(1-s.used(flow.Amount{}, s.grant.ShareBytes))),
+		Fullness: float32(s.fullness()),
 	}
 	s.forwarded += next.count
 	s.sentAt, s.wanted, s.starved = now, demand{}, 0

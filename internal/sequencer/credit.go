@@ -80,11 +80,11 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 
 func (s *Sequencer) steer(now time.Time, slack bool) {
 	c := &s.credit
-	step, horizon := now.Sub(c.steeredAt), c.window.Horizon()
+	step := now.Sub(c.steeredAt)
 	c.commitRate += (float64(c.commits)/step.Seconds() - c.commitRate) * min(1, 2*step.Seconds())
 	c.steeredAt, c.commits = now, 0
 	c.window.SetSlack(slack)
-	if s.Stalled(now) > 2*horizon || c.stop != "" {
+	if s.Stalled(now) > c.window.Horizon() || c.stop != "" {
 		c.fair.Skip()
 		return
 	}
@@ -96,10 +96,7 @@ func (s *Sequencer) steer(now time.Time, slack bool) {
 			full += float64(a.session.reported.Bytes) * a.session.fullness
 		}
 	}
-	if c.window.Unqueued() {
-		c.fair.Hurry()
-	}
-	c.fair.Steer(min(step, 2*steerEvery), horizon, full/max(held, 1), c.window.Size()/horizon.Seconds(), c.writeBytes)
+	c.fair.Steer(min(step, 2*steerEvery), c.window, full/max(held, 1), c.writeBytes)
 }
 
 func (s *Sequencer) split(now time.Time) {

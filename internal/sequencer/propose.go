@@ -110,6 +110,7 @@ func (s *Sequencer) proposeGathered(now time.Time) {
 }
 
 // judge decides whether a write with a new ID may take the next place in the log.
+// If it may, the verdict is the one that it will have earned once its entry commits.
 func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 	gateway := s.State.Gateways.OnLoop(w.key.Gateway)
 	switch {

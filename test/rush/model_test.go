@@ -70,6 +70,7 @@ type cluster struct {
 	order  int
 
 	state     state.State
+	leader    ingress.Leader // none while the cluster is down
 	ingresses [validators]*ingress.Ingress
 	sequencer *sequencer.Sequencer
 	due       [validators + 1]time.Duration // of each ingress's timer, then the leader's
@@ -92,7 +93,20 @@ func name(validator int) string { return string(rune('a' + validator)) }
 func newCluster(t *testing.T, s scenario) *cluster {
 	c := &cluster{scenario: s, random: rand.New(rand.NewPCG(s.seed, 1)), ends: []int{0}}
 	c.found(t)
-	c.sequencer = sequencer.New(origin, sequencer.Options{
+	c.boot()
+	for i := range validators + 1 {
+		var tick func()
+		tick = func() { c.advance(i); c.after(10*time.Millisecond, tick) }
+		c.after(time.Duration(i)*time.Millisecond, tick)
+	}
+	return c
+}
+
+// boot starts every validator, with no memory of the load.
+func (c *cluster) boot() {
+	s := c.scenario
+	c.leader = ingress.Leader{Name: "a", Term: 1}
+	c.sequencer = sequencer.New(c.clock(), sequencer.Options{
 		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget, FirstDelay: s.roundTrip + s.sync,
 		Send: func(peer string, _ host.Lane, m *wire.Message) {
 			c.after(s.roundTrip/2, func() { c.ingresses[peer[0]-'a'].OnGrant(c.clock(), "a", m.Grant) })
@@ -107,12 +121,6 @@ func newCluster(t *testing.T, s scenario) *cluster {
 			},
 		})
 	}
-	for i := range validators + 1 {
-		var tick func()
-		tick = func() { c.advance(i); c.after(10*time.Millisecond, tick) }
-		c.after(time.Duration(i)*time.Millisecond, tick)
-	}
-	return c
 }
 
 func (c *cluster) found(t *testing.T) {
@@ -125,7 +133,7 @@ func (c *cluster) found(t *testing.T) {
 	c.state.Restore(snapshot)
 
 	var all []api.NewGateway
-	for g := range merchants + rogues {
+	for g := range c.merchants + rogues {
 		all = append(all, api.NewGateway{Name: fmt.Sprint(g), PublicKey: make([]byte, api.KeyBytes)})
 	}
 	for some := range slices.Chunk(all, api.MaxNewGateways) {
@@ -165,7 +173,7 @@ func (c *cluster) runUntil(end time.Duration) {
 func (c *cluster) advance(i int) {
 	var next time.Time
 	if i < validators {
-		next = c.ingresses[i].Advance(c.clock(), ingress.Situation{Leader: ingress.Leader{Name: "a", Term: 1}, Timeout: timeout})
+		next = c.ingresses[i].Advance(c.clock(), ingress.Situation{Leader: c.leader, Reason: api.NoLeader, Timeout: timeout})
 	} else {
 		next = c.sequencer.Advance(c.clock(), sequencer.Situation{Commit: uint64(c.commit), Applied: uint64(c.commit), Timeout: timeout})
 	}
@@ -176,9 +184,12 @@ func (c *cluster) advance(i int) {
 }
 
 func (c *cluster) toLeader(from string, m *wire.Message) {
-	if m.Open != nil {
+	switch {
+	case m.Open != nil:
 		c.sequencer.OnOpen(c.clock(), from, m.Open.Session)
-	} else {
+	case m.Close != nil:
+		c.sequencer.OnClose(from, m.Close.Session)
+	default:
 		c.sequencer.OnForward(c.clock(), from, m.Forward)
 	}
 	c.advance(validators)
@@ -205,6 +216,9 @@ func (c *cluster) startSync(i int) {
 	through := d.received
 	seconds := c.sync.Seconds() + float64(c.ends[through]-c.ends[d.durable])/c.diskRate(c.now)
 	took := time.Duration(seconds * (0.95 + 0.1*c.random.Float64()) * float64(time.Second))
+	if c.now >= c.stallAt {
+		took += max(c.stallAt+c.stall-c.now, 0)
+	}
 	if c.quota > 0 {
 		// The bytes go at once if this slice's quota has room, and else when a later one starts.
 		offset := c.quota * time.Duration(i) / validators

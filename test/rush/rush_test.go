@@ -65,7 +65,7 @@ func TestOutboxesEmptyAtCapacityAfterARush(t *testing.T) {
 func TestTenfoldFloodKeepsGoodputAndWaits(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{
-		seed: 6, diskRate: func(time.Duration) float64 { return referenceDisk / 4 },
+		seed: 6, diskRate: diskOf(referenceDisk / 4),
 		phases: []phase{{length: second, rate: 6000}, {length: second, rate: 115_000}, {length: 5 * second, rate: 115_000}, {length: 2 * second, rate: 6000}},
 	})
 	atLeast(t, "goodput", f[2].goodput(), 0.92*diskLimit/4)
@@ -124,6 +124,6 @@ func TestFairRateIsSteadyOnAThrottledDisk(t *testing.T) {
 
 func TestSynchronizedBurstsClearBeforeTheNext(t *testing.T) {
 	t.Parallel()
-	f := run(t, scenario{seed: 12, burst: true, obeysHints: true, phases: []phase{{length: 4 * second, rate: 25_000}, {length: 6 * second, rate: 25_000}}})
+	f := run(t, scenario{seed: 12, burstEvery: 1, obeysHints: true, phases: []phase{{length: 4 * second, rate: 25_000}, {length: 6 * second, rate: 25_000}}})
 	atLeast(t, "goodput", f[1].goodput(), 24_000)
 }

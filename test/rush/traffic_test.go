@@ -12,11 +12,11 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client/pace"
+	"github.com/weirlog/weir/internal/ingress"
 )
 
 const (
-	merchants = 35_000
-	rogues    = 10
+	rogues = 10
 	// diskLimit is the reference disk's rate over (mean payload + 90 bytes).
 	diskLimit = referenceDisk / 250.0
 )
@@ -30,19 +30,29 @@ type scenario struct {
 	bound     int64
 	// quota makes the disks take their bytes in slices of this length, as a cloud's throttle does.
 	quota time.Duration
+	// stall stops every disk for this long, once.
+	stall, stallAt time.Duration
+
+	merchants int
+	// even gives every merchant the same rate.
+	even bool
+	// scale makes every record this many times as large, so that fewer stand for a fast disk's load.
+	scale int
 
 	obeysHints bool
 	oneIngress bool
 	// largeEvery makes every nth merchant's records 16 times as large.
 	largeEvery int
-	// burst makes each second's writes arrive at its start.
-	burst  bool
-	phases []phase
+	// burstEvery makes every nth merchant send each second's writes at its start.
+	burstEvery int
+	phases     []phase
 }
 
 type phase struct {
 	length          time.Duration
 	rate, rogueRate float64
+	// down stops every validator for the phase.
+	down bool
 }
 
 // figures describes one phase.
@@ -61,6 +71,9 @@ func (f *figures) lightFraction() float64 { return float64(f.lightFirstTry) / fl
 func (f *figures) onReturn() float64      { return float64(f.acceptedOnReturn) / float64(f.returns) }
 
 func (f *figures) wait(quantile float64) time.Duration {
+	if len(f.waits) == 0 {
+		return 0
+	}
 	slices.Sort(f.waits)
 	return f.waits[int(quantile*float64(len(f.waits)-1))]
 }
@@ -94,15 +107,16 @@ type traffic struct {
 
 func run(t *testing.T, s scenario) []*figures {
 	s.roundTrip, s.sync = cmp.Or(s.roundTrip, 300*time.Microsecond), cmp.Or(s.sync, 2*time.Millisecond)
+	s.merchants, s.scale = cmp.Or(s.merchants, 35_000), cmp.Or(s.scale, 1)
 	if s.diskRate == nil {
-		s.diskRate = func(time.Duration) float64 { return referenceDisk }
+		s.diskRate = diskOf(referenceDisk)
 	}
 	tr := &traffic{cluster: newCluster(t, s), signer: api.NewSigner(api.Synthetic, [api.KeyBytes]byte{})}
 	sum := 0.0
-	for g := range merchants + rogues {
+	for g := range s.merchants + rogues {
 		tr.gateways = append(tr.gateways, gateway{name: fmt.Sprint(g)})
-		if g < merchants {
-			sum += math.Pow(float64(g+1), -0.9)
+		if g < s.merchants {
+			sum += s.popularity(g)
 			tr.cumulative = append(tr.cumulative, sum)
 		}
 	}
@@ -122,16 +136,22 @@ func run(t *testing.T, s scenario) []*figures {
 func (tr *traffic) runPhase(p phase) *figures {
 	tr.figures, tr.started = &figures{seconds: p.length.Seconds()}, tr.now
 	tr.firstLight = tr.findFirstLight(p)
-	for offset := 0.0; offset < p.length.Seconds(); offset += tr.random.ExpFloat64() / (p.rate + p.rogueRate) {
-		at := offset
-		if whole := math.Floor(offset); tr.burst {
-			at = whole + (offset-whole)/100
+	if p.down {
+		tr.leader = ingress.Leader{}
+		defer tr.boot()
+	}
+	if tr.burstEvery > 0 {
+		for at := time.Duration(0); at < p.length; at += time.Second {
+			tr.after(at, func() { tr.burst(p) })
 		}
-		tr.runUntil(tr.started + time.Duration(at*float64(time.Second)))
+	}
+	for offset := 0.0; offset < p.length.Seconds(); offset += tr.random.ExpFloat64() / (p.rate + p.rogueRate) {
+		at := time.Duration(offset * float64(time.Second))
+		tr.runUntil(tr.started + at)
 		if tr.random.Float64()*(p.rate+p.rogueRate) < p.rogueRate {
-			tr.attempt(merchants+tr.random.IntN(rogues), false)
-		} else {
-			tr.arrive(sort.SearchFloat64s(tr.cumulative, tr.random.Float64()*tr.cumulative[merchants-1]))
+			tr.attempt(tr.merchants+tr.random.IntN(rogues), false)
+		} else if g := tr.drawMerchant(); !tr.isTimed(g) {
+			tr.arrive(g)
 		}
 		if tr.outboxes > int(p.rate/10) {
 			tr.figures.settledAfter = tr.now - tr.started
@@ -141,20 +161,42 @@ func (tr *traffic) runPhase(p phase) *figures {
 	return tr.figures
 }
 
+// burst brings a second's writes of the timed merchants within 10 ms.
+func (tr *traffic) burst(p phase) {
+	for range int(p.rate) {
+		if g := tr.drawMerchant(); tr.isTimed(g) {
+			tr.after(time.Duration(tr.random.Int64N(int64(10*time.Millisecond))), func() { tr.arrive(g) })
+		}
+	}
+}
+
+func (s *scenario) isTimed(g int) bool { return s.burstEvery > 0 && g%s.burstEvery == 0 }
+
+func (s *scenario) popularity(g int) float64 {
+	if s.even {
+		return 1
+	}
+	return math.Pow(float64(g+1), -0.9)
+}
+
+func (tr *traffic) drawMerchant() int {
+	return sort.SearchFloat64s(tr.cumulative, tr.random.Float64()*tr.cumulative[tr.merchants-1])
+}
+
 func (tr *traffic) rateOf(g int, p phase) float64 {
-	return p.rate * math.Pow(float64(g+1), -0.9) / tr.cumulative[merchants-1]
+	return p.rate * tr.popularity(g) / tr.cumulative[tr.merchants-1]
 }
 
 func (tr *traffic) findFirstLight(p phase) int {
-	left, sharers := tr.diskRate(tr.now)/250, merchants
+	left, sharers := tr.diskRate(tr.now)/float64(250*tr.scale), tr.merchants
 	if p.rogueRate > 0 {
 		sharers += rogues
 	}
-	for g := merchants - 1; g >= 0 && tr.rateOf(g, p) < left/float64(sharers); g-- {
+	for g := tr.merchants - 1; g >= 0 && tr.rateOf(g, p) < left/float64(sharers); g-- {
 		left, sharers = left-tr.rateOf(g, p), sharers-1
 	}
 	share := left / float64(sharers)
-	return sort.Search(merchants, func(g int) bool { return tr.rateOf(g, p) < share/2 })
+	return sort.Search(tr.merchants, func(g int) bool { return tr.rateOf(g, p) < share/2 })
 }
 
 func (tr *traffic) arrive(g int) {
@@ -199,7 +241,7 @@ func (tr *traffic) schedule(g int) {
 func (tr *traffic) attempt(g int, lightFirstTry bool) {
 	gw, f, sent := &tr.gateways[g], tr.figures, tr.now
 	tr.sequence++
-	w := api.Write{Gateway: gw.name, Payload: payload[:128+tr.random.IntN(65)]}
+	w := api.Write{Gateway: gw.name, Payload: payload[:(218+tr.random.IntN(65))*tr.scale-90]}
 	if tr.largeEvery > 0 && g%tr.largeEvery == 1 {
 		w.Payload = payload[:16*250-90]
 	}
@@ -214,7 +256,7 @@ func (tr *traffic) attempt(g int, lightFirstTry bool) {
 	results := make([]api.Result, 1)
 	tr.ingresses[via].Submit([]api.Write{w}, results, func() {
 		accepted := results[0].Outcome == api.Committed
-		tr.figures.count(g, accepted, len(w.Payload)+90, tr.now-sent, tr.now-tr.started)
+		tr.figures.count(g >= tr.merchants, accepted, len(w.Payload)+90, tr.now-sent, tr.now-tr.started)
 		if accepted && lightFirstTry {
 			f.lightFirstTry++
 		}
@@ -224,7 +266,7 @@ func (tr *traffic) attempt(g int, lightFirstTry bool) {
 				f.acceptedOnReturn++
 			}
 		}
-		if tr.obeysHints && g < merchants {
+		if tr.obeysHints && g < tr.merchants {
 			if !accepted {
 				gw.refused = true
 				gw.outbox++
@@ -238,7 +280,7 @@ func (tr *traffic) attempt(g int, lightFirstTry bool) {
 
 var payload = make([]byte, 4096)
 
-func (f *figures) count(g int, accepted bool, bytes int, wait, sinceStart time.Duration) {
+func (f *figures) count(rogue, accepted bool, bytes int, wait, sinceStart time.Duration) {
 	if !accepted {
 		f.refused++
 		f.lastRefusalAt = sinceStart
@@ -247,7 +289,7 @@ func (f *figures) count(g int, accepted bool, bytes int, wait, sinceStart time.D
 	f.committed++
 	f.bytes += bytes
 	f.waits = append(f.waits, wait)
-	if g >= merchants {
+	if rogue {
 		f.rogueCommitted++
 	}
 }

@@ -1,0 +1,97 @@
+package rush
+
+import (
+	"testing"
+	"time"
+)
+
+func diskOf(bytesPerSecond float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return bytesPerSecond }
+}
+
+// fastDisks is a few heavy gateways and disks that take 680,000 typical writes a
+// second. Each write stands for ten, so the limit is fastLimit.
+func fastDisks(seed uint64, roundTrip time.Duration, phases ...phase) scenario {
+	return scenario{
+		seed: seed, roundTrip: roundTrip, sync: time.Millisecond, diskRate: diskOf(fastLimit * 2500),
+		merchants: 100, even: true, scale: 10, phases: phases,
+	}
+}
+
+const fastLimit = 68_000.0
+
+func TestADistantClusterFindsItsCapacityInSeconds(t *testing.T) {
+	for name, roundTrip := range map[string]time.Duration{"30 ms": 30 * time.Millisecond, "80 ms": 80 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := run(t, fastDisks(20, roundTrip, phase{length: 2 * second, rate: 80_000}, phase{length: 3 * second, rate: 80_000}))
+			atLeast(t, "goodput from the third second", f[1].goodput(), 0.8*fastLimit)
+		})
+	}
+}
+
+func TestADistantClusterUsesMostOfItsBound(t *testing.T) {
+	t.Parallel()
+	s := fastDisks(21, 80*time.Millisecond, phase{length: 3 * second, rate: 61_000}, phase{length: 5 * second, rate: 61_000})
+	s.bound = 10_000
+	f := run(t, s)
+	atLeast(t, "the mean backlog", f[1].goodput()*f[1].wait(0.5).Seconds(), 0.62*float64(s.bound))
+}
+
+func TestGoodputHoldsAtTheOnsetOnFastDisks(t *testing.T) {
+	t.Parallel()
+	f := run(t, fastDisks(22, 3*time.Millisecond, phase{length: 2 * second, rate: 52_000}, phase{length: second, rate: 95_000}))
+	atLeast(t, "goodput in the first second", f[1].goodput(), 0.9*fastLimit)
+}
+
+func TestNormalLoadSizesTheWindowForASlowDisk(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{
+		seed: 23, diskRate: diskOf(referenceDisk / 4),
+		phases: []phase{{length: 4 * second, rate: 6000}, {length: second, rate: 115_000}},
+	})
+	atMost(t, "refusals at normal load", f[0].refused, 0)
+	atMost(t, "p99 in the flood's first second", f[1].wait(0.99), 115*time.Millisecond)
+}
+
+func TestFewAreRefusedTwiceAtTheOnset(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 24, obeysHints: true, phases: []phase{normal, onset}})
+	atMost(t, "refusals on return", f[1].returns-f[1].acceptedOnReturn, 700)
+	atLeast(t, "light first tries", f[1].lightFraction(), 0.96)
+}
+
+func TestARestartInARushSettlesAndTheOutboxesDrainSmoothly(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 25, obeysHints: true, phases: []phase{
+		steady, {length: 2 * second, rate: 60_000, down: true}, {length: 2 * second, rate: 60_000},
+		{length: 3 * second, rate: 60_000}, {length: 4 * second, rate: 5000},
+	}})
+	atLeast(t, "goodput just after the restart", f[2].goodput(), 0.92*diskLimit)
+	atLeast(t, "goodput while the outboxes drain", f[4].goodput(), 0.9*diskLimit)
+	atMost(t, "refusals while the outboxes drain", f[4].refused, 100)
+}
+
+func TestAStallAtNormalLoadIsSoonForgotten(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{
+		seed: 26, obeysHints: true, stall: 120 * time.Millisecond, stallAt: 3 * second,
+		phases: []phase{normal, {length: second, rate: 25_000}, normal},
+	})
+	atLeast(t, "refusals in the stall", f[1].refused, 1)
+	atLeast(t, "goodput in its second", f[1].goodput(), 24_000)
+	atMost(t, "refusals afterwards", f[2].refused, 0)
+}
+
+func TestBurstsLeaveTheDiskBusyInARush(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 27, burstEvery: 2, obeysHints: true, phases: []phase{normal, steady, steady}})
+	atLeast(t, "goodput", f[2].goodput(), 0.87*diskLimit)
+}
+
+func TestLightGatewaysAreFoundAmongVeryMany(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 28, merchants: 1_000_000, obeysHints: true, phases: []phase{{length: second, rate: 25_000}, steady, steady}})
+	atLeast(t, "goodput", f[2].goodput(), 0.94*diskLimit)
+	atLeast(t, "light first tries", f[2].lightFraction(), 0.96)
+}
