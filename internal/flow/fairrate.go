@@ -83,7 +83,8 @@ func (f *FairRate) Steer(step time.Duration, window *Window, fullness, writeByte
 	case lastCapacity > 0:
 		f.rate *= math.Pow(capacity/lastCapacity, 1-queued)
 	}
-	excess := targetFullness/max(f.fullness, 0.1) - 1 - starvedPenalty*min(1, 3*queued)*starved - damping*queued*rise
+	starved *= min(1, 2*queued*queued) // a small window sends in bursts, which queue a little by themselves
+	excess := targetFullness/max(f.fullness, 0.1) - 1 - starvedPenalty*starved - damping*queued*rise
 
 	// A change takes one write of each gateway to show, but an underused cluster need not wait for that.
 	patience := writeBytes / f.rate * min(1, math.Pow(f.fullness/underused, 4))
