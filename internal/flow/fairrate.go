@@ -84,7 +84,7 @@ func (f *FairRate) Steer(step time.Duration, window *Window, fullness, writeByte
 		f.rate *= math.Pow(capacity/lastCapacity, 1-queued)
 	}
 	starved *= min(1, 2*queued*queued) // a small window sends in bursts, which queue a little by themselves
-	excess := targetFullness/max(f.fullness, 0.1) - 1 - starvedPenalty*starved - damping*queued*rise
+	excess := targetFullness/max(f.fullness, 0.1) - 1 - window.strain()*(starvedPenalty*starved+damping*queued*rise)
 
 	// A change takes one write of each gateway to show, but an underused cluster need not wait for that.
 	patience := writeBytes / f.rate * min(1, math.Pow(f.fullness/underused, 4))

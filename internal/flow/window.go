@@ -16,6 +16,7 @@ const (
 	meanDelay  = 0.6
 	slowGrowth = 1.0 / 12 // of the shortfall, each round
 	headroom   = 1.5      // over the present rate, on a disk that is plainly busy
+	plainQueue = 0.15     // of the target: a commit this much slower than the base met a queue
 
 	minWindow = 32 << 10
 	// startRate sizes the first window, in bytes a second. It only has to be
@@ -39,8 +40,9 @@ type Window struct {
 	base, lastProbe time.Duration
 	periodStart     time.Time
 
-	round round
-	delay time.Duration // the mean of the last round
+	round  round
+	delay  time.Duration // the mean of the last round
+	latest time.Duration // the last commit's
 
 	// While the cluster gives slack, size is frozen and scale steers the commit
 	// rate to slackRate of what size stands for.
@@ -114,11 +116,19 @@ func (w *Window) Probed(delay time.Duration) {
 
 // queued is the part of the commit delay that an empty pipeline would not have.
 // Near zero the delay is all distance, and the cluster has capacity to spare.
+// A short delay says no such thing: a throttled disk is quick until its quota is spent.
 func (w *Window) queued() float64 {
-	if w.delay <= w.base {
+	if w.delay == 0 { // no round has ended yet
 		return 0
 	}
-	return 1 - float64(w.base)/float64(w.delay)
+	return 1 - float64(w.base)/float64(max(w.delay, w.base, w.target/4))
+}
+
+// strain runs from 0 to 1 as the latest commit shows that the cluster is behind.
+// If the window fills without it, the window is too small, and will soon have grown.
+func (w *Window) strain() float64 {
+	wait := clamp(float64(w.latest-w.base)/(plainQueue*float64(w.target)), 0, 1)
+	return wait * wait
 }
 
 // Commit records an entry that was proposed at one time and committed at
@@ -126,7 +136,7 @@ func (w *Window) queued() float64 {
 // call.
 func (w *Window) Commit(proposed, now time.Time, busy time.Duration, bytes int) {
 	delay := now.Sub(proposed)
-	w.base = min(w.base, delay)
+	w.base, w.latest = min(w.base, delay), delay
 	if max(delay, w.delay) < w.Horizon()/4 && !w.slack {
 		// One entry's speed is a floor under the cluster's, so a fast disk need
 		// not wait for whole rounds.

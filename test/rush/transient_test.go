@@ -44,6 +44,12 @@ func TestGoodputHoldsAtTheOnsetOnFastDisks(t *testing.T) {
 	atLeast(t, "goodput in the first second", f[1].goodput(), 0.9*fastLimit)
 }
 
+func TestAStepWithinCapacityCostsLittle(t *testing.T) {
+	t.Parallel()
+	f := run(t, fastDisks(29, 3*time.Millisecond, phase{length: 2 * second, rate: 1000}, phase{length: second, rate: 50_000}))
+	atLeast(t, "goodput in the first second", f[1].goodput(), 46_000)
+}
+
 func TestNormalLoadSizesTheWindowForASlowDisk(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{
