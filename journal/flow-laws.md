@@ -98,8 +98,62 @@ With retention on, a fixed 14% of the log's bytes for sealing gave 37,640 on nin
 
 Across 80 ms, with every gateway heavy, the slowed controller raised goodput by only 6% a second. It now runs at full speed while the commit delay is all distance: 150,000 a second over the first 20 s, where it had been 32,000.
 
+## A damped controller
+
+The sections above tuned a controller that answered only to the level of fullness. Fullness is already a sum of past excess, so the loop rang, and each cure had been to slow it. The slowing then needed two exceptions, for an idle cluster and a distant one. Both are gone.
+
+| Part of the law | Why | Without it |
+| --- | --- | --- |
+| The rate also answers to the change in fullness | Damping, which allows four times the speed while few are held back | The rate rings about once a second while outboxes drain |
+| Heaviness is graded, and taken over a quarter second | A falling rate is warned before it reaches the load | 100 even gateways: 38,700 at the onset, against 41,100 |
+| Cuts are scaled by the queued part of the delay, and the rate follows a growing window | Far away, it is the window that runs out | A cold start at 30 ms: 43,000 in seconds 3 and 4, against 62,000 |
+| Cuts are scaled by the latest commit's wait | A step in load fills a small window on any disk | A step to 78% of a fast disk: 25,500 of 50,000 in its first second |
+| No steering while an entry is a horizon old (it was two) | A stall says nothing of shares | A 120 ms stall paused the heaviest gateways for 3 s |
+| Hints look ahead at most three times as long as limiting has lasted | After a burst the low rate is gone in a moment | Bursts at 25,000 a second: 23,600 |
+| Returns for credit are spaced at a quarter of capacity | New writes keep coming too | Accepted on return at the onset 0.68, against 0.83 |
+
+Each row was measured on the law as it stood at that step. The next table is the final law, as the mean of three seeds that it was not tuned on.
+In the fast-disk rows 100 gateways send records ten times the size, and the figures are multiplied by ten.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Month-end: goodput, p99 | 44,400, 75 ms | 44,200, 73 ms |
+| Its onset: refusals a second, light, accepted on return | 8,481, 0.870, 0.67 | 1,541, 0.978, 0.87 |
+| 80 ms, disks for 680,000, seconds 4 and 5, then 6 to 9 | 160,000, 298,000 | 630,000, 637,000 |
+| The same under the default bound, with 610,000 offered | 141,000, 263,000 | 486,000, 485,000 |
+| 30 ms from cold, first and next 2 s | 114,000, 372,000 | 490,000, 659,000 |
+| Month-end across 80 ms, seconds 5 to 10: goodput, p99 | 41,100, 306 ms | 44,100, 386 ms |
+| Tenfold flood on a quarter of the disk, p99 in the first second | 266 ms | 101 ms |
+| Onset on disks for 640,000, first second | 506,000 | 608,000 |
+| The 2 s after all nine restart in a rush | 39,800 | 43,600 |
+| Outboxes draining: goodput, refusals a second, p99 | 40,900, 755, 96 ms | 41,900, 0, 48 ms |
+| Half the load in bursts, in a rush: goodput, p99 | 37,000, 109 ms | 40,100, 176 ms |
+| A million gateways: light in the first 4 s, and the next 5 | 0.66, 0.90 | 0.83, 0.98 |
+| Ten rogues, first 3 s | 43,400 | 40,900 |
+
+Over a whole minute of month-end, accepted on return is 0.933 to 0.941. Extending five steady seconds to a minute had promised 0.96: refusals grow rarer as the rush goes on, so the onset weighs more.
+
+**The first window.** At about half a disk's capacity, commits take over twice the base delay. A log that is never idle and shows that delay now brings the window down to 1.5 times the load. At twice the load the flood's first p99 was 126 ms. A cluster that goes from idle straight to a flood still meets the first window.
+
+**Tried and dropped.**
+
+- A second leaky bucket to tell heavy gateways did no better than faded use.
+- Longer hints for heavier gateways raised accepted on return, but the rate rang across 80 ms (light 0.88).
+- No cuts at all without a queue left a distant cluster at its bound with no fair rate.
+- Smoothing heaviness quickly both ways biased the damping: fullness sat at 0.76 for a target of 0.65.
+
+**Goodput against waiting.** A longer target is the only lever found. Real processes lose about 3.5% more than this model and wait some 20 ms longer, so 95% there would need the last row.
+
+| Target | Goodput | p99 |
+| --- | --- | --- |
+| 105 ms, chosen | 44,200 | 73 ms |
+| 135 ms | 44,800 | 89 ms |
+| 170 ms | 45,100 | 111 ms |
+| 220 ms | 45,400 | 143 ms |
+
 ## Still weak
 
 - With every disk stalling for 150 ms about once a second, goodput was 55 to 80% of the limit under every setting tried.
-- Synchronized bursts wait in the outboxes, and the writes that get in see a p99 near 300 ms.
+- Synchronized bursts wait in the outboxes, and the writes that get in see a p99 of 100 to 300 ms. Half a second's normal load is 270 ms of disk, so no law can both take it whole and keep waits under 100 ms.
+- On a throttled disk a few seeds in sixteen still ring for some seconds, with light down to 0.97.
 - With 50 ms syncs and the default target, goodput is about half the limit.
