@@ -110,8 +110,13 @@ func (r *rig) liveMemory(node int) (live int64, err error) {
 // and a refusal that waited in any queue of its own would nearly always lose.
 func (r *rig) wantPromptRefusals(node int) {
 	r.t.Helper()
+	// One refusal does not show that: until the whole window is full, credit still moves between validators.
+	lastAdmitted := time.Now()
 	r.await(r.Name(node)+" to run out of credit", func(view) bool {
-		return !slices.ContainsFunc(r.send(r.ctx, node, r.pen.writes(200)...), func(a api.Result) bool { return a.Outcome != api.Refused })
+		if slices.ContainsFunc(r.send(r.ctx, node, r.pen.writes(200)...), func(a api.Result) bool { return a.Outcome != api.Refused }) {
+			lastAdmitted = time.Now()
+		}
+		return time.Since(lastAdmitted) > time.Second
 	})
 	timed := func(w *write) (api.Result, time.Duration) {
 		began := time.Now()
