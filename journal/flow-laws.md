@@ -157,3 +157,4 @@ Over a whole minute of month-end, accepted on return is 0.933 to 0.941. Extendin
 - Synchronized bursts wait in the outboxes, and the writes that get in see a p99 of 100 to 300 ms. Half a second's normal load is 270 ms of disk, so no law can both take it whole and keep waits under 100 ms.
 - On a throttled disk a few seeds in sixteen still ring for some seconds, with light down to 0.97.
 - With 50 ms syncs and the default target, goodput is about half the limit.
+- When gateways that ignore hints are so many that their buckets hold seconds of the disk, the rate falls too far while those fill. With 300 of them on a disk that drops to 500 writes a second, goodput is about a third for 2 s, some 7 s later.
