@@ -20,6 +20,8 @@ const (
 	reqRetried
 	reqResent
 	reqConflict
+	reqReserved
+	reqNoSpace
 )
 
 const (
@@ -27,7 +29,10 @@ const (
 	readLocal
 	readNoToken
 	readFinal
+	readWhileFull
 )
+
+const reservedID = "01020304-0506-0708-090a-0b0c0d0e0f10"
 
 func ms(n int) instant { return time.Duration(n) * time.Millisecond }
 
@@ -45,8 +50,9 @@ func soundHistory() *history {
 	initial.Bound.Writes, initial.Bound.Bytes, initial.Retention.Bytes = 1, 1000, 1000
 	stalled, end := initial, initial
 	stalled.Ready, stalled.Last, stalled.Ingress.Writes = false, 3, 1
-	end.First, end.Last = 2, 4
-	log := []entry{{1, 101}, {2, 102}, {3, 103}, {4, 106}}
+	end.First, end.Last = 2, 5
+	log := []entry{{1, 101}, {2, 102}, {3, 103}, {4, 106}, {5, 109}}
+	stored := key{ID: reservedID}.uuid()
 
 	h := &history{
 		Header: &header{historyVersion, []string{"http://v1"}, initial},
@@ -61,12 +67,15 @@ func soundHistory() *history {
 			reqRetried:  sent(answered(7000, 7010, 200), classLight, "f", 106, result{Outcome: committed, Position: 4, Duplicate: true}),
 			reqResent:   sent(answered(9800, 9810, 200), classLight, "a", 101, result{Outcome: committed, Position: 1, Duplicate: true}),
 			reqConflict: sent(answered(9900, 9910, 409), classLight, "a", 107, result{Outcome: invalid, Reason: "conflict", Position: 1}),
+			reqReserved: sent(answered(7600, 7610, 200), classLight, reservedID, 109, result{Outcome: committed, Position: 5}),
+			reqNoSpace:  sent(answered(8700, 8701, 503), classLight, "h", 110, result{Outcome: refused, Reason: "no_space", RetryAfterMS: 50}),
 		},
 		Reads: []read{
-			readDefault: {call: answered(600, 610, 200), Kind: readPage, From: 1, Entries: slices.Clone(log[:3]), Next: 4, Last: 3},
-			readLocal:   {call: answered(2600, 2610, 200), Kind: readPage, From: 3, MinPosition: 3, Entries: slices.Clone(log[2:3]), Next: 4, Last: 3},
-			readNoToken: {call: answered(700, 701, 401), Kind: readAnonymous},
-			readFinal:   {call: answered(9700, 9710, 200), Kind: readAudit, Entries: slices.Clone(log[1:]), Next: 5, Last: 4},
+			readDefault:   {call: answered(600, 610, 200), Kind: readPage, From: 1, Entries: slices.Clone(log[:3]), Next: 4, Last: 3},
+			readLocal:     {call: answered(2600, 2610, 200), Kind: readPage, From: 3, MinPosition: 3, Entries: slices.Clone(log[2:3]), Next: 4, Last: 3},
+			readNoToken:   {call: answered(700, 701, 401), Kind: readAnonymous},
+			readFinal:     {call: answered(9700, 9710, 200), Kind: readAudit, Entries: slices.Clone(log[1:]), Next: 6, Last: 5},
+			readWhileFull: {call: answered(8800, 8810, 200), Kind: readPage, From: 5, Entries: slices.Clone(log[4:]), Next: 6, Last: 5},
 		},
 		Lookups:  []lookup{{call: answered(800, 810, 200), key: key{"light", "a"}, Found: log[0]}},
 		Silences: []silence{{answered(10_000, 14_000, 200)}},
@@ -74,6 +83,8 @@ func soundHistory() *history {
 		Faults: []fault{
 			{span: span{ms(1900), ms(4000)}, Name: "majority", Blocked: []int{0}, Floor: stallTime},
 			{span: span{ms(1900), ms(7500)}, Name: "minority", Tolerable: true},
+			{span: span{ms(7550), ms(8900)}, Name: "full", Nodes: []int{0}, Full: &fullDisks{[][]byte{stored[:]}, []call{answered(8900, 8910, 200)}}},
+			{span: span{ms(7650), ms(8900)}, Name: "no room", Nodes: []int{0}, Full: &fullDisks{Gained: [][]byte{nil}}},
 		},
 		Processes: []process{{span: span{0, ms(99_000)}, LogBytes: 500}},
 	}
@@ -84,9 +95,13 @@ func soundHistory() *history {
 func (h *history) answer(req int) *attempt { return &h.Requests[req].Attempts[0] }
 
 var planted = map[string]func(*history){
-	"acknowledged writes survive":             func(h *history) { h.Reads[readFinal].Entries = h.Reads[readFinal].Entries[:2] },
-	"no acknowledgement without a majority":   func(h *history) { h.answer(reqStalled).result = result{Outcome: committed, Position: 4} },
-	"commits go on without a minority":        func(h *history) { h.Faults[1].End = ms(6000) },
+	"acknowledged writes survive":                  func(h *history) { h.Reads[readFinal].Entries = h.Reads[readFinal].Entries[:2] },
+	"no acknowledgement without a majority":        func(h *history) { h.answer(reqStalled).result = result{Outcome: committed, Position: 4} },
+	"commits go on without a minority":             func(h *history) { h.Faults[1].End = ms(6000) },
+	"a majority with no room acknowledges nothing": func(h *history) { h.Faults[3].Start = ms(7550) },
+	"full disks acknowledge only what they store":  func(h *history) { h.Faults[2].Full.Gained[0] = nil },
+	"a full majority refuses with no_space":        func(h *history) { h.answer(reqNoSpace).result = h.answer(reqStalled).result },
+	"reads, commands and trims work on full disks": func(h *history) { h.Faults[2].Full.Commands[0].HTTP = 504 },
 	"one order":                               func(h *history) { h.Reads[readLocal].Entries[0].Digest = 102 },
 	"no gaps":                                 func(h *history) { h.Reads[readDefault].Entries = []entry{{1, 101}, {3, 103}} },
 	"later writes come later":                 func(h *history) { h.Requests[reqFirst].span = span{ms(250), ms(260)} },
@@ -94,13 +109,13 @@ var planted = map[string]func(*history){
 	"lookups find acknowledged writes":        func(h *history) { h.Lookups[0].HTTP = 404 },
 	"min_position is honoured":                func(h *history) { h.Reads[readLocal].Last = 2 },
 	"min_position needs no leader":            func(h *history) { h.Reads[readLocal].HTTP = 503 },
-	"never twice":                             func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{5, 106}) },
+	"never twice":                             func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{6, 106}) },
 	"a resend gets its first position":        func(h *history) { h.answer(reqResent).Duplicate = false },
 	"a reused ID is a conflict":               func(h *history) { h.answer(reqConflict).result = h.answer(reqResent).result },
-	"IDs outlive a trim":                      func(h *history) { h.answer(reqResent).result = result{Outcome: committed, Position: 5} },
+	"IDs outlive a trim":                      func(h *history) { h.answer(reqResent).result = result{Outcome: committed, Position: 6} },
 	"only retention trims":                    func(h *history) { h.Header.Initial.Retention.Bytes = 0 },
-	"the log holds only what was sent":        func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{5, 105}) },
-	"a refused attempt never commits":         func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{5, 104}) },
+	"the log holds only what was sent":        func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{6, 105}) },
+	"a refused attempt never commits":         func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{6, 104}) },
 	"bad writes are rejected, and only those": func(h *history) { h.answer(reqForged).Flaw = "" },
 	"answers carry their status and hint":     func(h *history) { h.answer(reqRefused).RetryAfterMS = 0 },
 	"refusals come at once":                   func(h *history) { h.Requests[reqRefused].End = ms(900) },

@@ -40,14 +40,18 @@ func checkDurable(f *facts, v *verdict) {
 
 func checkMajority(f *facts, v *verdict) {
 	for _, fault := range f.Faults {
-		for _, t := range f.tries {
-			if !fault.holds(t.req.Start) || !slices.Contains(fault.Blocked, t.req.Node) || t.Outcome == unsent {
-				continue
-			}
-			if sent := f.firstSent(t); fault.holds(sent) {
-				early := t.Outcome == committed && t.req.End < min(sent+fault.Floor, fault.End)
-				v.expect(!early, func() string { return fmt.Sprintf("%v during %q", t, fault.Name) })
-			}
+		checkBlocked(f, v, fault)
+	}
+}
+
+func checkBlocked(f *facts, v *verdict, fault fault) {
+	for _, t := range f.tries {
+		if !fault.holds(t.req.Start) || !slices.Contains(fault.Blocked, t.req.Node) || t.Outcome == unsent {
+			continue
+		}
+		if sent := f.firstSent(t); fault.holds(sent) {
+			early := t.Outcome == committed && t.req.End < min(sent+fault.Floor, fault.End)
+			v.expect(!early, func() string { return fmt.Sprintf("%v during %q", t, fault.Name) })
 		}
 	}
 }

@@ -31,63 +31,85 @@ type recipe struct {
 	lasts   time.Duration
 	apply   func(context.Context, *fault) error
 	undo    func(context.Context, []int) error
+	inspect func(*fault) error // if set, runs once the fault's time is up, before it is undone
 }
 
 func (in injector) recipes() []recipe {
 	crash := func(_ context.Context, f *fault) error { in.kill(f.Nodes); return nil }
 	stop := func(_ context.Context, f *fault) error { in.end(f.Nodes, syscall.SIGTERM); return nil }
 	resume := func(_ context.Context, nodes []int) error { return in.signal(nodes, syscall.SIGCONT) }
-	heal := func(context.Context, []int) error { return in.setFaults(everyone(), func(*labFaults) {}) }
 	return []recipe{
-		{"kill", 0, faultTime, crash, in.start},
-		{"stop gracefully", 0, time.Second, stop, in.start},
-		{"kill all", validatorCount, time.Second, crash, in.start},
-		{"pause", 0, faultTime, in.pause, resume},
-		{"pause a majority", minority + 1, faultTime, in.pause, resume},
-		{"partition", 0, stallTime, in.partition, heal},
-		{"cut outgoing", 0, faultTime, in.cutOutgoing, heal},
-		{"cut incoming", 0, faultTime, in.cutIncoming, heal},
-		{"cut bulk traffic", 1, faultTime, in.cutBulk, heal},
-		{"slow disks", 0, faultTime, in.slowDisks, heal},
-		{"slow a majority of disks", minority + 1, faultTime, in.slowDisks, heal},
-		{"full disks", 0, faultTime, in.fillDisks, heal},
-		{"fill a majority of disks", minority + 1, stallTime, in.fillDisks, heal},
-		{"wipe", 0, time.Second, in.wipe, in.rejoin},
-		{"old copy in an empty folder", 1, time.Second, in.restoreOldCopy(false), in.rejoin},
-		{"old copy in place", 1, time.Second, in.restoreOldCopy(true), in.rejoin},
-		{"flipped byte", 1, time.Second, in.flipByte, in.rejoin},
+		{"kill", 0, faultTime, crash, in.start, nil},
+		{"stop gracefully", 0, time.Second, stop, in.start, nil},
+		{"kill all", validatorCount, time.Second, crash, in.start, nil},
+		{"pause", 0, faultTime, in.pause, resume, nil},
+		{"pause a majority", minority + 1, faultTime, in.pause, resume, nil},
+		{"partition", 0, stallTime, in.partition, in.heal, nil},
+		{"cut outgoing", 0, faultTime, in.cutOutgoing, in.heal, nil},
+		{"cut incoming", 0, faultTime, in.cutIncoming, in.heal, nil},
+		{"cut bulk traffic", 1, faultTime, in.cutBulk, in.heal, nil},
+		{"slow disks", 0, faultTime, in.slowDisks, in.heal, nil},
+		{"slow a majority of disks", minority + 1, faultTime, in.slowDisks, in.heal, nil},
+		{"full disks", 0, faultTime, in.fillDisks, in.heal, nil},
+		in.fillWithoutReserve(),
+		{"wipe", 0, time.Second, in.wipe, in.rejoin, nil},
+		{"old copy in an empty folder", 1, time.Second, in.restoreOldCopy(false), in.rejoin, nil},
+		{"old copy in place", 1, time.Second, in.restoreOldCopy(true), in.rejoin, nil},
+		{"flipped byte", 1, time.Second, in.flipByte, in.rejoin, nil},
 	}
 }
 
 // inject plays every recipe once.
-func (in injector) inject(ctx context.Context) error {
+func (in injector) inject(ctx context.Context, seed uint64) error {
+	// This one goes first, so that what it lets be acknowledged must survive all the others.
+	in.rng = rand.New(rand.NewPCG(seed, 1))
+	if err := in.play(ctx, in.fillWithReserve()); err != nil {
+		return err
+	}
+	in.rng = rand.New(rand.NewPCG(seed, 0))
 	recipes := in.recipes()
 	in.rng.Shuffle(len(recipes), func(i, j int) { recipes[i], recipes[j] = recipes[j], recipes[i] })
 	for _, r := range recipes {
-		var leader sample
-		if !sleep(ctx, time.Second) || !await(ctx, drainLimit, func() (ok bool) { leader, ok = in.api.leader(); return ok && leader.Status.Ready }) {
-			return errors.Join(fmt.Errorf("no leader before the fault %q, although none was in force", r.name), ctx.Err())
-		}
-		f := fault{Name: r.name, Nodes: in.choose(r.victims, leader.Node)}
-		spared := leader.Status.currentVoters()
-		for _, node := range f.Nodes {
-			delete(spared, name(node))
-		}
-		f.Tolerable = len(spared) > minority && r.lasts >= faultTime
-		fmt.Fprintf(os.Stderr, "%s   %s: %v, while %s leads and %d are current\n", clock(now()), r.name, names(f.Nodes), name(leader.Node), len(leader.Status.currentVoters()))
-
-		if err := r.apply(ctx, &f); err != nil {
-			return fmt.Errorf("%s: %w", r.name, err)
-		}
-		f.Start = now()
-		sleep(ctx, r.lasts)
-		f.End = now()
-		in.out.add(history{Faults: []fault{f}})
-		if err := r.undo(ctx, f.Nodes); err != nil {
-			return fmt.Errorf("after %s: %w", r.name, err)
+		if err := in.play(ctx, r); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (in injector) play(ctx context.Context, r recipe) error {
+	var leader sample
+	if !sleep(ctx, time.Second) || !await(ctx, drainLimit, func() (ok bool) { leader, ok = in.api.leader(); return ok && leader.Status.Ready }) {
+		return errors.Join(fmt.Errorf("no leader before the fault %q, although none was in force", r.name), ctx.Err())
+	}
+	f := fault{Name: r.name, Nodes: in.choose(r.victims, leader.Node)}
+	spared := leader.Status.currentVoters()
+	for _, node := range f.Nodes {
+		delete(spared, name(node))
+	}
+	f.Tolerable = len(spared) > minority && r.lasts >= faultTime
+	fmt.Fprintf(os.Stderr, "%s   %s: %v, while %s leads and %d are current\n", clock(now()), r.name, names(f.Nodes), name(leader.Node), len(leader.Status.currentVoters()))
+
+	if err := r.apply(ctx, &f); err != nil {
+		return fmt.Errorf("%s: %w", r.name, err)
+	}
+	f.Start = now()
+	sleep(ctx, r.lasts)
+	f.End = now()
+	if r.inspect != nil {
+		if err := r.inspect(&f); err != nil {
+			return fmt.Errorf("%s: %w", r.name, err)
+		}
+	}
+	in.out.add(history{Faults: []fault{f}})
+	if err := r.undo(ctx, f.Nodes); err != nil {
+		return fmt.Errorf("after %s: %w", r.name, err)
+	}
+	return nil
+}
+
+func (in injector) heal(context.Context, []int) error {
+	return in.setFaults(everyone(), func(*labFaults) {})
 }
 
 // choose includes the leader two times in three.
@@ -133,7 +155,6 @@ func (in injector) slowDisks(_ context.Context, f *fault) error {
 }
 
 func (in injector) fillDisks(_ context.Context, f *fault) error {
-	f.blockAllIfMajority(stallTime)
 	return in.setFaults(f.Nodes, func(l *labFaults) { l.DiskFull = true })
 }
 

@@ -185,6 +185,13 @@ type fault struct {
 	// Blocked nodes cannot have a new write on a majority of disks in less than Floor, while the fault lasts.
 	Blocked []int         `json:"blocked,omitempty"`
 	Floor   time.Duration `json:"floor,omitempty"`
+	Full    *fullDisks    `json:"full,omitempty"`
+}
+
+// fullDisks is what was seen while a majority's disks were full.
+type fullDisks struct {
+	Gained   [][]byte `json:"gained"` // for each node, the bytes that its log's files gained
+	Commands []call   `json:"commands,omitempty"`
 }
 
 // process is one life of a validator.

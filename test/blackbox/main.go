@@ -7,7 +7,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -96,7 +95,7 @@ func runSeed(ctx context.Context, weir, dir string, seed uint64) (file string, e
 		return "", err
 	}
 	return file, record(ctx, h.api, out, 1, script{
-		faults:  injector{h, rand.New(rand.NewPCG(seed, 0))}.inject,
+		faults:  func(ctx context.Context) error { return injector{host: h}.inject(ctx, seed) },
 		drained: func() error { return h.speedUp(everyone()) },
 	})
 }
