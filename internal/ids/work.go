@@ -13,9 +13,9 @@ type Urgency int
 const (
 	// Idle means that there is nothing to do.
 	Idle Urgency = iota
-	// Spare work, which is merging and preparing the next table, can wait until the disk has room.
+	// Spare work, which is merging, can wait until the disk has room.
 	Spare
-	// Due work is flushing, sealing, repair, and loading filters after Open.
+	// Due work is flushing, sealing, repair, preparing the next table, and loading filters after Open.
 	Due
 	// Pressing means that due work is falling behind.
 	Pressing
@@ -64,9 +64,9 @@ func (x *Index) Urgency() Urgency {
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
 		min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
-	case flushDue, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v):
+	case flushDue, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v), x.wantsSpare(v):
 		return Due
-	case v.toMerge != nil, x.wantsSpare(v):
+	case v.toMerge != nil:
 		return Spare
 	}
 	return Idle

@@ -145,29 +145,34 @@ func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
 	if _, err := run.file.WriteAt(p, offset); err != nil {
 		return err
 	}
-	if len(bad) > 0 {
-		if err := l.resealPast(run, offset+int64(len(p))); err != nil {
+	if run.sequence != l.writer.segment.sequence {
+		if err := l.mendSeal(run); err != nil {
 			return err
 		}
 	}
 	return l.mustHold(run.file.Sync())
 }
 
-// resealPast gives run's closed segment a new seal, if zeros up to end may have
-// reached the old one. No scan could make it: the zeros took state frames too.
-func (l *Log) resealPast(run *stretch, end int64) error {
+// mendSeal gives run's closed segment a new seal if it needs one, as when a repair's
+// zeros have reached the old. No scan could make it: the zeros took state frames too.
+func (l *Log) mendSeal(run *stretch) error {
 	size, err := run.file.Size()
 	if err != nil {
 		return err
 	}
+	old, err := readSummary(run.file, size, run.seed)
+	if err == nil {
+		err = old.readIndex(run.file, run.seed)
+	}
+	if !errors.Is(err, errUnreadable) {
+		return err
+	}
 	var seal []byte
 	err = l.withEntry(run.first, func(s *segment) {
-		if end > s.slots[len(s.slots)-1].end() {
-			seal = encodeSeal(&s.contents, s.seed, size)
-			l.setBytes(s, size+int64(len(seal)))
-		}
+		seal = encodeSeal(&s.contents, s.seed, size)
+		l.setBytes(s, size+int64(len(seal)))
 	})
-	if err == nil && seal != nil {
+	if err == nil {
 		_, err = run.file.WriteAt(seal, size)
 	}
 	return err
