@@ -45,7 +45,6 @@ func checkStored(f *facts, v *verdict) {
 			}
 			if t.Outcome == unknown {
 				held++
-				v.evidence++
 			}
 			if t.Outcome != committed {
 				continue

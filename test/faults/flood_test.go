@@ -111,12 +111,14 @@ func (r *rig) liveMemory(node int) (live int64, err error) {
 func (r *rig) wantPromptRefusals(node int) {
 	r.t.Helper()
 	// One refusal does not show that: until the whole window is full, credit still moves between validators.
-	lastAdmitted := time.Now()
+	// It follows demand, which fades in 20 ms, so the probes come back to back.
 	r.await(r.Name(node)+" to run out of credit", func(view) bool {
-		if slices.ContainsFunc(r.send(r.ctx, node, r.pen.writes(200)...), func(a api.Result) bool { return a.Outcome != api.Refused }) {
-			lastAdmitted = time.Now()
+		for began := time.Now(); time.Since(began) < time.Second; {
+			if slices.ContainsFunc(r.send(r.ctx, node, r.pen.writes(200)...), func(a api.Result) bool { return a.Outcome != api.Refused }) {
+				return false
+			}
 		}
-		return time.Since(lastAdmitted) > time.Second
+		return true
 	})
 	timed := func(w *write) (api.Result, time.Duration) {
 		began := time.Now()
