@@ -27,6 +27,8 @@ const (
 	Readers
 	// Lookups find IDs. Writes wait for them, so no catch-up read may be in their way.
 	Lookups
+	// Gauge measures the free space, which needs no turn at the disk.
+	Gauge
 
 	// Workers is how many there are.
 	Workers

@@ -98,6 +98,7 @@ type Node struct {
 	orders   orders
 	fetcher  fetcher
 	upkeep   upkeep
+	space    space
 	progress progress
 
 	// loopback holds messages between the leader's own ingress and its sequencer.

@@ -32,6 +32,8 @@ type rig struct {
 	folderErr    error
 	readsToFail  int // with EIO
 	readersStuck bool
+	upkeepStuck  bool
+	free         int64
 	bytesRead    int
 }
 
@@ -40,12 +42,12 @@ func (r *rig) Drop(string)                           {}
 func (r *rig) SetPeers(map[string]string)            {}
 
 func (r *rig) Go(worker host.Worker, work, done func()) {
-	if worker != host.Readers || !r.readersStuck {
+	if stuck := worker == host.Readers && r.readersStuck || worker == host.Upkeep && r.upkeepStuck; !stuck {
 		r.jobs = append(r.jobs, work, done)
 	}
 }
 
-func (r *rig) Free() (int64, error) { return 1 << 40, r.onFree() }
+func (r *rig) Free() (int64, error) { return r.free, r.onFree() }
 
 func (r *rig) SyncDir() error { return cmp.Or(r.folderErr, r.Disk.SyncDir()) }
 
@@ -98,7 +100,7 @@ func (r *rig) start(o Options) {
 func newRig(t *testing.T) *rig { return newRigWith(t, Options{IndexSpan: 32}) }
 
 func newRigWith(t *testing.T, o Options) *rig {
-	r := &rig{Disk: memdisk.New(), t: t, now: time.Unix(1e9, 0), onFree: func() error { return nil }}
+	r := &rig{Disk: memdisk.New(), t: t, now: time.Unix(1e9, 0), free: 1 << 40, onFree: func() error { return nil }}
 	r.start(o)
 	r.await("it has a Raft ID", func() bool { return r.peers.Self.RaftID != 0 })
 	r.Found(api.Found{}, func(_ api.CommandResult, err error) { r.must(err) })

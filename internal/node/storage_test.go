@@ -26,10 +26,15 @@ func (r *rig) addGateway() {
 	r.await("the gateway is known", func() bool { return r.State.Gateways.Count() == 1 })
 }
 
-// write commits a write of that gateway's.
-func (r *rig) write(id api.ID, payload []byte) api.Result {
+// signed is a write of that gateway's.
+func (r *rig) signed(id api.ID, payload []byte) api.Write {
 	signature := testSigner.Sign(api.AppendSigned(nil, r.Info().LogID, "g", id, payload))
-	writes, results := []api.Write{{Gateway: "g", ID: id, Payload: payload, Signature: signature[:]}}, make([]api.Result, 1)
+	return api.Write{Gateway: "g", ID: id, Payload: payload, Signature: signature[:]}
+}
+
+// write commits one.
+func (r *rig) write(id api.ID, payload []byte) api.Result {
+	writes, results := []api.Write{r.signed(id, payload)}, make([]api.Result, 1)
 	answered := false
 	r.Ingress.Submit(writes, results, func() { answered = true })
 	r.await("the write is answered", func() bool { return answered })
@@ -47,6 +52,23 @@ func TestALookupDoesNotWaitForCatchUpReads(t *testing.T) {
 	r.readersStuck = true
 	if retry := r.write(api.ID{1}, nil); !retry.Duplicate || retry.Position != 1 {
 		t.Fatalf("the retry got %+v", retry)
+	}
+}
+
+// On a busy disk one sync of a trim or a checkpoint can take seconds.
+func TestAFullDiskIsNoticedWhileUpkeepWaitsForIt(t *testing.T) {
+	r := newRig(t)
+	r.addGateway()
+	r.upkeepStuck = true
+	r.await("upkeep is waiting", func() bool { return r.upkeep.working })
+	r.free = 1 << 20
+	for until := r.now.Add(time.Second / 2); r.now.Before(until); {
+		r.turn()
+	}
+	results := make([]api.Result, 1)
+	r.Ingress.Submit([]api.Write{r.signed(api.ID{1}, nil)}, results, func() {})
+	if results[0].Reason != api.NoSpace {
+		t.Fatalf("a write got %+v", results[0])
 	}
 }
 

@@ -33,8 +33,6 @@ type upkeep struct {
 	working bool
 
 	inspectedAt time.Time
-	free        int64
-	measured    bool
 	damaged     int
 
 	checkpoints
@@ -60,26 +58,12 @@ func (u *upkeep) onApplied(bytes int) {
 	u.indexBudget += u.indexShare * float64(bytes)
 }
 
-// freeBytes is the free space beside the reserve. A write that did not fit
-// counts at once, or the log could use up its part before the next inspection.
-func (n *Node) freeBytes() int64 {
-	if n.reserve.Short() {
-		return 0
-	}
-	return n.upkeep.free
-}
-
-// shortOfSpace is true if the disk could not take the whole backlog and still
-// keep its spare.
-func (n *Node) shortOfSpace() bool {
-	return n.upkeep.measured && n.freeBytes() < n.options.SpareBytes+n.State.Cluster().GetMaxBacklogBytes()
-}
-
 func (n *Node) keepUp(now time.Time) {
 	u := &n.upkeep
+	n.measureSpace(now)
 	// A validator that the majority can do without keeps half its spare, for the
 	// index and the checkpoint that a trim needs.
-	n.writer.Hold = u.measured && n.freeBytes() < n.options.SpareBytes/2 && n.votersWithRoom(now) >= n.peers.Roster().Majority()
+	n.writer.Hold = n.space.measured && n.freeBytes() < n.options.SpareBytes/2 && n.votersWithRoom(now) >= n.peers.Roster().Majority()
 	if n.index != nil && !n.index.Full() {
 		u.indexRoomAt = now
 	}
@@ -117,7 +101,7 @@ func (n *Node) runUpkeep(what string, work func() error, done func(ok bool)) {
 	})
 }
 
-// inspect trims what it may, refills the reserve, measures the free space and looks for damage.
+// inspect trims what it may, refills the reserve and looks for damage.
 // It goes ahead of all other upkeep, so the wait for the next starts at its end,
 // and its failure delays nothing else.
 func (n *Node) inspect(now time.Time) {
@@ -127,8 +111,6 @@ func (n *Node) inspect(now time.Time) {
 	if n.index != nil {
 		u.indexShare = max(leastShare, float64(n.index.Stats().BytesOwed)/payoffBytes)
 	}
-	var free int64
-	var freeErr error
 	n.runUpkeep("inspecting the log", func() (err error) {
 		if trimThrough != 0 {
 			err = n.log.TrimThrough(trimThrough)
@@ -136,13 +118,9 @@ func (n *Node) inspect(now time.Time) {
 		if err == nil && dropAside {
 			err = n.log.DropAside()
 		}
-		free, freeErr = n.reserve.Refill()
-		return errors.Join(err, freeErr, n.log.Scrub(scrubBytes))
+		return errors.Join(err, n.reserve.Refill(), n.log.Scrub(scrubBytes))
 	}, func(ok bool) {
 		u.inspectedAt, u.damaged = n.options.Now(), len(n.log.Damaged())
-		if freeErr == nil {
-			u.free, u.measured = free, true
-		}
 		if ok && dropAside {
 			n.identity.asideKept = false
 		}

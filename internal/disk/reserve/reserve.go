@@ -64,17 +64,25 @@ func (r *Reserve) Whole() disk.FS { return borrower{r.folder, r, 0} }
 // has not been made whole since. It also shows a quota, which Free may not.
 func (r *Reserve) Short() bool { return r.short.Load() }
 
-// Refill makes the reserve whole, if that leaves as much again free. It returns
-// the free space beside a whole reserve.
-func (r *Reserve) Refill() (free int64, err error) {
+// Free is the free space beside a whole reserve.
+func (r *Reserve) Free() (int64, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if free, err = r.folder.Free(); err != nil {
-		return 0, err
-	}
-	free = max(free-int64(pieces-r.held)*r.pieceBytes, 0)
-	if free < pieces*r.pieceBytes {
-		return free, nil
+	return r.free()
+}
+
+func (r *Reserve) free() (int64, error) {
+	free, err := r.folder.Free()
+	return max(free-int64(pieces-r.held)*r.pieceBytes, 0), err
+}
+
+// Refill makes the reserve whole, if that leaves as much again free.
+func (r *Reserve) Refill() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	free, err := r.free()
+	if err != nil || free < pieces*r.pieceBytes {
+		return err
 	}
 	for r.sure < pieces && r.pieceBytes > 0 && err == nil {
 		err = r.allocateNext()
@@ -84,9 +92,9 @@ func (r *Reserve) Refill() (free int64, err error) {
 	case errors.Is(err, errors.ErrUnsupported):
 		r.pieceBytes = 0
 	case err != nil && !disk.IsFull(err):
-		return 0, fmt.Errorf("reserve disk space: %w", err)
+		return fmt.Errorf("reserve disk space: %w", err)
 	}
-	return free, nil
+	return nil
 }
 
 func (r *Reserve) allocateNext() error {

@@ -22,8 +22,7 @@ func refilled(t *testing.T, folder disk.FS) *Reserve {
 	t.Helper()
 	r, err := Open(folder, testBytes)
 	check(t, err)
-	_, err = r.Refill()
-	check(t, err)
+	check(t, r.Refill())
 	return r
 }
 
@@ -51,11 +50,12 @@ func TestTheLogLeavesHalfForTheRest(t *testing.T) {
 	check(t, err)
 
 	d.SetCapacity(d.Used() + 2*testBytes - 1)
-	if _, err := r.Refill(); err != nil || !r.Short() || d.Used() != testBytes {
+	if err := r.Refill(); err != nil || !r.Short() || d.Used() != testBytes {
 		t.Fatalf("a disk that is still nearly full holds %d bytes: %v", d.Used(), err)
 	}
 	d.SetCapacity(d.Used() + 2*testBytes)
-	if free, err := r.Refill(); free != testBytes || r.Short() || d.Used() != 2*testBytes {
+	check(t, r.Refill())
+	if free, err := r.Free(); free != testBytes || r.Short() || d.Used() != 2*testBytes {
 		t.Fatalf("once there is room the disk holds %d bytes, with %d free: %v", d.Used(), free, err)
 	}
 }

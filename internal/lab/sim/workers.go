@@ -82,7 +82,7 @@ func (p *process) Go(worker host.Worker, work, done func()) {
 	switch {
 	case ws.external != nil:
 		*ws.external = job{work, done}
-	case worker == host.Readers || worker == host.Lookups:
+	case worker >= host.Readers:
 		ws.reading++
 		p.soon(func() {
 			work()
