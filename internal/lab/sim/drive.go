@@ -22,6 +22,8 @@ type drive struct {
 	blow func()
 
 	unsynced []*file
+	// handles is the newest one for each of the log's names, so that it can follow a rename.
+	handles map[string]*file
 }
 
 // folder is one process's disk.FS.
@@ -93,7 +95,14 @@ func (f folder) wrap(name string, inner disk.File, err error) (disk.File, error)
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: inner, p: f.p, name: name}, nil
+	wrapped := &file{File: inner, p: f.p, name: name}
+	if d := &f.p.drive; inLog(name) {
+		if d.handles == nil {
+			d.handles = map[string]*file{}
+		}
+		d.handles[name] = wrapped
+	}
+	return wrapped, nil
 }
 
 func (f folder) Remove(name string) error {
@@ -104,8 +113,17 @@ func (f folder) Rename(from, to string) error {
 	err := f.p.change(func() error { return f.Disk.Rename(from, to) })
 	if err == nil {
 		f.p.past.onRename(from, to)
+		f.p.drive.onRename(from, to)
 	}
 	return err
+}
+
+// onRename keeps a segment's unsynced bytes known: it is made under one name, and filled under another.
+func (d *drive) onRename(from, to string) {
+	if f := d.handles[from]; f != nil {
+		delete(d.handles, from)
+		f.name, d.handles[to] = to, f
+	}
 }
 
 func (f folder) SyncDir() error { return f.p.sync(0, f.Disk.SyncDir) }
