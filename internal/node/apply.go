@@ -46,9 +46,6 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 
 	if cluster := n.State.Cluster(); cluster != before {
 		n.peers.Learn(cluster.Roster)
-		if applied.ConfChange != nil {
-			n.writer.Flush() // a restart must not forget who the voters are
-		}
 	}
 	if n.reign != nil {
 		n.answerOrder(e.GetIndex(), applied)

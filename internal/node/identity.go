@@ -108,6 +108,9 @@ func (n *Node) tendIdentity(now time.Time) {
 	if id == 0 {
 		return
 	}
+	if n.raft != nil && n.membersUnsaved() {
+		n.writer.Flush() // a restart must not forget who the voters are
+	}
 	if now.Sub(me.savedAt) >= saveNotesEvery {
 		me.savedAt = now
 		n.writer.Flush()

@@ -81,6 +81,11 @@ func (n *Node) majorityOfTheRest(voters int) bool {
 	return voters > (n.State.Cluster().Roster.Voters()-1)/2
 }
 
+// membersUnsaved reports whether a restart would forget the last change of members.
+func (n *Node) membersUnsaved() bool {
+	return max(n.writer.Durable().Commit, n.log.Base().Index) < n.State.Cluster().GetRoster().GetIndex()
+}
+
 // learnMembers takes a peer's word that a change of members has committed. Raft
 // learns that only from a leader, and none can be elected while the voter with the
 // longest log counts votes by the old members, or takes itself for a learner.

@@ -44,6 +44,7 @@ func (n *Node) pulse() *wire.Pulse {
 		Links:   uint32(n.progress.links),
 		Applied: wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
+		SeatUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 	}
 	if n.raft != nil {
 		last, pulse.ResignedTerm = n.raft.Last(), n.raft.ResignedTerm()

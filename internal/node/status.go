@@ -103,6 +103,8 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 		status.Why = "its disk is slow, or busy catching up"
 	case behind || applied.Index < n.peers.Roster().GetIndex():
 		status.Why = "it is catching up"
+	case status.Voter && p.Pulse.SeatUnsaved:
+		status.Why = "it is saving a change of members"
 	default:
 		status.Current = true
 	}
@@ -119,6 +121,7 @@ func (n *Node) swappingIn(id uint64) bool {
 // waiting says what keeps the validator from serving, if anything does.
 func (n *Node) waiting(now time.Time) string {
 	roster := n.peers.Roster()
+	earlierIntact, earlier := n.outgoingVoters(now)
 	switch {
 	case n.peers.Self.RaftID == 0:
 		return "it is saving a new identity; if this lasts, its disk is full or stalled"
@@ -137,6 +140,9 @@ func (n *Node) waiting(now time.Time) string {
 	case n.knownLeader().Name == "" && n.intactVoters(now) < roster.Majority():
 		return fmt.Sprintf("only %d of %d voters are in reach with their data intact, and %d are needed; missing: %s",
 			n.intactVoters(now), roster.Voters(), roster.Majority(), strings.Join(n.missingVoters(now), ", "))
+	case n.knownLeader().Name == "" && earlier > 0 && earlierIntact <= earlier/2:
+		return fmt.Sprintf("a change of members is half done, and only %d of the %d earlier voters are in reach with their data intact; %d are needed",
+			earlierIntact, earlier, earlier/2+1)
 	case n.knownLeader().Name == "":
 		return "there is no leader yet"
 	case n.State.Cluster().Regrowing:
@@ -145,6 +151,17 @@ func (n *Node) waiting(now time.Time) string {
 		return n.upkeep.trouble.Error()
 	}
 	return ""
+}
+
+// outgoingVoters counts the earlier half of a joint configuration, and those of it in reach.
+func (n *Node) outgoingVoters(now time.Time) (intact, all int) {
+	outgoing := n.State.Cluster().GetConf().GetVotersOutgoing()
+	for _, id := range outgoing {
+		if id == n.peers.Self.RaftID || n.peers.Reachable(now, n.peers.WithID(id)) {
+			intact++
+		}
+	}
+	return intact, len(outgoing)
 }
 
 func (n *Node) missingVoters(now time.Time) (names []string) {

@@ -310,6 +310,7 @@ type Pulse struct {
 	Trim            *Mark                  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"` // the newest committed trim that it knows
 	SyncDelayMicros int64                  `protobuf:"varint,21,opt,name=sync_delay_micros,json=syncDelayMicros,proto3" json:"sync_delay_micros,omitempty"`
 	ShortOfSpace    bool                   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
+	SeatUnsaved     bool                   `protobuf:"varint,26,opt,name=seat_unsaved,json=seatUnsaved,proto3" json:"seat_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
 	// For the round trip: its clock, and the receiver's last one plus the time since.
 	ClockMicros   int64 `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	EchoMicros    int64 `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
@@ -504,6 +505,13 @@ func (x *Pulse) GetSyncDelayMicros() int64 {
 func (x *Pulse) GetShortOfSpace() bool {
 	if x != nil {
 		return x.ShortOfSpace
+	}
+	return false
+}
+
+func (x *Pulse) GetSeatUnsaved() bool {
+	if x != nil {
+		return x.SeatUnsaved
 	}
 	return false
 }
@@ -1492,7 +1500,7 @@ const file_peer_proto_rawDesc = "" +
 	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x12,\n" +
 	"\aoutline\x18\f \x01(\v2\x12.weir.wire.OutlineR\aoutline\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\x8b\x06\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xae\x06\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1519,6 +1527,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04trim\x18\x14 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12*\n" +
 	"\x11sync_delay_micros\x18\x15 \x01(\x03R\x0fsyncDelayMicros\x12$\n" +
 	"\x0eshort_of_space\x18\x16 \x01(\bR\fshortOfSpace\x12!\n" +
+	"\fseat_unsaved\x18\x1a \x01(\bR\vseatUnsaved\x12!\n" +
 	"\fclock_micros\x18\x17 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x18 \x01(\x03R\n" +
 	"echoMicros\"4\n" +

@@ -216,5 +216,10 @@ func (p *process) outOfPlace() string {
 	case p.said.GetApplied().GetPosition() < p.ledger.last || !p.node.Current():
 		return "is behind"
 	}
+	for _, v := range p.node.Status().Validators {
+		if v.Name == p.name && !v.Current {
+			return "says that " + v.Why
+		}
+	}
 	return ""
 }

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +83,54 @@ func TestAChangeOfMembersOutlivesItsLeader(t *testing.T) {
 			followers[2].kill()
 			w.awaitServiceOf(followers[:2]...)
 		})
+	})
+}
+
+// An operator may give up a second disk of three as soon as any status shows the
+// first one's replacement as current. No power cut may then undo that replacement.
+func TestACurrentVoterKeepsItsSeatThroughAPowerCut(t *testing.T) {
+	for name, second := range map[string]func(leader, follower *machine) *machine{
+		"leader":   func(leader, _ *machine) *machine { return leader },
+		"follower": func(_, follower *machine) *machine { return follower },
+	} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+				first := followers[0]
+				first.wipe()
+				first.start()
+				w.passUntil("changing members: PROMOTE")
+				seesCurrent := func(m *machine) bool {
+					return slices.ContainsFunc(m.process.node.Status().Validators, func(v api.PeerStatus) bool {
+						return v.Name == first.name && v.Voter && v.Current
+					})
+				}
+				for deadline := w.now + patience; !slices.ContainsFunc(w.machines, seesCurrent); w.pass(ms) {
+					if w.now > deadline {
+						w.failf("%s never became current", first)
+					}
+				}
+				w.blackOut(w.now + ms)
+				second(leader, followers[1]).wipe()
+				w.pass(2 * ms)
+			}, func(p *plan) { p.syncDelay = 60 * ms })
+		})
+	}
+}
+
+func TestStatusNamesAChangeOfMembersThatLostItsMajority(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		first := followers[0]
+		first.wipe()
+		first.start()
+		w.passUntil("changing members: PROMOTE")
+		for w.ledger.roster().Member(first.name).Learner != 0 {
+			w.pass(ms / 10)
+		}
+		w.cut(followers[1:], without(w.machines, followers[1]), never, host.Control, host.Bulk)
+		w.pass(5 * time.Second)
+		if why := leader.process.node.Status().Waiting; !strings.Contains(why, "only 1 of the 3 earlier voters") {
+			w.failf("the status says %q", why)
+		}
 	})
 }
 
