@@ -148,7 +148,9 @@ func (n *Node) checkNotes(now time.Time) bool {
 	if me.majorityAt.IsZero() {
 		me.majorityAt = now
 	}
-	me.checked = me.minted || intact == roster.Voters() || now.Sub(me.majorityAt) >= stragglerWait
+	// Members that do not vote count too: in a rolled-back roster, they may be today's voters.
+	heardAll := intact == roster.Voters() && len(n.peers.Members(now)) >= len(roster.Members)-1
+	me.checked = me.minted || heardAll || now.Sub(me.majorityAt) >= stragglerWait
 	return me.checked
 }
 

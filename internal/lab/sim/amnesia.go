@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/wire"
 )
 
@@ -82,13 +84,7 @@ func (p *process) assume(pulse *wire.Pulse) {
 // likes, up to the one act that no design can prevent: breaking one of them when
 // no peer in reach has a newer note or a better log. That is left out, and counted.
 func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) {
-	for _, pulse := range p.heard {
-		for _, note := range pulse.GetNotes() {
-			if note.RaftId == p.said.RaftId && note.Run == p.said.Run && note.Earlier > p.said.StartCounter {
-				p.failf("%s speaks in Raft, though a peer's note shows that it has forgotten something", p)
-			}
-		}
-	}
+	p.checkUnwarned()
 	forgotten, kind := p.life.forgotten, m.GetType()
 	candidate := endOf(p.said)
 	if kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
@@ -110,6 +106,31 @@ func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) 
 		p.after(0, func() { p.do(p.leaveOut) })
 	}
 	return !breaks
+}
+
+func (p *process) checkUnwarned() {
+	for _, pulse := range p.heard {
+		for _, note := range pulse.GetNotes() {
+			if note.RaftId == p.said.GetRaftId() && note.Run == p.said.GetRun() && note.Earlier > p.said.GetStartCounter() {
+				p.failf("%s speaks in Raft, though a peer's note shows that it has forgotten something", p)
+			}
+		}
+	}
+}
+
+// leadsAloneInThePast reports that act in a founder that has gone back to when it
+// was the only voter. It is its own majority, so it needs no message to be elected.
+func (p *process) leadsAloneInThePast() bool {
+	if last := p.past.lives[p.past.lastID]; last == nil || !last.spoiled || !last.traceless {
+		return false
+	}
+	status := p.node.Status()
+	otherVoter := func(v api.PeerStatus) bool { return v.Voter && v.Name != p.name }
+	if status.Phase != api.PhaseLeader || slices.ContainsFunc(status.Validators, otherVoter) {
+		return false
+	}
+	p.checkUnwarned()
+	return true
 }
 
 func (p *process) holderInReach() bool {

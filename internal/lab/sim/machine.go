@@ -212,6 +212,10 @@ func (p *process) turnBy(when time.Duration) {
 func (p *process) turn() {
 	p.turnAt = never
 	next := p.node.Advance().Sub(p.origin)
+	if p.leadsAloneInThePast() {
+		p.leaveOut()
+		return
+	}
 	p.ledger.observe(p)
 	switch err := p.node.Err(); {
 	case err != nil && !p.diskFailed && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):

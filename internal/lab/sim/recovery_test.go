@@ -134,6 +134,22 @@ func TestAForcedRecoveryKeepsWhatItsFolderHeld(t *testing.T) {
 	}, lostWrites, keptTail)
 }
 
+// A founder was once the only voter, so after a rollback it needs nobody to be elected.
+// Peers that are far away, but in reach, must still get the time to warn it.
+func TestARolledBackFounderWaitsForItsPeers(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, _ []*machine) {
+		founder, commit := w.forceRecovery(w.stopForWork(w.machines))
+		w.ledger.beginEpoch(founder, commit)
+		founder.backUp()
+		w.healAll()
+		founder.rollBack()
+		w.healAll()
+		if reached := w.report.Reached; reached["rollback with no local trace"] != 1 || reached[leftOut] != 0 {
+			w.failf("the rollback was not caught by a peer's note: %v", reached)
+		}
+	}, func(p *plan) { p.latency = 100 * ms })
+}
+
 // forceRecovery follows the runbook on the first folder that allows it, and empties the others.
 func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit uint64) {
 	for _, m := range candidates {
