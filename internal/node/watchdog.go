@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/peers"
@@ -136,7 +137,9 @@ func (n *Node) handOver(now time.Time, why string, fit func(*peers.Peer) bool) b
 	}
 	for _, p := range n.peers.Voters(now) {
 		able := p.Pulse.CanLead && !p.Pulse.Ailing && !n.progress.behind(p.Pulse.Applied.GetIndex())
-		if able && fit(p) && (best == nil || better(p)) {
+		// Raft ignores a handover to a voter whose promotion this leader has yet to apply.
+		known := slices.Contains(n.State.Cluster().Conf.Voters, p.Pulse.RaftId)
+		if able && known && fit(p) && (best == nil || better(p)) {
 			best = p
 		}
 	}

@@ -86,6 +86,22 @@ func TestAChangeOfMembersOutlivesItsLeader(t *testing.T) {
 	})
 }
 
+// The leader cannot store the promotion, so its Raft still takes the new voter for
+// a learner, and ignores a handover to it.
+func TestAStalledLeaderHandsOverToAVoterThatItKnows(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		followers[0].wipe()
+		followers[0].start()
+		w.passUntil("changing members: PROMOTE")
+		leader.drive.hungUntil = never
+		w.pass(10 * time.Second)
+		if w.leader() == leader {
+			w.failf("%s still leads", leader)
+		}
+		w.awaitServiceOf(followers...)
+	})
+}
+
 // An operator may give up a second disk of three as soon as any status shows the
 // first one's replacement as current. No power cut may then undo that replacement.
 func TestACurrentVoterKeepsItsSeatThroughAPowerCut(t *testing.T) {
