@@ -69,6 +69,10 @@ type ledger struct {
 	leaders map[uint64]uint64 // the run that led each term
 	// proposed is when each entry was first sent.
 	proposed map[logEnd]time.Duration
+	// highestApplied is the furthest that any validator has come. Checks in
+	// deferred wait for the ledger to reach such an index.
+	highestApplied uint64
+	deferred       map[uint64][]func()
 }
 
 // config is Raft's voters from an index on.
@@ -81,6 +85,7 @@ func newLedger(w *world) ledger {
 	return ledger{
 		w: w, state: &state.State{}, marks: []record.Mark{{}}, quorum: math.MaxInt,
 		at: map[uint64]*write{}, leaders: map[uint64]uint64{}, proposed: map[logEnd]time.Duration{},
+		deferred: map[uint64][]func(){},
 	}
 }
 
@@ -155,6 +160,7 @@ func (l *ledger) observe(p *process) {
 		l.state.Restore(p.node.State.Snapshot())
 		l.onCluster()
 	}
+	l.highestApplied = max(l.highestApplied, p.node.State.Index())
 	for p.node.State.Index() > l.applied().Index {
 		entries := p.committedEntries(l.applied().Index + 1)
 		if len(entries) == 0 {
@@ -162,6 +168,10 @@ func (l *ledger) observe(p *process) {
 		}
 		for _, e := range entries {
 			l.append(e)
+			for _, check := range l.deferred[e.GetIndex()] {
+				check()
+			}
+			delete(l.deferred, e.GetIndex())
 		}
 	}
 	if applied, _ := p.node.Reader.Applied(); applied != p.compared {
@@ -170,6 +180,16 @@ func (l *ledger) observe(p *process) {
 			l.read(p, max(p.compared+1, p.node.Reader.First()), int(applied-p.compared))
 		}
 		p.compared = applied
+	}
+}
+
+// onceAt runs a check as soon as the ledger has reached an index. It lags while
+// the only validators that have applied an entry hold damaged copies of it.
+func (l *ledger) onceAt(index uint64, check func()) {
+	if index <= l.applied().Index {
+		check()
+	} else {
+		l.deferred[index] = append(l.deferred[index], check)
 	}
 }
 

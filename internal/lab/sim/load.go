@@ -201,7 +201,12 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 		l.place(a.write, r.Position, witness)
 		a.lost = true
 	case r.Reason == api.RetiredKey:
-		truthful = !a.committedBefore && a.key.version <= l.state.Gateways.ByName(a.gateway.name).Retired
+		truthful = !a.committedBefore
+		l.onceAt(l.highestApplied, func() {
+			if a.key.version > l.state.Gateways.ByName(a.gateway.name).Retired {
+				w.failf("%s called the key of ID %s retired, and it was not", p, a.id)
+			}
+		})
 	case r.Reason == api.UnknownKey:
 		truthful = !a.keyKnown
 	default:

@@ -219,6 +219,7 @@ func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end recor
 		}
 	}
 	l.configs, l.bounds, l.quorum = nil, nil, 2 // of the fewest voters that may take writes
+	l.highestApplied = 0
 	clear(l.leaders)
 	clear(l.proposed)
 	l.onCluster()
