@@ -2,8 +2,10 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/logstore"
@@ -33,7 +35,13 @@ type identity struct {
 	asideKept bool
 	// movedID was retired only because the folder had moved.
 	movedID uint64
+	// forked is set if the folder has gone back to when it held the only vote.
+	forked bool
 }
+
+// ErrForked stops a validator, and keeps it from starting again on the same folder.
+var ErrForked = errors.New("this folder has gone back to a time when it held the only vote, so it may hold " +
+	"entries that the log does not: move the folder aside, and start the validator with an empty one")
 
 func (n *Node) loadIdentity(found logstore.Recovery) error {
 	local, err := wire.DecodeLocal(found.State.Local)
@@ -42,6 +50,9 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 	}
 	if local.Name != "" && local.Name != n.options.Name && found.Suspect == "" {
 		return fmt.Errorf("the data folder belongs to %s, not to %s", local.Name, n.options.Name)
+	}
+	if local.Forked {
+		return ErrForked
 	}
 	n.peers.Notes.Restore(local.Notes)
 	n.peers.Self.RaftID, n.identity.asideKept = local.RaftId, true
@@ -61,12 +72,21 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 }
 
 func (n *Node) local(id uint64) []byte {
-	local, err := (&wire.Local{Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Notes: n.peers.Notes.All()}).Encode()
+	local, err := (&wire.Local{
+		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Notes: n.peers.Notes.All(),
+	}).Encode()
 	if err != nil {
 		n.fail(err)
 	}
 	n.peers.Notes.Changed = false
 	return local
+}
+
+// onForgot acts on a peer's proof that the folder has gone back in time. Raft can
+// mend any such log but a sole voter's, which commits without asking anyone.
+func (n *Node) onForgot() {
+	n.identity.forked = n.identity.forked || slices.Equal(n.State.Cluster().GetConf().GetVoters(), []uint64{n.peers.Self.RaftID})
+	n.retire("a peer has seen it hold more than its folder does")
 }
 
 func (n *Node) retire(why string) { n.retireKeeping(why, math.MaxUint64) }
@@ -87,16 +107,19 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.stopRaft()
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.identity = identity{minted: true, asideKept: n.identity.asideKept, movedID: n.identity.movedID}
+	n.identity = identity{minted: true, asideKept: n.identity.asideKept, movedID: n.identity.movedID, forked: n.identity.forked}
 
 	id := wire.RaftID(n.options.Random.Uint64())
 	hard := n.writer.State()
 	n.writer.SetLocal(n.local(id))
 	n.writer.Save(hard.Term, 0, min(hard.Commit, committedThrough), func() {
 		adopt := func() { n.peers.Self.RaftID = id }
-		if suspect {
+		switch {
+		case n.identity.forked:
+			n.fail(ErrForked)
+		case suspect:
 			n.writer.Alone(n.log.ClearSuspect, adopt)
-		} else {
+		default:
 			adopt()
 		}
 	})
@@ -148,8 +171,8 @@ func (n *Node) checkNotes(now time.Time) bool {
 	if me.majorityAt.IsZero() {
 		me.majorityAt = now
 	}
-	// Members that do not vote count too: in a rolled-back roster, they may be today's voters.
-	heardAll := intact == roster.Voters() && len(n.peers.Members(now)) >= len(roster.Members)-1
+	// A sole voter always waits: after a rollback, its roster lacks today's voters.
+	heardAll := intact == roster.Voters() && intact > 1
 	me.checked = me.minted || heardAll || now.Sub(me.majorityAt) >= stragglerWait
 	return me.checked
 }

@@ -198,7 +198,7 @@ func (n *Node) OnMessage(peer string, lane host.Lane, m *wire.Message) {
 	now := n.options.Now()
 	from := n.peers.OnMessage(now, peer, lane, m)
 	if n.peers.Forgot {
-		n.retire("a peer has seen it hold more than its folder does")
+		n.onForgot()
 	}
 	switch {
 	case from == nil || n.Err() != nil:

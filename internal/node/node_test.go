@@ -162,6 +162,21 @@ func TestATrimIsTakenOnlyFromAHolderOfThisLog(t *testing.T) {
 	}
 }
 
+// It has committed alone, under a term that the others may have used too.
+func TestASoleVoterThatWasRolledBackStopsForGood(t *testing.T) {
+	r := newRig(t)
+	r.addGateway()
+	r.OnLinkUp("b")
+	r.OnMessage("b", host.Bulk, &wire.Message{})
+	note := &wire.Note{Name: "a", RaftId: r.peers.Self.RaftID, Run: r.peers.Self.Run, Earlier: 1000}
+	r.OnMessage("b", host.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: r.State.Cluster().LogId, Epoch: 1, Notes: []*wire.Note{note}}})
+	r.awaitFailure(ErrForked)
+	r.PowerLoss(rand.New(rand.NewPCG(1, 2)))
+	if _, err := Open(r.options); !errors.Is(err, ErrForked) {
+		t.Fatalf("starting again gave %v", err)
+	}
+}
+
 func TestInspectionsStarveNoOtherUpkeep(t *testing.T) {
 	for name, inspection := range map[string]func(*rig) error{
 		"slow":    func(r *rig) error { r.now = r.now.Add(inspectEvery); return nil },

@@ -146,7 +146,9 @@ type Local struct {
 	Notes  []*Note                `protobuf:"bytes,4,rep,name=notes,proto3" json:"notes,omitempty"`
 	// An ID that was retired only because the folder had moved. An operator's
 	// vouch brings it back.
-	MovedId       uint64 `protobuf:"varint,5,opt,name=moved_id,json=movedId,proto3" json:"moved_id,omitempty"`
+	MovedId uint64 `protobuf:"varint,5,opt,name=moved_id,json=movedId,proto3" json:"moved_id,omitempty"`
+	// Set if the folder may hold entries that it committed alone, after a rollback.
+	Forked        bool `protobuf:"varint,6,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *Local) GetMovedId() uint64 {
 		return x.MovedId
 	}
 	return 0
+}
+
+func (x *Local) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
 }
 
 // Note is the highest counter that a peer has announced under one Raft ID.
@@ -979,13 +988,14 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x8e\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xa6\x01\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12%\n" +
 	"\x05notes\x18\x04 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x19\n" +
-	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\"y\n" +
+	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\x12\x16\n" +
+	"\x06forked\x18\x06 \x01(\bR\x06forked\"y\n" +
 	"\x04Note\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,8 +16,11 @@ const (
 	// barLasts is the least time for which a starting validator holds out for the
 	// best log in reach.
 	barLasts = 3 * time.Second
+	// loneWait is how long a sole voter must wait for a warning.
+	loneWait = 300 * ms
 
 	leftOut = "left out: a rollback that cannot be detected"
+	forked  = "a forked folder was emptied"
 )
 
 // life is one Raft ID of a machine.
@@ -121,16 +125,26 @@ func (p *process) checkUnwarned() {
 // leadsAloneInThePast reports that act in a founder that has gone back to when it
 // was the only voter. It is its own majority, so it needs no message to be elected.
 func (p *process) leadsAloneInThePast() bool {
-	if last := p.past.lives[p.past.lastID]; last == nil || !last.spoiled || !last.traceless {
+	last := p.past.lives[p.past.lastID]
+	if last == nil || !last.spoiled || !last.traceless || p.life != nil && p.life.forgotten == nil || p.now-p.startedAt < loneWait {
 		return false
 	}
-	status := p.node.Status()
-	otherVoter := func(v api.PeerStatus) bool { return v.Voter && v.Name != p.name }
-	if status.Phase != api.PhaseLeader || slices.ContainsFunc(status.Validators, otherVoter) {
+	conf := p.node.State.Cluster().GetConf()
+	if len(conf.GetVoters()) != 1 || len(conf.GetVotersOutgoing()) > 0 || p.node.Status().Phase != api.PhaseLeader {
 		return false
 	}
 	p.checkUnwarned()
 	return true
+}
+
+// emptyForked does what the validator's last words ask of its operator.
+func (m *machine) emptyForked(cause error) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(m.past.lives)), func(l *life) bool { return l.spoiled && l.traceless }) {
+		m.failf("%s calls its folder forked, and it was never rolled back", m)
+	}
+	m.reach(forked)
+	m.exit(cause)
+	m.wipe()
 }
 
 func (p *process) holderInReach() bool {

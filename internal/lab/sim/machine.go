@@ -113,6 +113,8 @@ func (m *machine) start() {
 	case err == nil:
 		p.origin = origin
 		p.wake()
+	case errors.Is(err, node.ErrForked):
+		m.emptyForked(err)
 	case p.diskFailed || errors.Is(err, syscall.ENOSPC):
 		m.exit(err)
 	default:
@@ -218,6 +220,8 @@ func (p *process) turn() {
 	}
 	p.ledger.observe(p)
 	switch err := p.node.Err(); {
+	case errors.Is(err, node.ErrForked):
+		p.emptyForked(err)
 	case err != nil && !p.diskFailed && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):
 		p.failf("%s stopped: %v", p, err)
 	case err != nil:

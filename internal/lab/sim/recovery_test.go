@@ -144,7 +144,7 @@ func TestARolledBackFounderWaitsForItsPeers(t *testing.T) {
 		w.healAll()
 		founder.rollBack()
 		w.healAll()
-		if reached := w.report.Reached; reached["rollback with no local trace"] != 1 || reached[leftOut] != 0 {
+		if reached := w.report.Reached; reached[forked] != 1 || reached[leftOut] != 0 {
 			w.failf("the rollback was not caught by a peer's note: %v", reached)
 		}
 	}, func(p *plan) { p.latency = 100 * ms })
