@@ -40,8 +40,8 @@ type identity struct {
 }
 
 // ErrForked stops a validator, and keeps it from starting again on the same folder.
-var ErrForked = errors.New("this folder has gone back to a time when it held the only vote, so it may hold " +
-	"entries that the log does not: move the folder aside, and start the validator with an empty one")
+var ErrForked = errors.New("this folder has gone back to a time when it held the only vote, so it may differ from the log: " +
+	"if the other validators have a leader, move it aside and start with an empty one; if they have none, keep it and see `weir recover`")
 
 func (n *Node) loadIdentity(found logstore.Recovery) error {
 	local, err := wire.DecodeLocal(found.State.Local)

@@ -201,6 +201,9 @@ func (w *world) healAll() {
 			return ""
 		})
 	})
+	if waiting := len(w.ledger.deferred); waiting > 0 {
+		w.failf("%d checks still wait for the ledger", waiting)
+	}
 	if applied := w.ledger.applied().Position; applied != w.ledger.last {
 		w.failf("the log ends at position %d, and %d was acknowledged", applied, w.ledger.last)
 	}
