@@ -42,7 +42,7 @@ Those commands use the process's own randomness, so these seeds run one at a tim
 
 A rollback with no local trace runs under its old Raft ID. It fails the run if it speaks despite a peer's newer note, or backs a short log while a holder is in reach.
 Only when it is about to break a promise that it forgot, with neither in reach, is the message dropped and the folder turned into a restore that shows.
-In seeds 1 to 10,000 a validator started 7,138 times on such a folder, and **261 cases were left out**. One kind of fault exists to provoke this, by pairing the rollback with a power loss on every machine.
+In seeds 1 to 20,000 a validator started 13,849 times on such a folder, and **585 cases were left out**. One kind of fault exists to provoke this, by pairing the rollback with a power loss on every machine.
 
 Other limits:
 - The log store holds two locks across syncs, so repairs and trims run between the log writer's jobs and take no time. Index and checkpoint work overlaps the writer. A read job runs in one piece.
@@ -52,12 +52,12 @@ Other limits:
 
 ## Results
 
-Seeds 1 to 10,000 pass with every fix below. The counts are from an earlier run, at commit b8d8a59, which passed in 4 min 2 s on 10 cores of a shared AMD EPYC machine. They cover 41 simulated hours, 429,531 faults and commands, 5.0 million acknowledged writes,
+Seeds 1 to 20,000 pass with every fix below. The counts are from an earlier run, at commit b8d8a59, which passed in 4 min 2 s on 10 cores of a shared AMD EPYC machine. They cover 41 simulated hours, 429,531 faults and commands, 5.0 million acknowledged writes,
 1.2 million linearizable reads, 29,853 retired Raft IDs, 7,675 transfers, 1,997 repairs and 11,353 handovers.
 
 ## Bugs found
 
-None gave a wrong answer. Each left something stuck.
+None in this first table gave a wrong answer. Each left something stuck.
 
 | Bug | Fix | Held by |
 | --- | --- | --- |
@@ -87,10 +87,28 @@ Random seeds had missed these. Each came from reading the code against the Raft 
 
 Raft has no call that raises the commit index. A made-up heartbeat would do it, but would also name a leader and draw an answer. So the replica is started again from a saved index, by the path that every restart takes.
 
+### Found by a change of timing
+
+One more background job gave every seed a new schedule. Running 40,000 of them, and 2,000 forced recoveries, then showed three faults that the same seed numbers had passed over before. Each has a test that failed before its fix.
+
+| Bug | Fix | Held by |
+| --- | --- | --- |
+| Status showed a replaced voter as current before any disk held the commit that ended the joint configuration. A power cut and a second lost disk of three then stopped the cluster, in 7 of 12 scripted runs. | A pulse says whether the seat is saved, and status waits for that. It also names the stall. | `TestACurrentVoterKeepsItsSeatThroughAPowerCut`, `TestStatusNamesAChangeOfMembersThatLostItsMajority` |
+| A leader whose disk stalled during a promotion handed over to the new voter, again and again. Its own Raft took that for a learner, and ignored it. One seed in 20,000. | Choose among the voters that it has applied. | `TestAStalledLeaderHandsOverToAVoterThatItKnows` |
+| A founder that was rolled back to when it was the only voter elected itself. Once warned, it rejoined with the entries that it had committed alone, and its state differed from the others' unnoticed. | A sole voter waits 300 ms for notes, and stops for good on a warning. | `TestARolledBackFounderWaitsForItsPeers`; `TestASoleVoterThatWasRolledBackStopsForGood`, in `internal/node` |
+
+The first was taken at first for a fault of the check alone, and answered with a caveat in the manual. The check was wrong too, but a second reading showed that an operator who followed the status could reach the same state.
+Counting that commit from the two survivors' logs was considered and rejected: a majority of the old voters may have elected a leader that lacks it.
+
+The third cannot be closed. A founder with no peer in reach looks just like one that has been recovered a moment ago, which must serve. If it is also restarted while alone, its counter passes the peers' notes.
+Stopping on any peer that claims to vote would catch that, but would also stop a healthy founder that met a removed validator. [The manual](../docs/guarantees.md#lost-and-old-disks) states the limit.
+
 ### Wrong checks
 
-The checks were wrong five times:
-- Twice the undetectable rollback was drawn too narrowly. It also covers a forgotten vote, and a leader's own copy of an entry.
+The checks were wrong eight times:
+- Three times the undetectable rollback was drawn too narrowly. It also covers a forgotten vote, a leader's own copy of an entry, and a sole voter, which needs no message to be elected.
+- Unsynced bytes in a renamed segment passed for durable. Unsynced names, and the bytes of a killed process, still do.
+- A true `retired_key` was called wrong while the ledger lagged behind a validator with a damaged log.
 - A flipped byte was blamed only on the Raft IDs that existed when it was flipped.
 - A mended byte counted as damaged again when a new checkpoint happened to hold the same value.
 - A power loss could land just after the majority was chosen.
