@@ -18,6 +18,7 @@ const (
 	// Recent use fades over two seconds, and present use over a quarter of one.
 	useStep                   = 125 * time.Millisecond
 	recentSteps, presentSteps = 16, 2
+	farBelow                  = 1.0 / 8 // of the fair rate
 
 	// A hint trusts the fair rate to last this many times as long as it has so far.
 	// After a burst or a stall it is gone again in a moment.
@@ -116,6 +117,12 @@ func (g *Gate) MayUse(gateway uint32, ahead, free float64) bool {
 	}
 	b := g.faded(gateway)
 	return float64(b.recent+b.inFlight)+ahead <= g.writeBytes*math.Exp(reserveSpan*free/reserve)
+}
+
+// FarBelowShare reports whether a gateway has lately used only a small part of the fair rate.
+func (g *Gate) FarBelowShare(gateway uint32, ahead float64) bool {
+	b := g.faded(gateway)
+	return float64(b.recent+b.inFlight)+ahead < farBelow*g.rate*(recentSteps*useStep).Seconds()
 }
 
 // Heaviness is 1 for a gateway that is writing at half the fair rate or more, and

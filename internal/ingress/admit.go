@@ -175,8 +175,11 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 
 // hasCredit reports whether there is room for a write that its gateway may use.
 func (in *Ingress) hasCredit(c *candidate, passed ahead) bool {
-	lightest := in.gate.MayUse(c.gateway.Number, passed.own, 0)
-	return in.session.fits(passed.all, c.size, lightest) && in.gate.MayUse(c.gateway.Number, passed.own, in.session.free(passed.all))
+	session, number := in.session, c.gateway.Number
+	if session.fits(passed.all, c.size, lightCredit) && (in.gate.MayUse(number, passed.own, 0) || in.gate.FarBelowShare(number, passed.own)) {
+		return true
+	}
+	return session.fits(passed.all, c.size, session.credit()) && in.gate.MayUse(number, passed.own, session.free(passed.all))
 }
 
 // want counts a write that is within its share as demand.

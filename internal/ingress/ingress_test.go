@@ -94,6 +94,23 @@ func TestATimeoutFreesNoCredit(t *testing.T) {
 	want(t, r.write(nil), "", "")
 }
 
+// On a very slow disk an ingress's credit is a dozen writes, which heavy gateways fill.
+func TestAGatewayFarBelowItsShareMeetsTheLightCredit(t *testing.T) {
+	for fairRate, wantReason := range map[float64]api.Reason{20_000: "", 2_000: api.OverCapacity} {
+		r := newRig(t, 100)
+		for range 8 {
+			want(t, r.write(nil), "", "")
+		}
+		r.advance(0)
+		r.grant.CreditBytes, r.grant.ShareBytes, r.grant.FairRate = 500, 500, fairRate
+		r.grant.WriteBytes, r.grant.HorizonMicros = 400, 100_000
+		r.give()
+		if got := r.write(nil); got.Reason != wantReason {
+			t.Errorf("at a fair rate of %v the write got %+v, want the reason %q", fairRate, got, wantReason)
+		}
+	}
+}
+
 func TestADeadSessionLeavesOnlyForwardedWritesInDoubt(t *testing.T) {
 	r := newRig(t, 10)
 	forwarded := r.write(nil)

@@ -19,7 +19,7 @@ const (
 	// idleRequestBytes holds api.MaxRequestWrites typical writes outside the reserve.
 	idleRequestBytes = 3 << 19
 
-	// lightCredit is the least credit that the lightest gateways meet. A share of a
+	// lightCredit is the least credit that light gateways meet. A share of a
 	// small window is only a few writes, and arrivals bunch.
 	lightCredit = 12 << 10
 
@@ -87,11 +87,7 @@ func (s *session) credit() int64 { return max(s.grant.CreditBytes, s.idleCredit)
 // fits reports whether one more write may be accepted after those ahead. The
 // ceiling is exact. Credit may be passed by one write, so that the largest fits
 // the smallest window.
-func (s *session) fits(ahead flow.Amount, size int, light bool) bool {
-	credit := s.credit()
-	if light {
-		credit = max(credit, lightCredit)
-	}
+func (s *session) fits(ahead flow.Amount, size int, credit int64) bool {
 	after := s.backlog().Plus(ahead).Plus(flow.OneWrite(size))
 	ceiling := s.grant.Ceiling.Value()
 	return s.held.Bytes+ahead.Bytes < credit && after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
