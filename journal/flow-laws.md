@@ -151,10 +151,27 @@ Over a whole minute of month-end, accepted on return is 0.933 to 0.941. Extendin
 | 170 ms | 45,100 | 111 ms |
 | 220 ms | 45,400 | 143 ms |
 
+## A window that the fair rate keeps small
+
+The window moves toward what commits in a horizon, and the fair rate keeps it about half full. So while gateways are limited, it seems to grow only if a write holds its credit for under half a horizon. Where a fixed delay is near that, and the probe does not see it, the window stays wherever it is. Two runs on separate machines showed this.
+
+| Case | Window | Commit delay | Goodput |
+| --- | --- | --- | --- |
+| Disks capped at 2 MiB/s, which allowed 45 syncs a second however small | 32 to 40 KB | 45 ms, even at 300 writes a second; the first probe is quick | 500 to 950 |
+| The same, with the rule for a half-used disk off while limiting | 32 to 40 KB | the same | 570 to 890 |
+| The same, with `target_delay: 400ms` | 480 to 620 KB | 60 to 135 ms | 3,000 to 5,500 |
+| `steady.yaml` from a cold start, in one run of three | 7 to 9 MB | 15 to 40 ms | 222,000, where the others gave about 560,000 with 20 MB |
+
+The second row was a wrong guess: that rule does shrink the window before the rush, but it is not what holds it down. It also cost a burst test its margin, and was not committed.
+In the third row fairness suffered: light gateways got 97.5%, and the most served heavy gateway 2.7 times the least. The black-box check fails both.
+
+Not yet tried: let the window grow while gateways are limited and the commit delay is well under the target, and keep the growth only if the commit rate follows. The model in `test/rush` first needs a disk that charges its quota for each sync.
+
 ## Still weak
 
 - With every disk stalling for 150 ms about once a second, goodput was 55 to 80% of the limit under every setting tried.
 - Synchronized bursts wait in the outboxes, and the writes that get in see a p99 of 100 to 300 ms. Half a second's normal load is 270 ms of disk, so no law can both take it whole and keep waits under 100 ms.
 - On a throttled disk a few seeds in sixteen still ring for some seconds, with light down to 0.97.
+- With no leader the hint stays near 150 ms, so 35,000 waiting gateways make up to 170,000 attempts a second. That overruns the load generator in `chaos.yaml`, whose runs are therefore not valid for speed. A hint that grew with the outage would also slow gateways that reach one cut-off validator through a proxy.
 - With 50 ms syncs and the default target, goodput is about half the limit.
 - When gateways that ignore hints are so many that their buckets hold seconds of the disk, the rate falls too far while those fill. With 300 of them on a disk that drops to 500 writes a second, goodput is about a third for 2 s, some 7 s later.

@@ -1,81 +1,85 @@
 # The release check
 
-The [black-box check](../test/blackbox/README.md) was repeated on commit `973f2e8`, on 5 January 2027. No promise that it checks was broken.
+The [black-box check](../test/blackbox/README.md) was run on commit `9bed154`, on 5 January 2027. No promise that it checks was broken. It had failed twice on the way, and each time the product was changed and the whole check run again.
 
 ## How it was run
 
-**One host.** Seeds 101 to 108, none used before, two on each of four 8-core virtual machines. Four had retention and four had none; four had a bound of 900 and four of 9,000. Every run was kept, and the evidence is their sum.
+**One host.** Seeds 301 to 308 and 325 to 332, eight at a time on a 32-core virtual machine. Half had retention, and half had a bound of 900. Every run was kept, and the evidence is their sum.
 
-**Separate machines.** Nine validators on 8-core virtual machines and a tenth to record, with TLS, real syncs, a bound of 9,000 and 60 s of retention. Disks were capped at 2 MiB/s, which gave 1,100 to 1,400 commits a second between faults. One rush of under six minutes met these faults in turn:
+**Separate machines.** Nine validators on 2-core virtual machines and a tenth to record, with TLS, real syncs, a bound of 9,000 and 60 s of retention. Disks were capped at 2 MiB/s, which gave 570 to 750 commits a second. One rush of 261 s met these faults in turn:
 
-1. A partition of four, the leader among them, from the other five.
-2. The same in one direction only.
-3. A power cut to all nine, about half a second apart. The first five to lose power were started first, and served by themselves before the others came back.
-4. A power cut to the leader and three more.
-5. One follower was killed, and started with its data folder deleted and its disk uncapped. It was current within 15 s. This stood in for replacing a machine.
+| Fault | Gap in acknowledgements | All nine current, after the fault was undone |
+| --- | --- | --- |
+| A partition of four, the leader among them | 0.44 s | 4 s |
+| The same in one direction only | 0.46 s | 5 s |
+| A paused leader | 0.48 s | 3 s |
+| A power cut to all nine, with five started first | 9.2 s | 10 s |
+| A power cut to the leader and three more | 0.49 s | 8 s |
+| The leader's machine replaced with an empty one | 0.26 s | 13 s |
+
+After the cut to all nine, a leader came 5.6 s after the fifth validator was serving. Two earlier runs saw 8 and 9 s. The cause is not known.
 
 ## Results
 
 | Promise | Check | One host: evidence | Result | Separate machines: evidence | Result |
 | --- | --- | ---: | --- | ---: | --- |
-| Acknowledged writes survive | Each is at its position, byte for byte, in the final reading; if trimmed by then, in an earlier one | 730,416 | held | 356,301 | held |
-| No acknowledgement without a majority | Nothing new is acknowledged by a cut-off minority, or while a majority is paused or full, or sooner than a majority's sync | 479,379 | held | 49,958 | held |
-| Commits go on without a minority | New writes commit in the last second of each minority fault of 3 s or more | 52 | held | 3 | held |
-| One order | All acknowledgements, pages, tails and lookups agree on each position | 8,032,021 | held | 2,199,203 | held |
-| No gaps | Pages and tails run on from where they were asked, and `next` fits | 80,211 | held | 37,318 | held |
-| Later writes come later | A write comes after all that was known to be committed when it was first sent | 710,719 | held | 342,796 | held |
-| Default reads are current | `last` covers all that anyone had been told before the read began | 46,212 | held | 23,431 | held |
-| Lookups find acknowledged writes | Through any validator, with or without `min_position` | 51,501 | held | 28,153 | held |
-| `min_position` is honoured | `last` is at least that | 29,685 | held | 11,825 | held |
-| `min_position` needs no leader | A validator with no session serves what it has applied | 1,364 | held | 572 | held |
-| Never twice | An ID has one position, and is acknowledged as new at most once | 36,250 | held | 14,543 | held |
-| A resend gets its first position | With `duplicate`, even after a revocation | 24,764 | held | 10,207 | held |
-| A reused ID is a conflict | It names the holder's position, and no other write is called one | 26,391 | held | 12,387 | held |
-| IDs outlive a trim | The last two, for trimmed positions | 6,126 | held | 7,218 | held |
-| Only retention trims | Without it nothing goes, and `trimmed` is said only below the first position | 6,448 | held | 6,722 | held |
-| The log holds only what was sent | Every record is a valid write that had been sent by then | 710,719 | held | 342,796 | held |
-| A refused attempt never commits | Another attempt accounts for each refused write in the log | 2,029,027 | held | 1,849,167 | held |
-| Bad writes are rejected, and only those | Each flaw gets its reason, a bad write spoils no batch, and a new or revoked key counts at once | 10,741 | held | 6,116 | held |
-| Answers carry their status and hint | Outcome, reason, HTTP status, `retry_after_ms` and `Retry-After` fit the table | 2,806,617 | held | 2,221,844 | held |
-| Refusals come at once | Their p99 is within 50 ms of that of `/healthz` | 128,008 | held | 82,168 | held |
-| Every write is answered in 5 s | Within 6 s | 602,636 | held | 311,952 | held |
-| Light gateways are served | 98% at the first attempt, in overload without faults | 14,240 | held | 1,785 | held |
-| Heavy gateways share the rest | The least served gets half as much as the most, flooders included | 64 | held | 8 | held |
-| The bound holds, as validators count | The sum of their backlogs and unresolved writes, in writes and bytes | 64,108 | held | 28,235 | held |
-| The bound holds, as gateways count | Accepted writes that were waiting at one time, less 250 ms at each end | 27,365 | held | 561 | held |
-| The backlog drains in 60 s | From the end of the rush and the faults | 8 | held | 1 | held |
-| Every validator comes back whole | With no command, each votes again and serves the whole log | 80 | held | 10 | held |
-| Tails are kept alive | No silence of over 6 s | 201 | held | 12 | held |
-| Reads need a token | An unknown one gets 401 | 2,610 | held | 1,323 | held |
-| The epoch stays | On every answer to a write | 613,525 | held | 312,098 | held |
-| No crash, and no flood of output | No validator exits by itself, or prints over 100 KiB a minute | 228 | held | 0 | not exercised |
+| Acknowledged writes survive | Each is at its position, byte for byte, in the final reading; if trimmed by then, in an earlier one | 1,619,179 | held | 245,376 | held |
+| No acknowledgement without a majority | Nothing new is acknowledged by a cut-off minority, or while a majority is paused, or sooner than a majority's sync | 587,557 | held | 71,919 | held |
+| Commits go on without a minority | New writes commit in the last second of each minority fault of 3 s or more | 91 | held | 4 | held |
+| A majority with no room acknowledges nothing | Nothing new is acknowledged while five logs gain no byte | 248,854 | held | 0 | not exercised |
+| Full disks acknowledge only what they store | Each new write acknowledged while a majority is full is in five validators' files before the space returns | 1,429 | held | 0 | not exercised |
+| A full majority refuses with `no_space` | After the first second every new write is refused, with that reason, `no_leader` or `catching_up`; and `no_space` is among them | 660,322 | held | 0 | not exercised |
+| Reads, commands and trims work on full disks | With reserves, every validator serves a default read, a gateway is added and, with retention, a trim commits. The run fails unless writes and the reserves are back within 10 s of the space | 168 | held | 0 | not exercised |
+| One order | All acknowledgements, pages, tails and lookups agree on each position | 17,544,946 | held | 1,762,740 | held |
+| No gaps | Pages and tails run on from where they were asked, and `next` fits | 169,548 | held | 29,448 | held |
+| Later writes come later | A write comes after all that was known to be committed when it was first sent | 1,575,533 | held | 235,216 | held |
+| Default reads are current | `last` covers all that anyone had been told before the read began | 97,303 | held | 18,085 | held |
+| Lookups find acknowledged writes | Through any validator, with or without `min_position` | 103,088 | held | 21,597 | held |
+| `min_position` is honoured | `last` is at least that | 62,699 | held | 9,943 | held |
+| `min_position` needs no leader | A validator with no session serves what it has applied | 3,456 | held | 479 | held |
+| Never twice | An ID has one position, and is acknowledged as new at most once | 72,272 | held | 11,040 | held |
+| A resend gets its first position | With `duplicate`, even after a revocation | 48,324 | held | 7,804 | held |
+| A reused ID is a conflict | It names the holder's position, and no other write is called one | 54,685 | held | 9,662 | held |
+| IDs outlive a trim | The last two, for trimmed positions | 13,511 | held | 4,993 | held |
+| Only retention trims | Without it nothing goes, and `trimmed` is said only below the first position | 13,574 | held | 4,417 | held |
+| The log holds only what was sent | Every record is a valid write that had been sent by then | 1,575,533 | held | 235,216 | held |
+| A refused attempt never commits | Another attempt accounts for each refused write in the log | 4,382,098 | held | 1,367,941 | held |
+| Bad writes are rejected, and only those | Each flaw gets its reason, a bad write spoils no batch, and a new or revoked key counts at once | 23,018 | held | 4,580 | held |
+| Answers carry their status and hint | Outcome, reason, HTTP status, `retry_after_ms` and `Retry-After` fit the table | 6,093,669 | held | 1,625,402 | held |
+| Refusals come at once | Their p99 is within 50 ms of that of `/healthz`. Only unbatched `over_capacity` and `over_share` refusals are timed | 199,022 | held | 65,890 | held |
+| Every write is answered in 5 s | Within 6 s | 1,261,593 | held | 249,812 | held |
+| Light gateways are served | 98% at the first attempt, in overload without faults | 28,727 | held | 1,799 | held |
+| Heavy gateways share the rest | The least served gets half as much as the most, flooders included | 128 | held | 8 | held |
+| The bound holds, as validators count | The sum of their backlogs and unresolved writes, in writes and bytes | 141,473 | held | 22,133 | held |
+| The bound holds, as gateways count | Accepted writes that were waiting at one time, less 250 ms at each end | 114,606 | held | 179 | held |
+| The backlog drains in 60 s | From the end of the rush and the faults | 16 | held | 1 | held |
+| Every validator comes back whole | With no command, each votes again and serves the whole log | 160 | held | 10 | held |
+| Tails are kept alive | No silence of over 6 s | 564 | held | 18 | held |
+| Reads need a token | An unknown one gets 401 | 5,642 | held | 1,014 | held |
+| The epoch stays | On every answer to a write | 1,287,016 | held | 250,793 | held |
+| No crash, and no flood of output | No validator exits by itself, or prints over 100 KiB a minute, averaged over its process's life. A life under a minute counts as one | 450 | held | 0 | not exercised |
 
-On separate machines the last promise was checked by hand: no validator exited by itself, logged an error, or printed more than 11 KB in all.
+On separate machines the last promise was checked by hand: no validator exited by itself, logged an error, or printed more than 5 KB in all.
 
 | Figure | One host | Separate machines |
 | --- | --- | --- |
-| Light gateways' writes in at the first attempt | 98.3% to 98.9% | 98.9% |
-| Refusals' p99 | 1.2 to 2.7 ms | 4.9 ms |
-| Largest backlog | 855 of 900; 1,721 of 9,000 | 1,565 of 9,000 |
-| Time to drain | 0.5 to 2.2 s | 6.2 s |
-| A flooder's commits against an obedient heavy gateway's | 1.26 to 1.34 times | 1.40 times |
+| Light gateways' writes in at the first attempt | 99.9% to 100% | 100% |
+| Refusals' p99 | 2.1 to 2.8 ms | 8.2 ms, against 9.8 for `/healthz` |
+| Largest backlog | 840 of 900; 2,996 of 9,000 | 2,039 of 9,000 |
+| Time to drain | 0.5 to 2.7 s | 6.2 s, of which 6 had light load |
+| From a full majority to the first `no_space` | 0.01 to 0.24 s | |
+| A flooder's commits against the average obedient heavy gateway's | 1.26 to 1.52 times | 1.36 times |
 
-- **The limit for light gateways was lowered from 99% to 98% before these runs,** to follow the README, whose earlier claim was wrong for slow disks. All nine runs would have failed at 99%. It is measured in steady overload, and [the start of a rush](../docs/overload.md#what-a-gateway-sees) is worse.
-- **Ignoring hints pays a little.** The last row is over 6 s of steady overload. The check allows a factor of two, so it does not test that a flooder gets "no more than its share".
-- After the power cut to all nine, the first leader came 9 s after the fifth validator was in reach.
+- **Light gateways are judged in steady overload.** Around faults they do worse: 95% in the 20 s around the paused leader. The limit was lowered from 99% to 98% at an earlier check, to follow the README.
+- **Ignoring hints pays a little.** The check allows a factor of two, so it does not test that a flooder gets no more than its share. The manual had said 1.4 times at most, and now gives the measured range.
 
-The check's list of promises was compared with the manual. It lacked goodput at the disk's limit, no refusals under capacity, weights, a flooder's share, slow syncs causing no election, a slow minority not setting the pace, and two rules for tokens. They are now listed as not checked.
+## What failed on the way
 
-## The tenfold flood
-
-Commit `190c7c3` replaced this [fault test](fault-tests.md#a-second-reading) after it had failed. The aim is that at ten times the measured capacity, from gateways that ignore hints, there is no election, commits stay above 80% of that capacity, and memory and the time to refuse stay flat.
-
-The new baseline is right, since the aim speaks of measured capacity, and the commit loosened no other check. But the test is not as strict as the aim, nor was it before. Both variants were run once with `-full`, with a line added to print the time to refuse, and passed.
-
-| Aim | The test | 10 ms syncs | 2 ms syncs |
+| Commit | Failure | Cause | Fix |
 | --- | --- | --- | --- |
-| Ten times capacity | Offers 5,000 a second | 15 times | 10 times the disk limit |
-| No election | Checks it | none | none |
-| 80% of capacity | Checks it only with `-full`, which CI does not run | 349 against 339 measured | 419 against a disk limit of 500 |
-| Flat memory | Allows growth of half the bytes refused, over 1,200 MiB here | Nine grew by 118 MiB in all | 115 MiB |
-| Flat time to refuse | **Does not check it,** beyond a timeout of 15 s | p99 1.2 ms | p99 1.2 ms |
+| `b2b8f54`, seed 303 | A full majority said `no_space` only after 1.6 s. Seeds 201 to 208 had passed. | Free space was measured in turn with trims and checkpoints, which can wait seconds for a busy disk. | `922e135` measures it apart. The same seed then took 0.17 s. |
+| `378c335`, separate machines | 95.9% of light writes got in at the first attempt. | The window had sunk to its least size, and only gateways with no recent write met the least credit. | `9bed154` gives it to any gateway under an eighth of the fair rate. [The small window](flow-laws.md#a-window-that-the-fair-rate-keeps-small) remains. |
+
+The first fix changed the simulation's schedules, which showed [three more faults](simulation.md#found-by-a-change-of-timing).
+
+One rule of the check was itself wrong, and was replaced in `822b0ba`. It had called any acknowledgement on full disks a violation, but a validator's reserve lets it store a little more. The rule now finds each such write in five validators' files.
