@@ -2,28 +2,35 @@
 
 Commit `f28009c`, tagged `baseline`, is the first that had a whole cluster, the lab, the README and CI together. Later versions are measured against it.
 
-## Month-end, in turn with `366a321`
-
-`scenarios/month-end.yaml`, on a fresh 32-core virtual machine, in the order shown. Every run was valid, with no violation and no leader change, and drained within 0.1 s.
+Each table is one fresh 32-core virtual machine, with the runs in the order shown and seeds 91 to 93. Each build ran its own load generator. Every run was valid, with no violation and no leader change, and drained within 0.1 s.
 "Waited" is the seconds that the machine's cores spent waiting for their host.
 
-| Build | Waited | Rush goodput | p99, ms | Refusal p99, ms | Settled, s | Validators' CPU, s |
-| --- | --- | --- | --- | --- | --- | --- |
-| baseline | 557 | 40,905 | 109 | 11.3 | 188 | 2,280 |
-| `366a321` | 4 | 42,767 | 89 | 5.1 | 161 | 1,607 |
-| baseline | 1,208 | 41,996 | 129 | 35.3 | 166 | 2,025 |
-| `366a321` | 94 | 42,623 | 93 | 7.8 | 164 | 1,797 |
-| baseline | 20 | 42,954 | 90 | 6.5 | 161 | 2,008 |
-| `366a321` | 36 | 42,905 | 96 | 6.9 | 163 | 1,754 |
+## `month-end.yaml`
 
-**These show no gain in goodput.** The baseline's two low runs met a busy host, and its calm run was the best of the six. Validators use about an eighth less CPU, some of it because the lab now gives each two threads instead of four.
-The work since the baseline went into faults, other disks and traffic, and [the peak on fast disks](../docs/throughput.md), which has about doubled.
+| Build | Waited | Rush goodput | p99, ms | Refusal p99, ms | Accepted on return | Normal p99, ms | Settled, s | Validators' CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 13 | 41,239 | 96 | 5.0 | 0.79 | 16 | 183 | 2,091 |
+| `9bed154` | 6 | 42,595 | 93 | 4.0 | 0.96 | 22 | 171 | 1,658 |
+| baseline | 7 | 43,026 | 88 | 6.8 | 0.79 | 14 | 159 | 1,870 |
+| `9bed154` | 6 | 42,581 | 93 | 4.4 | 0.96 | 22 | 169 | 1,667 |
+| baseline | 6 | 42,946 | 86 | 4.3 | 0.77 | 14 | 160 | 1,871 |
+| `9bed154` | 4 | 42,525 | 93 | 4.0 | 0.96 | 22 | 172 | 1,664 |
 
-## The baseline's other figures
+## `flood.yaml`
 
-One run each, cut short, on a busy host.
+| Build | Waited | Rush goodput | p99, ms | Refusal p99, ms | Normal p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| baseline | 167 | 40,982 | 116 | 9.6 | 18 |
+| `9bed154` | 41 | 42,438 | 90 | 6.7 | 20 |
+| baseline | 100 | 42,997 | 87 | 5.9 | 14 |
+| `9bed154` | 31 | 42,371 | 88 | 6.6 | 24 |
+| baseline | 4 | 43,030 | 85 | 5.2 | 14 |
+| `9bed154` | 122 | 42,227 | 91 | 8.7 | 21 |
 
-| Run | Result |
-| --- | --- |
-| `flood`, with a 14 s rush | 39,728 a second at a p99 of 104 ms; with three threads a validator, 42,416 at 90 ms |
-| `failover`, with six faults of the leader | No violation. Writes resumed 78 and 80 ms after the two kills. |
+## What they show
+
+**There is no gain in goodput: the release is about 1% slower than the baseline,** settles 11 s later, and has a worse p99 at normal load. The likely cause of all three is that it flushes IDs after each 64 MiB of log, which doubles the index's writes and cuts what a restart reads to a third.
+The baseline's low runs are each the first on their machine. Two earlier series, against `b2b8f54` and `378c335`, had the same pattern and the same result, so it is not a gain either.
+
+Hints work much better, and validators use about a ninth less CPU, some of it because the lab now gives each fewer threads.
+The work since the baseline went into faults, other disks and traffic, and [the peak on fast disks](../docs/throughput.md).
