@@ -73,6 +73,8 @@ On separate machines the last promise was checked by hand: no validator exited b
 - **Light gateways are judged in steady overload.** Around faults they do worse: 95% in the 20 s around the paused leader. The limit was lowered from 99% to 98% at an earlier check, to follow the README.
 - **Ignoring hints pays a little.** The check allows a factor of two, so it does not test that a flooder gets no more than its share. The manual had said 1.4 times at most, and now gives the measured range.
 
+Both README commands passed in a fresh clone of the same code, with empty module and build caches, on 2 cores. The bench took under two minutes with its build, and the tests under thirteen.
+
 ## What failed on the way
 
 | Commit | Failure | Cause | Fix |

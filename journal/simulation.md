@@ -42,7 +42,7 @@ Those commands use the process's own randomness, so these seeds run one at a tim
 
 A rollback with no local trace runs under its old Raft ID. It fails the run if it speaks despite a peer's newer note, or backs a short log while a holder is in reach.
 Only when it is about to break a promise that it forgot, with neither in reach, is the message dropped and the folder turned into a restore that shows.
-In seeds 1 to 20,000 a validator started 13,849 times on such a folder, and **585 cases were left out**. One kind of fault exists to provoke this, by pairing the rollback with a power loss on every machine.
+In seeds 1 to 20,000 a validator started 13,914 times on such a folder, and **605 cases were left out**. One kind of fault exists to provoke this, by pairing the rollback with a power loss on every machine.
 
 Other limits:
 - The log store holds two locks across syncs, so repairs and trims run between the log writer's jobs and take no time. Index and checkpoint work overlaps the writer. A read job runs in one piece.
