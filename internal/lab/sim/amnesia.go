@@ -34,6 +34,8 @@ type life struct {
 	spoiled, traceless bool
 }
 
+func (l *life) rolledBack() bool { return l.spoiled && l.traceless }
+
 // promises is the most that has been said under a Raft ID.
 type promises struct {
 	counter, term uint64
@@ -126,7 +128,7 @@ func (p *process) checkUnwarned() {
 // was the only voter. It is its own majority, so it needs no message to be elected.
 func (p *process) leadsAloneInThePast() bool {
 	last := p.past.lives[p.past.lastID]
-	if last == nil || !last.spoiled || !last.traceless || p.life != nil && p.life.forgotten == nil || p.now-p.startedAt < loneWait {
+	if last == nil || !last.rolledBack() || p.life != nil && p.life.forgotten == nil || p.now-p.startedAt < loneWait {
 		return false
 	}
 	conf := p.node.State.Cluster().GetConf()
@@ -139,7 +141,7 @@ func (p *process) leadsAloneInThePast() bool {
 
 // emptyForked does what the validator's last words ask of its operator.
 func (m *machine) emptyForked(cause error) {
-	if !slices.ContainsFunc(slices.Collect(maps.Values(m.past.lives)), func(l *life) bool { return l.spoiled && l.traceless }) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(m.past.lives)), (*life).rolledBack) {
 		m.failf("%s calls its folder forked, and it was never rolled back", m)
 	}
 	m.reach(forked)

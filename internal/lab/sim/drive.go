@@ -96,11 +96,8 @@ func (f folder) wrap(name string, inner disk.File, err error) (disk.File, error)
 		return nil, err
 	}
 	wrapped := &file{File: inner, p: f.p, name: name}
-	if d := &f.p.drive; inLog(name) {
-		if d.handles == nil {
-			d.handles = map[string]*file{}
-		}
-		d.handles[name] = wrapped
+	if inLog(name) {
+		f.p.drive.handles[name] = wrapped
 	}
 	return wrapped, nil
 }

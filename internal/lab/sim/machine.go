@@ -36,7 +36,8 @@ type machine struct {
 
 func (w *world) addMachine() *machine {
 	m := &machine{world: w, number: len(w.machines), name: fmt.Sprintf("v%d", len(w.machines)+1)}
-	m.drive.disk, m.past = memdisk.New(), past{lives: map[uint64]*life{}}
+	m.drive = drive{disk: memdisk.New(), handles: map[string]*file{}}
+	m.past = past{lives: map[uint64]*life{}}
 	w.machines = append(w.machines, m)
 	return m
 }
