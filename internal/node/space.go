@@ -35,7 +35,7 @@ func (n *Node) measureSpace(now time.Time) {
 }
 
 // freeBytes is the free space beside the reserve. A write that did not fit
-// counts at once, or the log could use up its part before the next inspection.
+// counts at once, or the log could use up its part before the next measurement.
 func (n *Node) freeBytes() int64 {
 	if n.reserve.Short() {
 		return 0
