@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -21,6 +22,7 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed to run")
 	seedCount = flag.Uint64("seeds", quickSeeds, "how many seeds to run")
 	story     = flag.Bool("story", false, "print the faults and the validators' logs")
+	traces    = flag.Bool("traces", false, "print each seed's trace, to show that a change of structure left behaviour alone")
 )
 
 // mustReach keeps the runs honest: a cluster that refused everything, or faults
@@ -66,6 +68,9 @@ func TestSeeds(t *testing.T) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			if *traces {
+				fmt.Printf("trace %d %016x\n", seed, report.Trace)
+			}
 			elapsed += report.Elapsed
 			for path, count := range report.Reached {
 				reached[path] += count
