@@ -18,7 +18,7 @@ import (
 	"github.com/weirlog/weir/compare/internal/report"
 	"github.com/weirlog/weir/compare/internal/slowdisk"
 	"github.com/weirlog/weir/internal/lab/ports"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 // options are the flags that several commands share.

@@ -14,7 +14,7 @@ import (
 	"github.com/weirlog/weir/compare/internal/plan"
 	"github.com/weirlog/weir/compare/internal/report"
 	"github.com/weirlog/weir/compare/internal/system"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 // changeover parts two slots. It covers clocks that differ a little, and the

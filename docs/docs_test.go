@@ -22,7 +22,7 @@ import (
 	"testing"
 
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }

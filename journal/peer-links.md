@@ -26,7 +26,7 @@ The lab's partition discards messages at the sender. If the link carried on afte
 
 ## Figures
 
-`go test ./internal/transport -run '^$' -bench FanOut`: one sender and eight receivers in one process, on loopback, on a shared 32-core AMD EPYC virtual machine. One run.
+`go test ./internal/network/transport -run '^$' -bench FanOut`: one sender and eight receivers in one process, on loopback, on a shared 32-core AMD EPYC virtual machine. One run.
 
 | Message | Sent in all |
 | --- | --- |

@@ -81,7 +81,7 @@ Random seeds had missed these. Each came from reading the code against the Raft 
 | --- | --- | --- |
 | A follower asked for a read index again after 100 ms plus its own round trips, and dropped the earlier answer. Under a leader 80 ms away it served no default read. Every simulated path had had the same latency. | Number the requests. An answer serves all who were waiting when its request left. | `TestReadsPassUnderADistantLeader` |
 | A leader committed a change of members, told only voters with shorter logs, and died. The longest log belonged to one that took itself for a learner, or still needed a removed voter. Nobody could win. | Without a leader, take the commit from a peer's pulse. | `TestAChangeOfMembersOutlivesItsLeader` |
-| Replay stopped at a full ID index, and Raft began before a change of members that a later one proved committed. An election under members two changes old could have lost writes. | Wait for the index. | `TestReplayAppliesAChangeOfMembersThatALaterOneProves`, in `internal/node` |
+| Replay stopped at a full ID index, and Raft began before a change of members that a later one proved committed. An election under members two changes old could have lost writes. | Wait for the index. | `TestReplayAppliesAChangeOfMembersThatALaterOneProves`, in `internal/protocol/node` |
 | The wait for the best log in reach began anew with each link, so one that flapped held off elections for ever. | Add up the time in reach. | `TestAFlappingLinkDoesNotHoldOffAnElection` |
 | A validator that was being removed never took over, even as the only link to a voter. | It is the last choice. It hands back only to a peer that is as well linked, or can complete the removal. | `TestAVoterReachedOnlyThroughALeavingOneIsServed`, `TestALeavingLeaderGoesThoughItIsBestLinked` |
 
@@ -95,7 +95,7 @@ One more background job gave every seed a new schedule. Running 40,000 of them, 
 | --- | --- | --- |
 | Status showed a replaced voter as current before any disk held the commit that ended the joint configuration. A power cut and a second lost disk of three then stopped the cluster, in 7 of 12 scripted runs. | A pulse says whether the seat is saved, and status waits for that. It also names the stall. | `TestACurrentVoterKeepsItsSeatThroughAPowerCut`, `TestStatusNamesAChangeOfMembersThatLostItsMajority` |
 | A leader whose disk stalled during a promotion handed over to the new voter, again and again. Its own Raft took that for a learner, and ignored it. One seed in 20,000. | Choose among the voters that it has applied. | `TestAStalledLeaderHandsOverToAVoterThatItKnows` |
-| A founder that was rolled back to when it was the only voter elected itself. Once warned, it rejoined with the entries that it had committed alone, and its state differed from the others' unnoticed. | A sole voter waits 300 ms for notes, and stops for good on a warning. | `TestARolledBackFounderWaitsForItsPeers`; `TestASoleVoterThatWasRolledBackStopsForGood`, in `internal/node` |
+| A founder that was rolled back to when it was the only voter elected itself. Once warned, it rejoined with the entries that it had committed alone, and its state differed from the others' unnoticed. | A sole voter waits 300 ms for notes, and stops for good on a warning. | `TestARolledBackFounderWaitsForItsPeers`; `TestASoleVoterThatWasRolledBackStopsForGood`, in `internal/protocol/node` |
 
 The first was taken at first for a fault of the check alone, and answered with a caveat in the manual. The check was wrong too, but a second reading showed that an operator who followed the status could reach the same state.
 Counting that commit from the two survivors' logs was considered and rejected: a majority of the old voters may have elected a leader that lacks it.

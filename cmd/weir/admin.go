@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // admin is what the commands that inspect or change a cluster share.

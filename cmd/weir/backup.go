@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/backup"
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/disk"
-	"github.com/weirlog/weir/internal/folder"
-	"github.com/weirlog/weir/internal/logstore"
+	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 const leastSegmentBytes = 4 << 10

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/bench"
 	"github.com/weirlog/weir/internal/lab/scenario"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 type benchFlags struct {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/bench"
 	"github.com/weirlog/weir/internal/lab/load"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 // benchRemote is the flags that point the bench at a running cluster.

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 func newBenchMergeCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 func boundFlags(flags *pflag.FlagSet, bound *api.Bound) {

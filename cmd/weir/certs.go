@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/layout"
-	"github.com/weirlog/weir/internal/pki"
+	"github.com/weirlog/weir/internal/network/pki"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 func newCertsCommand() *cobra.Command {

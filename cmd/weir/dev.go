@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/dev"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 func newDevCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newFoundCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/cli/roster"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/cli/roster"
 )
 
 func newGatewayKeygenCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 const defaultClusterDir = "weir-cluster"

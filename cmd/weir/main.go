@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/server"
 )
 

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/disk"
-	"github.com/weirlog/weir/internal/folder"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // maxEpoch leaves an epoch exact in every language's JSON numbers.

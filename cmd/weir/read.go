@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/cli/bulk"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/cli/bulk"
 )
 
 // readerFlags is what `weir read` and `weir tail` share.

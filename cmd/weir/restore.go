@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/disk"
-	"github.com/weirlog/weir/internal/folder"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 func newRestoreCommand() *cobra.Command {

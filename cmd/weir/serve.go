@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/cpu"
-	"github.com/weirlog/weir/internal/pki"
+	"github.com/weirlog/weir/internal/network/pki"
+	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/server"
+	"github.com/weirlog/weir/internal/server/cpu"
 )
 
 func newServeCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/cli/bulk"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/cli/bulk"
 )
 
 func newSignCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 func newTailCommand() *cobra.Command {

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/cli"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 func newValidatorCommand() *cobra.Command {

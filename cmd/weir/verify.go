@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/cli"
-	"github.com/weirlog/weir/internal/cli/crosscheck"
-	"github.com/weirlog/weir/internal/folder"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/cli/crosscheck"
+	"github.com/weirlog/weir/internal/operator/folder"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/disk/memdisk"
-	"github.com/weirlog/weir/internal/host"
-	"github.com/weirlog/weir/internal/node"
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 // idleHost does nothing that a node asks of it.

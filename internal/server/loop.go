@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/weirlog/weir/internal/host"
-	"github.com/weirlog/weir/internal/node"
-	"github.com/weirlog/weir/internal/transport"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/transport"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 const (
@@ -66,7 +66,7 @@ func (l *loop) work(jobs <-chan func()) {
 	}
 }
 
-func (l *loop) Send(peer string, lane host.Lane, m *wire.Message) { l.links.Send(peer, lane, m) }
+func (l *loop) Send(peer string, lane wire.Lane, m *wire.Message) { l.links.Send(peer, lane, m) }
 func (l *loop) Drop(peer string)                                  { l.links.Drop(peer) }
 func (l *loop) SetPeers(addresses map[string]string)              { l.links.SetPeers(addresses) }
 

@@ -14,9 +14,9 @@ import (
 	"github.com/weirlog/weir/internal/frontend/httpapi"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/statuspage"
-	"github.com/weirlog/weir/internal/pki"
-	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/network/pki"
 )
 
 type frontEnd interface {

@@ -12,13 +12,13 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/cpu"
-	"github.com/weirlog/weir/internal/disk"
-	"github.com/weirlog/weir/internal/disk/labdisk"
-	"github.com/weirlog/weir/internal/folder"
-	"github.com/weirlog/weir/internal/node"
-	"github.com/weirlog/weir/internal/transport"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/transport"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/server/cpu"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/labdisk"
 )
 
 // Version is set when a release is built.

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/reader"
-	"github.com/weirlog/weir/internal/state"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (

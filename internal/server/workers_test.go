@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/protocol/host"
 )
 
 func TestLookupsAndCatchUpReadsDoNotWaitForEachOther(t *testing.T) {

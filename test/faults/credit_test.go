@@ -9,10 +9,10 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client/grpctransport"
-	"github.com/weirlog/weir/internal/disk"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/logstore"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 // Credit that one way out forgets to return is lost a little at a time, until

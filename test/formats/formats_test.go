@@ -13,9 +13,9 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/disk/reserve"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
 
 // What every sample holds.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/backup"
-	"github.com/weirlog/weir/internal/folder"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/folder"
 )
 
 func (s *site) backUp(dir string, flags ...string) backup.Result {

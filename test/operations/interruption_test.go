@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/weirlog/weir/internal/backup"
-	"github.com/weirlog/weir/internal/disk/memdisk"
-	"github.com/weirlog/weir/internal/folder"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 // interrupt cuts the power at each change that a job makes to a copy of a disk.

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/weirlog/weir/internal/disk"
-	"github.com/weirlog/weir/internal/logstore"
-	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // withEntry opens a stopped folder's log, and finds the entry that holds a position.

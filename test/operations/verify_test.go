@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/weirlog/weir/internal/cli/crosscheck"
-	"github.com/weirlog/weir/internal/folder"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/cli/crosscheck"
+	"github.com/weirlog/weir/internal/operator/folder"
 )
 
 func equalJSON(a, b any) bool {

@@ -15,14 +15,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/flow"
-	"github.com/weirlog/weir/internal/host"
-	"github.com/weirlog/weir/internal/ids"
-	"github.com/weirlog/weir/internal/ingress"
-	"github.com/weirlog/weir/internal/record"
-	"github.com/weirlog/weir/internal/sequencer"
-	"github.com/weirlog/weir/internal/state"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/ingress"
+	"github.com/weirlog/weir/internal/protocol/sequencer"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -108,7 +107,7 @@ func (c *cluster) boot() {
 	c.leader = ingress.Leader{Name: "a", Term: 1}
 	c.sequencer = sequencer.New(c.clock(), sequencer.Options{
 		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget, FirstDelay: s.roundTrip + s.sync,
-		Send: func(peer string, _ host.Lane, m *wire.Message) {
+		Send: func(peer string, _ wire.Lane, m *wire.Message) {
 			c.after(s.roundTrip/2, func() { c.ingresses[peer[0]-'a'].OnGrant(c.clock(), "a", m.Grant) })
 		},
 	})
@@ -116,7 +115,7 @@ func (c *cluster) boot() {
 		c.ingresses[i] = ingress.New(ingress.Options{
 			State: &c.state, Random: rand.New(rand.NewPCG(s.seed, uint64(2+i))), Now: c.clock,
 			Wake: func() { c.after(0, func() { c.advance(i) }) },
-			Send: func(_ string, _ host.Lane, m *wire.Message) {
+			Send: func(_ string, _ wire.Lane, m *wire.Message) {
 				c.after(s.roundTrip/2, func() { c.toLeader(name(i), m) })
 			},
 		})

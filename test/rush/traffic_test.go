@@ -12,7 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client/pace"
-	"github.com/weirlog/weir/internal/ingress"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/cli"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 // load is so many records of one size.

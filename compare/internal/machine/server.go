@@ -17,7 +17,7 @@ import (
 	"github.com/weirlog/weir/compare/internal/plan"
 	"github.com/weirlog/weir/compare/internal/slowdisk"
 	"github.com/weirlog/weir/compare/internal/system"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 const sampleEvery = 100 * time.Millisecond

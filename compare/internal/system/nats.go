@@ -18,7 +18,7 @@ import (
 
 	"github.com/weirlog/weir/compare/internal/load"
 	"github.com/weirlog/weir/compare/internal/plan"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"github.com/weirlog/weir/compare/internal/load"
 	"github.com/weirlog/weir/compare/internal/plan"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 // Token returns the token in the value of an Authorization header, if it has one.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
-	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 // open returns a reader that encodes a record as its position and its payload.

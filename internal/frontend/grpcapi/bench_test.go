@@ -12,7 +12,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/limits"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 // payloadBytes makes a record of about 250 bytes.

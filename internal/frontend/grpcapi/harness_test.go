@@ -20,7 +20,7 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 // door is a Server on a real socket, over a fake service. When the test ends,

@@ -21,7 +21,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 func prefixed(size int) []byte {

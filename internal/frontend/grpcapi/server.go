@@ -25,7 +25,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
-	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 const (

@@ -21,7 +21,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 func TestEveryMethodIsServed(t *testing.T) {

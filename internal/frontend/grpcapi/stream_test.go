@@ -16,8 +16,8 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 	"github.com/weirlog/weir/internal/frontend/submit"
-	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
 func receive(t *testing.T, stream weirpb.Weir_WriteStreamClient) (tag uint64, results []api.Result) {

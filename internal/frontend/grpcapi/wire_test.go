@@ -11,8 +11,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 	"github.com/weirlog/weir/internal/frontend/submit"
-	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
 // FuzzParseRequest holds the handwritten parser to the generated one.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 	"github.com/weirlog/weir/internal/frontend/submit"
-	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
 // payloadBytes makes a record of about 250 bytes.

@@ -9,8 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 	"github.com/weirlog/weir/internal/frontend/submit"
-	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
 func parseBatch(text []byte) (*submit.Batch, error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 func TestPagesCoverTheLog(t *testing.T) {

@@ -24,8 +24,8 @@ import (
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/submit"
-	"github.com/weirlog/weir/internal/service"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 func openSecured(t *testing.T, l config.Limits) *door {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 const (

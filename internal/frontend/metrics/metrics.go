@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/weirlog/weir/internal/frontend/limits"
-	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 // maxScrapes bounds the work that callers without a token can ask for at once.

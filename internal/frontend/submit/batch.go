@@ -10,7 +10,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/metrics"
-	"github.com/weirlog/weir/internal/service"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 // bytesPerWrite covers a Write, its Result and that result once encoded.

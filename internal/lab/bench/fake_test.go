@@ -22,9 +22,9 @@ import (
 	"github.com/weirlog/weir/internal/frontend/httpapi"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/lab/bench"
 	"github.com/weirlog/weir/internal/lab/load"
-	"github.com/weirlog/weir/internal/service"
 )
 
 const fakeBound = 1000

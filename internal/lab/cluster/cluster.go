@@ -19,7 +19,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/ports"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 // Cluster is a running cluster.

@@ -15,9 +15,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/weirlog/weir/internal/disk"
-	"github.com/weirlog/weir/internal/disk/labdisk"
 	"github.com/weirlog/weir/internal/lab/child"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/labdisk"
 )
 
 // PowerLoss kills the validators, then drops or tears what they had not synced.

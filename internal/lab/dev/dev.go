@@ -15,7 +15,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/layout"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/ports"
-	"github.com/weirlog/weir/internal/service/servicetest"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }

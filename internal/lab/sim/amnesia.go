@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/weirlog/weir/internal/disk"
-	"github.com/weirlog/weir/internal/disk/memdisk"
-	"github.com/weirlog/weir/internal/logstore"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 // drive gives a memdisk its timing, and knows what is not yet durable on it.

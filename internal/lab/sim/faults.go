@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/disk/memdisk"
-	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 // fault is one kind of trouble, for some victims and until some time.
@@ -18,13 +18,13 @@ type fault struct {
 var faults = []fault{
 	{"partition", (*world).separate},
 	{"mute", func(w *world, victims []*machine, until time.Duration) {
-		w.cut(victims, w.others(victims), until, host.Control, host.Bulk)
+		w.cut(victims, w.others(victims), until, wire.Control, wire.Bulk)
 	}},
 	{"deaf", func(w *world, victims []*machine, until time.Duration) {
-		w.cut(w.others(victims), victims, until, host.Control, host.Bulk)
+		w.cut(w.others(victims), victims, until, wire.Control, wire.Bulk)
 	}},
 	{"bulk lane cut", func(w *world, victims []*machine, until time.Duration) {
-		w.cut(victims, w.others(victims), until, host.Bulk)
+		w.cut(victims, w.others(victims), until, wire.Bulk)
 	}},
 	{"stalled paths", func(w *world, victims []*machine, until time.Duration) {
 		others := w.others(victims)

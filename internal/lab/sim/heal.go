@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/disk/memdisk"
-	"github.com/weirlog/weir/internal/state"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/record"
-	"github.com/weirlog/weir/internal/state"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // payloadTag starts every payload, and a serial number follows it. That lets the

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // passUntil stops within a fraction of the latency after a path is next reached.
@@ -41,7 +41,7 @@ func TestAStrandedVoterWithALongTimeoutIsServed(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		w.plan.distant[followers[1].number] = true
 		w.pass(10 * time.Second) // round trips are averaged
-		w.cut([]*machine{leader}, followers[:1], never, host.Bulk)
+		w.cut([]*machine{leader}, followers[:1], never, wire.Bulk)
 		w.pass(2 * time.Second)
 		w.awaitServiceOf(followers...)
 	})
@@ -54,10 +54,10 @@ func TestAChangeOfMembersOutlivesItsLeader(t *testing.T) {
 		w.passUntil("changing members: " + step)
 		w.inject(faultNamed("hung disk"), w.machines, w.now+50*ms)
 		w.pass(5 * ms)
-		w.cut([]*machine{leader}, aware, never, host.Bulk)
+		w.cut([]*machine{leader}, aware, never, wire.Bulk)
 		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
 		w.pass(30 * ms)
-		w.cut([]*machine{leader}, []*machine{unaware}, never, host.Control, host.Bulk)
+		w.cut([]*machine{leader}, []*machine{unaware}, never, wire.Control, wire.Bulk)
 		w.pass(250 * ms)
 		leader.kill()
 		change, ahead, behind := w.ledger.roster().Index, unaware.process.said, aware[0].process.said
@@ -142,7 +142,7 @@ func TestStatusNamesAChangeOfMembersThatLostItsMajority(t *testing.T) {
 		for w.ledger.roster().Member(first.name).Learner != 0 {
 			w.pass(ms / 10)
 		}
-		w.cut(followers[1:], without(w.machines, followers[1]), never, host.Control, host.Bulk)
+		w.cut(followers[1:], without(w.machines, followers[1]), never, wire.Control, wire.Bulk)
 		w.pass(5 * time.Second)
 		if why := leader.process.node.Status().Waiting; !strings.Contains(why, "only 1 of the 3 earlier voters") {
 			w.failf("the status says %q", why)
@@ -154,10 +154,10 @@ func TestStatusNamesAChangeOfMembersThatLostItsMajority(t *testing.T) {
 // and makes its links anew every second. The others have just started, and wait for it.
 func TestAFlappingLinkDoesNotHoldOffAnElection(t *testing.T) {
 	schedule(t, 3, func(w *world, best *machine, others []*machine) {
-		w.cut([]*machine{best}, others, w.now+100*ms, host.Bulk)
+		w.cut([]*machine{best}, others, w.now+100*ms, wire.Bulk)
 		w.submit(best.process, w.newWrite(w.load.gateways[0]).attempt())
 		w.pass(100 * ms)
-		w.cut(others, []*machine{best}, never, host.Bulk)
+		w.cut(others, []*machine{best}, never, wire.Bulk)
 		for _, m := range others {
 			m.kill()
 			m.drive.slowUntil, m.drive.slowBy = never, 400*ms // an election outlasts a gap between links

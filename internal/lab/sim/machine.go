@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/weirlog/weir/internal/disk/memdisk"
-	"github.com/weirlog/weir/internal/logstore"
-	"github.com/weirlog/weir/internal/node"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 const (

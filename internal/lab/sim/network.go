@@ -5,8 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/weirlog/weir/internal/host"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // detour is the extra time, one way, between two sites.
@@ -44,7 +43,7 @@ func (p *process) pathTo(other *machine) *path { return &p.network[p.number][oth
 
 func (p *process) reaches(other *machine) bool {
 	path := p.pathTo(other)
-	return p.now >= max(path.cutUntil[host.Control], path.stallUntil)
+	return p.now >= max(path.cutUntil[wire.Control], path.stallUntil)
 }
 
 // SetPeers implements host.Host.
@@ -101,13 +100,13 @@ func (s *socket) close() {
 			p.node.OnLinkDown(peer.name)
 		})
 	})
-	if path := p.pathTo(peer.machine); p.now >= path.cutUntil[host.Control] {
+	if path := p.pathTo(peer.machine); p.now >= path.cutUntil[wire.Control] {
 		p.at(max(p.now, path.stallUntil)+p.between(p.plan.latency, 3*p.plan.latency), s.far.close)
 	}
 }
 
 // Send implements host.Host.
-func (p *process) Send(peer string, lane host.Lane, m *wire.Message) {
+func (p *process) Send(peer string, lane wire.Lane, m *wire.Message) {
 	to := p.named(peer)
 	p.trace(uint64(p.number), uint64(to.number), m.Counter, uint64(m.Raft.GetType()), m.Raft.GetIndex(), m.Pulse.GetRun())
 	s, path := p.links[to.number], p.pathTo(to)
@@ -132,7 +131,7 @@ func (p *process) Send(peer string, lane host.Lane, m *wire.Message) {
 	p.at(arrival, func() { s.far.receive(lane, m) })
 }
 
-func (s *socket) receive(lane host.Lane, m *wire.Message) {
+func (s *socket) receive(lane wire.Lane, m *wire.Message) {
 	if s.closed {
 		return
 	}
@@ -150,7 +149,7 @@ func (s *socket) receive(lane host.Lane, m *wire.Message) {
 }
 
 // cut loses all that one group sends to another on some lanes, for a time.
-func (w *world) cut(senders, receivers []*machine, until time.Duration, lanes ...host.Lane) {
+func (w *world) cut(senders, receivers []*machine, until time.Duration, lanes ...wire.Lane) {
 	w.onPaths(senders, receivers, func(p *path) {
 		for _, lane := range lanes {
 			p.cutUntil[lane] = until
@@ -161,8 +160,8 @@ func (w *world) cut(senders, receivers []*machine, until time.Duration, lanes ..
 // separate cuts every path between a group and the rest.
 func (w *world) separate(group []*machine, until time.Duration) {
 	rest := without(w.machines, group...)
-	w.cut(group, rest, until, host.Control, host.Bulk)
-	w.cut(rest, group, until, host.Control, host.Bulk)
+	w.cut(group, rest, until, wire.Control, wire.Bulk)
+	w.cut(rest, group, until, wire.Control, wire.Bulk)
 }
 
 func (w *world) onPaths(senders, receivers []*machine, change func(*path)) {

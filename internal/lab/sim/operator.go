@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/state"
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const operatorPatience = time.Second

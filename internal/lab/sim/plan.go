@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const ms = time.Millisecond

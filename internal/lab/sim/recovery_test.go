@@ -8,9 +8,9 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	datafolder "github.com/weirlog/weir/internal/folder"
-	"github.com/weirlog/weir/internal/record"
-	"github.com/weirlog/weir/internal/state"
+	datafolder "github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // afterAStorm has the operator act on folders as a random storm left them. Those

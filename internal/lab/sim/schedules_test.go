@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/host"
-	"github.com/weirlog/weir/internal/ingress"
-	"github.com/weirlog/weir/internal/record"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/ingress"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // schedule plays a script that random seeds rarely reach, on a quiet cluster and
@@ -65,7 +65,7 @@ func TestATermIsNotWonTwice(t *testing.T) {
 	schedule(t, 5, func(w *world, _ *machine, followers []*machine) {
 		candidate := followers[0]
 		voters := without(w.machines, candidate)
-		w.cut(voters, voters, never, host.Control, host.Bulk)
+		w.cut(voters, voters, never, wire.Control, wire.Bulk)
 		candidate.drive.hungUntil = never
 		w.expectNoElection(3 * time.Second)
 
@@ -207,7 +207,7 @@ func TestAFollowerUnheardThroughATrimCatchesUp(t *testing.T) {
 		w.insist(&api.Command{SetRetention: &api.Retention{MaxBytes: 1}})
 		w.await("the retention is set", w.operator.busy)
 		unheard := followers[0]
-		w.cut([]*machine{unheard}, w.machines, never, host.Control, host.Bulk)
+		w.cut([]*machine{unheard}, w.machines, never, wire.Control, wire.Bulk)
 		unseen := w.ledger.applied().Index
 		w.plan.payloadBytes = int(w.plan.segmentBytes)
 		w.write(leader, 4)
@@ -236,7 +236,7 @@ func TestALearnerIsDroppedWhenItsVoterReturns(t *testing.T) {
 
 func TestAVoterCutOffFromTheLeaderAloneIsServed(t *testing.T) {
 	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
-		w.cut([]*machine{leader}, followers[:1], never, host.Bulk)
+		w.cut([]*machine{leader}, followers[:1], never, wire.Bulk)
 		w.pass(2 * time.Second)
 		w.write(followers[0], 1)
 		w.expectNoElection(10 * time.Second)
@@ -252,7 +252,7 @@ func TestADeafLeaderDoesNotDelayTheElection(t *testing.T) {
 		}
 		w.write(leader, 1)
 		term, cutAt := leader.process.said.Term, w.now
-		w.cut(followers, []*machine{leader}, never, host.Control, host.Bulk)
+		w.cut(followers, []*machine{leader}, never, wire.Control, wire.Bulk)
 		w.await("a new term", func() string {
 			if slices.ContainsFunc(followers, func(m *machine) bool { return m.process.said.Term > term }) {
 				return ""

@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/weirlog/weir/internal/wire"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // mayLeave checks what a validator says against the truth. It reports false only

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 func TestATrimRestoresServiceWithNoByteFree(t *testing.T) {

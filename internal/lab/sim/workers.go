@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/weirlog/weir/internal/host"
+	"github.com/weirlog/weir/internal/protocol/host"
 )
 
 // maxJobs is the length of a server's queues, beyond which its loop would block.

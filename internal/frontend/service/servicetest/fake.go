@@ -1,0 +1,237 @@
+// Package servicetest is a service.Service in memory, for testing and
+// benchmarking the front ends.
+package servicetest
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service"
+)
+
+// What a Fake accepts and reports.
+const (
+	ReadToken  = "read-secret"
+	AdminToken = "admin-secret"
+	Epoch      = 7
+)
+
+var logID = uuid.MustParse("6f1d2c3b-4a59-4687-9a0b-1c2d3e4f5a6b")
+
+// Fake commits every well-formed write at once, and checks no signature.
+type Fake struct {
+	// Answer, if set, is the result of every write, and nothing is stored.
+	Answer atomic.Pointer[api.Result]
+	// Failure, if set, fails every read and command.
+	Failure atomic.Pointer[api.Error]
+	// Revoked makes every token unknown.
+	Revoked atomic.Bool
+	// OnSubmit, if set before serving begins, runs at the start of Submit.
+	OnSubmit func()
+
+	mu      sync.RWMutex
+	records []api.Record
+	trimmed uint64
+	more    chan struct{}
+	// held is not nil while answers are held back.
+	held []func()
+}
+
+var _ service.Service = (*Fake)(nil)
+
+// New returns a Fake with an empty log.
+func New() *Fake { return &Fake{more: make(chan struct{})} }
+
+// Writes returns n distinct writes with random payloads of one size.
+func Writes(n, payloadBytes int) []api.Write {
+	random := rand.NewChaCha8([32]byte{})
+	writes := make([]api.Write, n)
+	for i := range writes {
+		data := make([]byte, api.SignatureBytes+payloadBytes)
+		_, _ = random.Read(data) // never fails
+		writes[i] = api.Write{Gateway: "shop-17", Signature: data[:api.SignatureBytes], Payload: data[api.SignatureBytes:]}
+		binary.BigEndian.PutUint64(writes[i].ID[8:], uint64(i+1))
+	}
+	return writes
+}
+
+// Commit appends writes to the log.
+func (f *Fake) Commit(writes []api.Write) {
+	f.Submit(writes, make([]api.Result, len(writes)), func() {})
+}
+
+// Records returns the whole log.
+func (f *Fake) Records() []api.Record {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.records
+}
+
+// Trim makes the records up to a position unreadable.
+func (f *Fake) Trim(through uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.trimmed = through
+}
+
+// Hold delays the answers to writes until release is called.
+func (f *Fake) Hold() (release func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.held = []func(){}
+	return func() {
+		f.mu.Lock()
+		held := f.held
+		f.held = nil
+		f.mu.Unlock()
+		for _, done := range held {
+			done()
+		}
+	}
+}
+
+// Submit implements service.Service.
+func (f *Fake) Submit(writes []api.Write, results []api.Result, done func()) {
+	if f.OnSubmit != nil {
+		f.OnSubmit()
+	}
+	if answer := f.Answer.Load(); answer != nil {
+		for i := range results {
+			results[i] = *answer
+		}
+		done()
+		return
+	}
+
+	f.mu.Lock()
+	for i, w := range writes {
+		if !api.ValidName(w.Gateway) {
+			results[i] = api.Result{Outcome: api.Invalid, Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
+			continue
+		}
+		results[i] = api.Result{Outcome: api.Committed, Position: uint64(len(f.records) + 1)}
+		f.records = append(f.records, api.Record{
+			Position: results[i].Position, Gateway: strings.Clone(w.Gateway), ID: w.ID, KeyVersion: max(1, w.KeyVersion),
+			Payload: append([]byte{}, w.Payload...), Signature: bytes.Clone(w.Signature),
+		})
+	}
+	close(f.more)
+	f.more = make(chan struct{})
+	holding := f.held != nil
+	if holding {
+		f.held = append(f.held, done)
+	}
+	f.mu.Unlock()
+	if !holding {
+		done()
+	}
+}
+
+func (f *Fake) failure() error {
+	if err := f.Failure.Load(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// Info implements service.Service.
+func (f *Fake) Info() api.Info {
+	return api.Info{LogID: logID, Epoch: Epoch, Signatures: api.Ed25519, Validator: "v1", Version: "test"}
+}
+
+// Status implements service.Service.
+func (f *Fake) Status() api.Status {
+	return api.Status{
+		Info: f.Info(), Phase: api.PhaseLeader, Ready: f.Ready(), Leader: "v1", LastPosition: uint64(len(f.Records())),
+		Ingress:    api.IngressStatus{Failed: map[api.Reason]uint64{api.OverShare: 3}, MostRefused: []api.RefusedGateway{{Name: "shop-17"}}},
+		Validators: []api.PeerStatus{{Name: "v1", Voter: true, Reachable: true}, {Name: "v2", Lag: 12}},
+	}
+}
+
+// Ready implements service.Service.
+func (f *Fake) Ready() bool { return f.failure() == nil }
+
+// Await implements service.Service.
+func (f *Fake) Await(_ context.Context, minPosition uint64) error {
+	if last, _ := f.Applied(); minPosition > last {
+		return api.Errorf(api.CatchingUp, "position %d is not applied here yet", minPosition)
+	}
+	return f.failure()
+}
+
+// Scan implements service.Service.
+func (f *Fake) Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error) {
+	f.mu.RLock()
+	records, first := f.records, f.trimmed+1
+	f.mu.RUnlock()
+	if from == 0 {
+		from = first
+	}
+	if from < first {
+		return 0, 0, &api.Error{Reason: api.Trimmed, Message: "those records were trimmed", FirstPosition: first}
+	}
+	last = uint64(len(records))
+	for next = from; next <= last && next-from < uint64(limit); next++ {
+		visit(&records[next-1])
+	}
+	return next, last, nil
+}
+
+// Lookup implements service.Service.
+func (f *Fake) Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {
+	if err := f.Await(ctx, minPosition); err != nil {
+		return api.Record{}, err
+	}
+	for _, r := range f.Records() {
+		if r.Gateway == gateway && r.ID == id {
+			return r, nil
+		}
+	}
+	return api.Record{}, api.Errorf(api.NotFound, "no such write")
+}
+
+// Applied implements service.Service.
+func (f *Fake) Applied() (last uint64, more <-chan struct{}) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return uint64(len(f.records)), f.more
+}
+
+// Authorize implements service.Service.
+func (f *Fake) Authorize(token string, need api.Role) error {
+	switch {
+	case f.Revoked.Load(), token != ReadToken && token != AdminToken:
+		return api.Errorf(api.Unauthorized, "unknown token")
+	case token == ReadToken && need == api.RoleAdmin:
+		return api.Errorf(api.Forbidden, "this needs an admin token")
+	}
+	return nil
+}
+
+// Admin implements service.Service. Its key version counts the gateways added.
+func (f *Fake) Admin(_ context.Context, command *api.Command) (api.CommandResult, error) {
+	return api.CommandResult{Message: "done", KeyVersion: uint32(len(command.AddGateways))}, f.failure()
+}
+
+// Gateways implements service.Service. It echoes its arguments.
+func (f *Fake) Gateways(_ context.Context, name string, after uint32, limit int) (api.GatewayPage, error) {
+	page := api.GatewayPage{Next: after + uint32(limit)}
+	if name != "" {
+		page.Gateways = []api.Gateway{{Name: name, Weight: 1, Keys: [][]byte{make([]byte, api.KeyBytes)}}}
+	}
+	return page, f.failure()
+}
+
+// Fetch implements service.Service. It echoes the request.
+func (f *Fake) Fetch(_ context.Context, request []byte) ([]byte, error) { return request, f.failure() }
+
+// SetFaults implements service.Service.
+func (f *Fake) SetFaults(api.Faults) error { return f.failure() }

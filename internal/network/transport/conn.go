@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/pki"
+)
+
+// deadAfter is how long the other host may acknowledge nothing before the
+// kernel gives a connection up.
+const deadAfter = 5 * time.Second
+
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
+
+// socketBytes is the most that one system call reads or writes.
+const socketBytes = 256 << 10
+
+// conn is one lane's TLS connection.
+type conn struct {
+	tls    *tls.Conn
+	socket *socket
+	// keep frees the connection from its handshake's context.
+	keep func() bool
+}
+
+// secure completes TLS, as tls.Client or tls.Server, and returns the peer's
+// name. The socket closes when ctx ends, unless the conn is kept.
+func secure(ctx context.Context, tcp *net.TCPConn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, string, error) {
+	s := &socket{Conn: tcp, in: tcp}
+	c := &conn{tls: side(s, config), socket: s, keep: context.AfterFunc(ctx, func() { tcp.Close() })}
+	if err := limitSilence(tcp, deadAfter); err != nil {
+		return nil, "", err
+	}
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		return nil, "", err
+	}
+	name, err := pki.PeerName(c.tls.ConnectionState().PeerCertificates[0])
+	return c, name, err
+}
+
+func (c *conn) Read(p []byte) (int, error) { return c.tls.Read(p) }
+
+// Write sends all of p before it returns.
+func (c *conn) Write(p []byte) (int, error) {
+	n, err := c.tls.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, c.socket.flush()
+}
+
+// socket lies under TLS, which would make a system call for each 16 KiB record.
+// Its buffers come only once the connection is part of a link.
+type socket struct {
+	net.Conn
+	in io.Reader
+
+	mu  sync.Mutex    // TLS also writes from the reading goroutine, to send an alert
+	out *bufio.Writer // nil until buffer is called
+}
+
+// buffer must not be called during a Read.
+func (s *socket) buffer() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.in = bufio.NewReaderSize(s.Conn, socketBytes)
+	s.out = bufio.NewWriterSize(s.Conn, socketBytes)
+}
+
+func (s *socket) Read(p []byte) (int, error) { return s.in.Read(p) }
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		return s.Conn.Write(p)
+	}
+	return s.out.Write(p)
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		return nil
+	}
+	return s.out.Flush()
+}
+
+// isHangUp reports whether err only says that one end went away, as a port
+// check does, or a dialler that no longer needs its connections.
+func isHangUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, context.Canceled) ||
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}

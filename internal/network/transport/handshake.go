@@ -1,0 +1,207 @@
+package transport
+
+// A link is made in three steps:
+//
+//  1. The dialler opens both connections and completes TLS on them.
+//  2. It says hello on Bulk. The listener parks that connection and answers.
+//  3. If it still has no link, it says hello on Control: the offer. The listener
+//     accepts, and both ends have the link, or refuses.
+//
+// Only a validator with no link makes an offer, so an offer replaces whatever
+// link its receiver has. That is how a restarted peer gets back at once. The
+// exception is two offers that cross: the validator whose name sorts first
+// refuses the other's. It knows a crossed offer because its own is still
+// unanswered, or because the offer's stamp is older than the acceptance's.
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+const (
+	// connectTimeout is short because the kernel's own retries slow down, and
+	// would find a healed network late.
+	connectTimeout   = time.Second
+	handshakeTimeout = 5 * time.Second
+	// maxHandshakes bounds unfinished inbound handshakes. A new one ends the
+	// oldest, so idle connections cannot lock a validator out.
+	maxHandshakes = 256
+)
+
+var errRefused = errors.New("the peer refused the link")
+
+// agreement is a peer's handshake state, guarded by its mutex.
+type agreement struct {
+	serial   uint64 // of the last stamp sent
+	theirs   stamp  // on the offer or acceptance that made the newest link
+	offering bool   // our offer is unanswered
+	parked   *conn  // a Bulk connection that waits for its offer
+	attempt  uint64 // of parked
+}
+
+func (p *peer[M]) nextStamp() stamp {
+	p.serial++
+	return stamp{Run: p.transport.run, Serial: p.serial}
+}
+
+// dial tries once to make a link. It returns nil if there is one now.
+func (p *peer[M]) dial(address string) error {
+	ctx, cancel := context.WithTimeout(p.transport.ctx, handshakeTimeout)
+	defer cancel() // closes the connections, unless they became a link
+
+	var conns [wire.Lanes]*conn
+	var opening errgroup.Group
+	for lane := range wire.Lanes {
+		opening.Go(func() (err error) {
+			conns[lane], err = p.connect(ctx, address)
+			return err
+		})
+	}
+	if err := opening.Wait(); err != nil {
+		return err
+	}
+	attempt := randomID()
+	if _, err := ask(conns[wire.Bulk], hello{Lane: wire.Bulk, Attempt: attempt}); err != nil {
+		return err
+	}
+
+	p.mu.Lock()
+	if p.live() != nil {
+		p.mu.Unlock()
+		return nil
+	}
+	p.offering = true
+	offer := hello{Lane: wire.Control, Attempt: attempt, Stamp: p.nextStamp()}
+	p.mu.Unlock()
+
+	answer, err := ask(conns[wire.Control], offer)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.offering = false
+	if p.live() != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	p.theirs = answer.Stamp
+	p.install(conns).open()
+	return nil
+}
+
+func (p *peer[M]) connect(ctx context.Context, address string) (*conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c, name, err := secure(ctx, socket.(*net.TCPConn), tls.Client, p.transport.tls)
+	if err != nil {
+		return nil, err
+	}
+	if name != p.name {
+		return nil, fmt.Errorf("validator %q answers at that address", name)
+	}
+	return c, nil
+}
+
+// ask sends a hello and returns the answer, if that agrees.
+func ask(c *conn, h hello) (hello, error) {
+	if err := writeHello(c, h); err != nil {
+		return hello{}, err
+	}
+	answer, err := readHello(c)
+	if err == nil && !answer.Accepted {
+		err = errRefused
+	}
+	return answer, err
+}
+
+func (t *Transport[M]) acceptLoop() {
+	var recent [maxHandshakes]context.CancelFunc
+	for next := 0; ; next = (next + 1) % maxHandshakes {
+		socket, err := t.listener.Accept()
+		if err != nil {
+			if !sleep(t.ctx, maxRedial) {
+				return
+			}
+			t.acceptLog.Do(func() { t.options.Log.Warn("cannot accept on the peer port", "error", err) })
+			continue
+		}
+		if endOldest := recent[next]; endOldest != nil {
+			endOldest()
+		}
+		ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+		recent[next] = cancel
+		t.workers.Go(func() {
+			defer cancel() // closes the connection, unless it became part of a link
+			if err := t.greet(ctx, socket.(*net.TCPConn)); err != nil && !isHangUp(err) {
+				t.acceptLog.Do(func() {
+					t.options.Log.Warn("refused a connection to the peer port", "from", socket.RemoteAddr(), "error", err)
+				})
+			}
+		})
+	}
+}
+
+// greet is the listener's side of one connection's handshake.
+func (t *Transport[M]) greet(ctx context.Context, socket *net.TCPConn) error {
+	c, name, err := secure(ctx, socket, tls.Server, t.tls)
+	if err != nil {
+		return err
+	}
+	if name == t.options.Name {
+		return errors.New("it has this validator's own name")
+	}
+	h, err := readHello(c)
+	if err != nil {
+		// The answer carries our version, so that both ends can name a mismatch.
+		_ = writeHello(c, hello{})
+		return fmt.Errorf("validator %q: %w", name, err)
+	}
+	if h.Lane == wire.Bulk {
+		return t.peer(name).park(ctx, c, h.Attempt)
+	}
+	l, answer := t.peer(name).consider(c, h)
+	err = writeHello(c, answer)
+	if l != nil {
+		l.open() // if the answer failed, so will the link
+	}
+	return err
+}
+
+// park holds a Bulk connection for its offer, until the handshake's time is up.
+func (p *peer[M]) park(ctx context.Context, c *conn, attempt uint64) error {
+	p.mu.Lock()
+	p.parked, p.attempt = c, attempt
+	p.mu.Unlock()
+	if err := writeHello(c, hello{Lane: wire.Bulk, Accepted: true, Attempt: attempt}); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// consider answers an offer, and returns the new link if it accepts.
+func (p *peer[M]) consider(control *conn, offer hello) (*link[M], hello) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	answer := hello{Lane: wire.Control, Attempt: offer.Attempt}
+	crossed := p.offering && p.transport.options.Name < p.name || offer.Stamp.before(p.theirs)
+	if crossed || p.parked == nil || p.attempt != offer.Attempt {
+		return nil, answer
+	}
+	l := p.install([wire.Lanes]*conn{wire.Control: control, wire.Bulk: p.parked})
+	p.parked, p.theirs = nil, offer.Stamp
+	answer.Accepted, answer.Stamp = true, p.nextStamp()
+	return l, answer
+}

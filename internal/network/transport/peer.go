@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+const (
+	minRedial = 10 * time.Millisecond
+	maxRedial = 250 * time.Millisecond
+
+	// logInterval spaces the lines about one lasting problem.
+	logInterval = 30 * time.Second
+	// linkLogBurst is how many of one peer's ups and downs are logged in a row.
+	linkLogBurst = 10
+)
+
+// peer is all that is known of one other validator. One goroutine serves its
+// links, one after another, which is what keeps their events in order.
+// Another dials whenever there is none.
+type peer[M proto.Message] struct {
+	transport *Transport[M]
+	name      string
+
+	// serving is the link between its Up and its Down.
+	serving atomic.Pointer[link[M]]
+
+	linked      chan struct{} // signalled when newest changes
+	readdressed chan struct{} // signalled when address changes
+	linkLog     *rate.Limiter
+	dialLog     rate.Sometimes
+
+	mu      sync.Mutex
+	address string   // empty if it is not ours to dial
+	newest  *link[M] // may be closed, or waiting for its forerunner's Down
+	agreement
+}
+
+func newPeer[M proto.Message](t *Transport[M], name string) *peer[M] {
+	return &peer[M]{
+		transport: t, name: name,
+		linked:      make(chan struct{}, 1),
+		readdressed: make(chan struct{}, 1),
+		linkLog:     rate.NewLimiter(rate.Every(logInterval/linkLogBurst), linkLogBurst),
+		dialLog:     rate.Sometimes{Interval: logInterval},
+	}
+}
+
+func (p *peer[M]) setAddress(address string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.address != address {
+		p.address = address
+		signal(p.readdressed)
+	}
+}
+
+// live returns the newest link, unless it has closed. The caller holds p.mu.
+func (p *peer[M]) live() *link[M] {
+	if p.newest == nil || p.newest.ctx.Err() != nil {
+		return nil
+	}
+	return p.newest
+}
+
+func (p *peer[M]) state() (address string, live *link[M]) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.address, p.live()
+}
+
+// install makes a link of conns, in place of any other. The caller holds p.mu.
+func (p *peer[M]) install(conns [wire.Lanes]*conn) *link[M] {
+	if p.newest != nil {
+		p.newest.close(errReplaced)
+	}
+	p.newest = newLink[M](p.transport.ctx, conns)
+	signal(p.linked)
+	return p.newest
+}
+
+func (p *peer[M]) serveLoop() {
+	for {
+		select {
+		case <-p.transport.ctx.Done():
+			return
+		case <-p.linked:
+		}
+		if _, l := p.state(); l != nil {
+			p.serve(l)
+		}
+	}
+}
+
+func (p *peer[M]) serve(l *link[M]) {
+	t := p.transport
+	p.serving.Store(l)
+	p.logLink("link up")
+	t.deliver(Event[M]{Peer: p.name, Kind: Up})
+	cause := l.run(t.options.New, func(lane wire.Lane, m M) {
+		t.deliver(Event[M]{Peer: p.name, Kind: Received, Lane: lane, Message: m})
+	})
+	p.serving.Store(nil)
+	p.logLink("link down", "cause", cause)
+	t.deliver(Event[M]{Peer: p.name, Kind: Down})
+}
+
+func (p *peer[M]) logLink(message string, args ...any) {
+	if t := p.transport; t.ctx.Err() == nil && p.linkLog.Allow() {
+		t.options.Log.With("peer", p.name).Info(message, args...)
+	}
+}
+
+func (p *peer[M]) dialLoop() {
+	t := p.transport
+	pause := minRedial
+	for t.ctx.Err() == nil {
+		address, l := p.state()
+		switch {
+		case l != nil:
+			<-l.ctx.Done()
+			if time.Since(l.born) > maxRedial {
+				pause = minRedial
+			}
+		case address == "":
+			select {
+			case <-t.ctx.Done():
+			case <-p.readdressed:
+			}
+			continue
+		default:
+			err := p.dial(address)
+			if err == nil {
+				continue
+			}
+			// A peer that is only restarting is back before the pauses grow long.
+			if pause == maxRedial && t.ctx.Err() == nil {
+				p.dialLog.Do(func() { t.options.Log.Warn("cannot reach peer", "peer", p.name, "address", address, "error", err) })
+			}
+		}
+		sleep(t.ctx, pause/2+rand.N(pause/2))
+		pause = min(2*pause, maxRedial)
+	}
+}

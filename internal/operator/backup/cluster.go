@@ -1,0 +1,220 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+const (
+	// maxAnswerBytes holds a page of gateways that have each had all their keys.
+	maxAnswerBytes = 64 << 20
+	roundPause     = 200 * time.Millisecond
+)
+
+// errOtherLog reports a cluster that the backup is not of.
+var errOtherLog = errors.New("the folder is a backup of another log or epoch")
+
+// silence is the failure of a validator that gave no answer. It names the endpoint.
+type silence struct{ error }
+
+func (s silence) Unwrap() error { return s.error }
+
+func isSilence(err error) bool { return errors.As(err, new(silence)) }
+
+// cluster fetches pieces of one epoch of one log. It stays with a validator
+// until that fails, and then moves to the next.
+type cluster struct {
+	endpoints []endpoint.Endpoint
+	timeout   time.Duration
+
+	// logID is zero until the first answer, for a new backup.
+	logID api.LogID
+	epoch uint64
+
+	current int
+	// base is where the current validator's log started. It is nil until that
+	// validator has shown which log it holds.
+	base *wire.Mark
+}
+
+func newCluster(cfg client.Config, label folder.Label) (c *cluster, err error) {
+	c = &cluster{timeout: cmp.Or(cfg.Timeout, client.DefaultTimeout), logID: label.LogID, epoch: label.Epoch}
+	c.endpoints, err = endpoint.New(cfg.Endpoints, endpoint.Options{Token: cfg.Token, TLS: cfg.TLS, HandshakeTimeout: c.timeout})
+	return c, err
+}
+
+func (c *cluster) close() {
+	for _, e := range c.endpoints {
+		e.Close()
+	}
+}
+
+func (c *cluster) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
+	answer, err := c.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: from})
+	return answer.GetEntries(), err
+}
+
+func (c *cluster) IDs(ctx context.Context, request []byte) ([]byte, error) {
+	answer, err := c.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_IDS, Ids: request})
+	return answer.GetIds(), err
+}
+
+func (c *cluster) SealedThrough() uint64 { return c.base.GetPosition() }
+
+// fetch tries every validator, and goes on doing so for as long as one gets to
+// answer, unless waiting cannot help.
+func (c *cluster) fetch(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {
+	for deadline := time.Now().Add(c.timeout); ; {
+		var failures []error
+		for range c.endpoints {
+			answer, err := c.ask(ctx, request)
+			if err == nil || ctx.Err() != nil {
+				return answer, ctx.Err()
+			}
+			if !isSilence(err) {
+				err = fmt.Errorf("%s: %w", c.endpoints[c.current].URL, err)
+			}
+			failures = append(failures, err)
+			c.current, c.base = (c.current+1)%len(c.endpoints), nil
+		}
+		if err := final(failures); err != nil {
+			return nil, err
+		}
+		if time.Now().After(deadline) {
+			return nil, errors.Join(failures...)
+		}
+		select {
+		case <-time.After(roundPause):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// final returns the error to give up with, if every validator in reach has said
+// something that will stay true.
+func final(failures []error) (verdict error) {
+	var best *gapError
+	for _, err := range failures {
+		gap, isGap := errors.AsType[*gapError](err)
+		switch {
+		case isGap && (best == nil || gap.Oldest.Index < best.Oldest.Index):
+			best = gap
+		case isGap || isSilence(err):
+		case errors.Is(err, errOtherLog) || client.HasReason(err, api.Unauthorized) || client.HasReason(err, api.Forbidden):
+			verdict = err
+		default:
+			return nil
+		}
+	}
+	if best != nil {
+		return best
+	}
+	return verdict
+}
+
+// ask asks the current validator.
+func (c *cluster) ask(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {
+	if request.Piece == wire.Fetch_CHECKPOINT || c.base == nil {
+		answer, err := c.checkpoint(ctx)
+		if err != nil || request.Piece == wire.Fetch_CHECKPOINT {
+			return answer, err
+		}
+	}
+	answer, err := c.post(ctx, request)
+	if request.Piece != wire.Fetch_ENTRIES {
+		return answer, err
+	}
+	if err == nil && (len(answer.Entries) == 0 || answer.Entries[0].GetIndex() != request.At) {
+		return nil, fmt.Errorf("its answer lacks entry %d", request.At)
+	}
+	if answer.GetError() != "" {
+		if _, err := c.checkpoint(ctx); err == nil && c.base.Index >= request.At {
+			return nil, &gapError{Next: request.At, Oldest: c.base}
+		}
+	}
+	return answer, err
+}
+
+// checkpoint also checks which log the validator holds. It answers only once it is current.
+func (c *cluster) checkpoint(ctx context.Context) (*wire.Fetched, error) {
+	answer, err := c.post(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
+	if err != nil {
+		return nil, err
+	}
+	if err := state.CheckFormat(answer.Checkpoint); err != nil {
+		return nil, err
+	}
+	held := answer.Checkpoint.Cluster
+	if len(held.GetLogId()) != len(c.logID) || answer.Base == nil || answer.Applied.GetIndex() != answer.Checkpoint.Index {
+		return nil, errors.New("its checkpoint does not match its log")
+	}
+	logID := api.LogID(held.LogId)
+	if c.logID == (api.LogID{}) {
+		c.logID, c.epoch = logID, held.Epoch
+	}
+	if logID != c.logID {
+		return nil, fmt.Errorf("%w: it is of log %s, but the cluster holds %s; back up into a new folder", errOtherLog, c.logID, logID)
+	}
+	if err := c.checkEpoch(held.Epoch); err != nil {
+		return nil, err
+	}
+	c.base = answer.Base
+	return answer, nil
+}
+
+func (c *cluster) checkEpoch(epoch uint64) error {
+	if epoch == c.epoch {
+		return nil
+	}
+	return fmt.Errorf("%w: it is of epoch %d, but the cluster is in epoch %d, and a recovery may have given positions to other records; "+
+		"keep it, and back up into a new folder", errOtherLog, c.epoch, epoch)
+}
+
+// post returns the answer even with an error, if the validator gave that in it.
+func (c *cluster) post(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	body, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	stream, epoch, err := c.endpoints[c.current].Open(ctx, api.PathFetch, &endpoint.Post{ContentType: "application/octet-stream", Body: body})
+	if answer, answered := errors.AsType[*api.Error](err); answered {
+		return nil, answer
+	} else if err != nil {
+		return nil, silence{err}
+	}
+	defer stream.Close()
+	if body, err = io.ReadAll(io.LimitReader(stream, maxAnswerBytes)); err != nil {
+		return nil, err
+	}
+	// Behind a proxy, each answer may be another validator's.
+	if epoch != 0 && request.Piece != wire.Fetch_CHECKPOINT {
+		if err := c.checkEpoch(epoch); err != nil {
+			return nil, err
+		}
+	}
+	answer := &wire.Fetched{}
+	if err := proto.Unmarshal(body, answer); err != nil {
+		return nil, err
+	}
+	if answer.Error != "" {
+		return answer, errors.New(answer.Error)
+	}
+	return answer, nil
+}

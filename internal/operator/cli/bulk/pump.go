@@ -1,0 +1,217 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/operator/cli"
+)
+
+// What a job holds in memory is a few chunks, whatever the input's size.
+const (
+	chunkWrites    = 512
+	chunkBytes     = 512 << 10
+	chunksInFlight = 16
+)
+
+// chunk is the writes of one call to the gateway.
+type chunk struct {
+	items   []item
+	bytes   int
+	entries []*client.Entry
+	err     error // of the input after the items, and then of the call
+	done    chan struct{}
+}
+
+// pump sends the input and reports the results. After a failure it starts
+// nothing new, and lets what is under way finish.
+func (j *Job) pump(ctx context.Context) (summary Summary, err error) {
+	writing, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	reading, stopReading := context.WithCancel(writing)
+	defer stopReading()
+
+	var reported atomic.Int64
+	began := time.Now()
+	defer cli.Progress(j.Notes, func() string { return j.describe(int(reported.Load()), time.Since(began)) })()
+
+	// The reader is left behind if it is blocked on a pipe, so it touches only its channel.
+	chunks, launched := make(chan *chunk), make(chan *chunk, chunksInFlight-1)
+	go j.read(reading, chunks)
+	go j.launch(reading, writing, chunks, launched, stopReading)
+	for c := range launched {
+		j.await(c, giveUp)
+		err = cmp.Or(err, c.err)
+		for i, entry := range c.entries {
+			summary.add(entry)
+			err = cmp.Or(err, j.report(c.items[i].line, entry))
+		}
+		if reported.Store(int64(summary.Committed)); err != nil {
+			stopReading()
+		}
+	}
+	return summary, err
+}
+
+func (s *Summary) add(e *client.Entry) {
+	if e.InDoubt {
+		s.InDoubt++
+	}
+	if !e.Committed() {
+		return
+	}
+	s.Committed++
+	if e.Result.Duplicate {
+		s.Duplicates++
+	}
+	s.First = min(cmp.Or(s.First, e.Result.Position), e.Result.Position)
+	s.Last = max(s.Last, e.Result.Position)
+}
+
+// readerFunc lets the pump act before each read of the input.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// read cuts the input into chunks. It hands over what it has before each read,
+// so that a line never waits for a slow pipe to fill its chunk.
+func (j *Job) read(ctx context.Context, chunks chan<- *chunk) {
+	current := new(chunk)
+	flush := func() {
+		if len(current.items) > 0 || current.err != nil {
+			select {
+			case chunks <- current:
+			case <-ctx.Done():
+			}
+			current = new(chunk)
+		}
+	}
+	var input io.Reader = readerFunc(func(p []byte) (int, error) {
+		flush()
+		return j.Input.Read(p)
+	})
+	for next, err := range j.Format.items(input) {
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			flush()
+			current.err = j.badInput(err)
+			break
+		}
+		current.items = append(current.items, next)
+		if current.bytes += len(next.payload); j.Ordered || len(current.items) == chunkWrites || current.bytes >= chunkBytes {
+			flush()
+		}
+	}
+	if flush(); ctx.Err() == nil {
+		close(chunks)
+	}
+}
+
+// launch gives each chunk its IDs and starts its call.
+func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, launched chan<- *chunk, stop func()) {
+	defer close(launched)
+	fail := func(err error) {
+		c := &chunk{err: err, done: make(chan struct{})}
+		close(c.done)
+		launched <- c
+	}
+	var first api.ID
+	for sent := uint64(0); ; {
+		var c *chunk
+		select {
+		case c = <-chunks:
+		case <-reading.Done():
+		}
+		switch {
+		case reading.Err() != nil:
+			fail(context.Cause(reading)) // after the failure that caused it, if there is one
+			return
+		case c == nil:
+			return
+		case c.err == nil && sent == 0 && j.Format != JSONLines:
+			first, c.err = j.chooseFirstID(c.items[0].payload)
+		}
+		if c.err != nil {
+			fail(c.err)
+			return
+		}
+		resumed := j.run != nil && j.run.resumed
+		for _, next := range c.items {
+			c.entries = append(c.entries, &client.Entry{ID: cmp.Or(next.id, nthID(first, sent)), Payload: next.payload, InDoubt: resumed})
+			sent++
+		}
+		c.done = make(chan struct{})
+		launched <- c
+		go func() {
+			defer close(c.done)
+			if c.err = j.write(writing, c); c.err != nil {
+				stop()
+			}
+		}()
+		// The first chunk goes alone, so that a wrong key or input fails small.
+		if j.Ordered || sent == uint64(len(c.items)) {
+			<-c.done
+		}
+	}
+}
+
+func (j *Job) write(ctx context.Context, c *chunk) error {
+	write := j.Gateway.Write
+	if j.Patience == 0 {
+		write = j.Gateway.TryWrite
+	}
+	err := write(ctx, c.entries...)
+	var failure *client.WriteError
+	if !errors.As(err, &failure) || j.Format == Whole {
+		return err
+	}
+	for i, entry := range c.entries {
+		if entry.ID == failure.ID && !entry.Committed() {
+			return fmt.Errorf("%s: line %d: %w", j.InputName, c.items[i].line, err)
+		}
+	}
+	return err
+}
+
+// await waits for a chunk, and gives up on the job if nothing at all commits for too long.
+func (j *Job) await(c *chunk, giveUp context.CancelCauseFunc) {
+	for j.Patience > 0 {
+		before := j.Gateway.Stats().Committed
+		select {
+		case <-c.done:
+			return
+		case <-time.After(j.Patience):
+			if j.Gateway.Stats().Committed == before {
+				giveUp(fmt.Errorf("nothing committed for %v", j.Patience))
+			}
+		}
+	}
+	<-c.done
+}
+
+func (j *Job) describe(committed int, elapsed time.Duration) string {
+	text := cli.Number(committed)
+	if j.total > 0 {
+		text += " of " + cli.Number(j.total)
+	}
+	text += fmt.Sprintf(" committed, %s a second", cli.Number(float64(committed)/elapsed.Seconds()))
+	stats := j.Gateway.Stats()
+	if stats.Pace > 0 {
+		text += "; paced at " + humanize.CommafWithDigits(stats.Pace, 1)
+	}
+	if setbacks := stats.Refused + stats.Unknown; setbacks > 0 {
+		text += fmt.Sprintf("; %s retried, last for %s", cli.Number(setbacks), stats.LastSetback.Reason)
+	}
+	return text
+}

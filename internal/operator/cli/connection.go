@@ -1,0 +1,117 @@
+// Package cli holds what the commands that talk to a cluster have in common:
+// finding it, printing for people, and exit codes.
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/grpctransport"
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/network/pki"
+	"github.com/weirlog/weir/internal/operator/layout"
+)
+
+const devProfile = layout.DevDir + "/" + layout.ProfileFile
+
+// Connection is the flags that say which cluster to talk to.
+type Connection struct {
+	profile   string
+	endpoints []string
+	ca        string
+	grpc      bool
+	timeout   time.Duration
+	// OnFailure is passed on to the clients.
+	OnFailure func(error)
+}
+
+// Flags declares the flags. The token has none, to keep it out of process lists.
+func (c *Connection) Flags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.profile, "profile", "", "`file` with the endpoints, CA and token (default $WEIR_PROFILE, or "+devProfile+")")
+	flags.StringSliceVar(&c.endpoints, "endpoint", nil, "`URL` to use in place of the profile's; may be repeated")
+	flags.StringVar(&c.ca, "ca", "", "PEM `file` that vouches for the endpoints, in place of the profile's")
+	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long one validator gets to answer")
+}
+
+// GRPCFlag declares --grpc, for commands that gRPC can carry.
+func (c *Connection) GRPCFlag(flags *pflag.FlagSet) {
+	flags.BoolVar(&c.grpc, "grpc", false, "use the profile's gRPC addresses")
+}
+
+func (c *Connection) profilePath() string {
+	return cmp.Or(c.profile, os.Getenv("WEIR_PROFILE"), devProfile)
+}
+
+// Profile returns the profile, with the flags and $WEIR_TOKEN laid over it.
+func (c *Connection) Profile() (*config.Profile, error) {
+	path := c.profilePath()
+	profile, err := config.LoadProfile(path)
+	if errors.Is(err, fs.ErrNotExist) && path == devProfile {
+		if len(c.endpoints) == 0 {
+			return nil, Usagef("no cluster to talk to: run `weir dev` in this folder, or name a profile with --profile or $WEIR_PROFILE")
+		}
+		profile = new(config.Profile)
+	} else if err != nil {
+		return nil, Usage(err)
+	}
+	if len(c.endpoints) > 0 {
+		profile.Endpoints, profile.GRPC = c.endpoints, nil
+	}
+	profile.CA = cmp.Or(c.ca, profile.CA)
+	profile.Token = cmp.Or(strings.TrimSpace(os.Getenv("WEIR_TOKEN")), profile.Token)
+	return profile, nil
+}
+
+// Config returns the configuration of a client for the cluster.
+func (c *Connection) Config() (client.Config, error) {
+	profile, err := c.Profile()
+	if err != nil {
+		return client.Config{}, err
+	}
+	if c.timeout <= 0 {
+		return client.Config{}, Usagef("--timeout must be above zero")
+	}
+	cfg := client.Config{
+		Endpoints: profile.Endpoints, Token: profile.Token, TLS: new(tls.Config),
+		Timeout: c.timeout, OnFailure: c.OnFailure,
+	}
+	if profile.CA != "" {
+		if cfg.TLS.RootCAs, err = pki.LoadBundle(profile.CA); err != nil {
+			return client.Config{}, Usage(err)
+		}
+	}
+	if !c.grpc {
+		return cfg, nil
+	}
+	if len(profile.GRPC) == 0 {
+		return client.Config{}, Usagef("--grpc takes its addresses from the profile's grpc list, which is empty or overridden by --endpoint")
+	}
+	if strings.HasPrefix(profile.Endpoints[0], "http://") { // one setting secures both client ports
+		cfg.Transports, err = grpctransport.DialPlain(profile.GRPC, profile.Token)
+	} else {
+		cfg.Transports, err = grpctransport.Dial(profile.GRPC, cfg.TLS, profile.Token)
+	}
+	return cfg, Usage(err)
+}
+
+// Use runs use with a client for the cluster.
+func (c *Connection) Use(use func(*client.Client) error) error {
+	cfg, err := c.Config()
+	if err != nil {
+		return err
+	}
+	opened, err := client.New(cfg)
+	if err != nil {
+		return Usage(err)
+	}
+	defer opened.Close()
+	return use(opened)
+}

@@ -1,0 +1,280 @@
+// Package roster reads lists of gateways from CSV files, and registers them.
+package roster
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/csv"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+// Limits on one file.
+const (
+	maxGateways  = 1_000_000
+	maxFileBytes = 512 << 20
+	// headerWithin is how many rows may stand above the header, such as a title.
+	headerWithin     = 20
+	maxProblemsShown = 10
+)
+
+// Row is one gateway of a file.
+type Row struct {
+	api.NewGateway
+	Line int
+}
+
+// Roster is a whole file, checked.
+type Roster struct {
+	Rows []Row
+	// Ignored names the columns that mean nothing to Weir.
+	Ignored []string
+}
+
+// columns holds each field's place in a row, or -1.
+type columns struct{ name, key, weight, count int }
+
+// Read reads a file with a header row that has the columns name and public_key,
+// and perhaps weight. Its error lists the first few bad rows.
+func Read(r io.Reader) (*Roster, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxFileBytes {
+		return nil, fmt.Errorf("over %d MiB; split it", maxFileBytes>>20)
+	}
+	if !bytes.Contains(text, []byte("\n")) { // "CSV (Macintosh)"
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
+	// The separator is whichever one makes a header appear.
+	for _, separator := range ",;\t|" {
+		rows := csv.NewReader(bytes.NewReader(text))
+		rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
+		rows.TrimLeadingSpace = separator != '\t'
+		roster := new(Roster)
+		at, err := roster.findHeader(rows)
+		if errors.Is(err, errNoHeader) {
+			continue
+		}
+		if err == nil {
+			err = roster.readRows(rows, at)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return roster, nil
+	}
+	return nil, errNoHeader
+}
+
+var errNoHeader = errors.New("no header row; the file must begin with one such as name,public_key,weight")
+
+func (r *Roster) findHeader(rows *csv.Reader) (columns, error) {
+	for range headerWithin {
+		cells, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		at := columns{-1, -1, -1, len(cells)}
+		var ignored []string
+		var twice string
+		for i, cell := range cells {
+			switch place := at.placeOf(cell); {
+			case place == nil && strings.TrimSpace(cell) != "":
+				ignored = append(ignored, cell)
+			case place != nil && *place >= 0:
+				twice = cell
+			case place != nil:
+				*place = i
+			}
+		}
+		if err != nil || at.name < 0 || at.key < 0 {
+			continue
+		}
+		if line, _ := rows.FieldPos(0); twice != "" {
+			return at, fmt.Errorf("line %d: the column %q repeats an earlier one", line, twice)
+		}
+		r.Ignored = ignored
+		return at, nil
+	}
+	return columns{}, errNoHeader
+}
+
+func (c *columns) placeOf(heading string) *int {
+	switch strings.NewReplacer(" ", "", "_", "", "-", "").Replace(strings.ToLower(strings.TrimSpace(heading))) {
+	case "name", "gateway":
+		return &c.name
+	case "publickey":
+		return &c.key
+	case "weight":
+		return &c.weight
+	}
+	return nil
+}
+
+func (r *Roster) readRows(rows *csv.Reader, at columns) error {
+	var problems problems
+	seen := map[string]int{}
+	for {
+		cells, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return errors.Join(problems.err(), err) // after a broken quote, rows have no edges
+		}
+		for i := range cells {
+			cells[i] = strings.TrimSpace(cells[i])
+		}
+		if !slices.ContainsFunc(cells, filled) {
+			continue
+		}
+		line, _ := rows.FieldPos(0)
+		gateway, err := at.parse(cells)
+		earlier, repeated := seen[gateway.Name]
+		switch {
+		case err != nil:
+			problems.add(line, err)
+		case repeated:
+			if first := r.Rows[earlier]; first.Weight != gateway.Weight || !bytes.Equal(first.PublicKey, gateway.PublicKey) {
+				problems.add(line, fmt.Errorf("%s is also on line %d, with another key or weight", gateway.Name, first.Line))
+			}
+		case len(r.Rows) == maxGateways:
+			return fmt.Errorf("line %d: over %d gateways; split the file", line, maxGateways)
+		default:
+			seen[gateway.Name] = len(r.Rows)
+			r.Rows = append(r.Rows, Row{gateway, line})
+		}
+	}
+	if problems.count == 0 && len(r.Rows) == 0 {
+		return errors.New("no gateways under the header")
+	}
+	return problems.err()
+}
+
+func filled(cell string) bool { return cell != "" }
+
+func (c columns) parse(cells []string) (gateway api.NewGateway, err error) {
+	cell := func(i int) string {
+		if i < 0 || i >= len(cells) {
+			return ""
+		}
+		return cells[i]
+	}
+	if len(cells) > c.count && slices.ContainsFunc(cells[c.count:], filled) {
+		return gateway, fmt.Errorf("%d cells under %d headings", len(cells), c.count)
+	}
+	gateway.Name = strings.Clone(cell(c.name))
+	if err := CheckName(gateway.Name); err != nil {
+		return gateway, err
+	}
+	if gateway.PublicKey, err = ParsePublicKey(cell(c.key)); err != nil {
+		return gateway, err
+	}
+	if gateway.Weight = 1; cell(c.weight) != "" {
+		gateway.Weight, err = ParseWeight(cell(c.weight))
+	}
+	return gateway, err
+}
+
+// CheckName says what is wrong with a name, if anything.
+func CheckName(name string) error {
+	if !api.ValidName(name) {
+		return fmt.Errorf("the name %.80q is not %s", name, api.NameRule)
+	}
+	return nil
+}
+
+// ParsePublicKey reads a key in base64 or in hex. Its error never repeats the
+// text, which may be a secret pasted by mistake.
+func ParsePublicKey(text string) ([]byte, error) {
+	text = strings.TrimRight(text, "=")
+	for _, decode := range []func(string) ([]byte, error){
+		base64.RawStdEncoding.DecodeString, base64.RawURLEncoding.DecodeString, hex.DecodeString,
+	} {
+		if key, err := decode(text); err == nil && len(key) == api.KeyBytes {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("the public key is not %d bytes in base64 or hex, as `weir gateway keygen` prints it", api.KeyBytes)
+}
+
+var (
+	decimal = regexp.MustCompile(`^\+?[0-9]*[.,]?[0-9]+([eE][-+]?[0-9]+)?$`)
+	grouped = regexp.MustCompile(`^\+?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
+)
+
+// ParseWeight reads a positive number, with a decimal point or a decimal comma.
+func ParseWeight(text string) (float64, error) {
+	if grouped.MatchString(text) {
+		return 0, fmt.Errorf("the weight %s could be in thousands or not; drop the separator, or add a decimal place", text)
+	}
+	weight, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	if err != nil || !decimal.MatchString(text) {
+		return 0, fmt.Errorf("the weight %.40q is not a plain number above zero, such as 2.5 or 1000", text)
+	}
+	if bad, ok := errors.AsType[*api.Error](state.Validate(&api.Command{SetWeight: &api.SetWeight{Weight: weight}})); ok {
+		return 0, fmt.Errorf("the weight %.40q %s", text, bad.Message)
+	}
+	return weight, nil
+}
+
+// problems gathers what is wrong with a file's rows.
+type problems struct {
+	shown []string
+	count int
+}
+
+func (p *problems) add(line int, err error) {
+	if p.count++; p.count <= maxProblemsShown {
+		p.shown = append(p.shown, fmt.Sprintf("line %d: %v", line, err))
+	}
+}
+
+func (p *problems) err() error {
+	switch {
+	case p.count == 0:
+		return nil
+	case p.count > len(p.shown):
+		return fmt.Errorf("%s\nand %d more bad rows", strings.Join(p.shown, "\n"), p.count-len(p.shown))
+	}
+	return errors.New(strings.Join(p.shown, "\n"))
+}
+
+// ReadFile is Read for a path, or for standard input if that is "-".
+func ReadFile(path string) (list *Roster, err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return nil, cli.Usage(err)
+		}
+		defer file.Close()
+	}
+	if list, err = Read(file); err != nil {
+		return nil, cli.Usagef("nothing was imported from %s:\n%w", path, err)
+	}
+	return list, nil
+}
+
+// Gateways yields the rows as the cluster would list them. It never yields an error.
+func (r *Roster) Gateways(yield func(api.Gateway, error) bool) {
+	for _, row := range r.Rows {
+		if !yield(api.Gateway{Name: row.Name, Weight: row.Weight, Keys: [][]byte{row.PublicKey}}, nil) {
+			return
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package folder
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
+)
+
+// syncEvery is the most that an interrupted copy loses.
+const syncEvery = 16 << 20
+
+// Source is committed data to fill a folder from: a cluster, or a backup.
+type Source interface {
+	// Entries returns at least one entry, from an index on.
+	Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error)
+	// IDs answers a request of the ID index.
+	IDs(ctx context.Context, request []byte) ([]byte, error)
+	// SealedThrough is a position through which it can give IDs.
+	SealedThrough() uint64
+}
+
+// FillLog extends the log through an index, and syncs it.
+func (f *Folder) FillLog(ctx context.Context, source Source, through *wire.Mark, progress *Progress) error {
+	var unsynced int64
+	for last := f.Log.Last(); last.Index < through.Index; last = f.Log.Last() {
+		progress.Set("copying records", last.Position, through.Position)
+		entries, err := source.Entries(ctx, last.Index+1)
+		if err != nil {
+			return err
+		}
+		entries = entries[:min(uint64(len(entries)), through.Index-last.Index)]
+		if err := f.Log.Append(entries, f.found.State); err != nil {
+			return err
+		}
+		for _, e := range entries {
+			unsynced += int64(len(e.Data))
+		}
+		if unsynced >= min(syncEvery, f.segmentBytes) {
+			if unsynced, err = 0, f.sync(); err != nil {
+				return err
+			}
+		}
+	}
+	f.reader.Publish(f.Log.Last())
+	return f.sync()
+}
+
+// sync closes a full segment at once. The log would leave that to the next
+// append of the same run, which for a small backup never comes.
+func (f *Folder) sync() error {
+	if segments := f.Log.Segments(); segments[len(segments)-1].Bytes >= f.segmentBytes {
+		return f.Log.Rotate()
+	}
+	return f.Log.Sync()
+}
+
+// FillIDs gets the IDs of the records that the log lacks, and of those that the
+// source has sealed, which a restored validator then need not index.
+func (f *Folder) FillIDs(ctx context.Context, source Source, cluster *wire.Cluster, progress *Progress) error {
+	if err := f.openIndex(cluster); err != nil {
+		return err
+	}
+	for {
+		through := max(f.Log.Base().Position, min(source.SealedThrough(), f.Log.Last().Position))
+		request := f.index.Want(through)
+		if request == nil {
+			return f.mergeIDs(ctx, progress)
+		}
+		progress.Set("copying IDs", f.index.Sealed(), through)
+		reply, err := source.IDs(ctx, request)
+		if err == nil {
+			err = f.index.Accept(reply)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// mergeIDs keeps the runs few, since every backup may add one.
+func (f *Folder) mergeIDs(ctx context.Context, progress *Progress) error {
+	progress.Set("merging IDs", 0, 0)
+	for f.index.Urgency() != ids.Idle && ctx.Err() == nil {
+		if _, err := f.index.Work(syncEvery, true); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// SaveSnapshot durably replaces the folder's state.
+func (f *Folder) SaveSnapshot(snapshot state.Snapshot) error {
+	if err := snapshot.Save(f.dir, f.Snapshot); err != nil {
+		return err
+	}
+	f.Snapshot = snapshot
+	return nil
+}
+
+// Prune deletes the segments that the cluster has trimmed, as far as their IDs are here.
+func (f *Folder) Prune() error {
+	through, err := f.dispensable()
+	if err != nil {
+		return err
+	}
+	return f.Log.TrimThrough(through.Index)
+}
+
+// Repair reads the whole folder, and replaces damaged entries by the source's.
+// It leaves damaged IDs marked, for the next FillIDs.
+func (f *Folder) Repair(ctx context.Context, source Source, progress *Progress) (repaired int, err error) {
+	if f.index != nil {
+		if err := f.findDamagedIDs(progress); err != nil {
+			return 0, err
+		}
+	}
+	err = f.walk(ctx, f.Log.Base().Index+1, f.reporter("checking records", progress), func(index uint64) error {
+		entries, err := source.Entries(ctx, index)
+		if err == nil {
+			err = f.Log.Repair(entries[0])
+		}
+		if err != nil {
+			return fmt.Errorf("%s is damaged, and cannot be repaired: %w", f.describeEntry(index), err)
+		}
+		repaired++
+		return nil
+	})
+	return repaired, err
+}
+
+// reporter returns a visitor for walk that only reports how far it has come.
+func (f *Folder) reporter(doing string, progress *Progress) func([]*raftpb.Entry) error {
+	return func(entries []*raftpb.Entry) error {
+		mark, err := f.Log.MarkAt(entries[0].GetIndex())
+		progress.Set(doing, mark.Position, f.Log.Last().Position)
+		return err
+	}
+}
+
+// asSource gives a folder's contents to another.
+type asSource struct{ *Folder }
+
+func (s asSource) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Log.Entries(from, math.MaxUint64, readBytes)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s of the backup: %w", s.describeEntry(from), err)
+	}
+	return entries, ctx.Err()
+}
+
+func (s asSource) IDs(ctx context.Context, request []byte) ([]byte, error) {
+	reply, err := s.index.Serve(request)
+	if err != nil {
+		return nil, fmt.Errorf("reading the backup's IDs: %w", err)
+	}
+	return reply, ctx.Err()
+}
+
+func (s asSource) SealedThrough() uint64 { return s.index.Sealed() }

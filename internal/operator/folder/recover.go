@@ -1,0 +1,228 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Founder is the validator from which a cluster grows again, and its configuration.
+type Founder struct {
+	Name string
+	// Peers maps names to peer addresses, the founder's included.
+	Peers map[string]string
+	Lab   bool
+	// SegmentBytes is zero for the default.
+	SegmentBytes int64
+	// TokenSHA256, unless empty, becomes an admin token if it is not one.
+	TokenSHA256 []byte
+
+	// The new epoch is Now in milliseconds since 1970, or just above EpochAbove
+	// or the folder's own if that is higher. A counter would not do, since a
+	// folder cannot know what epochs other copies of it have begun.
+	Now        time.Time
+	EpochAbove uint64
+}
+
+// RecoveryOptions says how to force a recovery.
+type RecoveryOptions struct {
+	Founder
+	// NewAddresses gives the members their addresses in Peers, where they have one.
+	NewAddresses bool
+	// DropFromDamage ends the log before its first damaged entry, instead of failing.
+	DropFromDamage bool
+}
+
+// Recovery is a forced recovery, worked out and not yet begun.
+type Recovery struct {
+	// Before is the folder as it is.
+	Before Summary
+	// End is the last entry that the recovery keeps.
+	End record.Mark
+	// Cluster is what the new epoch begins with.
+	Cluster *wire.Cluster
+	// AddsToken is set if the Founder's token was not an admin token.
+	AddsToken bool
+
+	dir      disk.FS
+	founder  Founder
+	label    Label
+	snapshot state.Snapshot
+	term     uint64
+	// staleIDs is set if the ID index knows records after End.
+	staleIDs bool
+}
+
+// PlanRecovery reads the whole of a stopped validator's folder, and changes nothing.
+func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress *Progress) (*Recovery, error) {
+	f, err := Inspect(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if f.Label.Kind != Recovering && f.Label.Kind != Validator {
+		return nil, f.Label.Kind.unfit()
+	}
+	r, err := f.newRecovery(o.Founder)
+	if err != nil {
+		return nil, err
+	}
+	r.label = Label{Kind: Recovering, LogID: r.Before.LogID, Epoch: r.Before.Epoch}
+	if err := f.findDamagedIDs(progress); err != nil {
+		return nil, err
+	}
+	if err := f.checkSealed(); err != nil {
+		return nil, fmt.Errorf("%w, so a retry could commit twice; use another validator's folder, or a backup", err)
+	}
+	// Every other validator will copy this log, so none of it may be damaged.
+	current, err := f.replay(ctx, f.Log.Base().Index+1, progress)
+	if damage, ok := errors.AsType[*logstore.DamageError](err); ok {
+		if !o.DropFromDamage {
+			return nil, fmt.Errorf("%s is damaged; use another validator's folder or a backup, "+
+				"or give --drop-from-damage to lose it and all that follows", f.describeEntry(damage.Index))
+		}
+		r.End, err = f.Log.MarkAt(damage.Index - 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.staleIDs = f.index.Covered() > r.End.Position
+	if r.staleIDs && (f.index.Sealed() > r.End.Position || f.index.Damaged()) {
+		return nil, fmt.Errorf("the log ends at position %d, but later IDs are sealed in with the earlier ones; "+
+			"use another validator's folder, or a backup", r.End.Position)
+	}
+	return r, r.force(current, o.members(current.Checkpoint.Cluster.Roster))
+}
+
+// members keeps the roster's names, and none of its Raft IDs.
+func (o RecoveryOptions) members(roster *wire.Roster) []*wire.Member {
+	addresses := map[string]string{o.Name: o.Peers[o.Name]}
+	for _, m := range roster.Members {
+		if !m.Leaving || m.Name == o.Name {
+			addresses[m.Name] = m.Address
+		}
+	}
+	if o.NewAddresses {
+		for name, old := range addresses {
+			addresses[name] = cmp.Or(o.Peers[name], old)
+		}
+	}
+	return o.seat(addresses, roster)
+}
+
+// seat lists members of which only the founder votes. Replicas stay replicas.
+func (o Founder) seat(addresses map[string]string, old *wire.Roster) (members []*wire.Member) {
+	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+		m := &wire.Member{Name: name, Address: addresses[name], Replica: old.Member(name).GetReplica()}
+		if name == o.Name {
+			m.Voter, m.Replica = wire.RaftID(random()), false
+		}
+		members = append(members, m)
+	}
+	return members
+}
+
+func (f *Folder) newRecovery(founder Founder) (*Recovery, error) {
+	before, err := f.Summary()
+	if err != nil {
+		return nil, err
+	}
+	if founder.Lab && !f.cluster().Lab {
+		return nil, errors.New("the configuration has a lab section, but this log was not founded as a lab")
+	}
+	last := f.Log.Last()
+	return &Recovery{Before: before, End: last, dir: f.dir, founder: founder, term: max(f.found.State.Term, last.Term) + 1}, nil
+}
+
+// findDamagedIDs has the index check every run, and mark those that fail.
+func (f *Folder) findDamagedIDs(progress *Progress) error {
+	progress.Set("checking IDs", 0, 0)
+	if err := f.index.Verify(); err != nil && !errors.Is(err, ids.ErrDamaged) {
+		return err
+	}
+	return nil
+}
+
+// replay reads the log from an index on, and returns the state at its end, or
+// before the first damage, which is then the error.
+func (f *Folder) replay(ctx context.Context, from uint64, progress *Progress) (state.Snapshot, error) {
+	var s state.State
+	s.Restore(f.Snapshot)
+	report := f.reporter("checking records", progress)
+	err := f.walk(ctx, from,
+		func(entries []*raftpb.Entry) error { return errors.Join(report(entries), applyAll(&s, entries)) },
+		func(index uint64) error { return &logstore.DamageError{Index: index} })
+	return s.Snapshot(), err
+}
+
+func (r *Recovery) force(current state.Snapshot, members []*wire.Member) (err error) {
+	old, founder := current.Checkpoint.Cluster, r.founder
+	r.AddsToken = len(founder.TokenSHA256) > 0 && !state.Administers(old, founder.TokenSHA256)
+	r.snapshot, err = current.Force(state.Forcing{
+		Index:   r.End.Index + 1,
+		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
+		Members: members, TokenSHA256: founder.TokenSHA256,
+	})
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return errors.New(refusal.Message)
+	}
+	r.Cluster = r.snapshot.Checkpoint.GetCluster()
+	return err
+}
+
+// Carry makes the recovery. No validator runs on the folder until it has
+// finished, and after an interruption it can be planned and carried again.
+func (r *Recovery) Carry() error {
+	if err := r.label.Write(r.dir); err != nil {
+		return err
+	}
+	if r.staleIDs {
+		if err := ids.RemoveDerived(r.dir); err != nil {
+			return err
+		}
+	}
+	f, err := Open(r.dir, r.founder.SegmentBytes)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.beginEpoch(f), f.Close()); err != nil {
+		return err
+	}
+	return removeLabel(r.dir)
+}
+
+// beginEpoch commits the whole log with an entry of a new term, and puts the new
+// state at that entry, so that no validator applies an older change of members to it.
+func (r *Recovery) beginEpoch(f *Folder) error {
+	id, index := r.Cluster.Roster.Member(r.founder.Name).Voter, r.snapshot.Checkpoint.Index
+	local, err := (&wire.Local{Name: r.founder.Name, RaftId: id}).Encode()
+	if err != nil {
+		return err
+	}
+	first := &raftpb.Entry{Index: new(index), Term: new(r.term), Type: raftpb.EntryNormal.Enum()}
+	stored := logstore.State{Term: r.term, Commit: index, Counter: f.found.State.Counter + 1, Local: local}
+	if err := f.Log.Append([]*raftpb.Entry{first}, stored); err != nil {
+		return err
+	}
+	if err := f.Log.Sync(); err != nil {
+		return err
+	}
+	if err := f.Log.ClearSuspect(); err != nil {
+		return err
+	}
+	return r.snapshot.Save(r.dir, state.Snapshot{})
+}

@@ -1,0 +1,90 @@
+package folder
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Summary is what a folder holds.
+type Summary struct {
+	LogID api.LogID `json:"log_id"`
+	Epoch uint64    `json:"epoch"`
+	// Validator last ran on the folder. A backup has Finished instead.
+	Validator string    `json:"validator,omitempty"`
+	Finished  time.Time `json:"finished,omitzero"`
+
+	// First and Last are the positions of the records held.
+	First uint64 `json:"first_position"`
+	Last  uint64 `json:"last_position"`
+	// Committed is the last position that the folder knows to be committed.
+	Committed uint64 `json:"committed_position"`
+	// Trimmed is the last position that the cluster had trimmed.
+	Trimmed uint64 `json:"trimmed_position"`
+	// Of two folders in one epoch, the one with the higher term, or else with
+	// the higher entry, is the newer.
+	LastTerm  uint64 `json:"last_term"`
+	LastEntry uint64 `json:"last_entry"`
+	LogBytes  int64  `json:"log_bytes"`
+	// Suspect says why the folder may have forgotten something, if it may.
+	Suspect string `json:"suspect,omitempty"`
+}
+
+// Summary describes the folder, or fails if it holds no usable log.
+func (f *Folder) Summary() (Summary, error) {
+	if err := f.checkState(); err != nil {
+		return Summary{}, err
+	}
+	local, err := wire.DecodeLocal(f.found.State.Local)
+	if err != nil {
+		return Summary{}, err
+	}
+	cluster, base, last := f.cluster(), f.Log.Base(), f.Log.Last()
+	s := Summary{
+		LogID: api.LogID(cluster.LogId), Epoch: cluster.Epoch, Validator: local.Name, Finished: f.Label.Finished,
+		First: base.Position + 1, Last: last.Position, Committed: last.Position, Trimmed: cluster.Trim.GetPosition(),
+		LastTerm: last.Term, LastEntry: last.Index, LogBytes: f.Log.Bytes(),
+	}
+	if f.Label.Kind != Backup {
+		var committed record.Mark
+		committed, err = f.Log.MarkAt(min(max(f.found.State.Commit, f.Snapshot.Checkpoint.Index), last.Index))
+		s.Committed, s.Suspect = committed.Position, f.found.Suspect
+	}
+	return s, err
+}
+
+// Print writes the summary for a person.
+func (s Summary) Print(w io.Writer) error {
+	var text strings.Builder
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(&text, "%-11s %s\n", name, fmt.Sprintf(format, args...))
+	}
+	line("Log", "%s, epoch %d", s.LogID, s.Epoch)
+	if s.Finished.IsZero() {
+		line("Folder of", "%q", s.Validator)
+	} else {
+		line("Backup of", "%s", s.Finished.UTC().Format(time.RFC3339))
+	}
+	switch {
+	case s.Last < s.First:
+		line("Records", "none; the next position is %d", s.First)
+	case s.Committed < s.Last:
+		line("Records", "%d to %d; known to be committed through %d", s.First, s.Last, s.Committed)
+	default:
+		line("Records", "%d to %d", s.First, s.Last)
+	}
+	if s.Trimmed > 0 {
+		line("Trim point", "the cluster had trimmed through %d", s.Trimmed)
+	}
+	line("Last entry", "term %d, entry %d", s.LastTerm, s.LastEntry)
+	if s.Suspect != "" {
+		line("Suspect", "%s", s.Suspect)
+	}
+	_, err := io.WriteString(w, text.String())
+	return err
+}

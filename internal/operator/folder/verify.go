@@ -1,0 +1,174 @@
+package folder
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	maxListedProblems = 100
+	// lookupEvery spaces the IDs that are looked up, as a lookup may read a
+	// thousand records. The index's own check covers every entry.
+	lookupEvery = 256
+)
+
+// Verdict is what Verify found.
+type Verdict struct {
+	Summary
+	// Signatures and Lookups count the checks that were made.
+	Signatures uint64 `json:"signatures"`
+	Lookups    uint64 `json:"lookups"`
+	// Problems lists the first of them, and ProblemCount counts them all.
+	Problems     []string `json:"problems"`
+	ProblemCount int      `json:"problem_count"`
+}
+
+type verifier struct {
+	*Folder
+	state               state.State
+	signatures, lookups atomic.Uint64
+
+	mu      sync.Mutex
+	verdict Verdict
+}
+
+// Verify checks every checksum, position and signature in a data folder or a
+// backup, and its ID index, on all cores. It changes nothing. An error means
+// that the check could not be made.
+func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, error) {
+	f, err := Inspect(dir)
+	if err != nil {
+		return Verdict{}, err
+	}
+	defer f.Close()
+	v := &verifier{Folder: f, verdict: Verdict{Problems: []string{}}}
+	if f.Label.Kind != Validator && f.Label.Kind != Backup {
+		return Verdict{}, f.Label.Kind.unfit()
+	}
+	if v.verdict.Summary, err = f.Summary(); err != nil {
+		return Verdict{}, err
+	}
+	v.note(f.Lost())
+
+	progress.Set("checking IDs", 0, 0)
+	v.note(f.index.Verify())
+	v.note(f.checkSealed())
+	if covered, last := f.index.Covered(), f.Log.Last().Position; covered > last {
+		v.notef("the ID index reaches position %d, but the log ends at %d", covered, last)
+	}
+
+	err = v.checkLog(ctx, progress)
+	v.verdict.Signatures, v.verdict.Lookups = v.signatures.Load(), v.lookups.Load()
+	slices.Sort(v.verdict.Problems)
+	return v.verdict, err
+}
+
+func (v *verifier) note(err error) {
+	if err != nil {
+		for line := range strings.Lines(err.Error()) {
+			v.notef("%s", strings.TrimSpace(line))
+		}
+	}
+}
+
+func (v *verifier) notef(format string, args ...any) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.verdict.ProblemCount++; len(v.verdict.Problems) < maxListedProblems {
+		v.verdict.Problems = append(v.verdict.Problems, fmt.Sprintf(format, args...))
+	}
+}
+
+// checkLog reads in order, and leaves the records to the other cores. They may
+// see a later state, which does no harm: a gateway's keys are never forgotten.
+func (v *verifier) checkLog(ctx context.Context, progress *Progress) error {
+	v.state.Restore(v.Snapshot)
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	report := v.reporter("checking records", progress)
+	err := v.walk(ctx, v.Log.Base().Index+1, func(entries []*raftpb.Entry) error {
+		if err := applyAll(&v.state, entries); err != nil {
+			return err
+		}
+		workers.Go(func() error { return v.checkEntries(entries) })
+		return report(entries)
+	}, func(index uint64) error {
+		v.notef("%s fails its checksum", v.describeEntry(index))
+		return nil
+	})
+	if failed := workers.Wait(); err == nil {
+		err = failed
+	}
+	return err
+}
+
+func (v *verifier) checkEntries(entries []*raftpb.Entry) error {
+	before, err := v.Log.MarkAt(entries[0].GetIndex() - 1)
+	if err != nil {
+		return err
+	}
+	var signed []byte
+	next, indexed := before.Position+1, v.index.Covered()
+	for _, e := range entries {
+		batch, ok := record.BatchOf(e)
+		if !ok {
+			continue
+		}
+		if batch.First != next {
+			v.notef("entry %d starts at position %d, where %d was due", e.GetIndex(), batch.First, next)
+		}
+		var count uint32
+		for position, r := range batch.All() {
+			count++
+			signed = v.checkSignature(signed[:0], position, r)
+			if position <= indexed && position%lookupEvery == 1 {
+				v.checkLookup(position, r)
+			}
+		}
+		if count != batch.Count {
+			v.notef("entry %d should hold %d records, but holds %d", e.GetIndex(), batch.Count, count)
+		}
+		next = batch.Last() + 1
+	}
+	return nil
+}
+
+// checkSignature returns its scratch space, to be used again.
+func (v *verifier) checkSignature(scratch []byte, position uint64, r *record.Record) []byte {
+	gateway, cluster := v.state.Gateways.ByNumber(r.Gateway), v.cluster()
+	if gateway == nil || gateway.Key(r.KeyVersion) == nil {
+		v.notef("position %d names key %d of gateway number %d, which the log does not hold", position, r.KeyVersion, r.Gateway)
+		return scratch
+	}
+	v.signatures.Add(1)
+	scratch = api.AppendSigned(scratch, api.LogID(cluster.LogId), gateway.Name, r.ID, r.Payload)
+	if !api.Verify(api.Scheme(cluster.Signatures), gateway.Key(r.KeyVersion), scratch, r.Signature) {
+		v.notef("position %d has a bad signature (gateway %s, ID %s)", position, gateway.Name, r.ID)
+	}
+	return scratch
+}
+
+func (v *verifier) checkLookup(position uint64, r *record.Record) {
+	v.lookups.Add(1)
+	switch match, err := v.index.Find(r.Key, r.Payload); {
+	case err != nil:
+		v.notef("position %d cannot be found by its ID: %v", position, err)
+	case match.Position != position:
+		v.notef("position %d has an ID that the index puts at position %d", position, match.Position)
+	case !match.SamePayload:
+		v.notef("position %d has another payload than the ID index remembers", position)
+	}
+}

@@ -1,0 +1,75 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/logstore"
+)
+
+// ExamineMove describes the named validator's folder, and reports whether Vouch
+// would change it. It fails if a move alone does not explain the folder's state.
+func ExamineMove(dir disk.FS, name string) (summary Summary, needsVouch bool, err error) {
+	f, err := Inspect(dir)
+	if err != nil {
+		return summary, false, err
+	}
+	local, err := f.vouchedIdentity(name)
+	if err == nil {
+		summary, err = f.Summary()
+	}
+	return summary, local != nil || f.found.OnlyMoved, errors.Join(err, f.Close())
+}
+
+// vouchedIdentity returns the identity that a vouch brings back, or nil if the
+// folder's own is the right one. A validator that was started on a moved folder
+// has already retired its ID, and is waiting to join under another.
+func (f *Folder) vouchedIdentity(name string) (*wire.Local, error) {
+	if err := f.Label.Kind.unfit(); err != nil {
+		return nil, err
+	}
+	if err := f.Lost(); err != nil {
+		return nil, fmt.Errorf("a vouch answers only for a move, but %w", err)
+	}
+	if err := f.checkState(); err != nil {
+		return nil, err
+	}
+	local, err := wire.DecodeLocal(f.found.State.Local)
+	if err != nil {
+		return nil, err
+	}
+	if local.Name != name {
+		return nil, fmt.Errorf("the data folder belongs to %q, not to %q", local.Name, name)
+	}
+	if local.MovedId == 0 {
+		return nil, nil
+	}
+	local.RaftId, local.MovedId = local.MovedId, 0
+	return local, nil
+}
+
+// Vouch takes an operator's word that the named validator's folder was moved on
+// purpose, and is its newest and only copy, so that it goes on as the voter it was.
+func Vouch(dir disk.FS, name string) error {
+	f, err := Inspect(dir)
+	if err != nil {
+		return err
+	}
+	local, err := f.vouchedIdentity(name)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	if err := logstore.Vouch(dir, logstore.Options{Salt: random()}); err != nil || local == nil {
+		return err
+	}
+	if f, err = Open(dir, 0); err != nil {
+		return err
+	}
+	stored := f.found.State
+	if stored.Local, err = local.Encode(); err == nil {
+		err = f.Log.Append(nil, stored)
+	}
+	return errors.Join(err, f.Close()) // which syncs
+}

@@ -1,0 +1,175 @@
+package layout
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/pki"
+)
+
+// authority is a CA as the state file holds it.
+type authority struct {
+	Cert string `yaml:"cert"`
+	Key  string `yaml:"key"`
+}
+
+func newAuthority() (authority, error) {
+	ca, err := pki.NewAuthority()
+	if err != nil {
+		return authority{}, err
+	}
+	return authority{Cert: string(ca.Cert), Key: string(ca.Key)}, nil
+}
+
+// pairFiles names a certificate and its key in a validator's folder.
+type pairFiles struct{ cert, key string }
+
+var (
+	peerPair   = pairFiles{"peer.crt", "peer.key"}
+	clientPair = pairFiles{"client.crt", "client.key"}
+)
+
+func (f *Folder) pairs() []pairFiles {
+	if f.state.Plan.NoClientTLS {
+		return []pairFiles{peerPair}
+	}
+	return []pairFiles{peerPair, clientPair}
+}
+
+// Certificate describes one certificate in the folder.
+type Certificate struct {
+	Path    string
+	Expires time.Time
+	// Current is whether the newest CA signed it.
+	Current bool
+}
+
+// Certificates lists every validator's certificates.
+func (f *Folder) Certificates() ([]Certificate, error) {
+	ca, err := f.signer()
+	if err != nil {
+		return nil, err
+	}
+	var all []Certificate
+	for _, m := range f.Members() {
+		for _, files := range f.pairs() {
+			leaf, err := files.load(f.ValidatorDir(m.Name))
+			if err != nil {
+				return nil, fmt.Errorf("validator %q: %w", m.Name, err)
+			}
+			all = append(all, Certificate{filepath.Join(f.ValidatorDir(m.Name), files.cert), leaf.NotAfter, ca.Signed(leaf)})
+		}
+	}
+	return all, nil
+}
+
+func (p pairFiles) load(dir string) (*x509.Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, p.cert), filepath.Join(dir, p.key))
+	return pair.Leaf, err
+}
+
+// Renew gives the named validators, or all if none is named, new keys and
+// certificates from the newest CA. It returns whom it renewed.
+func (f *Folder) Renew(names []string, life time.Duration) ([]Member, error) {
+	if life <= 0 || life > pki.AuthorityLife {
+		return nil, fmt.Errorf("a certificate's life must be above zero and at most %.0f days", pki.AuthorityLife.Hours()/24)
+	}
+	members := f.Members()
+	for _, name := range names {
+		if !slices.ContainsFunc(members, func(m Member) bool { return m.Name == name }) {
+			return nil, fmt.Errorf("%s holds no validator %q", f.dir, name)
+		}
+	}
+	members = slices.DeleteFunc(members, func(m Member) bool { return len(names) > 0 && !slices.Contains(names, m.Name) })
+	for _, m := range members {
+		for _, files := range f.pairs() {
+			if err := f.issue(m, files, life); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return members, nil
+}
+
+// AddCA puts a new CA into every bundle, and signs with it from now on. While an
+// earlier one is still trusted it adds no third.
+func (f *Folder) AddCA() error {
+	if len(f.state.Authorities) == 1 {
+		ca, err := newAuthority()
+		if err != nil {
+			return err
+		}
+		f.state.Authorities = append(f.state.Authorities, ca)
+		if err := f.save(); err != nil {
+			return err
+		}
+	}
+	return f.writeBundles()
+}
+
+// DropOldCA leaves only the newest CA in every bundle, once it has signed every certificate.
+func (f *Folder) DropOldCA() error {
+	certificates, err := f.Certificates()
+	if err != nil {
+		return err
+	}
+	for _, c := range certificates {
+		if !c.Current {
+			return errors.New(c.Path + " still depends on the old CA; run `weir certs renew` and install the results first")
+		}
+	}
+	f.state.Authorities = f.state.Authorities[len(f.state.Authorities)-1:]
+	if err := f.save(); err != nil {
+		return err
+	}
+	return f.writeBundles()
+}
+
+func (f *Folder) signer() (*pki.Authority, error) {
+	newest := f.state.Authorities[len(f.state.Authorities)-1]
+	ca, err := pki.ParseAuthority(pki.Pair{Cert: []byte(newest.Cert), Key: []byte(newest.Key)})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.statePath(), err)
+	}
+	return ca, nil
+}
+
+func (f *Folder) issue(m Member, files pairFiles, life time.Duration) error {
+	ca, err := f.signer()
+	if err != nil {
+		return err
+	}
+	var pair pki.Pair
+	if files == peerPair {
+		pair, err = ca.IssuePeer(m.Name, life)
+	} else {
+		// Loopback is for health checks on the host itself.
+		hosts := slices.Concat([]string{m.Host, pki.ServerName, "localhost", "127.0.0.1", "::1"}, f.state.Plan.AlsoHosts)
+		pair, err = ca.IssueServer(m.Name, slices.Compact(slices.Sorted(slices.Values(hosts))), life)
+	}
+	if err != nil {
+		return err
+	}
+	if err := writeFile(filepath.Join(f.ValidatorDir(m.Name), files.key), pair.Key); err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(f.ValidatorDir(m.Name), files.cert), pair.Cert)
+}
+
+func (f *Folder) writeBundles() error {
+	var bundle []byte
+	for _, ca := range f.state.Authorities {
+		bundle = append(bundle, ca.Cert...)
+	}
+	for _, m := range f.Members() {
+		if err := writeFile(filepath.Join(f.ValidatorDir(m.Name), bundleFile), bundle); err != nil {
+			return err
+		}
+	}
+	return writeFile(filepath.Join(f.dir, bundleFile), bundle)
+}

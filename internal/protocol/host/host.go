@@ -1,0 +1,38 @@
+// Package host is all that the protocol logic asks of the world around it.
+// A server provides it with sockets and goroutines, a simulation with a queue
+// of events.
+package host
+
+import "github.com/weirlog/weir/internal/network/wire"
+
+// Worker is a place to do work that may wait for the disk.
+type Worker uint8
+
+// The workers. The first two run their jobs one at a time, in order.
+const (
+	LogWriter Worker = iota
+	Upkeep
+	Readers
+	// Lookups find IDs. Writes wait for them, so no catch-up read may be in their way.
+	Lookups
+	// Gauge measures the free space, which needs no turn at the disk.
+	Gauge
+
+	// Workers is how many there are.
+	Workers
+)
+
+// Host is called from the validator's loop only, and never calls back before
+// it returns.
+type Host interface {
+	// Send queues a message, which must not change afterwards. It is lost if
+	// there is no link.
+	Send(peer string, lane wire.Lane, m *wire.Message)
+	// Drop closes a link, so that a new one is made.
+	Drop(peer string)
+	// SetPeers says whom to keep links to, by name and address.
+	SetPeers(addresses map[string]string)
+	// Go runs work off the loop, and then done on it. Callers keep few jobs
+	// outstanding.
+	Go(worker Worker, work, done func())
+}

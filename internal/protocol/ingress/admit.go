@@ -1,0 +1,233 @@
+package ingress
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// WriteTimeout is the longest that a write waits for its answer. It is well
+	// under a proxy's usual timeout.
+	WriteTimeout = 5 * time.Second
+
+	outageWait  = 150 * time.Millisecond // about one election
+	noSpaceWait = 2 * time.Second
+)
+
+// candidate is a write that nothing has yet ruled out.
+type candidate struct {
+	at      int // its place in the request
+	gateway *state.Gateway
+	record  record.Record
+	size    int
+}
+
+// scratch is the working memory of one Submit.
+type scratch struct {
+	candidates []candidate
+	starved    demand // within its share, but without credit
+}
+
+// demand is bytes of writes, and the part of them that heavy gateways sent.
+type demand struct{ bytes, heavy int64 }
+
+// ahead is the earlier writes of a request, which have passed but hold nothing yet.
+type ahead struct {
+	all record.Amount
+	own float64 // the charge of the present run of one gateway's writes
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+// Submit is service.Service's. Admission is tried twice: before the signature
+// check, so that a refusal is cheap, and after it, so that an unverified write
+// holds no credit and charges no gateway.
+func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func()) {
+	s := scratchPool.Get().(*scratch)
+	clear(results)
+	in.identify(s, writes, results)
+	identified := len(s.candidates)
+
+	in.mu.Lock()
+	in.screen(s, results)
+	waiting, genuine := false, in.checks.genuinePart()
+	if screened := len(s.candidates); screened > 0 {
+		in.mu.Unlock()
+		fullness := in.verify(s, results)
+		in.mu.Lock()
+		genuine = in.onVerified(s, results, screened, fullness)
+		waiting = in.accept(s, results, done)
+	}
+	in.reportStarved(s.starved, genuine)
+	in.tally.countFailures(results)
+	in.mu.Unlock()
+
+	clear(s.candidates[:identified])
+	s.candidates, s.starved = s.candidates[:0], demand{}
+	scratchPool.Put(s)
+	if !waiting {
+		done()
+	}
+}
+
+// identify checks each write's form and finds its gateway and key.
+func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
+	refreshed, current := false, false
+	for i := range writes {
+		w := &writes[i]
+		if !wellFormed(w, &results[i]) {
+			continue
+		}
+		version := max(w.KeyVersion, 1)
+		g := in.State.Gateways.ByName(w.Gateway)
+		if (g == nil || g.Key(version) == nil) && !refreshed {
+			refreshed, current = true, in.Refresh()
+			g = in.State.Gateways.ByName(w.Gateway)
+		}
+		switch {
+		case g != nil && g.Key(version) != nil:
+			r := record.Record{
+				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version,
+				Signature: w.Signature, Payload: w.Payload,
+			}
+			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size()})
+		case !current:
+			results[i] = refusal(api.CatchingUp, outageWait, 0)
+		case g == nil:
+			results[i] = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered")
+		default:
+			results[i] = invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions()))
+		}
+	}
+}
+
+func wellFormed(w *api.Write, result *api.Result) bool {
+	switch {
+	case !api.ValidName(w.Gateway):
+		*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
+	case w.ID == api.ID{}:
+		*result = invalid(api.Malformed, "id", "must be a UUID other than all zeros")
+	case len(w.Payload) > api.MaxPayloadBytes:
+		*result = invalid(api.TooLarge, "payload", fmt.Sprintf("is %d bytes, and the limit is %d", len(w.Payload), api.MaxPayloadBytes))
+	case len(w.Signature) == 0:
+		*result = invalid(api.BadSignature, "signature", "is missing")
+	case len(w.Signature) != api.SignatureBytes:
+		*result = invalid(api.BadSignature, "signature", fmt.Sprintf("is %d bytes, and must be %d", len(w.Signature), api.SignatureBytes))
+	default:
+		return true
+	}
+	return false
+}
+
+// screen refuses the candidates that would not be admitted now.
+func (in *Ingress) screen(s *scratch, results []api.Result) {
+	now := in.Now()
+	in.gate.Advance(now)
+	if in.session != nil {
+		in.session.considerRequest(len(s.candidates))
+	}
+	var passed ahead
+	kept := s.candidates[:0]
+	for _, c := range s.candidates {
+		if len(kept) > 0 && kept[len(kept)-1].gateway != c.gateway {
+			passed.own = 0
+		}
+		if in.admits(now, &c, passed, results, &s.starved) {
+			kept = append(kept, c)
+			passed.all = passed.all.Plus(record.OneWrite(c.size))
+			passed.own += float64(weighted(c.size, c.gateway))
+		}
+	}
+	s.candidates = kept
+}
+
+// admits applies the session, the fair share, the credit and the ceiling to one
+// write, and fills in its refusal if it fails any.
+func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []api.Result, starved *demand) bool {
+	session, number := in.session, c.gateway.Number
+	var reason api.Reason
+	var wait time.Duration
+	switch {
+	case session == nil || in.draining:
+		reason, wait = in.closedReason, in.gate.Jitter(outageWait)
+	case session.grant.Stop == string(api.NoSpace):
+		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
+	case session.grant.Stop != "":
+		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(outageWait)
+	case !in.gate.WithinShare(number, passed.own, session.free(passed.all)):
+		reason, wait = api.OverShare, in.gate.Wait(number)
+	case !in.hasCredit(c, passed):
+		in.want(starved, c)
+		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))
+	default:
+		return true
+	}
+	results[c.at] = refusal(reason, wait, in.gate.Pace(weighted(c.size, c.gateway)))
+	in.tally.refused.note(number)
+	return false
+}
+
+// hasCredit reports whether there is room for a write that its gateway may use.
+func (in *Ingress) hasCredit(c *candidate, passed ahead) bool {
+	session, number := in.session, c.gateway.Number
+	if session.fits(passed.all, c.size, lightCredit) && (in.gate.MayUse(number, passed.own, 0) || in.gate.FarBelowShare(number, passed.own)) {
+		return true
+	}
+	return session.fits(passed.all, c.size, session.credit()) && in.gate.MayUse(number, passed.own, session.free(passed.all))
+}
+
+// want counts a write that is within its share as demand.
+func (in *Ingress) want(d *demand, c *candidate) {
+	d.bytes += int64(c.size)
+	d.heavy += int64(float64(c.size) * in.gate.Heaviness(c.gateway.Number))
+}
+
+// reportStarved counts a request's starved writes as demand. They may not have
+// been verified, so they count only as far as the writes around them were genuine:
+// forgeries would otherwise drive the fair rate down.
+func (in *Ingress) reportStarved(d demand, genuine float64) {
+	if s := in.session; s != nil {
+		bytes := int64(genuine * float64(d.bytes))
+		s.starved += bytes
+		s.wanted.bytes += bytes
+		s.wanted.heavy += int64(genuine * float64(d.heavy))
+	}
+}
+
+// accept takes credit for the candidates that still fit, and reports whether any did.
+func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
+	now := in.Now()
+	var r *request
+	for i := range s.candidates {
+		c := &s.candidates[i]
+		if !in.admits(now, c, ahead{}, results, &s.starved) {
+			continue
+		}
+		if r == nil {
+			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
+		}
+		r.unanswered++
+		in.want(&in.session.wanted, c)
+		charge := weighted(c.size, c.gateway)
+		in.gate.Hold(c.gateway.Number, charge)
+		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: charge}) {
+			in.Wake()
+		}
+		in.tally.accepted++
+		in.tally.peak = max(in.tally.peak, in.session.backlog().Writes)
+	}
+	return r != nil
+}
+
+func refusal(reason api.Reason, wait time.Duration, pace float64) api.Result {
+	return api.Result{Outcome: api.Refused, Reason: reason, RetryAfterMS: wait.Milliseconds() + 1, Pace: pace}
+}
+
+func invalid(reason api.Reason, field, message string) api.Result {
+	return api.Result{Outcome: api.Invalid, Reason: reason, Field: field, Message: message}
+}

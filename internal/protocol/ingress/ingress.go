@@ -1,0 +1,113 @@
+// Package ingress is a validator's front half: it admits or refuses each write
+// at once, verifies it, forwards it to the leader and answers it. It never
+// sends a write twice; only gateways retry.
+package ingress
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Options connects an Ingress to its validator.
+type Options struct {
+	State  *state.State
+	Random *rand.Rand // the ingress's own
+	Now    func() time.Time
+	// Send is called on the loop.
+	Send func(peer string, lane wire.Lane, m *wire.Message)
+	// Wake asks the loop to call Advance soon. It must not block.
+	Wake func()
+	// Refresh waits briefly until the state is known to be current, and reports
+	// whether it is. Submit calls it before it says that a gateway or key is unknown.
+	Refresh func() bool
+	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
+	RunChecks func(count int, check func(i int)) (fullness float64)
+}
+
+// Ingress is shared between the goroutines that call Submit and the
+// validator's loop, which calls the rest.
+type Ingress struct {
+	Options
+
+	mu      sync.Mutex
+	gate    *flow.Gate
+	session *session // nil while there is none
+	// closedReason is why writes are refused while there is no session.
+	closedReason api.Reason
+	// behind is set while the local log is too old to charge gateways from.
+	behind   bool
+	draining bool
+	// unresolved was held when the last session died. It counts until a leader
+	// says what is left of it.
+	unresolved  record.Amount
+	opening     opening
+	lastGrant   *wire.Grant
+	lastGrantAt time.Time
+	checks      checkLoad
+	tally       tally
+	finished    []*request // to call once mu is released
+}
+
+// request is one call of Submit that has accepted writes.
+type request struct {
+	results    []api.Result
+	unanswered int
+	deadline   time.Time
+	done       func()
+}
+
+// New returns an Ingress that refuses everything until it has a session.
+func New(o Options) *Ingress {
+	return &Ingress{
+		Options: o, gate: flow.NewGate(o.Random), closedReason: api.CatchingUp,
+		tally: tally{failed: map[api.Reason]uint64{}},
+	}
+}
+
+// unlock releases mu, and then completes the requests that were finished under it.
+func (in *Ingress) unlock() {
+	finished := in.finished
+	in.finished = nil
+	in.mu.Unlock()
+	for _, r := range finished {
+		r.done()
+	}
+}
+
+// Committed charges the gateways of a batch, whichever validator it entered by.
+func (in *Ingress) Committed(now time.Time, batch record.Batch) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.behind {
+		return
+	}
+	in.gate.Advance(now)
+	for _, r := range batch.All() {
+		if g := in.State.Gateways.OnLoop(r.Gateway); g != nil {
+			in.gate.Charge(r.Gateway, weighted(r.Size(), g))
+		}
+	}
+}
+
+func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(bytes) / g.Weight) }
+
+// Ready reports whether there is a session.
+func (in *Ingress) Ready() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.session != nil && !in.draining
+}
+
+// Limiting reports whether the cluster is holding gateways to their shares.
+func (in *Ingress) Limiting() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.session != nil && in.gate.Limiting()
+}

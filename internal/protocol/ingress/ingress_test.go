@@ -1,0 +1,189 @@
+package ingress
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+// rig is an ingress with an open session, and a leader played by the test.
+type rig struct {
+	*Ingress
+	signer api.Signer
+	now    time.Time
+	sent   []*wire.Message
+	grant  *wire.Grant
+	nextID byte
+}
+
+func newRig(t testing.TB, ceiling int64) *rig { return newRigWith(t, api.Synthetic, ceiling) }
+
+func newRigWith(t testing.TB, scheme api.Scheme, ceiling int64) *rig {
+	signer := api.NewSigner(scheme, [api.KeyBytes]byte{})
+	key := signer.PublicKey()
+	snapshot, err := state.Found(state.Founding{Found: api.Found{Signatures: scheme}, Members: []*wire.Member{{Name: "a", Voter: 1}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, err := state.DecodePage(0, &wire.GatewayPage{Gateways: []*wire.GatewayPage_Gateway{{Name: "shop", Weight: 1, Keys: key[:]}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	snapshot.Pages = []*state.Page{page}
+	r, s := &rig{signer: signer, now: time.Unix(1e9, 0)}, &state.State{}
+	s.Restore(snapshot)
+	r.Ingress = New(Options{
+		State: s, Random: rand.New(rand.NewPCG(1, 2)), Now: func() time.Time { return r.now }, Wake: func() {},
+		Send:    func(_ string, _ wire.Lane, m *wire.Message) { r.sent = append(r.sent, m) },
+		Refresh: func() bool { return false },
+	})
+	r.advance(0)
+	r.grant = &wire.Grant{
+		Session: r.sent[0].Open.Session, CreditBytes: 1 << 20, ShareBytes: 1 << 20, WriteBytes: 250,
+		Ceiling: &wire.Amount{Writes: ceiling, Bytes: 1 << 20},
+	}
+	r.give()
+	return r
+}
+
+func (r *rig) advance(by time.Duration) {
+	r.now = r.now.Add(by)
+	r.Advance(r.now, Situation{Leader: Leader{Name: "a", Term: 1}, Reason: api.NoLeader, Timeout: time.Hour})
+}
+
+func (r *rig) give(receipts ...*wire.Receipt) {
+	r.grant.Number, r.grant.Receipts = r.grant.Number+1, receipts
+	r.OnGrant(r.now, "a", proto.CloneOf(r.grant))
+}
+
+// write returns the result, which stays empty until the write is answered.
+func (r *rig) write(change func(*api.Write)) *api.Result {
+	r.nextID++
+	w := api.Write{Gateway: "shop", ID: api.ID{r.nextID}, Payload: []byte("pay")}
+	signature := r.signer.Sign(api.AppendSigned(nil, api.LogID{}, w.Gateway, w.ID, w.Payload))
+	if w.Signature = signature[:]; change != nil {
+		change(&w)
+	}
+	results, answer := make([]api.Result, 1), new(api.Result)
+	r.Submit([]api.Write{w}, results, func() { *answer = results[0] })
+	return answer
+}
+
+func want(t *testing.T, got *api.Result, outcome api.Outcome, reason api.Reason) {
+	t.Helper()
+	if got.Outcome != outcome || got.Reason != reason {
+		t.Fatalf("got %+v, want %q, %q", got, outcome, reason)
+	}
+}
+
+func TestATimeoutFreesNoCredit(t *testing.T) {
+	r := newRig(t, 1)
+	first := r.write(nil)
+	r.advance(0)
+	r.advance(WriteTimeout)
+	want(t, first, api.Unknown, api.TimedOut)
+	want(t, r.write(nil), api.Refused, api.OverCapacity)
+	r.give(&wire.Receipt{Count: 1, Position: 1})
+	want(t, r.write(nil), "", "")
+}
+
+// On a very slow disk an ingress's credit is a dozen writes, which heavy gateways fill.
+func TestAGatewayFarBelowItsShareMeetsTheLightCredit(t *testing.T) {
+	for fairRate, wantReason := range map[float64]api.Reason{20_000: "", 2_000: api.OverCapacity} {
+		r := newRig(t, 100)
+		for range 8 {
+			want(t, r.write(nil), "", "")
+		}
+		r.advance(0)
+		r.grant.CreditBytes, r.grant.ShareBytes, r.grant.FairRate = 500, 500, fairRate
+		r.grant.WriteBytes, r.grant.HorizonMicros = 400, 100_000
+		r.give()
+		if got := r.write(nil); got.Reason != wantReason {
+			t.Errorf("at a fair rate of %v the write got %+v, want the reason %q", fairRate, got, wantReason)
+		}
+	}
+}
+
+func TestADeadSessionLeavesOnlyForwardedWritesInDoubt(t *testing.T) {
+	r := newRig(t, 10)
+	forwarded := r.write(nil)
+	r.advance(0)
+	unsent := r.write(nil)
+	r.grant.Number++ // a grant is lost
+	r.give()
+	want(t, forwarded, api.Unknown, api.LeaderLost)
+	want(t, unsent, api.Refused, api.NoLeader)
+	if status, _ := r.Status(); status.Backlog != 0 || status.Unresolved != 1 {
+		t.Fatalf("got %+v", status)
+	}
+}
+
+func TestWhatAnEarlierSessionLeftCountsAgainstTheCeiling(t *testing.T) {
+	r := newRig(t, 5)
+	r.grant.Carried = &wire.Amount{Writes: 5}
+	r.give()
+	want(t, r.write(nil), api.Refused, api.OverCapacity)
+}
+
+func TestAForgeryTakesNoCreditAndARefusalChecksNoSignature(t *testing.T) {
+	r := newRig(t, 1)
+	forge := func(w *api.Write) { w.Signature[0]++ }
+	want(t, r.write(forge), api.Invalid, api.BadSignature)
+	want(t, r.write(nil), "", "")
+	want(t, r.write(forge), api.Refused, api.OverCapacity)
+}
+
+func TestAForgedRequestReportsNoStarvation(t *testing.T) {
+	r := newRig(t, 1)
+	forged := api.Write{Gateway: "shop", ID: api.ID{1}, Signature: make([]byte, api.SignatureBytes)}
+	results := make([]api.Result, 2)
+	r.Submit([]api.Write{forged, forged}, results, func() {})
+	want(t, &results[0], api.Invalid, api.BadSignature)
+	want(t, &results[1], api.Refused, api.OverCapacity)
+	r.advance(idleReport)
+	if report := r.sent[len(r.sent)-1].Forward; report.WantedBytes != 0 || report.StarvedBytes != 0 {
+		t.Fatalf("the leader was told %v", report)
+	}
+}
+
+func TestAGatewayIsUnknownOnlyOnCurrentKnowledge(t *testing.T) {
+	r := newRig(t, 1)
+	stranger := func(w *api.Write) { w.Gateway = "stranger" }
+	want(t, r.write(stranger), api.Refused, api.CatchingUp)
+	r.Refresh = func() bool { return true }
+	want(t, r.write(stranger), api.Invalid, api.UnknownGateway)
+}
+
+// FuzzGrant holds that no grant can panic the ingress, or leave its count wrong.
+func FuzzGrant(f *testing.F) {
+	seed, err := proto.Marshal(&wire.Grant{Receipts: []*wire.Receipt{{First: 1, Count: 2, Position: 9}}, FairRate: 1000})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r, grant := newRig(t, 10), &wire.Grant{}
+		if proto.Unmarshal(data, grant) != nil {
+			return
+		}
+		answers := []*api.Result{r.write(nil), r.write(nil), r.write(nil)}
+		r.advance(0)
+		grant.Session, grant.Number, grant.Carried = r.grant.Session, 2, nil
+		r.OnGrant(r.now, "a", grant)
+		var unanswered int64
+		for _, answer := range answers {
+			if answer.Outcome == "" {
+				unanswered++
+			}
+		}
+		if status, _ := r.Status(); status.Backlog != unanswered {
+			t.Fatalf("%d writes are unanswered, and the backlog is %d", unanswered, status.Backlog)
+		}
+	})
+}

@@ -1,0 +1,255 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// maxSealedSlots bounds the slots kept behind one write that the leader never seals.
+	maxSealedSlots = 1 << 20
+	// grantMemory is how long a grant still says something of the cluster's load.
+	grantMemory = 10 * time.Second
+)
+
+// Leader is the validator that leads a term. The zero value is none.
+type Leader struct {
+	Name string
+	Term uint64
+}
+
+// Situation is what the validator knows that bears on its session.
+type Situation struct {
+	Leader Leader
+	// Reason is what to refuse with while there is no session.
+	Reason api.Reason
+	// Behind is set while the local log is far behind the cluster's.
+	Behind bool
+	// Draining stops new writes, ahead of a shutdown.
+	Draining bool
+	// Timeout is the election timeout.
+	Timeout time.Duration
+}
+
+// opening is a request for a session. Each has a new ID, so a late answer to an
+// earlier one opens nothing.
+type opening struct {
+	id      uint64
+	leader  Leader
+	askedAt time.Time
+}
+
+// Advance opens, feeds and ends sessions. It returns when it must next be
+// called, or the zero time if the regular tick will do.
+func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) {
+	in.mu.Lock()
+	defer in.unlock()
+	in.closedReason, in.behind, in.draining = situation.Reason, situation.Behind, situation.Draining
+	in.tally.refused.age(now)
+
+	s := in.session
+	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout || s.clogged()) {
+		in.abandon()
+		s = nil
+	}
+	if s == nil {
+		in.ask(now, situation)
+		return time.Time{}
+	}
+	for !now.Before(s.sendAt()) {
+		message, writes := s.forward(now)
+		message.Fullness = max(message.Fullness, float32(in.checks.at(now).used()))
+		in.tally.forwarded += uint64(writes)
+		in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: message})
+	}
+	in.expire(now)
+	if s.expecting = s.forwarded > 0 && now.Before(s.lingerUntil()); s.expecting {
+		return s.lingerUntil()
+	}
+	return time.Time{}
+}
+
+func (s *session) clogged() bool { return int64(len(s.slots))-s.held.Writes > maxSealedSlots }
+
+func (in *Ingress) ask(now time.Time, situation Situation) {
+	if situation.Leader == (Leader{}) {
+		in.opening = opening{}
+		return
+	}
+	if in.opening.leader == situation.Leader && now.Sub(in.opening.askedAt) < situation.Timeout/2 {
+		return
+	}
+	in.opening = opening{id: in.Random.Uint64(), leader: situation.Leader, askedAt: now}
+	open := &wire.Open{Session: in.opening.id, Term: situation.Leader.Term}
+	in.Send(situation.Leader.Name, wire.Control, &wire.Message{Open: open})
+}
+
+// expire answers the writes that have waited too long. That seals nothing: they
+// keep their credit, as they may still commit.
+func (in *Ingress) expire(now time.Time) {
+	s := in.session
+	for s.expired = max(s.expired, s.first); s.expired < s.first+uint64(s.forwarded); s.expired++ {
+		w := &s.slots[s.expired-s.first]
+		if w.request != nil && now.Before(w.request.deadline) {
+			return
+		}
+		in.answer(w, in.unknown(api.TimedOut))
+	}
+}
+
+// OnGrant takes receipts and credit from the leader.
+func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
+	in.mu.Lock()
+	defer in.unlock()
+	if in.session == nil && grant.Number == 1 && grant.Session == in.opening.id && from == in.opening.leader.Name {
+		in.session = &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now}
+		in.opening, in.unresolved = opening{}, record.Amount{}
+		in.tally.sessions++
+	}
+	s := in.session
+	if s == nil || s.id != grant.Session || grant.Number <= s.grant.Number {
+		return
+	}
+	if grant.Number != s.grant.Number+1 {
+		in.abandon() // receipts were lost, and their credit with them
+		return
+	}
+	in.gate.Set(now, grant.FairRate, float64(grant.WriteBytes), time.Duration(grant.HorizonMicros)*time.Microsecond)
+	for _, receipt := range grant.Receipts {
+		if at := receipt.First - s.first; at > uint64(s.forwarded) || uint64(receipt.Count) > uint64(s.forwarded)-at {
+			in.abandon()
+			return
+		}
+		in.seal(receipt)
+	}
+	s.forget()
+	s.grant, s.heard = grant, now
+	in.lastGrant, in.lastGrantAt = grant, now
+}
+
+// RecentGrant returns the last grant of any session, or nil if it is old. A new
+// leader starts its flow control from it, so a rush does not begin anew.
+func (in *Ingress) RecentGrant(now time.Time) *wire.Grant {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if now.Sub(in.lastGrantAt) > grantMemory {
+		return nil
+	}
+	return in.lastGrant
+}
+
+func (in *Ingress) seal(receipt *wire.Receipt) {
+	s := in.session
+	for i := range uint64(receipt.Count) {
+		w := &s.slots[receipt.First-s.first+i]
+		if w.sealed {
+			continue
+		}
+		w.sealed = true
+		s.held = s.held.Minus(record.OneWrite(int(w.size)))
+		in.gate.Release(w.gateway, w.charge)
+		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
+			in.gate.Charge(w.gateway, w.charge) // the log will not show it, or not in time
+		}
+		in.answer(w, in.result(receipt.Verdict, receipt.Position+i, in.gate.Pace(w.charge)))
+	}
+}
+
+func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, pace float64) api.Result {
+	switch verdict {
+	case wire.Receipt_COMMITTED, wire.Receipt_DUPLICATE:
+		return api.Result{Outcome: api.Committed, Position: position, Duplicate: verdict == wire.Receipt_DUPLICATE, Pace: pace}
+	case wire.Receipt_CONFLICT:
+		result := invalid(api.Conflict, "id", "this gateway has committed another payload under the same ID")
+		result.Position = position
+		return result
+	case wire.Receipt_RETIRED_KEY:
+		return invalid(api.RetiredKey, "key_version", "this key has been retired or revoked")
+	case wire.Receipt_NOT_PROPOSED:
+		return refusal(api.NoLeader, in.gate.Jitter(outageWait), pace)
+	case wire.Receipt_NOT_CHECKED:
+		return refusal(api.CatchingUp, in.gate.Jitter(outageWait), pace)
+	}
+	return in.unknown(api.LeaderLost)
+}
+
+func (in *Ingress) unknown(reason api.Reason) api.Result {
+	return api.Result{Outcome: api.Unknown, Reason: reason, RetryAfterMS: in.gate.Jitter(outageWait).Milliseconds()}
+}
+
+func (in *Ingress) answer(w *slot, result api.Result) {
+	r := w.request
+	if r == nil {
+		return
+	}
+	w.request, r.results[w.at] = nil, result
+	in.tally.count(&result)
+	if r.unanswered--; r.unanswered == 0 {
+		in.finished = append(in.finished, r)
+	}
+}
+
+// OnClose ends the session at the leader's word.
+func (in *Ingress) OnClose(id uint64) {
+	in.mu.Lock()
+	defer in.unlock()
+	if in.session != nil && in.session.id == id {
+		in.end()
+	}
+}
+
+// OnLinkDown ends a session that ran over the link.
+func (in *Ingress) OnLinkDown(peer string) {
+	in.mu.Lock()
+	defer in.unlock()
+	if in.opening.leader.Name == peer {
+		in.opening = opening{}
+	}
+	if in.session != nil && in.session.leader.Name == peer {
+		in.end()
+	}
+}
+
+func (in *Ingress) abandon() {
+	in.Send(in.session.leader.Name, wire.Control, &wire.Message{Close: &wire.Close{Session: in.session.id}})
+	in.end()
+}
+
+// end answers every write of the session. What the leader was sent may yet
+// commit; the rest never will.
+func (in *Ingress) end() {
+	s := in.session
+	in.session, in.unresolved = nil, s.grant.Carried.Value()
+	for i := range s.slots {
+		w := &s.slots[i]
+		if w.sealed {
+			continue
+		}
+		in.gate.Release(w.gateway, w.charge)
+		if i < s.forwarded {
+			in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))
+			in.answer(w, in.unknown(api.LeaderLost))
+		} else {
+			in.answer(w, refusal(api.NoLeader, in.gate.Jitter(outageWait), in.gate.Pace(w.charge)))
+		}
+	}
+}
+
+// Idle reports whether no write is waiting for its answer.
+func (in *Ingress) Idle() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.session == nil || in.session.held.Writes == 0
+}
+
+// Close answers what is waiting, when the validator stops.
+func (in *Ingress) Close() {
+	in.mu.Lock()
+	defer in.unlock()
+	if in.session != nil {
+		in.end()
+	}
+}

@@ -1,0 +1,176 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// A batch goes at once when it is this large, or when nothing is in flight.
+	// Otherwise it gathers for a small part of the commit delay, which keeps the
+	// leader's message rate down.
+	fullBatch            = 256 << 10
+	lingerPart           = 24
+	minLinger, maxLinger = 250 * time.Microsecond, 2500 * time.Microsecond
+
+	// idleRequestBytes holds api.MaxRequestWrites typical writes outside the reserve.
+	idleRequestBytes = 3 << 19
+
+	// lightCredit is the least credit that light gateways meet. A share of a
+	// small window is only a few writes, and arrivals bunch.
+	lightCredit = 12 << 10
+
+	busyReport = 10 * time.Millisecond
+	idleReport = 50 * time.Millisecond
+)
+
+// session is the ingress's end of its one session with the leader. Its credit
+// dies with it.
+type session struct {
+	id     uint64
+	leader Leader
+	grant  *wire.Grant // the latest
+	heard  time.Time
+
+	// slots holds write number first and those after it. The first forwarded of
+	// them have gone to the leader; the rest are in unsent.
+	slots     []slot
+	first     uint64
+	forwarded int
+	unsent    []batch
+	expired   uint64        // the writes before this number need no timeout
+	held      record.Amount // accepted, and not sealed
+
+	idleCredit int64 // until the next batch goes
+
+	lastBatch int // bytes
+	// expecting is set while the loop will come back for the next batch unasked.
+	expecting bool
+
+	// The last report, and the demand since.
+	sentAt  time.Time
+	wanted  demand
+	starved int64 // bytes
+}
+
+// slot is an accepted write.
+type slot struct {
+	request *request // nil once answered, which a timeout does without sealing
+	at      int32
+	gateway uint32
+	size    int32
+	charge  float32
+	sealed  bool
+}
+
+type batch struct {
+	records []byte
+	count   int
+}
+
+// backlog is what counts against the validator's ceiling.
+func (s *session) backlog() record.Amount { return s.held.Plus(s.grant.Carried.Value()) }
+
+// considerRequest lets an idle cluster take a request of many writes whole. A
+// window that has seen no load yet says nothing of what the cluster can do.
+func (s *session) considerRequest(writes int) {
+	if s.held.Writes == 0 && s.grant.Backlog.GetWrites() == 0 && s.grant.FairRate == 0 && writes > 1 {
+		s.idleCredit = idleRequestBytes
+	}
+}
+
+func (s *session) credit() int64 { return max(s.grant.CreditBytes, s.idleCredit) }
+
+// fits reports whether one more write may be accepted after those ahead. The
+// ceiling is exact. Credit may be passed by one write, so that the largest fits
+// the smallest window.
+func (s *session) fits(ahead record.Amount, size int, credit int64) bool {
+	after := s.backlog().Plus(ahead).Plus(record.OneWrite(size))
+	ceiling := s.grant.Ceiling.Value()
+	return s.held.Bytes+ahead.Bytes < credit && after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
+}
+
+// used is how full some credit and the ceiling are, counting those ahead.
+func (s *session) used(ahead record.Amount, creditBytes int64) (ofCredit, ofCeiling float64) {
+	backlog, ceiling := s.backlog().Plus(ahead), s.grant.Ceiling.Value()
+	part := func(held, limit int64) float64 { return min(1, float64(held)/float64(max(limit, 1))) }
+	return part(s.held.Bytes+ahead.Bytes, creditBytes), max(part(backlog.Writes, ceiling.Writes), part(backlog.Bytes, ceiling.Bytes))
+}
+
+// free is the unused part of the tightest limit.
+func (s *session) free(ahead record.Amount) float64 {
+	ofCredit, ofCeiling := s.used(ahead, s.credit())
+	return 1 - max(ofCredit, ofCeiling)
+}
+
+// fullness is what the fair rate steers by. The ceiling may run fuller than the
+// share, since it does not grow with the goodput that it allows.
+func (s *session) fullness() float64 {
+	ofShare, ofCeiling := s.used(record.Amount{}, s.grant.ShareBytes)
+	return max(1-flow.Unreserved(1-ofShare), ofCeiling)
+}
+
+// take accepts a write, and reports whether the loop has something new to do.
+func (s *session) take(r *record.Record, accepted slot) (wake bool) {
+	if n := len(s.unsent); n == 0 || len(s.unsent[n-1].records) >= fullBatch {
+		s.unsent = append(s.unsent, batch{records: make([]byte, 0, s.lastBatch+s.lastBatch/4)})
+		wake = n > 0 || s.forwarded == 0 || !s.expecting
+	}
+	open := &s.unsent[len(s.unsent)-1]
+	open.records = r.Append(open.records)
+	open.count++
+	s.slots = append(s.slots, accepted)
+	s.held = s.held.Plus(record.OneWrite(int(accepted.size)))
+	return wake
+}
+
+func (s *session) lingerUntil() time.Time {
+	delay := time.Duration(s.grant.CommitDelayMicros) * time.Microsecond
+	return s.sentAt.Add(min(max(delay/lingerPart, minLinger), maxLinger))
+}
+
+// sendAt is when the next Forward is due.
+func (s *session) sendAt() time.Time {
+	switch {
+	case len(s.unsent) > 1 || len(s.unsent) == 1 && s.forwarded == 0:
+		return s.sentAt
+	case len(s.unsent) == 1:
+		return s.lingerUntil()
+	case s.wanted.bytes > 0 || s.held.Writes > 0:
+		return s.sentAt.Add(busyReport)
+	}
+	return s.sentAt.Add(idleReport)
+}
+
+// forward returns the oldest unsent batch, if any, with a report.
+func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
+	var next batch
+	if len(s.unsent) > 0 {
+		next, s.unsent[0] = s.unsent[0], batch{}
+		s.unsent = s.unsent[1:]
+	}
+	message = &wire.Forward{
+		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
+		GrantSeen: s.grant.Number, WantedBytes: s.wanted.bytes, StarvedBytes: s.starved, HeavyBytes: s.wanted.heavy,
+		Held:     wire.AmountOf(s.held),
+		Fullness: float32(s.fullness()),
+	}
+	s.forwarded += next.count
+	s.sentAt, s.wanted, s.starved = now, demand{}, 0
+	if next.count > 0 {
+		s.idleCredit, s.lastBatch = 0, len(next.records)
+	}
+	return message, next.count
+}
+
+// forget drops the sealed slots at the front.
+func (s *session) forget() {
+	sealed := 0
+	for sealed < s.forwarded && s.slots[sealed].sealed {
+		sealed++
+	}
+	s.slots, s.first, s.forwarded = s.slots[sealed:], s.first+uint64(sealed), s.forwarded-sealed
+}

@@ -1,0 +1,54 @@
+package ingress
+
+import (
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// overrun sends writes to cores that can check one in four, and returns the report on them.
+func overrun(t *testing.T, forged func(n int) bool) *wire.Forward {
+	r, busy := newRigWith(t, api.Ed25519, 1000), false
+	r.RunChecks = func(count int, check func(int)) float64 {
+		if busy {
+			return 1
+		}
+		for i := range count {
+			check(i)
+		}
+		return 0.9
+	}
+	for n := range 250 {
+		busy = n%4 != 0
+		result := r.write(func(w *api.Write) {
+			if forged(n) {
+				w.Signature[0]++
+			}
+		})
+		switch {
+		case busy:
+			want(t, result, api.Refused, api.OverCapacity)
+		case forged(n):
+			want(t, result, api.Invalid, api.BadSignature)
+		default:
+			want(t, result, "", "")
+		}
+	}
+	r.advance(0)
+	return r.sent[len(r.sent)-1].Forward
+}
+
+func TestGenuineWritesThatOutrunTheCoresCountAsOverload(t *testing.T) {
+	report := overrun(t, func(int) bool { return false })
+	if report.Fullness < 0.99 || report.StarvedBytes < report.WantedBytes/2 {
+		t.Errorf("the leader was told of a fullness of %v, and %d of %d bytes starved", report.Fullness, report.StarvedBytes, report.WantedBytes)
+	}
+}
+
+func TestForgeriesThatOutrunTheCoresDoNot(t *testing.T) {
+	report := overrun(t, func(n int) bool { return n%11 != 10 })
+	if report.Fullness > 0.5 || report.StarvedBytes > report.WantedBytes/4 {
+		t.Errorf("the leader was told of a fullness of %v, and %d of %d bytes starved", report.Fullness, report.StarvedBytes, report.WantedBytes)
+	}
+}

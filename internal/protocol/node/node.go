@@ -1,0 +1,350 @@
+// Package node is one whole validator as a state machine. It joins the replica,
+// the sequencer and the ingress, and adds what lies between them: recovery,
+// identity, membership, transfers, repair and retention.
+//
+// It has no goroutines, sockets or clock. Its host feeds it events, calls
+// Advance after them and at the time that Advance returns, and runs its disk
+// work; so the same code runs in a server and in a seeded simulation.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/protocol/ingress"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/protocol/replica"
+	"github.com/weirlog/weir/internal/protocol/spread"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/reserve"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	tick = 10 * time.Millisecond
+	// A longer gap between ticks is a pause of this process, not silence from others.
+	longestTick = 150 * time.Millisecond
+
+	defaultSpareBytes  = 128 << 20
+	defaultReplayBytes = 64 << 20
+)
+
+// Options is a validator's surroundings and settings.
+type Options struct {
+	Name string
+	// Seeds maps names to peer addresses, this validator's included.
+	Seeds               map[string]string
+	FoundingTokenSHA256 []byte
+	Lab                 bool
+	Version             string
+
+	Disk disk.FS
+	Host host.Host
+	Now  func() time.Time
+	// Random makes identities and keys too, so a server's must be unpredictable.
+	Random *rand.Rand
+	Log    *slog.Logger
+	// Wake, Refresh and RunChecks are the ingress's.
+	Wake      func()
+	Refresh   func() bool
+	RunChecks func(count int, check func(i int)) (fullness float64)
+
+	// Zero means the default for each of these.
+	TargetDelay  time.Duration
+	SegmentBytes int64
+	IndexSpan    int
+	// SpareBytes is the free space kept for the index, checkpoints and elections.
+	// Half as much again is held in a reserve, where nothing else can take it.
+	SpareBytes int64
+	// ReplayBytes is how much log is applied between saves of the state and the IDs.
+	// A restart reads that much again, and what came while they were being saved.
+	ReplayBytes int
+	// SpreadRate is how many bytes a second relaying must spare the leader.
+	SpreadRate float64
+}
+
+// Node is driven by one goroutine, its loop. Ingress.Submit, the Reader and
+// what the State allows may be used from any.
+type Node struct {
+	Ingress *ingress.Ingress
+	Reader  *reader.Reader
+	State   *state.State
+
+	options Options
+	reserve *reserve.Reserve
+	log     *logstore.Log
+	writer  *replica.Writer
+	peers   *peers.Table
+	index   *ids.Index       // nil until there is a log
+	raft    *replica.Replica // nil until the validator may speak
+	applied record.Mark
+	err     error
+
+	identity identity
+	recovery recovery
+	reign    *reign // nil unless it leads
+	orders   orders
+	fetcher  fetcher
+	upkeep   upkeep
+	space    space
+	progress progress
+
+	// loopback holds messages between the leader's own ingress and its sequencer.
+	loopback []*wire.Message
+	tickedAt time.Time
+	said     pulseSummary
+	leader   ingress.Leader // as last logged
+	stopping time.Time      // when a shutdown began
+	current  atomic.Bool
+}
+
+// Open reads the data folder's tail. The rest of recovery happens as it advances.
+func Open(o Options) (*Node, error) {
+	o.TargetDelay = cmp.Or(o.TargetDelay, flow.DefaultTarget)
+	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
+	o.ReplayBytes = cmp.Or(o.ReplayBytes, defaultReplayBytes)
+	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
+	reserved, err := reserve.Open(o.Disk, o.SpareBytes/2)
+	if err != nil {
+		return nil, err
+	}
+	o.Disk = reserved.Whole()
+	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: o.Now})
+	if err != nil {
+		return nil, err
+	}
+	now := o.Now()
+	n := &Node{options: o, reserve: reserved, log: log, State: &state.State{}, tickedAt: now}
+	n.Reader = reader.New(log, n.State)
+	n.writer = replica.NewWriter(log, found.State, o.Host, o.Now)
+	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
+	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
+	n.Ingress = ingress.New(ingress.Options{
+		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks,
+		Random: rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
+	})
+
+	err = n.loadIdentity(found)
+	if err == nil {
+		err = n.loadState()
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// Close releases the files. The host's workers must have stopped.
+func (n *Node) Close() error {
+	if n.index != nil {
+		return errors.Join(n.index.Close(), n.log.Close())
+	}
+	return n.log.Close()
+}
+
+// Err is set once the validator must stop.
+func (n *Node) Err() error { return cmp.Or(n.err, n.writer.Err()) }
+
+func (n *Node) fail(err error) { n.err = cmp.Or(n.err, err) }
+
+// Current reports whether the validator has a leader and is keeping up with it.
+// Any goroutine may call it.
+func (n *Node) Current() bool { return n.current.Load() }
+
+// Barrier calls done(true) once every write acknowledged before the call has
+// been applied here, or done(false) if that cannot be shown within the wait.
+func (n *Node) Barrier(wait time.Duration, done func(ok bool)) {
+	if n.raft == nil {
+		done(false)
+		return
+	}
+	// The replica counts an entry as applied even if the node failed at it.
+	n.raft.Barrier(n.options.Now().Add(wait), func(ok bool) { done(ok && n.err == nil) })
+}
+
+// OnLinkUp starts the comparison of notes that a link must begin with.
+func (n *Node) OnLinkUp(peer string) {
+	now := n.options.Now()
+	n.peers.Pulse(now, n.peers.OnLinkUp(now, peer), n.pulse())
+}
+
+// OnLinkDown ends all that ran over a link.
+func (n *Node) OnLinkDown(peer string) {
+	if p := n.peers.Named(peer); p != nil && n.raft != nil {
+		n.raft.OnLinkDown(p.Pulse.GetRaftId())
+	}
+	n.peers.OnLinkDown(peer)
+	n.Ingress.OnLinkDown(peer)
+	if n.reign != nil {
+		n.reign.onLinkDown(peer)
+	}
+	n.fetcher.onLinkDown(peer)
+}
+
+// OnMessage takes a message from a peer.
+func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
+	now := n.options.Now()
+	from := n.peers.OnMessage(now, peer, lane, m)
+	if n.peers.Forgot {
+		n.onForgot()
+	}
+	switch {
+	case from == nil || n.Err() != nil:
+	case n.raft != nil && (m.Raft != nil || spread.Carries(m)):
+		n.raft.Receive(now, from, m)
+	case m.Fetch != nil:
+		n.serveFetch(peer, m.Fetch)
+	case m.Fetched != nil:
+		n.onFetched(peer, m.Fetched)
+	case m.Open != nil && !n.State.Cluster().GetRoster().Member(peer).Has(from.Pulse.RaftId):
+		// Only a member has a ceiling, so only a member gets a session.
+	default:
+		n.dispatch(now, peer, m)
+	}
+}
+
+// dispatch takes the messages that a validator may also send to itself.
+func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
+	switch {
+	case m.Grant != nil:
+		n.Ingress.OnGrant(now, from, m.Grant)
+	case m.Close != nil:
+		n.Ingress.OnClose(m.Close.Session)
+	case m.Order != nil:
+		n.onOrder(from, m.Order)
+	case m.OrderDone != nil:
+		n.orders.finish(m.OrderDone)
+	}
+	if n.reign != nil {
+		n.reign.onSessionMessage(now, from, m)
+	}
+}
+
+func (n *Node) send(peer string, lane wire.Lane, m *wire.Message) {
+	if peer == n.options.Name {
+		n.loopback = append(n.loopback, m)
+	} else {
+		n.peers.Send(peer, lane, m)
+	}
+}
+
+// Advance does all that is due, and returns when it must next be called.
+func (n *Node) Advance() (next time.Time) {
+	now := n.options.Now()
+	if n.Err() != nil {
+		return now.Add(tick)
+	}
+	if now.Sub(n.tickedAt) >= tick {
+		n.tick(now)
+	}
+	if n.raft == nil {
+		n.recover(now)
+	}
+	for again := true; again; again = len(n.loopback) > 0 {
+		messages := n.loopback
+		n.loopback = nil
+		for _, m := range messages {
+			n.dispatch(now, n.options.Name, m)
+		}
+		if n.raft != nil {
+			n.raft.Advance(now)
+		}
+		next = earliest(n.tickedAt.Add(tick), n.lead(now))
+		next = earliest(next, n.Ingress.Advance(now, n.situation()))
+	}
+	n.writer.Advance()
+	n.Reader.Publish(n.applied)
+	n.sendPulses(now)
+	return next
+}
+
+func (n *Node) tick(now time.Time) {
+	if pause := now.Sub(n.tickedAt); pause > longestTick {
+		n.peers.Woke(pause)
+		if n.raft != nil {
+			n.raft.Woke(pause)
+		}
+	}
+	n.tickedAt = now
+	n.peers.Tend(now)
+	if n.peers.Superseded {
+		n.fail(errors.New("the cluster has been recovered by force since this folder was in use, so it may hold " +
+			"writes that the log has lost: move the folder aside, and start the validator with an empty one"))
+	}
+	n.measureProgress(now)
+	n.tendIdentity(now)
+	n.learnMembers()
+	n.orders.expire(now)
+	n.fetch(now)
+	n.keepUp(now)
+	if n.raft != nil {
+		n.raft.Ailing, n.raft.Abstaining = n.ailing(now), !n.stopping.IsZero()
+	}
+	if leader := n.knownLeader(); leader != n.leader && leader.Name != "" {
+		n.leader = leader
+		n.options.Log.Info("new leader", "leader", leader.Name, "term", leader.Term)
+	}
+	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
+}
+
+func (n *Node) knownLeader() ingress.Leader {
+	switch {
+	case n.raft == nil || n.raft.Leader() == 0:
+	case n.raft.Leading():
+		return ingress.Leader{Name: n.options.Name, Term: n.raft.Term()}
+	default:
+		if p := n.peers.WithID(n.raft.Leader()); p != nil {
+			return ingress.Leader{Name: p.Name, Term: n.raft.Term()}
+		}
+	}
+	return ingress.Leader{}
+}
+
+func (n *Node) situation() ingress.Situation {
+	situation := ingress.Situation{
+		Leader: n.knownLeader(), Reason: api.NoLeader, Timeout: n.peers.Timeout(),
+		Behind: n.progress.behind(n.applied.Index), Draining: !n.stopping.IsZero(),
+	}
+	if n.raft == nil || n.identity.wantsIn {
+		situation.Reason = api.CatchingUp
+	}
+	return situation
+}
+
+// Shutdown begins a graceful stop: the validator takes no new writes, and hands
+// over if it leads.
+func (n *Node) Shutdown() {
+	if n.stopping.IsZero() {
+		n.stopping = n.options.Now()
+	}
+}
+
+// Drained reports whether a Shutdown has done all that it can.
+func (n *Node) Drained() bool {
+	if n.stopping.IsZero() {
+		return false
+	}
+	alone := len(n.peers.Voters(n.options.Now())) == 0
+	succeeded := n.reign == nil && n.leader.Name != n.options.Name // the successor may need this vote
+	return n.Ingress.Idle() && (succeeded || alone) || n.options.Now().Sub(n.stopping) > 5*n.peers.Timeout()
+}
+
+// earliest ignores a zero time.
+func earliest(a, b time.Time) time.Time {
+	if b.IsZero() || a.Before(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const pulseEvery = 50 * time.Millisecond
+
+// pulseSummary is what peers should hear of at once when it changes.
+type pulseSummary struct {
+	at time.Time
+	urgent
+}
+
+type urgent struct {
+	raftID, leader, resignedTerm uint64
+	phase                        api.Phase
+	shortOfSpace                 bool
+}
+
+func (n *Node) sendPulses(now time.Time) {
+	news := urgent{raftID: n.peers.Self.RaftID, phase: n.phase(), shortOfSpace: n.shortOfSpace()}
+	if n.raft != nil {
+		news.leader, news.resignedTerm = n.raft.Leader(), n.raft.ResignedTerm()
+	}
+	if news == n.said.urgent && now.Sub(n.said.at) < pulseEvery {
+		return
+	}
+	n.said = pulseSummary{now, news}
+	for _, p := range n.peers.Linked() {
+		n.peers.Pulse(now, p, n.pulse())
+	}
+}
+
+func (n *Node) pulse() *wire.Pulse {
+	last := n.log.Last()
+	pulse := &wire.Pulse{
+		Phase: string(n.phase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
+		CanLead: n.votes() && n.stopping.IsZero(), Ailing: n.raft == nil || n.raft.Ailing,
+		Links:   uint32(n.progress.links),
+		Applied: wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
+		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
+		SeatUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
+	}
+	if n.raft != nil {
+		last, pulse.ResignedTerm = n.raft.Last(), n.raft.ResignedTerm()
+	}
+	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
+	return pulse
+}
+
+// trimPoint is the newest committed trim that any peer has told of. A validator
+// whose disk is too full to take the entry still learns of it this way.
+// A peer with no log is not believed: it may have heard of another log's trim.
+func (n *Node) trimPoint() record.Mark {
+	trim := n.State.Cluster().GetTrim().Value()
+	for _, p := range n.peers.Linked() {
+		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index {
+			trim = p.Pulse.Trim.Value()
+		}
+	}
+	return trim
+}
+
+func (n *Node) phase() api.Phase {
+	member := n.peers.Roster().Member(n.options.Name)
+	switch {
+	case n.State.Cluster() == nil:
+		return api.PhaseEmpty
+	case member == nil:
+		return api.PhaseRemoved
+	case n.raft == nil && n.recovery.replayed:
+		return api.PhaseChecking
+	case n.raft == nil:
+		return api.PhaseRecovering
+	case n.raft.Leading():
+		return api.PhaseLeader
+	case n.votes():
+		return api.PhaseFollower
+	case member.Replica && member.Has(n.peers.Self.RaftID):
+		return api.PhaseReplica
+	}
+	return api.PhaseJoining
+}

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	retainEvery = 250 * time.Millisecond
+	// leastHold is how much trimmed log a validator keeps for a peer that is
+	// catching up, unless the retention is larger.
+	leastHold = 1 << 30
+)
+
+// retain has the leader move the trim point, as the retention asks.
+func (n *Node) retain(now time.Time) {
+	cluster, r := n.State.Cluster(), n.reign
+	if cluster.RetainBytes == 0 && cluster.RetainSeconds == 0 || now.Sub(r.retainedAt) < retainEvery || len(r.orders) > 0 {
+		return
+	}
+	r.retainedAt = now
+	var through record.Mark
+	kept := n.log.Bytes()
+	for _, segment := range n.log.Segments() {
+		kept -= segment.Bytes
+		tooMuch := cluster.RetainBytes > 0 && kept >= cluster.RetainBytes
+		tooOld := cluster.RetainSeconds > 0 && now.Sub(segment.Closed).Seconds() >= float64(cluster.RetainSeconds)
+		// A segment that ends with the backup's last record may hold later entries too.
+		needed := cluster.RetainUntilBackedUp && segment.Last.Position >= cluster.BackedUp
+		if segment.Closed.IsZero() || segment.Last.Index > n.applied.Index || needed || !tooMuch && !tooOld {
+			break
+		}
+		through = segment.Last
+	}
+	if through.Position > cluster.Trim.GetPosition() {
+		r.orders = append(r.orders, order{from: n.options.Name, stored: &wire.Command{Trim: wire.MarkOf(through)}})
+	}
+}
+
+// rotateForAge closes the active segment now and then, since only a closed one
+// can expire.
+func (n *Node) rotateForAge(now time.Time) {
+	u, seconds := &n.upkeep, n.State.Cluster().GetRetainSeconds()
+	if seconds == 0 || now.Sub(u.rotatedAt).Seconds() < max(float64(seconds)/8, 1) || n.applied.Position == u.rotatedPosition {
+		return
+	}
+	if n.raft != nil && n.writer.Stalled() < slowDisk && !n.shortOfSpace() {
+		u.rotatedAt, u.rotatedPosition = now, n.applied.Position
+		n.writer.Alone(n.log.Rotate, nil)
+	}
+}
+
+// trimmable returns the index through which the local log may go now, or zero.
+// Segments go only once the IDs in them are sealed and a checkpoint is past them.
+func (n *Node) trimmable(now time.Time) (through uint64) {
+	u := &n.upkeep
+	limit := min(n.trimPoint().Index, n.applied.Index)
+	if u.wantsTrim = 0; n.raft == nil || limit <= n.log.Base().Index {
+		return 0
+	}
+	// A peer whose segments end elsewhere may have trimmed this far, and need the IDs.
+	n.index.Seal(min(n.trimPoint().Position, n.applied.Position))
+	heldFor, sealed := n.neededByPeers(now), n.index.Sealed()
+	segments := n.log.Segments()
+	var past int64 // bytes below the trim point
+	for i, segment := range segments {
+		if segment.Closed.IsZero() || segment.Last.Index > limit {
+			segments = segments[:i]
+			break
+		}
+		past += segment.Bytes
+	}
+	for _, segment := range segments {
+		last := segment.Last
+		held := last.Index > heldFor && past <= max(n.State.Cluster().RetainBytes, leastHold) && !n.shortOfSpace()
+		past -= segment.Bytes
+		if last.Position > sealed || last.Index > u.saved.Checkpoint.Index {
+			u.wantsTrim = last.Index
+		} else if !held {
+			through = last.Index
+		}
+	}
+	return through
+}
+
+// neededByPeers is the index after which some reachable peer still needs the
+// log. Keeping that lets a peer behind the trim point catch up in one transfer.
+func (n *Node) neededByPeers(now time.Time) uint64 {
+	needed := n.applied.Index
+	for _, p := range n.peers.Members(now) {
+		needed = min(needed, p.Pulse.Applied.GetIndex())
+	}
+	return needed
+}
+
+// TrimOrder returns the command that trims through a position, rounded down to
+// the end of an entry. Any goroutine may call it, and it may read the disk.
+func (n *Node) TrimOrder(position uint64) (*wire.Command, error) {
+	last, _ := n.Reader.Applied()
+	if position > last {
+		return nil, api.Errorf(api.Rejected, "the log ends at position %d", last)
+	}
+	if position < n.Reader.First() {
+		return &wire.Command{Trim: &wire.Mark{}}, nil
+	}
+	index, err := n.log.IndexOf(position)
+	var mark record.Mark
+	if err == nil {
+		mark, err = n.log.MarkAt(index)
+	}
+	if err == nil && mark.Position > position {
+		mark, err = n.log.MarkAt(index - 1)
+	}
+	if err != nil {
+		return nil, api.Errorf(api.Repairing, "finding position %d: %v", position, err)
+	}
+	return &wire.Command{Trim: wire.MarkOf(mark)}, nil
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+)
+
+// Info may be called from any goroutine.
+func (n *Node) Info() api.Info {
+	info := api.Info{Validator: n.options.Name, Version: n.options.Version}
+	if cluster := n.State.Cluster(); cluster != nil {
+		info.LogID, info.Epoch, info.Signatures = api.LogID(cluster.LogId), cluster.Epoch, api.Scheme(cluster.Signatures)
+	}
+	return info
+}
+
+// Status describes the validator and its view of the cluster.
+func (n *Node) Status() api.Status {
+	now, cluster := n.options.Now(), n.State.Cluster()
+	status := api.Status{
+		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.phase(), Waiting: n.waiting(now), Ready: n.Ingress.Ready(),
+		RaftID: fmt.Sprintf("%016x", n.peers.Self.RaftID), Term: n.writer.State().Term, Leader: n.knownLeader().Name,
+		FirstPosition: n.Reader.First(), LastPosition: n.applied.Position,
+		BackedUp: cluster.GetBackedUp(), Gateways: n.State.Gateways.Count(),
+		Bound: api.Bound{MaxBacklog: cluster.GetMaxBacklog(), MaxBacklogBytes: cluster.GetMaxBacklogBytes()},
+		Retention: api.Retention{
+			MaxBytes: cluster.GetRetainBytes(), MaxSeconds: cluster.GetRetainSeconds(), OnlyBackedUp: cluster.GetRetainUntilBackedUp(),
+		},
+		Tokens: map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
+	}
+	status.Ingress, status.Flow = n.Ingress.Status()
+	for _, token := range cluster.GetTokens() {
+		status.Tokens[token.Name] = api.Role(token.Role)
+	}
+	for _, m := range n.listed() {
+		status.Validators = append(status.Validators, n.peerStatus(now, m))
+	}
+	return status
+}
+
+// listed is the roster, or before there is one, the founding list.
+func (n *Node) listed() []*wire.Member {
+	if roster := n.peers.Roster(); roster != nil {
+		return roster.Members
+	}
+	var members []*wire.Member
+	for _, name := range slices.Sorted(maps.Keys(n.options.Seeds)) {
+		members = append(members, &wire.Member{Name: name, Address: n.options.Seeds[name]})
+	}
+	return members
+}
+
+func (n *Node) storageStatus() api.StorageStatus {
+	status := api.StorageStatus{
+		LogBytes: n.log.Bytes(), FreeBytes: n.freeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
+		Damaged: len(n.log.Damaged()), Repairs: n.fetcher.repairs, Transfers: n.fetcher.transfers,
+	}
+	if n.raft != nil {
+		status.UncommittedWrites = n.raft.UncommittedWrites()
+	}
+	if n.index != nil {
+		stats := n.index.Stats()
+		status.IndexBytes, status.IndexBytesWritten, status.IndexBytesOwed = stats.Bytes, stats.BytesWritten, stats.BytesOwed
+	}
+	return status
+}
+
+func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
+	status := api.PeerStatus{Name: m.Name, Address: m.Address, Replica: m.Replica, Voter: m.Voter != 0}
+	p := n.peers.Named(m.Name)
+	switch {
+	case m.Name == n.options.Name:
+		p = &peers.Peer{Pulse: n.pulse()}
+		p.Pulse.RaftId = n.peers.Self.RaftID
+	case p == nil:
+		status.Why = "there is no link to it"
+		return status
+	case !n.peers.Reachable(now, p):
+		status.Why = cmp.Or(p.Distrust, "it is silent")
+		return status
+	}
+	applied := p.Pulse.Applied.Value()
+	status.Reachable, status.Phase, status.Voter = true, api.Phase(p.Pulse.Phase), n.peers.Votes(m.Name, p.Pulse.RaftId)
+	status.Lag = max(n.progress.frontPosition(), applied.Position) - applied.Position
+	status.SyncDelayMS, status.RoundTripMS = millis(p.SyncDelay()), millis(p.RoundTrip)
+
+	switch behind := n.progress.behind(applied.Index); {
+	case !p.In(api.PhaseLeader) && !p.In(api.PhaseFollower) && !p.In(api.PhaseReplica):
+		status.Why = "it is " + p.Pulse.Phase
+	case status.Voter && n.swappingIn(p.Pulse.RaftId):
+		status.Voter, status.Why = false, "it is taking the place of its old Raft ID"
+	case behind && p.Pulse.ShortOfSpace:
+		status.Why = "its disk is full"
+	case behind && p.SyncDelay() > slowDisk:
+		status.Why = "its disk is slow, or busy catching up"
+	case behind || applied.Index < n.peers.Roster().GetIndex():
+		status.Why = "it is catching up"
+	case status.Voter && p.Pulse.SeatUnsaved:
+		status.Why = "it is saving a change of members"
+	default:
+		status.Current = true
+	}
+	return status
+}
+
+// swappingIn reports whether a new voter's ID is only in the later half of a joint
+// configuration. Until that ends, it makes the cluster no safer than a learner.
+func (n *Node) swappingIn(id uint64) bool {
+	outgoing := n.State.Cluster().GetConf().GetVotersOutgoing()
+	return len(outgoing) > 0 && !slices.Contains(outgoing, id)
+}
+
+// waiting says what keeps the validator from serving, if anything does.
+func (n *Node) waiting(now time.Time) string {
+	roster := n.peers.Roster()
+	earlierIntact, earlier := n.outgoingVoters(now)
+	switch {
+	case n.peers.Self.RaftID == 0:
+		return "it is saving a new identity; if this lasts, its disk is full or stalled"
+	case roster == nil:
+		return "it has no log: start the other validators, and for a new cluster run `weir found` once"
+	case roster.Member(n.options.Name) == nil:
+		return "the cluster does not list it: run `weir validator add`, or shut it down"
+	case n.raft == nil && n.recovery.blockedAt != 0:
+		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.recovery.blockedAt)
+	case n.raft == nil && !n.reachesBase() && n.fetcher.trouble != nil:
+		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.fetcher.source, n.fetcher.trouble)
+	case n.raft == nil && !n.reachesBase():
+		return "it is fetching a checkpoint or IDs from a peer"
+	case n.raft == nil && !n.recovery.replayed:
+		return "it is replaying its log"
+	case n.knownLeader().Name == "" && n.intactVoters(now) < roster.Majority():
+		return fmt.Sprintf("only %d of %d voters are in reach with their data intact, and %d are needed; missing: %s",
+			n.intactVoters(now), roster.Voters(), roster.Majority(), strings.Join(n.missingVoters(now), ", "))
+	case n.knownLeader().Name == "" && earlier > 0 && earlierIntact <= earlier/2:
+		return fmt.Sprintf("a change of members is half done, and only %d of the %d earlier voters are in reach with their data intact; %d are needed",
+			earlierIntact, earlier, earlier/2+1)
+	case n.knownLeader().Name == "":
+		return "there is no leader yet"
+	case n.State.Cluster().Regrowing:
+		return "after a recovery, it takes no writes until a majority of the validators have rejoined"
+	case n.upkeep.trouble != nil:
+		return n.upkeep.trouble.Error()
+	}
+	return ""
+}
+
+// outgoingVoters counts the earlier half of a joint configuration, and those of it in reach.
+func (n *Node) outgoingVoters(now time.Time) (intact, all int) {
+	outgoing := n.State.Cluster().GetConf().GetVotersOutgoing()
+	for _, id := range outgoing {
+		if id == n.peers.Self.RaftID || n.peers.Reachable(now, n.peers.WithID(id)) {
+			intact++
+		}
+	}
+	return intact, len(outgoing)
+}
+
+func (n *Node) missingVoters(now time.Time) (names []string) {
+	for _, m := range n.peers.Roster().Members {
+		if status := n.peerStatus(now, m); m.Voter != 0 && (!status.Reachable || !status.Voter) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

@@ -1,0 +1,322 @@
+// Package peers is what a validator knows of the others from their pulses: who
+// can be reached, how each is doing, who the members are, and the notes that
+// show whether anyone has forgotten what it once had on disk.
+package peers
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/host"
+)
+
+const (
+	baseTimeout = 400 * time.Millisecond
+	// A link on which either lane is silent for this many timeouts is made anew.
+	deadLinkTimeouts = 3
+)
+
+// Peer is a validator to which there is a link.
+type Peer struct {
+	Name string
+	// Pulse is the latest on this link. It is never nil in a trusted peer.
+	Pulse     *wire.Pulse
+	RoundTrip time.Duration
+	LinkedAt  time.Time
+
+	heard     [2]time.Time // by lane
+	bulkWorks bool
+	pulseAt   time.Time
+	// Distrust says why the peer's messages are ignored, if they are.
+	Distrust string
+}
+
+// Trusted reports whether the link may carry more than pulses.
+func (p *Peer) Trusted() bool { return p.Pulse != nil && p.bulkWorks && p.Distrust == "" }
+
+// In reports whether the peer last said that it was in a phase.
+func (p *Peer) In(phase api.Phase) bool { return p.Pulse.GetPhase() == string(phase) }
+
+// SyncDelay is how long the peer's disk is taking.
+func (p *Peer) SyncDelay() time.Duration {
+	return time.Duration(p.Pulse.GetSyncDelayMicros()) * time.Microsecond
+}
+
+// Self is this validator's identity.
+type Self struct {
+	Name string
+	// RaftID is zero while a new one is on its way to the disk.
+	RaftID       uint64
+	Run          uint64
+	StartCounter uint64
+	// LogID is empty until there is a log.
+	LogID []byte
+	Epoch uint64
+}
+
+// Table is driven by the validator's loop.
+type Table struct {
+	Self  Self
+	Notes Notes
+
+	// Forgot is set when a peer's note shows that this folder has gone back in time.
+	Forgot bool
+	// Superseded is set when a peer is in a later epoch of the same log.
+	Superseded bool
+
+	host    host.Host
+	counter func() uint64
+	origin  time.Time // of the clock in pulses
+	linked  []*Peer   // by name
+	roster  *wire.Roster
+	timeout time.Duration
+}
+
+// New starts linking to the seeds. counter returns the durable counter.
+func New(now time.Time, self Self, h host.Host, seeds map[string]string, counter func() uint64) *Table {
+	h.SetPeers(seeds)
+	return &Table{Self: self, host: h, counter: counter, origin: now, timeout: baseTimeout}
+}
+
+// Roster is the newest known, which may be a peer's. It is nil before founding.
+func (t *Table) Roster() *wire.Roster { return t.roster }
+
+// Learn adopts a roster if it is newer.
+func (t *Table) Learn(roster *wire.Roster) {
+	if roster == nil || t.roster != nil && roster.Index <= t.roster.Index {
+		return
+	}
+	t.roster = roster
+	addresses := map[string]string{}
+	for _, m := range roster.Members {
+		addresses[m.Name] = m.Address
+	}
+	t.host.SetPeers(addresses)
+}
+
+// SetLog records the log that this validator now belongs to.
+func (t *Table) SetLog(cluster *wire.Cluster) {
+	if len(t.Self.LogID) == 0 {
+		t.roster = nil // it came from whichever peer spoke first
+	}
+	t.Self.LogID, t.Self.Epoch = cluster.LogId, cluster.Epoch
+	t.Learn(cluster.Roster)
+	for _, p := range t.linked {
+		if p.Pulse != nil {
+			t.judge(p)
+		}
+	}
+}
+
+// Linked returns every peer with a link, by name.
+func (t *Table) Linked() []*Peer { return t.linked }
+
+// Named returns a linked peer, or nil.
+func (t *Table) Named(name string) *Peer {
+	for _, p := range t.linked {
+		if p.Name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+// WithID returns the trusted peer that runs under a Raft ID, or nil.
+func (t *Table) WithID(id uint64) *Peer {
+	for _, p := range t.linked {
+		if p.Pulse.GetRaftId() == id && p.Trusted() {
+			return p
+		}
+	}
+	return nil
+}
+
+// Reachable reports whether a peer is trusted and has been heard lately.
+func (t *Table) Reachable(now time.Time, p *Peer) bool {
+	return p != nil && p.Trusted() && now.Sub(p.heard[wire.Control]) <= t.timeout
+}
+
+// Members returns the reachable peers that the roster lists.
+func (t *Table) Members(now time.Time) []*Peer {
+	return slices.DeleteFunc(slices.Clone(t.linked), func(p *Peer) bool {
+		return !t.Reachable(now, p) || t.roster.Member(p.Name) == nil
+	})
+}
+
+// Voters returns the reachable peers that run under a voter's ID.
+func (t *Table) Voters(now time.Time) []*Peer {
+	return slices.DeleteFunc(t.Members(now), func(p *Peer) bool { return !t.Votes(p.Name, p.Pulse.RaftId) })
+}
+
+// SteadyLinks counts the reachable voters whose links work both ways, and have
+// lasted for longer than a dead one would. The far end's word is needed too, as it
+// may have a longer timeout.
+func (t *Table) SteadyLinks(now time.Time) (links int) {
+	for _, p := range t.Voters(now) {
+		if p.Pulse.Trusts && now.Sub(p.LinkedAt) > (deadLinkTimeouts+1)*t.timeout {
+			links++
+		}
+	}
+	return links
+}
+
+// Votes reports whether id is the voter of that name.
+func (t *Table) Votes(name string, id uint64) bool {
+	return id != 0 && t.roster.Member(name).GetVoter() == id
+}
+
+// Timeout is the election timeout. It suits the round trip to a majority.
+func (t *Table) Timeout() time.Duration { return t.timeout }
+
+// RoundTrip is the time in which a majority can answer.
+func (t *Table) RoundTrip() time.Duration { return (t.timeout - baseTimeout) / 4 }
+
+// MedianSyncDelay is the middle of the reachable voters' sync delays and this
+// validator's own.
+func (t *Table) MedianSyncDelay(now time.Time, own time.Duration) time.Duration {
+	delays := []time.Duration{own}
+	for _, p := range t.Voters(now) {
+		delays = append(delays, p.SyncDelay())
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
+}
+
+// Send sends a message with this validator's counter on it.
+func (t *Table) Send(peer string, lane wire.Lane, m *wire.Message) {
+	m.Counter = t.counter()
+	t.host.Send(peer, lane, m)
+}
+
+// OnLinkUp starts a link, which is trusted once notes have been compared.
+func (t *Table) OnLinkUp(now time.Time, name string) *Peer {
+	t.OnLinkDown(name)
+	p := &Peer{Name: name, LinkedAt: now, heard: [2]time.Time{now, now}}
+	t.linked = append(t.linked, p)
+	slices.SortFunc(t.linked, func(a, b *Peer) int { return cmp.Compare(a.Name, b.Name) })
+	return p
+}
+
+// OnLinkDown forgets a peer, but for the notes on it.
+func (t *Table) OnLinkDown(name string) {
+	t.linked = slices.DeleteFunc(t.linked, func(p *Peer) bool { return p.Name == name })
+}
+
+// OnMessage notes a message, and returns its sender if the rest of it may be acted on.
+func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Message) *Peer {
+	p := t.Named(name)
+	if p == nil {
+		return nil
+	}
+	p.heard[lane] = now
+	p.bulkWorks = p.bulkWorks || lane == wire.Bulk
+	if m.Pulse != nil {
+		t.onPulse(now, p, m.Pulse)
+	}
+	if p.Pulse != nil && p.Distrust == "" {
+		t.Notes.raise(p.Pulse.RaftId, m.Counter)
+	}
+	if !p.Trusted() {
+		return nil
+	}
+	return p
+}
+
+func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
+	p.Pulse, p.pulseAt = pulse, now
+	if pulse.EchoMicros > 0 {
+		// The floor is the network's part; the rest is queueing and pauses.
+		sample := max(now.Sub(t.origin)-time.Duration(pulse.EchoMicros)*time.Microsecond, time.Microsecond)
+		if p.RoundTrip == 0 || sample < p.RoundTrip {
+			p.RoundTrip = sample
+		}
+		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
+	}
+	if t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {
+		t.Learn(pulse.Roster)
+	}
+}
+
+// judge compares identities and notes with a peer, both ways.
+func (t *Table) judge(p *Peer) {
+	pulse, self := p.Pulse, &t.Self
+	bothHaveLogs := len(self.LogID) > 0 && len(pulse.LogId) > 0
+	switch {
+	case bothHaveLogs && !bytes.Equal(self.LogID, pulse.LogId):
+		p.Distrust = "it holds another log"
+		return
+	case bothHaveLogs && pulse.Epoch != self.Epoch:
+		p.Distrust = "it is in another epoch"
+		t.Superseded = t.Superseded || pulse.Epoch > self.Epoch
+		return
+	}
+	for _, note := range pulse.Notes {
+		if note.RaftId == self.RaftID && self.StartCounter < beforeRun(note, self.Run) {
+			t.Forgot = true
+		}
+	}
+	p.Distrust = ""
+	if note := t.Notes.meet(p.Name, pulse, t.roster); pulse.StartCounter < note.Earlier {
+		p.Distrust = "its folder has gone back in time"
+	}
+}
+
+// Pulse tells a peer of this validator. It completes the pulse, and sends a
+// message on the bulk lane too, so that the peer can tell if that lane fails.
+func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
+	self := &t.Self
+	if self.RaftID == 0 {
+		return
+	}
+	pulse.LogId, pulse.Epoch, pulse.RaftId = self.LogID, self.Epoch, self.RaftID
+	pulse.Run, pulse.StartCounter, pulse.Notes = self.Run, self.StartCounter, t.Notes.on(p.Name)
+	pulse.Trusts = p.Trusted()
+	if t.roster != nil {
+		pulse.RosterIndex = t.roster.Index
+		if len(p.Pulse.GetLogId()) == 0 || p.Pulse.RosterIndex < t.roster.Index {
+			pulse.Roster = t.roster
+		}
+	}
+	pulse.ClockMicros = now.Sub(t.origin).Microseconds() + 1
+	if p.Pulse != nil {
+		pulse.EchoMicros = p.Pulse.ClockMicros + now.Sub(p.pulseAt).Microseconds()
+	}
+	t.Send(p.Name, wire.Bulk, &wire.Message{})
+	t.Send(p.Name, wire.Control, &wire.Message{Pulse: pulse})
+}
+
+// Tend drops dead links and fits the timeout to the round trips.
+func (t *Table) Tend(now time.Time) {
+	for _, p := range t.linked {
+		if max(now.Sub(p.heard[wire.Control]), now.Sub(p.heard[wire.Bulk])) > deadLinkTimeouts*t.timeout {
+			p.heard = [2]time.Time{now, now}
+			p.Pulse = nil
+			t.host.Drop(p.Name)
+		}
+	}
+	var trips []time.Duration
+	for _, p := range t.Voters(now) {
+		trips = append(trips, p.RoundTrip)
+	}
+	if slices.Sort(trips); len(trips) > 0 {
+		t.timeout = baseTimeout + 4*trips[max(min(t.roster.Majority()-1, len(trips))-1, 0)]
+	}
+}
+
+// Woke excuses the peers' silence during a pause of this process.
+func (t *Table) Woke(pause time.Duration) {
+	for _, p := range t.linked {
+		p.heard = [2]time.Time{p.heard[0].Add(pause), p.heard[1].Add(pause)}
+	}
+}
+
+// DropAll makes every link anew.
+func (t *Table) DropAll() {
+	for _, p := range t.linked {
+		t.host.Drop(p.Name)
+	}
+}

@@ -1,0 +1,200 @@
+// Package reader serves applied records to any goroutine, from the log store
+// and a small cache, without touching the validator's loop.
+package reader
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	cachedEntries = 64
+	// A read from the disk fetches guessedRecordBytes for each record wanted, up to readAhead.
+	guessedRecordBytes = 256
+	readAhead          = 128 << 10
+)
+
+// Reader reads what the loop has published as applied.
+type Reader struct {
+	log   *logstore.Log
+	state *state.State
+	index atomic.Pointer[ids.Index]
+
+	applied atomic.Pointer[progress]
+	// readable runs ahead of applied while entries are being applied.
+	readable atomic.Uint64
+	// cache holds applied entries by index, so that tails share one copy and a
+	// read that resumes inside an entry does not fetch it again.
+	cache [cachedEntries]atomic.Pointer[raftpb.Entry]
+}
+
+type progress struct {
+	record.Mark
+	more chan struct{}
+}
+
+// New returns a Reader to which nothing is applied yet.
+func New(log *logstore.Log, s *state.State) *Reader {
+	r := &Reader{log: log, state: s}
+	r.applied.Store(&progress{more: make(chan struct{})})
+	return r
+}
+
+// SetIndex enables Lookup.
+func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
+
+// Keep takes an entry that is about to be applied.
+func (r *Reader) Keep(e *raftpb.Entry) {
+	r.cache[e.GetIndex()%cachedEntries].Store(e)
+	r.readable.Store(e.GetIndex())
+}
+
+// Publish makes the log readable through a mark, and wakes those who wait.
+func (r *Reader) Publish(applied record.Mark) {
+	old := r.applied.Load()
+	if applied == old.Mark {
+		return
+	}
+	r.readable.Store(applied.Index)
+	if applied.Position == old.Position {
+		r.applied.Store(&progress{applied, old.more})
+		return
+	}
+	r.applied.Store(&progress{applied, make(chan struct{})})
+	close(old.more)
+}
+
+// Applied is service.Service's.
+func (r *Reader) Applied() (last uint64, more <-chan struct{}) {
+	p := r.applied.Load()
+	return p.Position, p.more
+}
+
+// First is the oldest position that may be read.
+func (r *Reader) First() uint64 {
+	return max(r.state.Cluster().GetTrim().GetPosition(), r.log.Base().Position) + 1
+}
+
+// Scan is service.Service's.
+func (r *Reader) Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error) {
+	last, first := r.applied.Load().Position, r.First()
+	if from == 0 {
+		from = first
+	}
+	if from < first {
+		return 0, 0, r.explain(logstore.ErrTrimmed)
+	}
+	if from > last || limit <= 0 {
+		return from, last, nil
+	}
+	var out api.Record
+	var gateway *state.Gateway
+	next, bytes := from, 0
+	err = r.walk(from, min(last, from+uint64(limit)-1), func(position uint64, stored *record.Record) bool {
+		if gateway == nil || gateway.Number != stored.Gateway {
+			gateway = r.state.Gateways.ByNumber(stored.Gateway)
+		}
+		out = api.Record{
+			Position: position, Gateway: gateway.Name, ID: stored.ID,
+			KeyVersion: stored.KeyVersion, Payload: stored.Payload, Signature: stored.Signature,
+		}
+		visit(&out)
+		next, bytes = position+1, bytes+stored.Size()
+		return bytes < api.MaxPageBytes
+	})
+	if err != nil && next == from {
+		return 0, 0, r.explain(err)
+	}
+	return next, last, nil
+}
+
+// walk visits the records from one position through another, until told to stop.
+func (r *Reader) walk(from, through uint64, visit func(uint64, *record.Record) bool) error {
+	index, err := r.log.IndexOf(from)
+	if err != nil {
+		return err
+	}
+	var fetched []*raftpb.Entry
+	for ; ; index++ {
+		readable := r.readable.Load()
+		if index > readable {
+			return fmt.Errorf("position %d has not been applied", from)
+		}
+		e := r.cache[index%cachedEntries].Load()
+		if len(fetched) > 0 {
+			e, fetched = fetched[0], fetched[1:]
+		} else if e.GetIndex() != index {
+			bytes := min(int(through-from+1)*guessedRecordBytes, readAhead)
+			if fetched, err = r.log.Entries(index, readable+1, bytes); err != nil {
+				return err
+			}
+			e, fetched = fetched[0], fetched[1:]
+		}
+		batch, _ := record.BatchOf(e)
+		for position, stored := range batch.All() {
+			if position < from {
+				continue
+			}
+			if !visit(position, stored) || position == through {
+				if position < batch.Last() {
+					r.cache[index%cachedEntries].Store(e)
+				}
+				return nil
+			}
+			from++
+		}
+	}
+}
+
+// Source is the log as the ID index reads it.
+func (r *Reader) Source() ids.Source { return source{r} }
+
+type source struct{ *Reader }
+
+func (s source) Scan(from, through uint64, visit func(uint64, *record.Record)) error {
+	return s.walk(from, through, func(position uint64, stored *record.Record) bool {
+		visit(position, stored)
+		return true
+	})
+}
+
+// Lookup finds a write among those applied here. Only the caller knows whether
+// its absence means anything.
+func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, err error) {
+	g, index := r.state.Gateways.ByName(gateway), r.index.Load()
+	if g == nil || index == nil {
+		return api.Record{}, false, nil
+	}
+	match, err := index.Find(record.Key{Gateway: g.Number, ID: id}, nil)
+	if err != nil {
+		return api.Record{}, false, r.explain(err)
+	}
+	if match.Position == 0 {
+		return api.Record{}, false, nil
+	}
+	_, _, err = r.Scan(match.Position, 1, func(stored *api.Record) { found, ok = *stored, true })
+	if failure, is := errors.AsType[*api.Error](err); is && failure.Reason == api.Trimmed {
+		return api.Record{Position: match.Position, Gateway: gateway, ID: id, Trimmed: true}, true, nil
+	}
+	return found, ok, err
+}
+
+func (r *Reader) explain(err error) error {
+	if first := r.First(); errors.Is(err, logstore.ErrTrimmed) {
+		failure := api.Errorf(api.Trimmed, "the log has been trimmed, and now starts at position %d", first)
+		failure.FirstPosition = first
+		return failure
+	}
+	failure := api.Errorf(api.Repairing, "this validator cannot read that part of its log just now; ask another: %v", err)
+	failure.RetryAfterMS = 500
+	return failure
+}

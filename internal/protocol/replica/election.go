@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/peers"
+)
+
+const (
+	// Voters wait for one another's pulses, then campaign in the order of their
+	// logs, so that one campaign usually settles it.
+	settleTime = 5 * time.Millisecond
+	turnTime   = 40 * time.Millisecond
+
+	// A voter with a longer log sets the bar for this many timeouts.
+	barTimeouts = 8
+	maxBackoff  = 3 // doublings
+	// maxSyncWait keeps a hung disk's delay from putting elections off for as long.
+	maxSyncWait = 5 * time.Second
+)
+
+// election is the election timer. Raft's own is never run on a follower: it
+// cannot be seeded, and knows nothing of closed links or slow disks.
+type election struct {
+	heardLeader time.Time
+	beatAt      time.Time
+
+	// turnsFrom is when the voter with the best log may campaign.
+	turnsFrom time.Time
+	yielded   bool // to a pre-vote, since the last campaign
+	terms     int  // that have begun without a leader
+
+	// chances is how long each voter has been in reach without a leader, over all
+	// its links: one that flaps must not hold the bar up for ever.
+	chances   map[uint64]time.Duration
+	countedAt time.Time
+}
+
+func (r *Replica) keepTime(now time.Time) {
+	e, timeout := &r.election, r.Peers.Timeout()
+	r.countChances(now)
+	switch {
+	case r.Leading():
+		if now.Sub(e.beatAt) >= timeout/heartbeatsPerTimeout {
+			e.beatAt = now
+			r.node.Tick()
+		}
+	case r.leader != raft.None:
+		leader := r.Peers.WithID(r.leader)
+		if leader == nil || leader.Pulse.ResignedTerm >= r.term || now.Sub(e.heardLeader) > timeout {
+			_ = r.node.ForgetLeader() // it cannot fail on a follower
+		}
+	case !now.Before(e.turnsFrom) && r.mayCampaign() && !now.Before(e.turnsFrom.Add(r.turn(now))):
+		_ = r.node.Campaign() // it cannot fail
+		e.yielded = false
+		e.turnsFrom = now.Add(r.jitter(2 * r.turnLength()))
+	}
+}
+
+// mayCampaign leaves it to Raft to know whether this node is a voter.
+func (r *Replica) mayCampaign() bool {
+	ownVotePending := r.role == raft.StateCandidate && !r.Writer.Idle()
+	return !r.Abstaining && !ownVotePending
+}
+
+func (r *Replica) turnLength() time.Duration { return turnTime + 2*r.Peers.RoundTrip() }
+
+// turn is how long this node lets better-placed voters try first.
+func (r *Replica) turn(now time.Time) time.Duration {
+	if r.belowBar(now, r.last.Term, r.last.Index) {
+		return time.Hour // in effect, until the bar is lifted
+	}
+	var wait time.Duration
+	if r.Ailing {
+		wait = r.Peers.Timeout()
+	}
+	for _, p := range r.Peers.Voters(now) {
+		better := cmp.Or(compareLogs(p, r.last.Term, r.last.Index), cmp.Compare(r.Peers.Self.Name, p.Name)) > 0
+		if better && p.In(api.PhaseFollower) && p.Pulse.CanLead && !p.Pulse.Ailing {
+			wait += r.turnLength()
+		}
+	}
+	return wait
+}
+
+func compareLogs(p *peers.Peer, term, index uint64) int {
+	return cmp.Or(cmp.Compare(p.Pulse.LastTerm, term), cmp.Compare(p.Pulse.LastIndex, index))
+}
+
+// belowBar reports whether a log is too old to vote for. Until this node has
+// caught up it cannot be sure that it forgot nothing, so it holds out for the
+// best log in reach, unless that voter has had its chance and not won.
+func (r *Replica) belowBar(now time.Time, term, index uint64) bool {
+	if r.reads.caughtUp {
+		return false
+	}
+	for _, p := range r.Peers.Voters(now) {
+		chance := r.election.chances[p.Pulse.RaftId]
+		if p.Pulse.CanLead && compareLogs(p, term, index) > 0 && chance < barTimeouts*r.Peers.Timeout() {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) countChances(now time.Time) {
+	e := &r.election
+	if r.leader != raft.None || r.reads.caughtUp {
+		return
+	}
+	if e.chances == nil {
+		e.chances, e.countedAt = map[uint64]time.Duration{}, now
+	}
+	step := min(now.Sub(e.countedAt), r.Peers.Timeout()) // a pause of this process gives nobody a chance
+	e.countedAt = now
+	for _, p := range r.Peers.Voters(now) {
+		e.chances[p.Pulse.RaftId] += step
+	}
+}
+
+func (r *Replica) hearLeader(now time.Time, m *raftpb.Message) {
+	if m.GetTerm() >= r.term {
+		r.election.heardLeader = now
+	}
+}
+
+// hearCandidate gives way, once, to a pre-vote that this node would grant.
+func (r *Replica) hearCandidate(now time.Time, m *raftpb.Message) {
+	e := &r.election
+	goodLog := cmp.Or(cmp.Compare(m.GetLogTerm(), r.last.Term), cmp.Compare(m.GetIndex(), r.last.Index)) >= 0
+	if r.leader == raft.None && goodLog && !e.yielded {
+		e.yielded = true
+		e.turnsFrom = later(e.turnsFrom, now.Add(r.turnLength()+2*r.syncDelay(now)))
+	}
+}
+
+func (r *Replica) onLeaderChange(now time.Time, newTerm bool) {
+	e := &r.election
+	switch {
+	case r.leader != raft.None:
+		*e = election{heardLeader: now, beatAt: now}
+	case newTerm:
+		// An election is under way. It takes a sync at the candidate and one at the voters.
+		// That part is not doubled, or a stall's wait would outlast the stall by minutes.
+		e.turnsFrom = now.Add(r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff) + 3*r.syncDelay(now)))
+		e.terms++
+	default:
+		e.turnsFrom = now.Add(settleTime + r.Peers.RoundTrip())
+	}
+	r.reads.onLeaderChange()
+}
+
+// syncDelay is how long a majority's disks are taking, as far as is known.
+func (r *Replica) syncDelay(now time.Time) time.Duration {
+	return min(r.Peers.MedianSyncDelay(now, r.Writer.Delay()), maxSyncWait)
+}
+
+func (r *Replica) jitter(wait time.Duration) time.Duration {
+	return wait + time.Duration(r.Random.Int64N(int64(wait)/2+1))
+}
+
+// Woke excuses the leader's silence during a pause of this process.
+func (r *Replica) Woke(pause time.Duration) {
+	r.election.heardLeader = r.election.heardLeader.Add(pause)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,322 @@
+// Package replica runs Raft for one validator: it owns the Raft node, its view
+// of the log, the queue to the disk, the election timer and read indexes, with
+// the guards that the library leaves to its caller.
+package replica
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/spread"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	heartbeatsPerTimeout = 10
+	maxMessageBytes      = 1 << 20
+	maxInflightMessages  = 4096
+	maxInflightBytes     = 16 << 20
+	maxApplyBytes        = 4 << 20
+	// MaxUnappliedBytes bounds memory while applying is held up.
+	MaxUnappliedBytes = 64 << 20
+)
+
+// Machine is what committed entries are applied to.
+type Machine interface {
+	// CanApply is false while the machine needs a rest.
+	CanApply() bool
+	// Apply returns the change that an entry makes to Raft's configuration, if any.
+	Apply(e *raftpb.Entry) *raftpb.ConfChangeV2
+}
+
+// Options starts a Replica. The Writer must be idle.
+type Options struct {
+	Writer  *Writer
+	Peers   *peers.Table
+	Machine Machine
+	Random  *rand.Rand
+	Log     *slog.Logger
+	// SpreadRate is the rate of spread.New.
+	SpreadRate float64
+
+	Conf    *raftpb.ConfState
+	Applied record.Mark
+	// Tail is the entries after Applied. Any in the log beyond it are ignored.
+	Tail []*raftpb.Entry
+}
+
+// Replica is one life of a Raft node. It is driven by the validator's loop.
+type Replica struct {
+	Options
+	id      uint64
+	node    *raft.RawNode
+	storage *storage
+	spread  *spread.Layer
+
+	role         raft.StateType
+	term, leader uint64
+	commit       uint64
+	last         record.Mark // the newest entry, durable or not; without its position
+	resignedTerm uint64
+	// firstOfTerm is the index of the entry with which this node began to lead.
+	firstOfTerm uint64
+	toApply     []*raftpb.Message
+
+	// Ailing makes it the last to campaign. Abstaining stops it altogether.
+	Ailing, Abstaining bool
+
+	election election
+	reads    reads
+}
+
+// Start makes the Raft node. The durable term and vote are the Writer's.
+func Start(o Options) (*Replica, error) {
+	w, now := o.Writer, o.Writer.now()
+	hard := w.State()
+	r := &Replica{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
+	r.storage = &storage{
+		log: w.log, host: w.host, now: w.now, conf: o.Conf,
+		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
+		base: w.log.Base(), last: o.Applied.Index,
+		terms: slices.DeleteFunc(w.log.Terms(), func(m record.Mark) bool { return m.Index > o.Applied.Index }),
+	}
+	r.storage.add(o.Tail)
+	r.noteLast(o.Tail)
+	r.Tail = nil
+	r.spread = spread.New(bulkLanes{o.Peers}, o.SpreadRate, r.stepAppend)
+
+	var err error
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: r.storage, Applied: o.Applied.Index, Logger: raftLogger{o.Log},
+		ElectionTick: heartbeatsPerTimeout, HeartbeatTick: 1,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.onDurable = r.onDurable
+	r.reads.life = binary.LittleEndian.AppendUint64(nil, r.Random.Uint64())
+	r.election.turnsFrom = now.Add(r.Peers.Timeout() / 4) // a leader's heartbeat may be on its way
+	r.Barrier(time.Time{}, func(ok bool) { r.reads.caughtUp = ok })
+	return r, nil
+}
+
+// Stop ends the replica. What it queued for the disk is still written.
+func (r *Replica) Stop() {
+	r.Writer.onDurable = nil
+	r.reads.failAll()
+}
+
+// Leading reports whether this node leads its term.
+func (r *Replica) Leading() bool { return r.role == raft.StateLeader }
+
+// Established reports whether it leads, and has committed an entry in its term.
+func (r *Replica) Established() bool { return r.Leading() && r.commit >= r.firstOfTerm }
+
+// FirstOfTerm is the index of a leader's first entry.
+func (r *Replica) FirstOfTerm() uint64 { return r.firstOfTerm }
+
+// Term is the current term.
+func (r *Replica) Term() uint64 { return r.term }
+
+// ResignedTerm is the last term in which this node stopped leading.
+func (r *Replica) ResignedTerm() uint64 { return r.resignedTerm }
+
+// Leader is the leader's Raft ID, or zero.
+func (r *Replica) Leader() uint64 { return r.leader }
+
+// Commit is the commit index.
+func (r *Replica) Commit() uint64 { return r.commit }
+
+// Last is the index and term of the newest entry.
+func (r *Replica) Last() record.Mark { return r.last }
+
+// Durable is the index of the newest entry on disk.
+func (r *Replica) Durable() uint64 { return r.storage.last }
+
+// Holds reports whether the entry at a mark is on disk.
+func (r *Replica) Holds(m record.Mark) bool {
+	term, err := r.storage.Term(m.Index)
+	return err == nil && term == m.Term
+}
+
+// Trimmed moves the start of the log.
+func (r *Replica) Trimmed(base record.Mark) { r.storage.base = base }
+
+// Matches returns how far each node's log is known to match a leader's.
+func (r *Replica) Matches() map[uint64]uint64 {
+	matches := map[uint64]uint64{}
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { matches[id] = p.Match })
+	return matches
+}
+
+// UncommittedWrites counts the records on disk past the commit index.
+func (r *Replica) UncommittedWrites() (writes int64) {
+	for _, e := range slices.Backward(r.storage.recent) {
+		if e.GetIndex() <= r.commit {
+			break
+		}
+		if batch, ok := record.BatchOf(e); ok {
+			writes += int64(batch.Count)
+		}
+	}
+	return writes
+}
+
+// Propose appends an entry and returns its index, unless Raft drops it.
+func (r *Replica) Propose(data []byte) (index uint64, ok bool) {
+	return r.proposed(func() error { return r.node.Propose(data) })
+}
+
+// ProposeConfChange is Propose for a change of members. While another is
+// pending, Raft appends an empty entry in its place.
+func (r *Replica) ProposeConfChange(change *raftpb.ConfChangeV2) (index uint64, ok bool) {
+	return r.proposed(func() error { return r.node.ProposeConfChange(change) })
+}
+
+func (r *Replica) proposed(propose func() error) (index uint64, ok bool) {
+	if !r.Leading() || propose() != nil {
+		return 0, false
+	}
+	r.handle(r.node.Ready())
+	return r.last.Index, true
+}
+
+// TransferTo asks a voter to take over.
+func (r *Replica) TransferTo(id uint64) { r.node.TransferLeader(id) }
+
+// Advance does all that is due: it sends, writes and applies.
+func (r *Replica) Advance(now time.Time) {
+	r.settle()
+	r.keepTime(now)
+	r.reads.advance(now, r)
+	r.settle()
+	r.storage.expireChunks(now)
+	r.spread.Advance(now)
+}
+
+func (r *Replica) settle() {
+	for {
+		for r.node.HasReady() {
+			r.handle(r.node.Ready())
+		}
+		if len(r.toApply) == 0 || !r.Machine.CanApply() {
+			return
+		}
+		r.apply(r.toApply[0])
+		r.toApply = slices.Delete(r.toApply, 0, 1)
+	}
+}
+
+func (r *Replica) handle(ready raft.Ready) {
+	r.noteLast(ready.Entries)
+	r.noteState(ready.HardState, ready.SoftState, ready.Entries)
+	r.reads.onIndexes(ready.ReadStates)
+
+	// Raft sends a request for votes before the candidate's own term is on disk.
+	// After a power loss it could then win the same term twice, with different
+	// entries. So those requests wait for the sync, as responses do.
+	var afterSync []*raftpb.Message
+	var write *raftpb.Message
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			write = m
+		case raftpb.MsgStorageApply:
+			r.toApply = append(r.toApply, m)
+		case raftpb.MsgVote:
+			afterSync = append(afterSync, m)
+		default:
+			r.deliver(m)
+		}
+	}
+	if write == nil {
+		return // a campaign always changes the term, so no request is waiting
+	}
+	for _, m := range write.GetResponses() {
+		if m.GetType() == raftpb.MsgPreVoteResp {
+			r.deliver(m) // it promises nothing, so need not queue behind the data
+		} else {
+			afterSync = append(afterSync, m)
+		}
+	}
+	r.Writer.append(write, afterSync)
+}
+
+func (r *Replica) noteLast(entries []*raftpb.Entry) {
+	if n := len(entries); n > 0 {
+		r.last = record.Mark{Index: entries[n-1].GetIndex(), Term: entries[n-1].GetTerm()}
+	}
+}
+
+func (r *Replica) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries []*raftpb.Entry) {
+	wasLeading, oldTerm, oldLeader := r.Leading(), r.term, r.leader
+	if hard != nil {
+		r.term, r.commit = hard.GetTerm(), hard.GetCommit()
+	}
+	if soft != nil {
+		r.role, r.leader = soft.RaftState, soft.Lead
+	}
+	sameReign := wasLeading && r.Leading() && r.term == oldTerm
+	if wasLeading && !sameReign {
+		r.resignedTerm = oldTerm
+	}
+	if r.Leading() && !sameReign {
+		first := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.term })
+		r.firstOfTerm = entries[first].GetIndex()
+	}
+	if r.term != oldTerm || r.leader != oldLeader {
+		r.onLeaderChange(r.Writer.now(), r.term != oldTerm)
+	}
+}
+
+func (r *Replica) onDurable(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	r.storage.add(entries)
+	for _, m := range responses {
+		r.deliver(m)
+	}
+}
+
+func (r *Replica) apply(m *raftpb.Message) {
+	for _, e := range m.GetEntries() {
+		if change := r.Machine.Apply(e); change != nil {
+			r.node.ApplyConfChange(change)
+		}
+		r.Applied.Index = e.GetIndex()
+	}
+	r.storage.markApplied(m.GetEntries())
+	for _, response := range m.GetResponses() {
+		r.deliver(response)
+	}
+	r.reads.onApplied(r.Applied.Index)
+}
+
+func (r *Replica) deliver(m *raftpb.Message) {
+	if m.GetTo() == r.id {
+		_ = r.node.Step(m) // it fails only for a node that has been removed
+		return
+	}
+	switch peer := r.Peers.WithID(m.GetTo()); {
+	case peer == nil:
+	case m.GetType() == raftpb.MsgApp:
+		r.spread.Send(r.Writer.now(), peer.Name, m)
+	default:
+		r.Peers.Send(peer.Name, wire.Control, &wire.Message{Raft: m})
+	}
+}
+
+// UnappliedBytes is the size of the entries held in memory until they are
+// written and applied.
+func (r *Replica) UnappliedBytes() int { return r.storage.unappliedBytes() + r.Writer.queuedBytes() }

@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// keptApplied of the applied entries stay in memory, for followers a little behind.
+	keptApplied = 16 << 20
+
+	chunkBytes = 2 << 20
+	maxChunks  = 24
+	chunkLife  = 2 * time.Second
+)
+
+// storage is raft.Storage over the durable log. Raft calls it on the loop, so
+// it never waits for the disk.
+type storage struct {
+	log  *logstore.Log
+	host host.Host
+	now  func() time.Time
+
+	hard *raftpb.HardState
+	conf *raftpb.ConfState
+
+	base  record.Mark
+	terms []record.Mark // the first entry of each term
+	last  uint64
+
+	// recent ends at last, and holds every entry that has not been applied.
+	recent       []*raftpb.Entry
+	droppedBytes int
+	appliedBytes int // of the applied ones in recent
+	recentBytes  int
+
+	chunks []*chunk
+}
+
+// chunk is older entries, read for a follower that is catching up.
+type chunk struct {
+	first   uint64
+	entries []*raftpb.Entry // nil while they are being read
+	usedAt  time.Time
+}
+
+func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hard, s.conf, nil
+}
+func (s *storage) FirstIndex() (uint64, error) { return s.base.Index + 1, nil }
+func (s *storage) LastIndex() (uint64, error)  { return s.last, nil }
+
+// Snapshot never gives one. A follower that is behind the leader's log sees so
+// in its pulses, and fetches what it needs itself.
+func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+func (s *storage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.base.Index:
+		return 0, raft.ErrCompacted
+	case index > s.last:
+		return 0, raft.ErrUnavailable
+	}
+	i := sort.Search(len(s.terms), func(i int) bool { return s.terms[i].Index > index })
+	if i == 0 || index == s.base.Index {
+		return s.base.Term, nil
+	}
+	return s.terms[i-1].Term, nil
+}
+
+// Entries answers "none yet" for entries that are only on disk, and starts to
+// read them. Raft then sends an empty append, and asks again at the follower's
+// next answer. That is outside its documented contract, so a test holds it.
+func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= s.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	firstRecent := s.last + 1 - uint64(len(s.recent))
+	if lo >= firstRecent {
+		return limit(s.recent[lo-firstRecent:hi-firstRecent], maxSize), nil
+	}
+	c := s.chunkAt(lo, firstRecent)
+	if c == nil || c.entries == nil {
+		return nil, nil
+	}
+	end := c.first + uint64(len(c.entries))
+	s.chunkAt(end, firstRecent)
+	return limit(c.entries[lo-c.first:min(hi, end)-c.first], maxSize), nil
+}
+
+func limit(entries []*raftpb.Entry, maxSize uint64) []*raftpb.Entry {
+	var bytes uint64
+	for i, e := range entries {
+		if bytes += uint64(len(e.Data) + entryOverhead); bytes > maxSize && i > 0 {
+			return entries[:i:i]
+		}
+	}
+	return slices.Clip(entries)
+}
+
+// chunkAt returns the chunk that holds an index, and starts to read one if there is none.
+func (s *storage) chunkAt(index, firstRecent uint64) *chunk {
+	if index >= firstRecent {
+		return nil
+	}
+	for _, c := range s.chunks {
+		if index == c.first && c.entries == nil {
+			return c
+		}
+		if index >= c.first && index < c.first+uint64(len(c.entries)) {
+			c.usedAt = s.now()
+			return c
+		}
+	}
+	if len(s.chunks) == maxChunks {
+		oldest := slices.MinFunc(s.chunks, func(a, b *chunk) int { return a.usedAt.Compare(b.usedAt) })
+		if oldest.entries == nil {
+			return nil
+		}
+		s.forget(oldest)
+	}
+	c := &chunk{first: index, usedAt: s.now()}
+	s.chunks = append(s.chunks, c)
+	var entries []*raftpb.Entry
+	s.host.Go(host.Readers, func() {
+		// The log store lists damage for repair, and a trim shows in the next pulse.
+		entries, _ = s.log.Entries(index, firstRecent, chunkBytes)
+	}, func() {
+		if c.entries = entries; len(entries) == 0 {
+			s.forget(c)
+		}
+	})
+	return c
+}
+
+func (s *storage) forget(c *chunk) {
+	s.chunks = slices.DeleteFunc(s.chunks, func(other *chunk) bool { return other == c })
+}
+
+func (s *storage) expireChunks(now time.Time) {
+	s.chunks = slices.DeleteFunc(s.chunks, func(c *chunk) bool { return c.entries != nil && now.Sub(c.usedAt) > chunkLife })
+}
+
+// add takes entries that have become durable.
+func (s *storage) add(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	first := entries[0].GetIndex()
+	if overridden := int(s.last + 1 - first); overridden > 0 {
+		s.recentBytes -= size(s.recent[len(s.recent)-overridden:])
+	}
+	s.recent, s.recentBytes = extend(s.recent, entries), s.recentBytes+size(entries)
+	s.last = entries[len(entries)-1].GetIndex()
+
+	s.terms = s.terms[:sort.Search(len(s.terms), func(i int) bool { return s.terms[i].Index >= first })]
+	for _, e := range entries {
+		if len(s.terms) == 0 || s.terms[len(s.terms)-1].Term != e.GetTerm() {
+			s.terms = append(s.terms, record.Mark{Index: e.GetIndex(), Term: e.GetTerm()})
+		}
+	}
+}
+
+// markApplied lets go of the oldest applied entries.
+func (s *storage) markApplied(entries []*raftpb.Entry) {
+	s.appliedBytes += size(entries)
+	drop := 0
+	for ; s.appliedBytes > keptApplied; drop++ {
+		bytes := size(s.recent[drop : drop+1])
+		s.appliedBytes, s.recentBytes = s.appliedBytes-bytes, s.recentBytes-bytes
+	}
+	// Messages on their way out may share the array, so it is never overwritten;
+	// a copy now and then frees what was dropped.
+	s.recent, s.droppedBytes = s.recent[drop:], s.droppedBytes+size(s.recent[:drop])
+	if s.droppedBytes > keptApplied/2 {
+		s.recent, s.droppedBytes = slices.Clone(s.recent), 0
+	}
+}
+
+// unappliedBytes is the size of the durable entries that have not been applied.
+func (s *storage) unappliedBytes() int { return s.recentBytes - s.appliedBytes }

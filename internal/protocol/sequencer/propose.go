@@ -1,0 +1,172 @@
+package sequencer
+
+import (
+	"maps"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	fullEntry = 256 << 10
+
+	// Each entry costs some 32 messages and a frame on every disk, so while the
+	// disks are busy the leader gathers for a part of the commit delay.
+	gatherPart           = 12
+	minGather, maxGather = 500 * time.Microsecond, 4 * time.Millisecond
+
+	// probeHeadStart lets a probe's sync begin before the held writes follow it.
+	probeHeadStart = 2 * time.Millisecond
+)
+
+// entry is a proposed entry that has not been applied.
+type entry struct {
+	index      uint64
+	proposedAt time.Time
+	bytes      int
+	writes     []*write
+	// riders hold no place in it, but their receipts wait for its commit.
+	riders  []*write
+	isProbe bool
+}
+
+// probe measures the delay of an empty pipeline: the leader holds new writes
+// until the log has committed, then sends an empty entry ahead of them.
+type probe struct {
+	draining  bool
+	holdUntil time.Time
+}
+
+// propose turns what has gathered into entries, if it is time.
+func (s *Sequencer) propose(now time.Time) (next time.Time) {
+	if len(s.uncommitted) > 0 && !s.probe.draining {
+		s.probe.draining = s.credit.window.StartProbe(now)
+	}
+	if s.probe.draining {
+		if len(s.uncommitted) > 0 {
+			return time.Time{}
+		}
+		s.probe = probe{holdUntil: now.Add(probeHeadStart)}
+		s.append(now, nil, &entry{isProbe: true})
+	}
+	for len(s.gathered) > 0 {
+		if due := s.gatherUntil(); len(s.uncommitted) > 0 && now.Before(due) {
+			return due
+		}
+		s.proposeGathered(now)
+	}
+	return time.Time{}
+}
+
+func (s *Sequencer) gatherUntil() time.Time {
+	if s.gatheredBytes >= fullEntry || s.probe.holdUntil.After(s.proposedAt) {
+		return s.probe.holdUntil
+	}
+	return s.proposedAt.Add(min(max(s.credit.window.Delay()/gatherPart, minGather), maxGather))
+}
+
+// proposeGathered proposes one entry from the front of the gathered writes.
+func (s *Sequencer) proposeGathered(now time.Time) {
+	e := &entry{writes: make([]*write, 0, min(len(s.gathered), 2048))}
+	data := make([]byte, record.BatchHeaderBytes, record.BatchHeaderBytes+min(s.gatheredBytes, fullEntry+1024))
+	var dropped []*write
+	for len(s.gathered) > 0 && len(data) < fullEntry {
+		w := s.gathered[0]
+		s.gathered, s.gatheredBytes = s.gathered[1:], s.gatheredBytes-len(w.encoded)
+		switch w.verdict = s.judge(w); w.verdict {
+		case wire.Receipt_COMMITTED:
+			e.writes = append(e.writes, w)
+			data = append(data, w.encoded...)
+			continue
+		case wire.Receipt_RETIRED_KEY:
+			// A deposed leader must not say so: the ID may have committed since.
+			e.riders = append(e.riders, w)
+		default:
+			w.seal()
+		}
+		dropped = append(dropped, w)
+	}
+
+	record.SealBatch(data, s.LastPosition+1, uint32(len(e.writes)))
+	if len(e.writes) == 0 {
+		data = nil
+	}
+	if len(e.writes)+len(e.riders) > 0 && !s.append(now, data, e) {
+		for _, w := range append(e.riders, e.writes...) {
+			w.verdict = wire.Receipt_NOT_PROPOSED
+			w.seal()
+		}
+		dropped, e.writes = append(dropped, e.writes...), nil
+	}
+	for _, w := range e.writes {
+		s.LastPosition++
+		w.position, w.index = s.LastPosition, e.index
+		s.recheck(w.key)
+	}
+	for _, w := range dropped {
+		s.release(w)
+	}
+}
+
+// judge decides whether a write with a new ID may take the next place in the log.
+// If it may, the verdict is the one that it will have earned once its entry commits.
+func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
+	gateway := s.State.Gateways.OnLoop(w.key.Gateway)
+	switch {
+	case !w.session.open():
+		return wire.Receipt_NOT_PROPOSED
+	case gateway == nil || gateway.Key(w.keyVersion) == nil || s.unsettled[gateway.Name] != 0:
+		return wire.Receipt_NOT_CHECKED
+	case w.keyVersion <= gateway.Retired:
+		return wire.Receipt_RETIRED_KEY
+	}
+	return wire.Receipt_COMMITTED
+}
+
+func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
+	index, ok := s.Propose(data)
+	if ok {
+		if len(s.uncommitted) == 0 {
+			s.credit.busySince = now
+		}
+		e.index, e.proposedAt, e.bytes = index, now, len(data)
+		s.uncommitted, s.proposedAt = append(s.uncommitted, e), now
+	}
+	return ok
+}
+
+// onCommit seals the writes of the entries that the commit index has passed.
+// It does not wait for the leader's own disk: a majority of followers will do.
+func (s *Sequencer) onCommit(now time.Time, commit uint64) {
+	s.commit = commit
+	var last *entry
+	for len(s.uncommitted) > 0 && s.uncommitted[0].index <= commit {
+		last, s.uncommitted[0] = s.uncommitted[0], nil
+		s.uncommitted, s.unapplied = s.uncommitted[1:], append(s.unapplied, last)
+		for _, w := range last.writes {
+			w.seal()
+		}
+		for _, w := range last.riders {
+			w.seal()
+		}
+		s.credit.onCommit(now, last)
+	}
+	if last != nil {
+		s.credit.window.Adjust(now, last.proposedAt, float64(s.State.Cluster().MaxBacklogBytes))
+	}
+}
+
+// onApplied hands IDs over from the pending set to the index.
+func (s *Sequencer) onApplied(applied uint64) {
+	for len(s.unapplied) > 0 && s.unapplied[0].index <= applied {
+		for w := range s.pending.prefetched(s.unapplied[0].writes) {
+			s.pending.remove(w)
+		}
+		s.unapplied[0] = nil
+		s.unapplied = s.unapplied[1:]
+	}
+	if len(s.unsettled) > 0 {
+		maps.DeleteFunc(s.unsettled, func(_ string, index uint64) bool { return index <= applied })
+	}
+}

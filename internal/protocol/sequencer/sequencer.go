@@ -1,0 +1,129 @@
+// Package sequencer is the leader's half of the write path: it holds a session
+// with each ingress, drops known IDs, gives positions, proposes entries, and
+// turns commits into receipts and credit. A Sequencer lives for one term.
+package sequencer
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Index is the IDs of all applied writes.
+type Index interface {
+	IsNew(key record.Key) bool
+	Find(key record.Key, payload []byte) (ids.Match, error)
+}
+
+// Options connects a Sequencer to its validator. The leader's first entry must
+// have been applied, which seals every write of an older term.
+type Options struct {
+	State *state.State
+	Index Index
+	// Propose appends an entry and returns its index, unless Raft drops it.
+	Propose func(data []byte) (index uint64, ok bool)
+	Send    func(peer string, lane wire.Lane, m *wire.Message)
+	Go      func(worker host.Worker, work, done func())
+
+	LastPosition uint64
+	// Target is flow control's target delay; FirstDelay is how long the leader's
+	// first entry took to commit.
+	Target, FirstDelay time.Duration
+	// Inherited is the last grant of an earlier leader, if there was one lately.
+	Inherited *wire.Grant
+}
+
+// Sequencer is driven by the validator's loop. Only Advance proposes or grants,
+// so one that has been discarded does neither.
+type Sequencer struct {
+	Options
+
+	accounts []*account // in the order that they first opened a session
+
+	// pending holds an ID from before its lookup until the index has it, or its
+	// write is dropped. waiting holds the retries of those not yet proposed.
+	pending  pendingSet
+	waiting  map[record.Key][]*write
+	lookups  lookups
+	gathered []*write // for the next entry
+	// gatheredBytes is the size of the records in gathered.
+	gatheredBytes int
+	// unsettled holds the gateways whose keys a proposed command may change,
+	// with that command's index.
+	unsettled map[string]uint64
+
+	uncommitted []*entry
+	unapplied   []*entry
+	commit      uint64
+	proposedAt  time.Time
+	probe       probe
+
+	credit credit
+}
+
+// New returns a Sequencer with no sessions.
+func New(now time.Time, o Options) *Sequencer {
+	window := flow.NewWindow(now, o.Target, o.FirstDelay, float64(o.State.Cluster().MaxBacklogBytes))
+	window.Resume(float64(o.Inherited.GetWindowBytes()))
+	return &Sequencer{
+		Options: o,
+		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
+		credit: credit{
+			window: window, fair: flow.NewFairRate(o.Inherited.GetFairRate()), steeredAt: now,
+			writeBytes: cmp.Or(float64(o.Inherited.GetWriteBytes()), flow.TypicalWrite),
+		},
+	}
+}
+
+// Situation is what the leader knows beyond its sessions.
+type Situation struct {
+	// Commit and Applied are log indexes. The term must still be the Sequencer's.
+	Commit, Applied uint64
+	// Stop, if set, is why no credit may be given.
+	Stop api.Reason
+	// Slack asks for room in which a lagging validator can catch up.
+	Slack bool
+	// Timeout is the election timeout.
+	Timeout time.Duration
+}
+
+// Advance does all that is due. It returns when it must next be called, or the
+// zero time if the regular tick will do.
+func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time) {
+	s.onCommit(now, situation.Commit)
+	s.onApplied(situation.Applied)
+	s.closeSilent(now, situation.Timeout)
+	s.startLookups(now)
+	next = s.propose(now)
+	s.grant(now, situation)
+	return next
+}
+
+// Drained reports whether every write that it was sent has been sealed.
+func (s *Sequencer) Drained() bool {
+	for _, a := range s.accounts {
+		if a.held.Writes > 0 || a.session != nil && a.session.reported.Writes > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Stalled is how long the oldest uncommitted entry has waited.
+func (s *Sequencer) Stalled(now time.Time) time.Duration {
+	if len(s.uncommitted) == 0 {
+		return 0
+	}
+	return now.Sub(s.uncommitted[0].proposedAt)
+}
+
+// Unsettle refuses a gateway's new writes until the command at index has been
+// applied, so that a change of keys takes effect in log order.
+func (s *Sequencer) Unsettle(gateway string, index uint64) { s.unsettled[gateway] = index }

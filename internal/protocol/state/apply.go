@@ -1,0 +1,192 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const maxTokens = 256
+
+// Applied is what an entry did to the state.
+type Applied struct {
+	// Result and Err answer the command that the entry held, if any.
+	Result api.CommandResult
+	Err    error
+	// ConfChange, if not nil, must be applied to Raft as well.
+	ConfChange *raftpb.ConfChangeV2
+}
+
+// Apply takes the next committed entry, and skips one that the state already
+// includes. A command that does not fit changes nothing, on every validator
+// alike. An error means that this release cannot read the entry.
+func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
+	if e.GetIndex() <= s.index {
+		return Applied{}, nil
+	}
+	s.index = e.GetIndex()
+	if _, isBatch := record.BatchOf(e); isBatch || e.GetType() == raftpb.EntryNormal && len(e.GetData()) == 0 {
+		return Applied{}, nil
+	}
+	s.changed = s.index
+	if e.GetType() == raftpb.EntryConfChangeV2 {
+		return s.applyConfChange(e.GetData())
+	}
+	data, isCommand := record.CommandOf(e)
+	var stored wire.Command
+	if !isCommand || unmarshalWhole(data, &stored) != nil {
+		return Applied{}, fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", s.index)
+	}
+	var applied Applied
+	if stored.Trim != nil {
+		applied.Result, applied.Err = s.trim(stored.Trim)
+		return applied, nil
+	}
+	command, err := Decode(&stored)
+	if err != nil {
+		return Applied{}, fmt.Errorf("entry %d: %w; a newer release may have written it", s.index, err)
+	}
+	applied.Result, applied.Err = s.run(command)
+	return applied, nil
+}
+
+// Encode converts a command for the log.
+func Encode(c *api.Command) (*wire.Command, error) {
+	text, err := json.Marshal(c)
+	return &wire.Command{Json: text}, err
+}
+
+// Decode is the inverse of Encode, and validates the command.
+func Decode(stored *wire.Command) (*api.Command, error) {
+	var c api.Command
+	decoder := json.NewDecoder(bytes.NewReader(stored.GetJson()))
+	decoder.DisallowUnknownFields() // for the reason that unmarshalWhole gives
+	if err := decoder.Decode(&c); err != nil {
+		return nil, err
+	}
+	return &c, Validate(&c)
+}
+
+// unmarshalWhole fails at a field that this release does not know. To apply the
+// rest would be to part silently from the validators that do know it.
+func unmarshalWhole(data []byte, m proto.Message) error {
+	if err := proto.Unmarshal(data, m); err != nil {
+		return err
+	}
+	if len(m.ProtoReflect().GetUnknown()) > 0 {
+		return errors.New("it has an unknown field")
+	}
+	return nil
+}
+
+func (s *State) run(c *api.Command) (api.CommandResult, error) {
+	switch {
+	case len(c.AddGateways) > 0:
+		return s.addGateways(c.AddGateways)
+	case c.RotateGateway != nil:
+		return s.changeGateway(c.RotateGateway.Name, func(g *Gateway) (api.CommandResult, error) {
+			return g.rotate(c.RotateGateway)
+		})
+	case c.RetireKeys != nil:
+		return s.changeGateway(c.RetireKeys.Name, (*Gateway).retireOldKeys)
+	case c.RevokeGateway != nil:
+		return s.changeGateway(c.RevokeGateway.Name, (*Gateway).revoke)
+	case c.SetWeight != nil:
+		return s.changeGateway(c.SetWeight.Name, func(g *Gateway) (api.CommandResult, error) {
+			g.Weight = c.SetWeight.Weight
+			return done("gateway %s has weight %g", g.Name, g.Weight)
+		})
+	}
+	draft := s.draft()
+	result, err := s.changeCluster(draft, c)
+	if err == nil {
+		s.cluster.Store(draft)
+	}
+	return result, err
+}
+
+func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandResult, error) {
+	switch {
+	case c.AddToken != nil:
+		return addToken(draft, c.AddToken)
+	case c.RemoveToken != nil:
+		return removeToken(draft, c.RemoveToken.Name)
+	case c.AddValidator != nil:
+		draft.Roster.Index = s.index
+		return addMember(draft, c.AddValidator)
+	case c.RemoveValidator != nil:
+		draft.Roster.Index = s.index
+		return markLeaving(draft, c.RemoveValidator.Name)
+	case c.SetBound != nil:
+		draft.MaxBacklog = cmp.Or(c.SetBound.MaxBacklog, draft.MaxBacklog)
+		draft.MaxBacklogBytes = cmp.Or(c.SetBound.MaxBacklogBytes, draft.MaxBacklogBytes)
+		if err := checkBound(draft); err != nil {
+			return api.CommandResult{}, err
+		}
+		return done("the bound is %d writes and %d bytes", draft.MaxBacklog, draft.MaxBacklogBytes)
+	case c.SetRetention != nil:
+		draft.RetainBytes, draft.RetainSeconds = c.SetRetention.MaxBytes, c.SetRetention.MaxSeconds
+		draft.RetainUntilBackedUp = c.SetRetention.OnlyBackedUp
+		return done("retention is set")
+	case c.BackedUp != nil:
+		draft.BackedUp = max(draft.BackedUp, c.BackedUp.Position)
+		return done("the log is backed up through position %d", draft.BackedUp)
+	}
+	return reject("this command does not go through the log")
+}
+
+func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
+	draft := s.draft()
+	if draft.RetainUntilBackedUp && through.Position > draft.BackedUp {
+		return reject("the backup reaches only position %d, and retention may not pass it", draft.BackedUp)
+	}
+	if through.Index > draft.Trim.GetIndex() {
+		draft.Trim = through
+		s.cluster.Store(draft)
+	}
+	return done("the log starts at position %d", draft.Trim.GetPosition()+1)
+}
+
+func addToken(draft *wire.Cluster, r *api.AddToken) (api.CommandResult, error) {
+	token := &wire.Token{Name: r.Name, Role: string(r.Role), Sha256: r.SHA256}
+	i := slices.IndexFunc(draft.Tokens, func(t *wire.Token) bool { return t.Name == r.Name })
+	switch {
+	case i >= 0 && !proto.Equal(draft.Tokens[i], token):
+		return reject("a token is already named %q; use another name, then remove the old one", r.Name)
+	case i < 0 && len(draft.Tokens) == maxTokens:
+		return reject("there are %d tokens, which is the limit", maxTokens)
+	case i < 0:
+		draft.Tokens = append(draft.Tokens, token)
+	}
+	return done("token %s may %s", r.Name, r.Role)
+}
+
+func removeToken(draft *wire.Cluster, name string) (api.CommandResult, error) {
+	before := len(draft.Tokens)
+	draft.Tokens = slices.DeleteFunc(draft.Tokens, func(t *wire.Token) bool { return t.Name == name })
+	if len(draft.Tokens) == before {
+		return reject("no token is named %q", name)
+	}
+	if !slices.ContainsFunc(draft.Tokens, func(t *wire.Token) bool { return t.Role == string(api.RoleAdmin) }) {
+		return reject("%q is the last admin token; add another first", name)
+	}
+	return done("token %s is removed", name)
+}
+
+func done(format string, args ...any) (api.CommandResult, error) {
+	return api.CommandResult{Message: fmt.Sprintf(format, args...)}, nil
+}
+
+func reject(format string, args ...any) (api.CommandResult, error) {
+	return api.CommandResult{}, api.Errorf(api.Rejected, format, args...)
+}

@@ -1,0 +1,154 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// A saved snapshot is one file for the checkpoint, and one for each page of
+// gateways. A page's name holds its version, so saving a later snapshot writes
+// only what changed, and the old one stays whole until the checkpoint is replaced.
+const (
+	format         = 1
+	checkpointFile = "state-checkpoint"
+	pagePrefix     = "state-gateways-"
+)
+
+// ErrNoCheckpoint means that the folder holds no whole snapshot.
+var ErrNoCheckpoint = errors.New("no usable checkpoint")
+
+func pageFile(number int, version uint64) string {
+	return fmt.Sprintf("%s%05d-%d", pagePrefix, number, version)
+}
+
+// Load reads the saved snapshot.
+func Load(folder disk.FS) (Snapshot, error) {
+	snapshot := Snapshot{Checkpoint: &wire.Checkpoint{}}
+	if err := readMessage(folder, checkpointFile, snapshot.Checkpoint); err != nil {
+		return Snapshot{}, err
+	}
+	if err := CheckFormat(snapshot.Checkpoint); err != nil {
+		return Snapshot{}, err
+	}
+	for number, version := range snapshot.Checkpoint.PageVersions {
+		var encoded wire.GatewayPage
+		if err := readMessage(folder, pageFile(number, version), &encoded); err != nil {
+			return Snapshot{}, err
+		}
+		page, err := DecodePage(number, &encoded)
+		if err != nil {
+			return Snapshot{}, err
+		}
+		snapshot.Pages = append(snapshot.Pages, page)
+	}
+	return snapshot, nil
+}
+
+// CheckFormat fails for a checkpoint that this release cannot use.
+func CheckFormat(c *wire.Checkpoint) error {
+	if c.GetFormat() != format {
+		return fmt.Errorf("the checkpoint has format %d, and this release reads format %d", c.GetFormat(), format)
+	}
+	if cluster := c.Cluster; len(cluster.GetLogId()) != len(api.LogID{}) || len(cluster.IndexKey) != len(Founding{}.IndexKey) ||
+		len(cluster.Roster.GetMembers()) == 0 || cluster.Conf == nil {
+		return errors.New("the checkpoint is incomplete")
+	}
+	return nil
+}
+
+func readMessage(folder disk.FS, name string, into proto.Message) error {
+	data, err := disk.ReadChecked(folder, name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrNoCheckpoint, err)
+	}
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, into)
+}
+
+// Save stores the snapshot. previous is the one that the folder holds, if any.
+func (s Snapshot) Save(folder disk.FS, previous Snapshot) error {
+	_, err := s.BeginSave(previous).Step(folder, math.MaxInt)
+	return err
+}
+
+// Saving is a Save in steps. Until the last, the folder holds the previous snapshot.
+type Saving struct {
+	Snapshot Snapshot
+	pages    []int              // the changed ones that have not been begun
+	file     *disk.CheckedWrite // nil between files
+	last     bool               // the checkpoint has been begun
+}
+
+// BeginSave writes nothing yet. No other save may come between its steps.
+func (s Snapshot) BeginSave(previous Snapshot) *Saving {
+	saving := &Saving{Snapshot: s}
+	for number, page := range s.Pages {
+		if number >= len(previous.Pages) || previous.Pages[number].Version != page.Version {
+			saving.pages = append(saving.pages, number)
+		}
+	}
+	return saving
+}
+
+// Step writes and syncs at most maxBytes. After an error the save must be begun again.
+func (s *Saving) Step(folder disk.FS, maxBytes int) (done bool, err error) {
+	for maxBytes > 0 {
+		if s.file == nil {
+			if s.file, err = s.nextFile(); err != nil {
+				return false, err
+			}
+		}
+		written, err := s.file.Step(folder, maxBytes)
+		if err != nil || !s.file.Done() {
+			return false, err
+		}
+		if s.last {
+			return true, s.Snapshot.removeOtherPages(folder)
+		}
+		s.file, maxBytes = nil, maxBytes-written
+	}
+	return false, nil
+}
+
+func (s *Saving) nextFile() (*disk.CheckedWrite, error) {
+	if s.last = len(s.pages) == 0; s.last {
+		return beginMessage(checkpointFile, s.Snapshot.Checkpoint)
+	}
+	number := s.pages[0]
+	page := s.Snapshot.Pages[number]
+	s.pages = s.pages[1:]
+	return beginMessage(pageFile(number, page.Version), page.Encode())
+}
+
+func beginMessage(name string, m proto.Message) (*disk.CheckedWrite, error) {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	return disk.NewCheckedWrite(name, data)
+}
+
+func (s Snapshot) removeOtherPages(folder disk.FS) error {
+	current := make(map[string]bool, len(s.Pages))
+	for number, page := range s.Pages {
+		current[pageFile(number, page.Version)] = true
+	}
+	names, err := folder.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, pagePrefix) && !current[name] {
+			err = errors.Join(err, folder.Remove(name))
+		}
+	}
+	return err
+}

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// recoveredToken names the admin token that a forced recovery adds.
+const recoveredToken = "recovery"
+
+// Forcing is what a forced recovery changes.
+type Forcing struct {
+	// Index is the entry with which the new epoch begins.
+	Index, Epoch uint64
+	// Members has one voter, the validator that is being recovered.
+	Members []*wire.Member
+	// TokenSHA256, unless empty, is a token that must be able to administer.
+	TokenSHA256 []byte
+}
+
+// Force returns the state with which a new epoch begins.
+func (s Snapshot) Force(f Forcing) (Snapshot, error) {
+	cluster := proto.CloneOf(s.Checkpoint.Cluster)
+	cluster.Epoch = f.Epoch
+	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName)}
+	cluster.Conf = &raftpb.ConfState{}
+	for _, m := range f.Members {
+		if m.Voter != 0 {
+			cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
+		}
+	}
+	cluster.Regrowing = !regrown(cluster.Roster)
+	cluster.BackedUp = 0 // no backup of the old epoch can be continued
+	if len(f.TokenSHA256) > 0 && !Administers(cluster, f.TokenSHA256) {
+		cluster.Tokens = slices.DeleteFunc(cluster.Tokens, func(t *wire.Token) bool {
+			return t.Name == recoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)
+		})
+		cluster.Tokens = append(cluster.Tokens, &wire.Token{Name: recoveredToken, Role: string(api.RoleAdmin), Sha256: f.TokenSHA256})
+	}
+
+	// The state may be ahead of the log. Nothing in it may name an index that
+	// the new epoch will give to another entry.
+	if cluster.Trim.GetIndex() >= f.Index {
+		cluster.Trim = nil
+	}
+	forced := Snapshot{Checkpoint: &wire.Checkpoint{Format: format, Index: f.Index, Cluster: cluster}}
+	for _, page := range s.Pages {
+		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}
+		forced.Pages = append(forced.Pages, page)
+		forced.Checkpoint.PageVersions = append(forced.Checkpoint.PageVersions, page.Version)
+	}
+	return forced, checkBound(cluster)
+}
+
+// Administers reports whether the token with a hash has the admin role.
+func Administers(c *wire.Cluster, tokenSHA256 []byte) bool {
+	return slices.ContainsFunc(c.Tokens, func(t *wire.Token) bool {
+		return t.Role == string(api.RoleAdmin) && bytes.Equal(t.Sha256, tokenSHA256)
+	})
+}

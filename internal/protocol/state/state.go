@@ -1,0 +1,72 @@
+// Package state is what the log says besides its records: the members, the
+// gateways and their keys, the tokens, the bound and the retention.
+package state
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// State is changed by the validator's loop alone. Any goroutine may call
+// Cluster, RoleOf and the methods of Gateways that say so.
+//
+// It may be ahead of the local log, since a joining validator starts from a
+// peer's checkpoint and fills its log afterwards.
+type State struct {
+	Gateways Gateways
+
+	index   uint64
+	changed uint64
+	cluster atomic.Pointer[wire.Cluster]
+}
+
+// Index is the last entry that the state includes.
+func (s *State) Index() uint64 { return s.index }
+
+// Changed is the last entry applied here that was more than records.
+func (s *State) Changed() uint64 { return s.changed }
+
+// Cluster returns a value that never changes, or nil if there is no log yet.
+func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
+
+func (s *State) draft() *wire.Cluster { return proto.CloneOf(s.Cluster()) }
+
+// RoleOf returns the role of a bearer token.
+func (s *State) RoleOf(token string) (api.Role, bool) {
+	hash := sha256.Sum256([]byte(token))
+	for _, t := range s.Cluster().GetTokens() {
+		if subtle.ConstantTimeCompare(t.Sha256, hash[:]) == 1 {
+			return api.Role(t.Role), true
+		}
+	}
+	return "", false
+}
+
+// Snapshot is the state at one index. It never changes.
+type Snapshot struct {
+	Checkpoint *wire.Checkpoint
+	Pages      []*Page
+}
+
+// Snapshot is cheap, as it shares the pages.
+func (s *State) Snapshot() Snapshot {
+	pages := s.Gateways.snapshot()
+	checkpoint := &wire.Checkpoint{Format: format, Index: s.index, Cluster: s.Cluster()}
+	for _, p := range pages {
+		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
+	}
+	return Snapshot{Checkpoint: checkpoint, Pages: pages}
+}
+
+// Restore replaces the state.
+func (s *State) Restore(snapshot Snapshot) {
+	s.index = snapshot.Checkpoint.Index
+	s.Gateways.restore(snapshot.Pages)
+	s.cluster.Store(snapshot.Checkpoint.Cluster)
+}

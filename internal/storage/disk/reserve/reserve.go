@@ -1,0 +1,134 @@
+// Package reserve keeps some of a disk in empty files, so that a validator can
+// still commit and carry out a trim after something else has filled it.
+//
+// A write that does not fit removes a file and is tried again at once. Space
+// that was freed any sooner would go to whatever is filling the disk. A sync
+// is never tried again.
+package reserve
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+const (
+	// Prefix starts the names of the reserve's files.
+	Prefix = "reserve-"
+	// pieces is how many there are. Removing a whole file gives its space back on
+	// every file system, and an inode too, which cutting one short does not.
+	pieces = 16
+)
+
+// Reserve is safe for concurrent use.
+type Reserve struct {
+	folder disk.FS
+	short  atomic.Bool
+
+	mu         sync.Mutex
+	pieceBytes int64 // zero on a file system that cannot allocate
+	// The first held pieces exist. Those after the first sure are from an earlier
+	// run, and a crash or a copy may have left them without their space.
+	held, sure int
+}
+
+// Open finds what is left of a reserve of so many bytes. It changes nothing.
+func Open(folder disk.FS, bytes int64) (*Reserve, error) {
+	names, err := folder.List()
+	if err != nil {
+		return nil, err
+	}
+	r := &Reserve{folder: folder, pieceBytes: bytes / pieces}
+	for piece := range pieces {
+		if slices.Contains(names, pieceName(piece)) {
+			r.held = piece + 1
+		}
+	}
+	return r, nil
+}
+
+func pieceName(piece int) string { return fmt.Sprintf("%s%02d", Prefix, piece) }
+
+// Half is the folder for the log, which must leave room for the work of a trim.
+func (r *Reserve) Half() disk.FS { return borrower{r.folder, r, pieces / 2} }
+
+// Whole is the folder for the ID index and checkpoints, which a trim waits for.
+func (r *Reserve) Whole() disk.FS { return borrower{r.folder, r, 0} }
+
+// Short reports, without waiting, that a write has not fitted and the reserve
+// has not been made whole since. It also shows a quota, which Free may not.
+func (r *Reserve) Short() bool { return r.short.Load() }
+
+// Free is the free space beside a whole reserve.
+func (r *Reserve) Free() (int64, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.free()
+}
+
+func (r *Reserve) free() (int64, error) {
+	free, err := r.folder.Free()
+	return max(free-int64(pieces-r.held)*r.pieceBytes, 0), err
+}
+
+// Refill makes the reserve whole, if that leaves as much again free.
+func (r *Reserve) Refill() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	free, err := r.free()
+	if err != nil || free < pieces*r.pieceBytes {
+		return err
+	}
+	for r.sure < pieces && r.pieceBytes > 0 && err == nil {
+		err = r.allocateNext()
+	}
+	r.short.Store(disk.IsFull(err))
+	switch {
+	case errors.Is(err, errors.ErrUnsupported):
+		r.pieceBytes = 0
+	case err != nil && !disk.IsFull(err):
+		return fmt.Errorf("reserve disk space: %w", err)
+	}
+	return nil
+}
+
+func (r *Reserve) allocateNext() error {
+	name := pieceName(r.sure)
+	f, err := r.folder.Create(name)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.Allocate(r.pieceBytes), f.Close()); err != nil {
+		return errors.Join(err, r.folder.Remove(name))
+	}
+	r.sure++
+	r.held = max(r.held, r.sure)
+	return nil
+}
+
+// release gives up one piece, if more than keep are held.
+func (r *Reserve) release(keep int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.short.Store(true)
+	if r.held <= keep {
+		return false
+	}
+	if err := r.folder.Remove(pieceName(r.held - 1)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	r.held--
+	r.sure = min(r.sure, r.held)
+	return true
+}
+
+func (r *Reserve) bytesBeyond(keep int) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return int64(max(r.held-keep, 0)) * r.pieceBytes
+}

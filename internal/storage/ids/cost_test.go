@@ -1,0 +1,148 @@
+package ids
+
+import (
+	"testing"
+
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// doubts commits a key, and gives 1 if it would have needed a Find.
+func (n *node) doubts(key record.Key) (count int) {
+	if !n.IsNew(key) {
+		count++
+	}
+	n.history.commit(key)
+	n.settle(Idle)
+	return count
+}
+
+// Each case runs far past the reach of the filters and through restarts, with
+// one write a second from each of four gateways.
+func TestTimeOrderedIDsNeedNoFind(t *testing.T) {
+	const hour, year = 3600_000, 365 * 24 * 3600_000
+	usual := func(now uint64, _ int) uint64 { return now }
+	for _, c := range []struct {
+		name string
+		// clock gives the time in gateway 1's nth ID, or notTimed.
+		clock func(now uint64, n int) uint64
+	}{
+		{"in order", usual},
+		{"an outbox that is hours behind", func(_ uint64, n int) uint64 { return epochMillis + uint64(n)*400 }},
+		{"one random ID, then an outbox", func(_ uint64, n int) uint64 {
+			if n == 10 {
+				return notTimed
+			}
+			return epochMillis + uint64(n)*400
+		}},
+		{"a clock that was years fast", func(now uint64, n int) uint64 {
+			if n > 10 && n < 500 {
+				return now + 30*year
+			}
+			return now
+		}},
+		{"a clock that stays fast", func(now uint64, _ int) uint64 { return now + hour }},
+		{"a clock that stays slow", func(now uint64, _ int) uint64 { return now - hour }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			n, rng := newNode(t, newHistory(), Options{Span: 64}), seeded(1)
+			const seconds = 10_000
+			var doubts int
+			for second := range seconds {
+				now := epochMillis + uint64(second)*1000
+				for gateway := uint32(1); gateway <= 4; gateway++ {
+					key := record.Key{Gateway: gateway, ID: randomID(rng.Uint64(), rng.Uint64())}
+					if gateway != 1 {
+						key.ID = timedID(now-rng.Uint64N(3000), rng.Uint64(), rng.Uint64())
+					} else if millis := c.clock(now, second); millis != notTimed {
+						key.ID = timedID(millis, rng.Uint64(), rng.Uint64())
+					}
+					doubts += n.doubts(key)
+				}
+				if second%3000 == 0 {
+					n.sealAndTrim(n.Covered() / 2)
+					n.open()
+					n.settle(Idle)
+				}
+			}
+			if doubts > seconds/100 {
+				t.Fatalf("%d of %d writes needed a Find", doubts, 4*seconds)
+			}
+		})
+	}
+}
+
+func TestFiltersSpareMostRandomIDs(t *testing.T) {
+	n, rng := newNode(t, newHistory(), Options{Span: 1024}), seeded(1)
+	const writes = 40 * 1024
+	var doubts int
+	for i := range writes {
+		doubts += n.doubts(record.Key{Gateway: 1, ID: randomID(rng.Uint64(), rng.Uint64())})
+		if i == writes/2 {
+			n.sealAndTrim(writes / 4)
+			n.open()
+			n.settle(Idle)
+		}
+	}
+	if doubts > writes/16 {
+		t.Fatalf("%d of %d writes needed a Find", doubts, writes)
+	}
+}
+
+func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
+	const span = 16
+	n := newNode(t, newHistory(), Options{Span: span})
+	for rng := seeded(1); n.history.last() < (maxBareGroups+2)*bareSpans*span; {
+		n.history.grow(rng, span)
+		n.settle(Idle)
+		var bare, filtered uint64
+		for _, g := range n.view.Load().groups {
+			if filtered += filterBytes(g.capacity); g.filter == nil {
+				bare++
+			}
+		}
+		if bare > maxBareGroups || filtered > filterBudget*span {
+			t.Fatalf("%d bare groups and %d bytes of filters at %d", bare, filtered, n.Covered())
+		}
+	}
+	n.checkEvery(37)
+}
+
+func TestRunsStayFewAtSixtyBillionKeys(t *testing.T) {
+	const spans = 60_000_000_000 / DefaultSpan // here of one key each
+	n := newNode(t, newHistory(), Options{Span: 1})
+	for rng := seeded(1); n.history.last() < spans; n.settle(Idle) {
+		n.history.grow(rng, 8)
+	}
+	if files := len(n.files(filePrefix)); files > 256 {
+		t.Fatalf("%d files", files)
+	}
+}
+
+// A run of the default span has pages of links, which those of small tests lack.
+func TestFullSizedRuns(t *testing.T) {
+	log := newTraffic(35_000, upToSecondsLate)
+	x, err := Open(memdisk.New(), log, Options{})
+	must(t, err)
+	for position := uint64(1); position <= DefaultSpan; position++ {
+		x.Add(position, log.key(position))
+	}
+	for _, c := range []struct {
+		seal        uint64
+		bytesPerKey float64
+	}{{0, 4}, {DefaultSpan, 23.5}} {
+		for x.Seal(c.seal); x.Urgency() != Idle; {
+			_, err := x.Work(stepBytes, true)
+			must(t, err)
+		}
+		if got := float64(x.Stats().Bytes) / DefaultSpan; got > c.bytesPerKey {
+			t.Errorf("%.2f bytes a key when sealed through %d", got, c.seal)
+		}
+		for position := uint64(1); position <= DefaultSpan; position += 499 {
+			if match, err := x.Find(log.key(position), log.payload[:]); err != nil || match != (Match{position, true}) {
+				t.Fatalf("the key at %d gave %v, %v", position, match, err)
+			}
+		}
+		must(t, x.Verify())
+	}
+}

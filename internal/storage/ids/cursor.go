@@ -1,0 +1,119 @@
+package ids
+
+import (
+	"encoding/binary"
+	"io/fs"
+	"sort"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// cursor reads the entries of a piece's run in order, those outside the piece too.
+type cursor struct {
+	store *store
+	piece piece
+	file  disk.File // open from a read until release
+
+	buffer []byte // room for the pages of one read
+	ahead  []byte // pages read but not yet used
+	number uint32 // of the page after the current one
+	leaf   leafReader
+	err    error
+}
+
+func (s *store) newCursor(p piece, pagesAhead int) *cursor {
+	return &cursor{store: s, piece: p, buffer: make([]byte, min(pagesAhead, int(p.run.pages)+1)*pageBytes)}
+}
+
+func (c *cursor) entry() *entry { return &c.leaf.previous }
+
+// inPiece reports whether the entry is in the part of the run that is in use.
+func (c *cursor) inPiece() bool {
+	k, place := c.piece.run.kind, c.entry().place
+	return k.place(c.piece.first) <= place && place <= k.place(c.piece.last)
+}
+
+func (c *cursor) release() {
+	if c.file != nil {
+		_ = c.file.Close() // it was only read
+		c.file = nil
+	}
+}
+
+// nextPage reads up to limit pages if none is waiting. It gives nil on an error.
+func (c *cursor) nextPage(limit int) page {
+	r := c.piece.run
+	if len(c.ahead) == 0 {
+		if c.file == nil {
+			if c.file, c.err = c.store.open(r); c.err != nil {
+				return nil
+			}
+		}
+		c.ahead = c.buffer[:min(limit, int(r.pages-c.number))*pageBytes]
+		if c.err = c.store.readAt(r, c.file, c.ahead, int64(c.number)*pageBytes); c.err != nil {
+			return nil
+		}
+	}
+	p := page(c.ahead[:pageBytes])
+	if c.err = c.store.checkPage(p, r, c.number); c.err != nil {
+		return nil
+	}
+	c.ahead, c.number = c.ahead[pageBytes:], c.number+1
+	return p
+}
+
+// next moves to the next entry. False means the end, or err.
+func (c *cursor) next() bool {
+	r := c.piece.run
+	for !c.leaf.next() {
+		if c.leaf.failed {
+			c.err = &damageError{r, "has a malformed entry"}
+		}
+		if c.err != nil || c.number >= r.pages {
+			return false
+		}
+		p := c.nextPage(len(c.buffer) / pageBytes)
+		if p == nil {
+			return false
+		}
+		if p.level() == 0 {
+			c.leaf = r.leafReader(p.body(), p.count())
+		}
+	}
+	return true
+}
+
+// seek moves a new cursor to the first entry whose key is not below key.
+func (c *cursor) seek(key sortKey) bool {
+	r := c.piece.run
+	if r.name == "" {
+		c.err = r.readError(fs.ErrNotExist)
+		return false
+	}
+	for links, parent := r.root, r.pages; ; {
+		above := sort.Search(len(links)/linkBytes, func(i int) bool {
+			return sortKeyFrom(links[i*linkBytes:]).compare(key) >= 0
+		})
+		c.number = binary.LittleEndian.Uint32(links[max(above-1, 0)*linkBytes+sortKeyBytes:])
+		if c.number >= parent { // a page is always written before its parent
+			c.err = &damageError{r, "has a malformed link"}
+			return false
+		}
+		parent = c.number
+		p := c.nextPage(1)
+		if p == nil {
+			return false
+		}
+		if p.level() == 0 {
+			c.leaf = r.leafReader(p.body(), p.count())
+			break
+		}
+		links = p.body()[:p.count()*linkBytes]
+	}
+	for c.next() {
+		if c.entry().sortKey.compare(key) >= 0 {
+			return true
+		}
+	}
+	return false
+}

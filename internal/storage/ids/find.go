@@ -1,0 +1,157 @@
+package ids
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Match is what the index knows of a key.
+type Match struct {
+	// Position is 0 if the key was never added.
+	Position    uint64
+	SamePayload bool
+}
+
+// Find looks a key up, reading runs and the log as needed. It knows every Add
+// that returned before the call. It fails if damage could be hiding the key.
+func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
+	l := lookup{Index: x, key: key, probe: x.probeFor(key), payload: payload}
+	for {
+		l.view, l.failures = x.view.Load(), nil
+		match := l.search()
+		if l.failures == nil {
+			return match, nil
+		}
+		for _, err := range l.failures {
+			x.noteDamage(err)
+		}
+		if match.Position != 0 {
+			return match, nil
+		}
+		// A run may have been removed, or the log trimmed, under an old view.
+		if slices.Equal(l.view.chain, x.view.Load().chain) {
+			return Match{}, l.failures[0]
+		}
+	}
+}
+
+// noteDamage marks the run that err blames, if any, for repair.
+func (x *Index) noteDamage(err error) {
+	var damage *damageError
+	if errors.As(err, &damage) && !damage.run.damaged.Swap(true) {
+		x.update(func(*view) {})
+	}
+}
+
+// lookup is one Find. It carries on past failures, since the key may be elsewhere.
+type lookup struct {
+	*Index
+	view     *view
+	key      record.Key
+	probe    probe
+	payload  []byte
+	failures []error
+}
+
+func (l *lookup) search() Match {
+	for _, t := range l.view.tables {
+		for position := range t.candidates(l.probe.hash) {
+			at := extent{position, position}
+			var match Match
+			if position <= l.view.sealed {
+				match = l.inPiece(l.view.chain.overlapping(at)[0])
+			} else {
+				match = l.inLog(at)
+			}
+			if match.Position != 0 {
+				return match
+			}
+		}
+	}
+	var previous piece // a piece may span several groups
+	for _, g := range slices.Backward(l.view.groups) {
+		if !g.mayHold(l.probe) {
+			continue
+		}
+		for _, p := range slices.Backward(l.view.chain.overlapping(g.extent)) {
+			if p == previous || !p.run.cover.holds(l.probe.cell) {
+				continue
+			}
+			previous = p
+			if match := l.inPiece(p); match.Position != 0 {
+				return match
+			}
+		}
+	}
+	return Match{}
+}
+
+var pagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
+
+func (l *lookup) inPiece(p piece) (match Match) {
+	buffer := pagePool.Get().(*[pageBytes]byte)
+	defer pagePool.Put(buffer)
+	c := cursor{store: &l.store, piece: p, buffer: buffer[:]}
+	defer c.release()
+
+	key := l.probe.sortKey
+	if p.run.kind == derived {
+		key = sortKey{high: l.probe.hash}
+	}
+	for ok := c.seek(key); ok && c.entry().sortKey == key; ok = c.next() {
+		e := c.entry()
+		if p.run.kind == sealed {
+			return Match{e.place, e.digest == l.digest(key, l.payload)}
+		}
+		if !c.inPiece() {
+			continue
+		}
+		stretch := extent{max(e.place*stretchWrites+1, p.first), min((e.place+1)*stretchWrites, p.last)}
+		if match = l.inLog(stretch); match.Position != 0 {
+			return match
+		}
+	}
+	if c.err != nil {
+		l.failures = append(l.failures, c.err)
+	}
+	l.vainReads.Add(1)
+	return Match{}
+}
+
+func (l *lookup) inLog(e extent) Match {
+	var match Match
+	key, payload := l.key, l.payload
+	err := l.scan(e, func(position uint64, r *record.Record) {
+		if r.Key == key && match.Position == 0 {
+			match = Match{position, bytes.Equal(r.Payload, payload)}
+		}
+	})
+	if err != nil {
+		l.failures = append(l.failures, err)
+	}
+	return match
+}
+
+var errIncompleteScan = errors.New("the log did not give every record")
+
+// scan visits exactly the records of e, or fails: one that was skipped in
+// silence would make its ID new again.
+func (x *Index) scan(e extent, visit func(position uint64, r *record.Record)) error {
+	next := e.first
+	err := x.log.Scan(e.first, e.last, func(position uint64, r *record.Record) {
+		if position == next && position <= e.last {
+			visit(position, r)
+			next++
+		}
+	})
+	if err != nil || next <= e.last {
+		return fmt.Errorf("read positions %d to %d for the ID index: %w", e.first, e.last, cmp.Or(err, errIncompleteScan))
+	}
+	return nil
+}

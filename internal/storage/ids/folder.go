@@ -1,0 +1,135 @@
+package ids
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// File names are a prefix and the first and last position. A run takes its
+// final name only once it is whole and synced.
+const (
+	filePrefix     = "ids-"
+	sealedPrefix   = filePrefix + "sealed"
+	derivedPrefix  = filePrefix + "derived"
+	incomingPrefix = filePrefix + "incoming"
+	tempSuffix     = ".tmp"
+)
+
+func (e extent) nameWith(prefix string) string {
+	return fmt.Sprintf("%s-%016d-%016d", prefix, e.first, e.last)
+}
+
+func (s shape) fileName() string {
+	if s.kind == sealed {
+		return s.nameWith(sealedPrefix)
+	}
+	return s.nameWith(derivedPrefix)
+}
+
+func parseName(name, prefix string, k kind) (s shape, ok bool) {
+	s.kind = k
+	_, err := fmt.Sscanf(name, prefix+"-%d-%d", &s.first, &s.last)
+	return s, err == nil && s.valid() && name == s.nameWith(prefix)
+}
+
+// RemoveDerived durably deletes the runs that the log can rebuild. No Index may be at work.
+func RemoveDerived(fs disk.FS) error {
+	names, err := fs.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, derivedPrefix) {
+			err = errors.Join(err, fs.Remove(name))
+		}
+	}
+	return errors.Join(err, fs.SyncDir())
+}
+
+// readFolder makes the longest chain that the files allow.
+func (x *Index) readFolder() (*view, error) {
+	names, err := x.fs.List()
+	if err != nil {
+		return nil, err
+	}
+	v := &view{}
+	var runs []*run
+	var unreadable []shape
+	for _, name := range names {
+		if !strings.HasPrefix(name, filePrefix) {
+			continue
+		}
+		s, ok := parseName(name, sealedPrefix, sealed)
+		if !ok {
+			s, ok = parseName(name, derivedPrefix, derived)
+		}
+		if !ok {
+			x.noteUnfinished(v, name)
+			continue
+		}
+		switch r, err := x.readRun(s); {
+		case err == nil:
+			runs = append(runs, r)
+		case errors.Is(err, ErrDamaged):
+			unreadable = append(unreadable, s)
+		default:
+			return nil, err
+		}
+	}
+	v.chain = chainOf(runs)
+	for _, r := range runs {
+		if !v.chain.hasFile(r.name) {
+			v.garbage = append(v.garbage, r.name)
+		}
+	}
+	for _, s := range unreadable {
+		// Primary data, even unreadable, is kept until something has replaced it.
+		if s.kind == derived || v.chain.seals(s.extent) {
+			v.garbage = append(v.garbage, s.fileName())
+		}
+	}
+	if len(runs) == 0 {
+		return v, nil
+	}
+	// A crash may have come between a run's renaming and the sync of its name.
+	return v, x.fs.SyncDir()
+}
+
+// noteUnfinished keeps one interrupted transfer to resume, and discards the rest.
+func (x *Index) noteUnfinished(v *view, name string) {
+	s, incoming := parseName(name, incomingPrefix, sealed)
+	if incoming && x.worker.interrupted == nil {
+		x.worker.interrupted = &s
+	} else if incoming || strings.HasSuffix(name, tempSuffix) {
+		v.garbage = append(v.garbage, name)
+	}
+}
+
+// seals reports that intact primary data holds all of e.
+func (c chain) seals(e extent) bool {
+	c = c.overlapping(e)
+	return c.end() >= e.last && c[len(c)-1].run.kind == sealed && !c.damaged()
+}
+
+// chainOf prefers sealed runs, then those that reach furthest. A gap before a
+// sealed run is missing data. Derived runs after a gap are left out.
+func chainOf(runs []*run) chain {
+	slices.SortFunc(runs, func(a, b *run) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
+	})
+	var c chain
+	for _, k := range []kind{sealed, derived} {
+		for _, r := range runs {
+			if r.kind != k || r.last <= c.end() || k == derived && r.first > c.end()+1 {
+				continue
+			}
+			if gap := (extent{c.end() + 1, r.first - 1}); gap.first <= gap.last {
+				c = append(c, piece{gap, missingRun(gap)})
+			}
+			c = append(c, piece{extent{c.end() + 1, r.last}, r})
+		}
+	}
+	return c
+}

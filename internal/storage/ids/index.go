@@ -1,0 +1,220 @@
+// Package ids remembers every (gateway, ID) that the log has ever held, in
+// bounded memory.
+//
+// New keys go into a table in memory. It is written out in parts as derived
+// runs, about four bytes a key, which only say where in the log to look. Before
+// the log trims, its records are sealed into runs that hold whole keys; those
+// are primary data. Runs are immutable files that each cover a range of
+// positions, so the folder needs no manifest. Groups summarise the runs in
+// memory, so that a new key is nearly always known to be new without a read.
+//
+// The package starts no goroutines and reads no clock: the caller drives all
+// writing through Work. docs/ids.md has the figures and the file format.
+package ids
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// DefaultSpan is the number of writes in a table unless Options says otherwise.
+	DefaultSpan = 1 << 20
+	// maxSpan keeps the positions of the largest merged run within 32 bits.
+	maxSpan = 1 << 22
+	// maxFrozen is how many tables may wait for the disk before the index is Full.
+	maxFrozen = 2
+)
+
+// ErrDamaged reports a run that is missing or fails its checks.
+var ErrDamaged = errors.New("the ID index is damaged")
+
+// Source is the committed log.
+type Source interface {
+	// Scan visits the records at from..through in order, or fails.
+	Scan(from, through uint64, visit func(position uint64, r *record.Record)) error
+}
+
+// Options configures an Index.
+type Options struct {
+	// Key keys the hashes and digests. It is secret, and the same on all validators.
+	Key [32]byte
+	// Span is the number of writes in a table, or 0 for DefaultSpan. The memory
+	// for filters and the sizes of runs are multiples of it.
+	Span int
+	// Stagger, from 0 to 1, shifts the positions at which tables fill up, so
+	// that validators do not all flush at once.
+	Stagger float64
+}
+
+// Stats describes the index's use of the disk.
+type Stats struct {
+	// Bytes is the size of the runs in use.
+	Bytes int64
+	// BytesWritten counts everything written since Open.
+	BytesWritten int64
+	// BytesOwed estimates what flushing every key added, and sealing all that
+	// was asked for, would still write.
+	BytesOwed int64
+	Runs      int
+}
+
+// Index maps keys to positions. Add, BoundReplay and IsNew belong to one
+// goroutine, the loop. The other methods are safe on any goroutine.
+type Index struct {
+	store
+	log   Source
+	span  uint64
+	shift uint64 // a table ends where position+shift is a multiple of span
+
+	active *table                // the loop's own; nil until the next Add
+	tops   tops                  // the loop's own
+	spare  atomic.Pointer[table] // empty, for the next span
+	added  atomic.Uint64         // the last position put in a table
+	target atomic.Uint64         // the highest position that Seal asked for
+	// vainReads counts the runs that Find has read for nothing since the last merge.
+	vainReads atomic.Uint64
+
+	updating sync.Mutex // serialises changes to view; never held across I/O
+	view     atomic.Pointer[view]
+
+	working sync.Mutex // guards worker, and is held across I/O
+	worker  worker
+}
+
+// Open reads the summaries of the runs in fs and changes no file. The caller
+// then adds the log's records from Covered()+1.
+func Open(fs disk.FS, log Source, o Options) (*Index, error) {
+	if o.Span == 0 {
+		o.Span = DefaultSpan
+	}
+	if o.Span < 1 || o.Span > maxSpan {
+		return nil, fmt.Errorf("the ID index's span is %d, but must be from 1 to %d", o.Span, maxSpan)
+	}
+	if !(o.Stagger >= 0 && o.Stagger <= 1) {
+		return nil, fmt.Errorf("the ID index's stagger is %v, but must be from 0 to 1", o.Stagger)
+	}
+	x := &Index{log: log, span: uint64(o.Span), shift: uint64(o.Stagger * float64(o.Span))}
+	x.tops = newTops(x.span)
+	x.fs, x.secret = fs, newSecret(o.Key)
+	if x.span > stretchWrites {
+		x.shift -= x.shift % stretchWrites // a straddled stretch would cost a bit for each key
+	}
+	v, err := x.readFolder()
+	if err != nil {
+		return nil, fmt.Errorf("open the ID index: %w", err)
+	}
+	x.view.Store(v)
+	x.update(func(v *view) { v.groups = v.groups.reach(v.chain, x.span) })
+	return x, nil
+}
+
+// Add notes the key at the position after Covered, and ignores earlier ones.
+// A gap would make its keys new again, so Add panics at one.
+func (x *Index) Add(position uint64, key record.Key) {
+	covered := x.Covered()
+	if position <= covered {
+		return
+	}
+	if position != covered+1 {
+		panic(fmt.Sprintf("ids: position %d added after %d", position, covered))
+	}
+	if x.active != nil && position != x.active.last+1 {
+		x.freeze() // a transfer has overtaken it
+	}
+	if x.active == nil {
+		x.active = x.nextTable(position)
+		x.update(func(v *view) { v.tables = append(slices.Clip(v.tables), x.active) })
+	}
+	p := x.probeFor(key)
+	x.active.add(position, p)
+	x.tops.add(position, p)
+	x.added.Store(position)
+	if position == x.active.limit {
+		x.freeze()
+	}
+}
+
+func (x *Index) freeze() {
+	x.active.settle()
+	x.active = nil
+	x.update(func(v *view) { v.frozen, v.cut = v.frozen+1, nil })
+}
+
+// boundary is the end of the span that holds position.
+func (x *Index) boundary(position uint64) uint64 {
+	return position + (x.span-(position+x.shift)%x.span)%x.span
+}
+
+// IsNew reports that key was certainly never added. False means "ask Find".
+func (x *Index) IsNew(key record.Key) bool {
+	v := x.view.Load()
+	if x.tops.ruleOut(sortKeyOf(key), v.groups) {
+		return true
+	}
+	p := x.probeFor(key)
+	for _, g := range v.groups {
+		if g.mayHold(p) {
+			return false
+		}
+	}
+	for _, t := range v.tables {
+		if t.mayHold(p) {
+			return false
+		}
+	}
+	return true
+}
+
+// Covered is the last position that the index knows.
+func (x *Index) Covered() uint64 { return max(x.added.Load(), x.view.Load().chain.end()) }
+
+// Full reports that the caller must stop adding until Work has caught up.
+func (x *Index) Full() bool { return x.view.Load().frozen >= maxFrozen }
+
+// Seal asks Work to make primary data through a position.
+func (x *Index) Seal(through uint64) {
+	for {
+		target := x.target.Load()
+		if through <= target || x.target.CompareAndSwap(target, through) {
+			return
+		}
+	}
+}
+
+// Sealed is the position through which primary data is durable and not known
+// to be damaged. Finding damage lowers it until the repair.
+func (x *Index) Sealed() uint64 { return x.view.Load().intact }
+
+// Damaged reports that some primary data is damaged or missing.
+func (x *Index) Damaged() bool {
+	v := x.view.Load()
+	return v.intact < v.sealed
+}
+
+// Stats describes the index's use of the disk.
+func (x *Index) Stats() Stats {
+	v := x.view.Load()
+	covered := x.Covered()
+	toSeal := max(min(x.target.Load(), covered), v.sealed)
+	toFlush := covered - max(v.chain.end(), toSeal)
+	return Stats{
+		Bytes:        v.chain.bytes(),
+		BytesWritten: x.written.Load(),
+		BytesOwed:    sealed.estimate(toSeal-v.sealed) + derived.estimate(toFlush),
+		Runs:         len(v.chain.runs()),
+	}
+}
+
+// Close gives up unfinished work. Nothing that Sealed reported is lost.
+func (x *Index) Close() error {
+	x.working.Lock()
+	defer x.working.Unlock()
+	return x.worker.close()
+}

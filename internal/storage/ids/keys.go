@@ -1,0 +1,114 @@
+package ids
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/dchest/siphash"
+
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// hashBits is how much of a key's hash is kept. In a run of 2^20 keys, one
+	// lookup in 2^18 reads the log for nothing.
+	hashBits = 38
+	// stretchWrites is how finely a derived run records positions.
+	stretchWrites = 1024
+)
+
+// sipKey is a key for SipHash-2-4.
+type sipKey [2]uint64
+
+func (k sipKey) sum(data []byte) uint64 { return siphash.Hash(k[0], k[1], data) }
+
+// secret holds a separate key for each use of Options.Key.
+type secret struct {
+	hashing, digesting, messages sipKey
+	// owner is stored in runs, to tell those of another log.
+	owner uint64
+}
+
+func newSecret(key [32]byte) secret {
+	derive := func(use string) sipKey {
+		mac := hmac.New(sha256.New, key[:])
+		mac.Write([]byte("weir ids " + use))
+		sum := mac.Sum(nil)
+		return sipKey{binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(sum[8:])}
+	}
+	return secret{derive("hash"), derive("digest"), derive("message"), derive("owner")[0]}
+}
+
+// sortKey orders the entries of a run. In a sealed run it is the gateway and
+// the two halves of the ID. In a derived run it is only a hash, in high.
+type sortKey struct {
+	high, low uint64
+	gateway   uint32
+}
+
+func sortKeyOf(key record.Key) sortKey {
+	return sortKey{binary.BigEndian.Uint64(key.ID[:]), binary.BigEndian.Uint64(key.ID[8:]), key.Gateway}
+}
+
+func (k sortKey) compare(other sortKey) int {
+	switch {
+	case k.gateway != other.gateway:
+		return cmp.Compare(k.gateway, other.gateway)
+	case k.high != other.high:
+		return cmp.Compare(k.high, other.high)
+	}
+	return cmp.Compare(k.low, other.low)
+}
+
+const sortKeyBytes = 4 + 8 + 8
+
+func (k sortKey) bytes() (b [sortKeyBytes]byte) {
+	binary.BigEndian.PutUint32(b[:], k.gateway)
+	binary.BigEndian.PutUint64(b[4:], k.high)
+	binary.BigEndian.PutUint64(b[12:], k.low)
+	return b
+}
+
+func sortKeyFrom(b []byte) sortKey {
+	return sortKey{binary.BigEndian.Uint64(b[4:]), binary.BigEndian.Uint64(b[12:]), binary.BigEndian.Uint32(b)}
+}
+
+// entry is what a run holds for one write.
+type entry struct {
+	sortKey
+	// place is the position in a sealed run, and the stretch in a derived one.
+	place uint64
+	// digest is of the payload, in sealed runs only.
+	digest uint64
+}
+
+func (e entry) compare(other entry) int {
+	if order := e.sortKey.compare(other.sortKey); order != 0 {
+		return order
+	}
+	return cmp.Compare(e.place, other.place)
+}
+
+// probe is a key in the forms that lookups need.
+type probe struct {
+	sortKey
+	hash uint64
+	cell cell
+}
+
+func (s *secret) probeFor(key record.Key) probe {
+	k := sortKeyOf(key)
+	return probe{k, s.hash(k), cellOf(k)}
+}
+
+func (s *secret) hash(k sortKey) uint64 {
+	b := k.bytes()
+	return s.hashing.sum(b[:]) >> (64 - hashBits)
+}
+
+// digest differs by key too, so that a run does not show which payloads are equal.
+func (s *secret) digest(k sortKey, payload []byte) uint64 {
+	return sipKey{s.digesting[0] ^ k.high, s.digesting[1] ^ k.low}.sum(payload)
+}

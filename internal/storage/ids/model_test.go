@@ -1,0 +1,196 @@
+package ids
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+)
+
+var modelSeeds = flag.Uint64("seeds", 20, "how many seeds TestModel runs")
+
+// TestModel puts one index through random faults, with two sound peers of other
+// shapes to repair from. It may fail to answer while it is hurt, but never
+// answer wrongly, and it must recover in full once the faults stop.
+func TestModel(t *testing.T) {
+	for seed := range *modelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := newModel(t, seed)
+			for range 500 {
+				m.act()
+				m.sample()
+			}
+			m.recover()
+		})
+	}
+}
+
+type model struct {
+	*node
+	rng    *rand.Rand
+	peers  []*node
+	backup *memdisk.Disk
+	// hurt is set once a file has been damaged, lost or put back.
+	hurt bool
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	rng, h := seeded(seed), newHistory()
+	spans := []int{1, 7, 64, 64, 300, 2048}
+	next := func() *node {
+		return newNode(t, h, Options{Key: [32]byte{byte(seed)}, Span: spans[rng.IntN(len(spans))], Stagger: rng.Float64()})
+	}
+	m := &model{node: next(), rng: rng}
+	spans = spans[2:]
+	m.peers = []*node{next(), next()}
+	return m
+}
+
+func (m *model) act() {
+	switch n := m.rng.IntN(100); {
+	case n < 25:
+		m.history.grow(m.rng, 1+m.rng.IntN(min(m.options.Span, 100)))
+		m.apply()
+		if n < 8 {
+			m.BoundReplay(1<<30, 1)
+		}
+	case n < 60:
+		for range m.rng.IntN(12) {
+			limit := 1 << (8 + m.rng.IntN(10))
+			// Errors are expected here; recover shows that none of them lasts.
+			if written, _ := m.Work(limit, m.rng.IntN(2) == 0); written > limit {
+				m.t.Fatalf("a step wrote %d bytes, over its limit of %d", written, limit)
+			}
+			m.apply()
+		}
+	case n < 65:
+		m.Seal(m.rng.Uint64N(m.history.last() + 1))
+	case n < 70:
+		m.trimTo(min(m.Sealed(), m.target.Load()))
+	case n < 71: // it fell behind, and the leader's log starts further on
+		m.trimTo(m.rng.Uint64N(m.history.last() + 1))
+	case n < 83:
+		_, _ = m.fetch(m.peer(), m.base) // the disk may be full
+	case n < 89:
+		m.crash()
+	case n < 92:
+		m.squeeze()
+	case n < 94:
+		m.backup = m.disk.Copy()
+	case n < 97 && m.options.Key[0]%4 != 0: // some seeds keep their files whole, to be held to more
+		m.damage()
+	}
+}
+
+func (m *model) peer() *node {
+	p := m.peers[m.rng.IntN(len(m.peers))]
+	p.sealAndTrim(m.base)
+	if m.rng.IntN(4) == 0 {
+		p.settle(Idle)
+	}
+	return p
+}
+
+func (m *model) crash() {
+	peer := m.peer()
+	m.disk.CrashAt(1 + m.rng.IntN(12))
+	m.disk.FailSyncs(m.rng.IntN(5) == 0)
+	for range 6 {
+		_, _ = m.Work(8<<10, true)
+		_, _ = m.fetch(peer, m.base)
+	}
+	m.disk.FailSyncs(false)
+	promised := m.Sealed()
+	if m.rng.IntN(3) == 0 {
+		m.disk.Restart()
+		m.open()
+		promised = m.Sealed()
+	}
+	m.disk.PowerLoss(m.rng)
+	m.open()
+	if !m.hurt && m.Sealed() < promised {
+		m.t.Fatalf("sealed through %d before the power went, but %d after", promised, m.Sealed())
+	}
+}
+
+// squeeze starts or ends a spell of a full disk or an unreadable log.
+func (m *model) squeeze() {
+	m.failing = m.rng.IntN(4) == 0
+	m.disk.SetCapacity(memdisk.Unlimited)
+	if m.rng.IntN(3) == 0 {
+		m.disk.SetCapacity(m.disk.Used() + m.rng.Int64N(10_000))
+	}
+}
+
+func (m *model) damage() {
+	names := m.files(filePrefix)
+	if len(names) == 0 {
+		return
+	}
+	m.hurt = true
+	m.disk.SetCapacity(memdisk.Unlimited)
+	name := names[m.rng.IntN(len(names))]
+	data := m.contents(name)
+	switch how := m.rng.IntN(6); {
+	case how == 0:
+		must(m.t, m.disk.Remove(name))
+	case how == 1 && m.backup != nil:
+		m.disk.Restart()
+		m.disk.Overwrite(m.backup)
+		m.open()
+	case len(data) == 0:
+	case how == 2:
+		m.replace(name, data[:m.rng.IntN(len(data))])
+	case how == 3: // in the fences or the footer
+		must(m.t, m.disk.FlipByte(name, int64(len(data)-1-m.rng.IntN(min(len(data), 150))), 1<<m.rng.IntN(8)))
+	default:
+		must(m.t, m.disk.FlipByte(name, m.rng.Int64N(int64(len(data))), 1<<m.rng.IntN(8)))
+	}
+}
+
+func (m *model) sample() {
+	for range 3 {
+		key := mixedKey(m.rng, m.rng.Uint64N(m.history.last()+1))
+		if covered := m.Covered(); covered > 0 && m.rng.IntN(3) > 0 {
+			key = m.history.key(1 + m.rng.Uint64N(covered))
+		}
+		want := m.history.positions[key]
+		if want > m.Covered() {
+			continue
+		}
+		if err := m.check(key, want); err != nil && !m.hurt && !m.failing && m.base <= m.Sealed() {
+			m.t.Fatalf("an index with nothing wrong cannot answer: %v", err)
+		}
+	}
+}
+
+func (m *model) recover() {
+	m.failing = false
+	m.disk.SetCapacity(memdisk.Unlimited)
+	// The first round may lose a job whose unfinished file was damaged, and
+	// such a file is only found out by the next Verify.
+	for range 2 {
+		if err := m.Verify(); err != nil && !m.hurt {
+			m.t.Fatal(err)
+		}
+		m.fetchAll(m.peer(), m.base)
+		m.settle(Idle)
+	}
+	m.sealAndTrim(m.history.last())
+	m.settle(Idle)
+	for range 2 {
+		must(m.t, m.Verify())
+		if m.Damaged() {
+			m.t.Fatal("still damaged")
+		}
+		m.checkEvery(3)
+		m.disk.PowerLoss(m.rng)
+		m.open()
+		m.settle(Idle)
+	}
+	if left := m.files(derivedPrefix); len(left) > 0 {
+		m.t.Fatalf("everything is sealed, but these remain: %v", left)
+	}
+}

@@ -1,0 +1,179 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// maxDamaged bounds the list of damaged entries, which keeps the lowest.
+	// Reads and Scrub find the others again.
+	maxDamaged = 1024
+	// scrubReadBytes bounds the memory of a Scrub.
+	scrubReadBytes = 1 << 20
+)
+
+// DamageError reports an entry that fails its checksum or cannot be read. Repair mends it.
+type DamageError struct{ Index, Term uint64 }
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("log entry %d of term %d is damaged", e.Index, e.Term)
+}
+
+// Damaged returns the entries that Open, reads and Scrub have found damaged, by index.
+func (l *Log) Damaged() []record.Mark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.damaged)
+}
+
+// noteDamage lists an entry as damaged, and returns the error for its reader.
+// If the entry was replaced during the read, its successor gets a needless Repair.
+func (l *Log) noteDamage(index uint64) error {
+	var mark record.Mark
+	err := l.withEntry(index, func(s *segment) {
+		mark = s.markAt(index)
+		if i := len(marksThrough(l.damaged, index)); i == 0 || l.damaged[i-1].Index != index {
+			l.damaged = slices.Insert(l.damaged, i, mark)
+			l.damaged = l.damaged[:min(len(l.damaged), maxDamaged)]
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return &DamageError{Index: index, Term: mark.Term}
+}
+
+// Scrub checks about maxBytes of entries, from where the last call stopped, and
+// lists those that are damaged. It stops at the end of the log, and the next
+// call starts over.
+func (l *Log) Scrub(maxBytes int) error {
+	l.scrubbing.Lock()
+	defer l.scrubbing.Unlock()
+	if l.scrubNext > l.Last().Index {
+		l.scrubNext = 0
+	}
+	for budget := int64(maxBytes); budget > 0; {
+		l.scrubNext = max(l.scrubNext, l.Base().Index+1)
+		run, err := l.stretchFrom(l.scrubNext, math.MaxUint64, min(budget, scrubReadBytes))
+		switch {
+		case errors.Is(err, ErrTrimmed):
+			continue
+		case errors.Is(err, ErrBeyondEnd):
+			return nil
+		case err != nil:
+			return err
+		}
+		l.scrubNext, budget = l.scrubNext+uint64(len(run.slots)), budget-run.bytes()
+		err = run.fetch(func(index uint64, _ frame, whole bool) bool {
+			if !whole {
+				_ = l.noteDamage(index) // The list is the result.
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Repair durably writes a peer's copy of an entry over the log's own. The two
+// must have the same index and term. To repair an entry that is whole does no harm.
+func (l *Log) Repair(e *raftpb.Entry) error {
+	// Two syncs of one file must not overlap: only one of them might hear of a failure.
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if err := l.writable(); err != nil {
+		return err
+	}
+	if err := l.repair(e); err != nil {
+		return fmt.Errorf("repair entry %d of term %d: %w", e.GetIndex(), e.GetTerm(), err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.damaged = slices.DeleteFunc(l.damaged, func(m record.Mark) bool { return m.Index == e.GetIndex() })
+	return nil
+}
+
+func (l *Log) repair(e *raftpb.Entry) error {
+	mark, err := l.MarkAt(e.GetIndex())
+	if err != nil {
+		return err
+	}
+	if mark.Term != e.GetTerm() {
+		return fmt.Errorf("the log's entry is of term %d", mark.Term)
+	}
+	run, err := l.stretchFrom(mark.Index, mark.Index+1, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.overwrite(&run, e, mark.Position), run.file.release())
+}
+
+// overwrite replaces the one frame of run.
+func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
+	stored, bad, err := run.readEnds()
+	if err != nil {
+		return err
+	}
+	mended := entryFrame(e, position)
+	old, headerGood := parseFrame(stored, run.seed, run.offset())
+	if headerGood {
+		// Only bytes that are bad already may change, in case this write is torn.
+		mended.synced = old.synced
+	}
+	p := mended.encode(nil, run.seed, run.offset())
+	batch, isBatch := record.BatchOf(e)
+	if int64(len(p)) != run.bytes() || (isBatch && batch.Last() != position) ||
+		(headerGood && (old.kind != mended.kind || old.dataSum != mended.dataSum)) {
+		return errors.New("the copy differs from what was stored")
+	}
+	// A bad block loses its state frames, which only a closed segment can do without.
+	if len(bad) > 0 && run.sequence == l.writer.segment.sequence {
+		if err := l.rotate(); err != nil {
+			return err
+		}
+	}
+	p, offset := run.widen(p, bad)
+	if _, err := run.file.WriteAt(p, offset); err != nil {
+		return err
+	}
+	if run.sequence != l.writer.segment.sequence {
+		if err := l.mendSeal(run); err != nil {
+			return err
+		}
+	}
+	return l.mustHold(run.file.Sync())
+}
+
+// mendSeal gives run's closed segment a new seal if it needs one, as when a repair's
+// zeros have reached the old. No scan could make it: the zeros took state frames too.
+func (l *Log) mendSeal(run *stretch) error {
+	size, err := run.file.Size()
+	if err != nil {
+		return err
+	}
+	old, err := readSummary(run.file, size, run.seed)
+	if err == nil {
+		err = old.readIndex(run.file, run.seed)
+	}
+	if !errors.Is(err, errUnreadable) {
+		return err
+	}
+	var seal []byte
+	err = l.withEntry(run.first, func(s *segment) {
+		seal = encodeSeal(&s.contents, s.seed, size)
+		l.setBytes(s, size+int64(len(seal)))
+	})
+	if err == nil {
+		_, err = run.file.WriteAt(seal, size)
+	}
+	return err
+}

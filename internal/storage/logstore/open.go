@@ -1,0 +1,189 @@
+package logstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Recovery is what Open found.
+type Recovery struct {
+	// Fresh means that the folder has never held an entry or a state.
+	Fresh bool
+	State State
+	// Suspect, unless empty, says why the folder may have forgotten something.
+	// State.Counter is then the highest of which there is any trace, and
+	// State.Commit is no more than Last. Every Open says so until ClearSuspect.
+	Suspect string
+	// OnlyMoved means that Suspect has no cause but the birth time, as in any
+	// good backup. Vouch would clear it.
+	OnlyMoved bool
+}
+
+// Open recovers the log in a folder, or starts one. All that it returns is durable.
+//
+// It fails only if the disk does, beyond a few bad sectors, or with ErrNewerFormat. Of any other
+// folder it keeps the longest good prefix, and sets the other segments aside.
+func Open(fs disk.FS, o Options) (*Log, Recovery, error) {
+	l, found, err := inspect(fs, o)
+	if err != nil {
+		return nil, Recovery{}, err
+	}
+	if err := l.mend(found); err != nil {
+		l.failure = err
+		return nil, Recovery{}, errors.Join(fmt.Errorf("open the log: %w", err), l.Close())
+	}
+	return l, found.recovery(), nil
+}
+
+// OpenReadOnly is Open for verifying a folder or a backup: it changes nothing,
+// and every write fails. One Scrub(math.MaxInt) then checks every entry.
+func OpenReadOnly(fs disk.FS, o Options) (*Log, Recovery, error) {
+	l, found, err := inspect(fs, o)
+	if err != nil {
+		return nil, Recovery{}, err
+	}
+	l.failure = ErrReadOnly
+	return l, found.recovery(), nil
+}
+
+// inspect returns a log that can read what the folder holds.
+func inspect(fs disk.FS, o Options) (*Log, *survey, error) {
+	o, err := o.withDefaults()
+	if err != nil {
+		return nil, nil, err
+	}
+	found, err := takeSurvey(fs)
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the log: %w", err)
+	}
+	suspicion := found.suspicion()
+	if suspicion.any() {
+		found.state.Commit = min(found.state.Commit, found.tail.last.Index)
+	}
+	l := &Log{
+		fs: fs, options: o,
+		writer:    writer{state: found.state, counter: numberFile{prefix: counterPrefix}},
+		first:     numberFile{prefix: firstPrefix},
+		segments:  found.chain,
+		trimBelow: math.MaxUint64,
+		damaged:   found.tail.damaged,
+		suspect:   suspicion.any(),
+	}
+	for _, s := range l.segments {
+		l.bytes += s.bytes
+	}
+	if len(l.segments) == 0 {
+		l.segments = []*segment{{}} // It holds nothing, so nothing reads its file.
+	}
+	return l, found, nil
+}
+
+func (s *survey) recovery() Recovery {
+	suspicion := s.suspicion()
+	state := s.state
+	state.Local = bytes.Clone(state.Local)
+	blank := state.Term|state.Vote|state.Commit|state.Counter == 0 && state.Local == nil
+	return Recovery{
+		Fresh:     !suspicion.any() && blank && s.tail.last == record.Mark{},
+		State:     state,
+		Suspect:   suspicion.String(),
+		OnlyMoved: suspicion.Moved && suspicion.Cause == "",
+	}
+}
+
+// mend makes the folder agree with the survey. A crash may strike at any step,
+// so a suspicion is stored before any sign of it is removed.
+func (l *Log) mend(found *survey) error {
+	if found.found.any() {
+		if err := found.suspicion().write(l.fs); err != nil {
+			return err
+		}
+	}
+	if err := l.clearAway(found); err != nil {
+		return err
+	}
+	if err := errors.Join(l.writer.counter.adopt(l.fs, found.counters), l.first.adopt(l.fs, found.firsts)); err != nil {
+		return err
+	}
+	if len(found.chain) == 0 {
+		l.segments = nil
+		return l.restart(1, record.Mark{})
+	}
+	if err := l.removeBefore(found.chain[0].sequence, found.obsolete); err != nil {
+		return err
+	}
+	if err := l.resume(found); err != nil {
+		return err
+	}
+	for _, s := range found.unsealed {
+		if err := l.load(s); err != nil { // Loading seals it again.
+			return err
+		}
+	}
+	return nil
+}
+
+// clearAway removes an unpublished segment, and renames the unusable ones.
+func (l *Log) clearAway(found *survey) error {
+	if slices.Contains(found.names, unpublishedName) {
+		if err := l.fs.Remove(unpublishedName); err != nil {
+			return err
+		}
+	}
+	aside := found.unusable
+	if found.found.any() || len(found.chain) == 0 {
+		// In such a folder even the record of a trim is not to be trusted.
+		aside, found.obsolete = slices.Concat(found.obsolete, aside), nil
+	}
+	if len(aside) == 0 {
+		return nil
+	}
+	next := uint64(1)
+	if taken := numbersIn(found.names, asidePrefix); len(taken) > 0 {
+		next = taken[len(taken)-1] + 1
+	}
+	for i, sequence := range aside {
+		if err := l.fs.Rename(segmentName(sequence), numberedName(asidePrefix, next+uint64(i))); err != nil {
+			return err
+		}
+	}
+	return l.fs.SyncDir()
+}
+
+// resume makes the tail durable, and points the writer at its end.
+func (l *Log) resume(found *survey) error {
+	w, t := &l.writer, &found.tail
+	w.segment, w.published = l.active(), true
+	file := w.segment.file
+	// After a failed sync, Linux keeps pages that read back well but are not on
+	// the disk, and that no later sync would write.
+	if _, err := file.WriteAt(t.unproven, t.end-int64(len(t.unproven))); err != nil {
+		return err
+	}
+	// What follows the prefix is a torn tail. In a suspect folder it may be more,
+	// so there it stays, and the log goes on in a new segment.
+	if !found.found.any() && w.segment.bytes > t.end {
+		if err := file.Truncate(t.end); err != nil {
+			return err
+		}
+		l.setBytes(w.segment, t.end)
+	}
+	if last := blockOf(w.segment.bytes - 1); slices.Contains(t.bad, last) && last >= t.end {
+		// Nothing can be appended to a bad block.
+		if _, err := file.WriteAt(make([]byte, blockBytes), last); err != nil {
+			return err
+		}
+		l.setBytes(w.segment, last+blockBytes)
+	}
+	w.end = w.segment.bytes
+	if err := l.sync(); err != nil || !found.found.any() {
+		return err
+	}
+	return l.rotate()
+}

@@ -1,0 +1,108 @@
+package logstore
+
+import (
+	"bytes"
+
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// evidence is what a segment's frames say, those beyond a bad one included.
+type evidence struct {
+	// proven is how much of the file some frame shows to have been synced.
+	proven int64
+	// newest is the last state that can be read, if stated.
+	newest State
+	stated bool
+}
+
+// gatherEvidence visits every frame whose header is good. After a bad one it
+// tries each offset; the seed keeps it from taking a payload for a frame.
+func gatherEvidence(data []byte, s seed) evidence {
+	var found evidence
+	for offset := int64(framesOffset); offset < int64(len(data)); {
+		f, ok := parseFrame(data[offset:], s, offset)
+		if !ok {
+			offset++
+			continue
+		}
+		found.proven = max(found.proven, f.synced)
+		if f.kind.isState() && f.intact(s) {
+			found.newest, found.stated = f.stateAfter(found.newest), true
+		}
+		offset = f.end
+	}
+	return found
+}
+
+// stateAfter returns the state that results from a state frame.
+func (f *frame) stateAfter(previous State) State {
+	next := f.state
+	next.Local = previous.Local
+	if f.kind == kindStateLocal {
+		next.Local = bytes.Clone(f.data)
+	}
+	return next
+}
+
+// prefix is the result of a segment's whole appends, up to the first flaw.
+type prefix struct {
+	contents
+	state State
+	// end is the offset after the last whole append, or 0 if there is none.
+	end int64
+	// damaged lists the entries whose data has gone bad since it was synced.
+	damaged []record.Mark
+}
+
+// replay applies a segment's appends. An entry with bad data is damage if it
+// lies below synced, and otherwise ends the prefix, as does any other flaw.
+func replay(data []byte, h *header, synced int64) prefix {
+	type pendingFrame struct {
+		frame
+		damaged bool
+	}
+	p := prefix{contents: emptyAfter(h.previous)}
+	var pending []pendingFrame
+	last := h.previous
+	for offset := int64(framesOffset); offset < int64(len(data)); {
+		f, ok := parseFrame(data[offset:], h.seed, offset)
+		if !ok || !f.follows(last) {
+			break
+		}
+		damaged := !f.intact(h.seed)
+		if damaged && (!f.kind.isEntry() || f.end > synced) {
+			break
+		}
+		offset = f.end
+		if !f.kind.isState() {
+			pending, last = append(pending, pendingFrame{f, damaged}), f.mark
+			continue
+		}
+		for i := range pending {
+			p.take(&pending[i].frame, pending[i].damaged)
+		}
+		p.state, p.end, pending = f.stateAfter(p.state), f.end, pending[:0]
+	}
+	return p
+}
+
+// follows reports whether the frame can come when last is the log's last entry.
+func (f *frame) follows(last record.Mark) bool {
+	switch {
+	case f.kind.isEntry():
+		return f.mark.Index == last.Index+1 && f.mark.Position >= last.Position
+	case f.kind == kindCut:
+		return f.mark.Index < last.Index && f.mark.Position <= last.Position
+	}
+	return true
+}
+
+func (p *prefix) take(f *frame, damaged bool) {
+	p.apply(f)
+	switch {
+	case f.kind == kindCut:
+		p.damaged = marksThrough(p.damaged, f.mark.Index)
+	case damaged && len(p.damaged) < maxDamaged:
+		p.damaged = append(p.damaged, f.mark)
+	}
+}

@@ -1,0 +1,289 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// survey is what a folder holds. Taking it changes nothing.
+type survey struct {
+	fs    disk.FS
+	names []string
+	// counters and firsts are the numbers in the names of the two numberFiles.
+	counters, firsts []uint64
+
+	// chain is the longest good run of segments from the start of the log. Its
+	// last is the tail, whose file is open. It is empty if nothing is usable.
+	chain []*segment
+	tail  tail
+	// obsolete segments were trimmed or reset, but not yet removed. unusable
+	// ones come after a break in the chain.
+	obsolete, unusable []uint64
+	// unsealed lists the closed segments whose summary is bad.
+	unsealed []*segment
+
+	state State
+	// stored is what earlier runs suspected, and found what this survey does.
+	stored, found suspicion
+}
+
+// tail is the result of scanning the last usable segment.
+type tail struct {
+	prefix
+	evidence
+	// unproven is the bytes of the prefix that no frame shows to be synced.
+	unproven []byte
+	born     int64
+	bad      []int64 // the blocks that could not be read
+}
+
+// candidate is a file with a segment's name. Its segment is nil if it has no good header.
+type candidate struct {
+	sequence uint64
+	*segment
+	sealed bool
+}
+
+func takeSurvey(fs disk.FS) (*survey, error) {
+	names, err := fs.List()
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{fs: fs, names: names, counters: numbersIn(names, counterPrefix), firsts: numbersIn(names, firstPrefix)}
+	if s.stored, err = readSuspicion(fs); err != nil {
+		return nil, err
+	}
+	if len(s.counters) > 1 || len(s.firsts) > 1 {
+		s.found.add("another copy of the folder was written over this one")
+	}
+	candidates, err := s.readCandidates()
+	if err != nil {
+		return nil, err
+	}
+	linked, err := s.countLinked(candidates)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.findTail(candidates[:linked]); err != nil {
+		return nil, err
+	}
+	if err := s.judge(candidates[len(s.chain):]); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+func (s *survey) close() error {
+	if len(s.chain) == 0 {
+		return nil
+	}
+	return s.chain[len(s.chain)-1].file.release()
+}
+
+// readCandidates returns the segments from the start of the log on, and lists
+// the earlier ones as obsolete.
+func (s *survey) readCandidates() ([]candidate, error) {
+	sequences := numbersIn(s.names, segmentPrefix)
+	start, startKnown := 0, len(s.firsts) == 0
+	if len(s.firsts) > 0 {
+		if i := slices.Index(sequences, s.firsts[0]); i >= 0 {
+			start, startKnown = i, true
+		}
+	}
+	candidates := make([]candidate, len(sequences))
+	for i := start; i < len(sequences); i++ {
+		var err error
+		if candidates[i], err = s.readCandidate(sequences[i]); err != nil {
+			return nil, err
+		}
+		if candidates[i].segment != nil && candidates[i].restarts {
+			start, startKnown = i, true
+		}
+	}
+	if !startKnown {
+		s.found.add("%s, where the log starts, is missing", segmentName(s.firsts[0]))
+	}
+	s.obsolete = sequences[:start]
+	return candidates[start:], nil
+}
+
+// readCandidate reads a segment's header and, if it has one, its summary.
+func (s *survey) readCandidate(sequence uint64) (c candidate, err error) {
+	c.sequence = sequence
+	err = s.withFile(sequence, func(f disk.File, size int64) error {
+		h, err := readHeader(f, size, sequence)
+		if err != nil {
+			return err
+		}
+		c.segment = &segment{header: h, bytes: size}
+		found, err := readSummary(f, size, h.seed)
+		c.contents, c.sealed = found.contents, err == nil
+		return err
+	})
+	if errors.Is(err, errUnreadable) {
+		err = nil
+	}
+	return c, err
+}
+
+func (s *survey) withFile(sequence uint64, use func(f disk.File, size int64) error) error {
+	f, err := s.fs.Open(segmentName(sequence))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	return use(f, size)
+}
+
+// countLinked returns how many candidates, from the first, form a chain: each
+// but the last ends where the next one says that it does.
+func (s *survey) countLinked(candidates []candidate) (int, error) {
+	for i, next := range candidates {
+		if next.segment == nil {
+			s.found.add("%s has no readable header", segmentName(next.sequence))
+			return i, nil
+		}
+		if i == 0 {
+			continue
+		}
+		c := candidates[i-1]
+		if next.sequence != c.sequence+1 {
+			s.found.add("%s is missing", segmentName(c.sequence+1))
+			return i, nil
+		}
+		c.final, c.closed = next.previous, next.createdAt()
+		if c.sealed && c.last == c.final {
+			continue
+		}
+		err := s.withFile(c.sequence, func(f disk.File, size int64) (err error) {
+			c.contents, err = (&closedFile{f, &c.header, size, c.final}).readFrames()
+			return err
+		})
+		if errors.Is(err, errUnreadable) {
+			s.found.add("%s does not reach entry %d, where the next segment starts", c.name(), c.final.Index)
+			return i, nil
+		}
+		if err != nil {
+			return 0, err
+		}
+		c.slots = nil
+		s.unsealed = append(s.unsealed, c.segment)
+	}
+	return len(candidates), nil
+}
+
+// findTail sets the chain, ending it at the last of the linked segments that
+// holds a state.
+func (s *survey) findTail(linked []candidate) error {
+	for i, c := range slices.Backward(linked) {
+		file, err := s.fs.Open(c.name())
+		if err != nil {
+			return err
+		}
+		found, err := scanTail(file, c.segment)
+		if err == nil && found.end > 0 {
+			s.tail, s.state = found, found.state
+			c.contents, c.file, c.closed = found.contents, share(file), time.Time{}
+			for _, kept := range linked[:i+1] {
+				s.chain = append(s.chain, kept.segment)
+			}
+			cutBack(s.chain)
+			return nil
+		}
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		s.found.add("%s has lost the state that it starts with", c.name())
+	}
+	return nil
+}
+
+func scanTail(f disk.File, s *segment) (tail, error) {
+	data, bad, err := readSegment(f, s.bytes)
+	if err != nil {
+		return tail{}, fmt.Errorf("read %s: %w", s.name(), err)
+	}
+	t := tail{evidence: gatherEvidence(data, s.seed), bad: bad}
+	t.prefix = replay(data, &s.header, t.proven)
+	t.unproven = slices.Clone(data[min(t.proven, t.end, int64(len(data))):min(t.end, int64(len(data)))])
+	t.born, err = birthOf(f)
+	return t, err
+}
+
+// judge looks for the remaining signs of forgetting, and settles the state.
+func (s *survey) judge(unusable []candidate) error {
+	if len(s.chain) == 0 && len(s.counters) > 0 {
+		s.found.add("the log's segments are missing")
+	}
+	if len(s.chain) > 0 {
+		last := s.chain[len(s.chain)-1]
+		s.found.Moved = s.tail.born != last.born
+		if s.tail.end < s.tail.proven {
+			s.found.add("%s is damaged after byte %d, in a part that had been synced", last.name(), s.tail.end)
+			s.salvage(s.tail.evidence)
+		} else if bad := s.tail.bad; len(bad) > 0 && bad[len(bad)-1]+blockBytes > s.tail.end {
+			// It looks like a torn tail, but the proof of a sync may be what was lost.
+			s.found.add("%s cannot be read after byte %d", last.name(), s.tail.end)
+			s.salvage(s.tail.evidence)
+		}
+	}
+	for _, c := range unusable {
+		s.unusable = append(s.unusable, c.sequence)
+	}
+	for _, c := range slices.Backward(unusable) {
+		if c.segment == nil {
+			continue
+		}
+		var found tail
+		err := s.withFile(c.sequence, func(f disk.File, _ int64) (err error) {
+			found, err = scanTail(f, c.segment)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if found.stated {
+			s.salvage(found.evidence)
+			break
+		}
+	}
+	for _, announced := range s.counters {
+		if announced > s.state.Counter {
+			s.found.add("the log's counter is %d, but it had reached %d", s.state.Counter, announced)
+			s.state.Counter = announced
+		}
+	}
+	s.state.Counter = max(s.state.Counter, s.stored.Counter)
+	return nil
+}
+
+// salvage takes what it can from a state that lies beyond the usable log. Commit
+// is not among it, since entries of the usable log may have been replaced by then.
+func (s *survey) salvage(beyond evidence) {
+	if !beyond.stated || beyond.newest.Counter < s.state.Counter {
+		return
+	}
+	s.state.Term, s.state.Vote, s.state.Counter = beyond.newest.Term, beyond.newest.Vote, beyond.newest.Counter
+	if beyond.newest.Local != nil {
+		s.state.Local = beyond.newest.Local
+	}
+}
+
+// suspicion is the old and the new together.
+func (s *survey) suspicion() suspicion {
+	all := s.stored
+	all.Moved = all.Moved || s.found.Moved
+	if all.Cause == "" {
+		all.Cause = s.found.Cause
+	}
+	all.Counter = s.state.Counter
+	return all
+}

@@ -1,0 +1,77 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// TrimThrough durably removes the closed segments that hold nothing above index,
+// and moves Base to the end of the last of them. It needs no free space.
+func (l *Log) TrimThrough(index uint64) error {
+	l.trimming.Lock()
+	defer l.trimming.Unlock()
+	if err := l.writable(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	count := slices.IndexFunc(l.segments, func(s *segment) bool {
+		return s.closed.IsZero() || s.last.Index > index || s.last.Index >= l.trimBelow
+	})
+	trimmed := slices.Clone(l.segments[:count])
+	l.segments = slices.Delete(l.segments, 0, count)
+	first := l.segments[0]
+	l.damaged = l.damaged[len(marksThrough(l.damaged, first.before.Index)):]
+	files := l.forget(trimmed)
+	l.mu.Unlock()
+	if count == 0 {
+		return nil
+	}
+	return errors.Join(releaseAll(files), l.removeBefore(first.sequence, sequencesOf(trimmed)))
+}
+
+// forget accounts for segments that have left l.segments, and returns their
+// files for release. The caller holds mu.
+func (l *Log) forget(segments []*segment) []*sharedFile {
+	for _, s := range segments {
+		l.setBytes(s, 0)
+		s.removed = true
+	}
+	return l.unload(segments...)
+}
+
+func sequencesOf(segments []*segment) []uint64 {
+	sequences := make([]uint64, len(segments))
+	for i, s := range segments {
+		sequences[i] = s.sequence
+	}
+	return sequences
+}
+
+// removeBefore records that the log starts at segment first, and then removes
+// the given earlier ones. With that record Open can tell a trim, finished or
+// not, from the loss of a file.
+func (l *Log) removeBefore(first uint64, earlier []uint64) error {
+	err := l.first.set(l.fs, first)
+	if disk.IsFull(err) {
+		// With no record, Open starts at the oldest segment that it finds.
+		err = l.first.remove(l.fs)
+	}
+	if err != nil {
+		return fmt.Errorf("trim the log: %w", err)
+	}
+	if err := l.mustHold(l.fs.SyncDir()); err != nil {
+		return err
+	}
+	for _, sequence := range earlier {
+		if err := l.fs.Remove(segmentName(sequence)); err != nil {
+			return fmt.Errorf("trim the log: %w", err)
+		}
+	}
+	if l.first.exists {
+		return nil
+	}
+	return l.mustHold(l.fs.SyncDir())
+}

@@ -1,0 +1,234 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// maxKeptBufferBytes is the largest encoding buffer that outlives its Append. It
+// holds all that gathers during a stall, when fresh memory would prolong it.
+const maxKeptBufferBytes = 32 << 20
+
+// writer is the state of the active segment, and of what has been synced.
+type writer struct {
+	segment *segment
+	// end is the size of the file, and synced how much of it is durable.
+	end, synced int64
+	// published is whether the file has its final name.
+	published bool
+	// sealed means that the next frame goes into a new segment.
+	sealed bool
+
+	state         State
+	localChanged  bool
+	syncedCounter uint64
+	counter       numberFile
+
+	frames []frame
+	buffer []byte
+}
+
+// Append writes entries and then the state, all or nothing, with no sync. The
+// entries are consecutive, and replace any from the first one's index on.
+//
+// After an error for which disk.IsFull is true, the log is as it was.
+func (l *Log) Append(entries []*raftpb.Entry, s State) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if err := l.writable(); err != nil {
+		return err
+	}
+	frames, err := l.framesFor(entries, s)
+	if err != nil {
+		return fmt.Errorf("append to the log: %w", err)
+	}
+	err = l.appendFrames(frames)
+	clear(frames) // They point into the caller's entries.
+	l.writer.frames = frames[:0]
+	return err
+}
+
+func (l *Log) framesFor(entries []*raftpb.Entry, s State) ([]frame, error) {
+	if s.Counter < l.writer.state.Counter {
+		return nil, fmt.Errorf("the counter would go back from %d to %d", l.writer.state.Counter, s.Counter)
+	}
+	if len(s.Local) > MaxLocalBytes {
+		return nil, fmt.Errorf("local state of %d bytes is over the limit of %d", len(s.Local), MaxLocalBytes)
+	}
+	frames, last := l.writer.frames, l.Last()
+	if len(entries) > 0 && entries[0].GetIndex() <= last.Index {
+		var err error
+		if last, err = l.MarkAt(entries[0].GetIndex() - 1); err != nil {
+			return nil, fmt.Errorf("replace entry %d: %w", entries[0].GetIndex(), err)
+		}
+		frames = append(frames, frame{kind: kindCut, mark: last})
+	}
+	for _, e := range entries {
+		f, err := frameAfter(last, e)
+		if err != nil {
+			return nil, err
+		}
+		frames, last = append(frames, f), f.mark
+	}
+	return append(frames, stateFrame(s)), nil
+}
+
+// frameAfter returns the frame for e, if e can follow last with no gap.
+func frameAfter(last record.Mark, e *raftpb.Entry) (frame, error) {
+	if e.GetIndex() != last.Index+1 {
+		return frame{}, fmt.Errorf("entry %d cannot follow entry %d", e.GetIndex(), last.Index)
+	}
+	if e.GetType() < raftpb.EntryNormal || e.GetType() > raftpb.EntryConfChangeV2 {
+		return frame{}, fmt.Errorf("entry %d has the unknown type %d", e.GetIndex(), e.GetType())
+	}
+	batch, ok := record.BatchOf(e)
+	if !ok {
+		return entryFrame(e, last.Position), nil
+	}
+	if batch.First != last.Position+1 {
+		return frame{}, fmt.Errorf("entry %d starts at position %d, but the log ends at %d", e.GetIndex(), batch.First, last.Position)
+	}
+	return entryFrame(e, batch.Last()), nil
+}
+
+// appendFrames writes frames, of which the last is a state frame, in one call.
+func (l *Log) appendFrames(frames []frame) error {
+	w := &l.writer
+	if w.sealed {
+		if err := l.startSuccessor(); err != nil {
+			return err
+		}
+	}
+	p := w.buffer[:0]
+	for i := range frames {
+		frames[i].synced = w.synced
+		p = frames[i].encode(p, w.segment.seed, w.end+int64(len(p)))
+	}
+	if cap(p) <= maxKeptBufferBytes {
+		w.buffer = p
+	}
+	if w.end+int64(len(p)) > maxFrameOffset {
+		return fmt.Errorf("append to the log: %d more bytes would take an unsynced segment over %d", len(p), maxFrameOffset)
+	}
+	if err := l.extend(p); err != nil {
+		return err
+	}
+	closing := &frames[len(frames)-1]
+	w.state = closing.stateAfter(w.state)
+	w.localChanged = w.localChanged || closing.kind == kindStateLocal
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.setBytes(w.segment, w.end)
+	for i := range frames {
+		w.segment.apply(&frames[i])
+	}
+	if cut := &frames[0]; cut.kind == kindCut {
+		cutBack(l.segments)
+		l.overrides++
+		l.trimBelow = min(l.trimBelow, cut.mark.Index)
+		l.damaged = marksThrough(l.damaged, cut.mark.Index)
+	}
+	return nil
+}
+
+// extend adds p to the active segment's file, or on a full disk leaves it as it was.
+func (l *Log) extend(p []byte) error {
+	w := &l.writer
+	file := w.segment.file
+	_, err := file.WriteAt(p, w.end)
+	if err == nil {
+		w.end += int64(len(p))
+		return nil
+	}
+	if !disk.IsFull(err) {
+		return l.mustHold(err)
+	}
+	size, undoErr := file.Size()
+	if undoErr == nil && size > w.end {
+		// Unless the cut is synced, a power loss could mix these frames with
+		// others that are later written at the same offsets.
+		undoErr = errors.Join(file.Truncate(w.end), file.Sync())
+	}
+	if undoErr != nil {
+		return l.mustHold(undoErr)
+	}
+	return fmt.Errorf("append to the log: %w", err)
+}
+
+// unlessFull is for writes that can wait until there is space.
+func unlessFull(err error) error {
+	if disk.IsFull(err) {
+		return nil
+	}
+	return err
+}
+
+// Sync makes every earlier Append durable. If it fails, so does every later write.
+func (l *Log) Sync() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if err := l.writable(); err != nil {
+		return err
+	}
+	if w := &l.writer; w.end >= l.options.SegmentBytes && w.end > w.synced {
+		// The seal shares the sync of the segment's last frames.
+		if err := unlessFull(l.seal()); err != nil {
+			return err
+		}
+	}
+	return l.sync()
+}
+
+func (l *Log) sync() error {
+	w := &l.writer
+	if w.synced == w.end {
+		return nil
+	}
+	if err := l.mustHold(w.segment.file.Sync()); err != nil {
+		return err
+	}
+	if !w.published {
+		if err := l.publish(); err != nil {
+			return err
+		}
+	}
+	w.synced, w.syncedCounter = w.end, w.state.Counter
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trimBelow, l.renewed = math.MaxUint64, w.localChanged
+	return nil
+}
+
+// Announce keeps a copy of a synced counter in a file's name, with no sync.
+// Open takes a log whose counter is behind that name for a restored one.
+func (l *Log) Announce(counter uint64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if err := l.writable(); err != nil {
+		return err
+	}
+	w := &l.writer
+	if counter > w.syncedCounter {
+		return fmt.Errorf("announce counter %d: only %d is synced", counter, w.syncedCounter)
+	}
+	// A name that lags is weaker evidence but never false, so it can wait for space.
+	return unlessFull(w.counter.set(l.fs, max(counter, w.counter.value)))
+}
+
+// finish syncs, and then adds a frame to prove it. Without that frame the next
+// Open would take damage to the last entries for a torn tail.
+func (l *Log) finish() error {
+	if err := l.sync(); err != nil || l.writer.sealed {
+		return err
+	}
+	s := l.writer.state
+	s.Local = nil
+	return unlessFull(l.appendFrames([]frame{stateFrame(s)}))
+}
