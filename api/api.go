@@ -46,6 +46,8 @@ type Info struct {
 	Signatures Scheme `json:"signatures"`
 	Validator  string `json:"validator"`
 	Version    string `json:"version"`
+	// Recoveries are the latest that led to this epoch, oldest first. See KeptSince.
+	Recoveries []Recovery `json:"recoveries,omitempty"`
 }
 
 // ValidName reports whether s can name a gateway, a validator or a token:

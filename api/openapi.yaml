@@ -362,6 +362,16 @@ components:
         signatures: {type: string, enum: [ed25519, synthetic, ""], description: Empty until there is a log.}
         validator: {type: string}
         version: {type: string}
+        recoveries:
+          type: array
+          description: The latest 64 restores and forced recoveries that led to this epoch, oldest first. One made by release 0.1.0 is not listed.
+          items:
+            type: object
+            required: [epoch, from_epoch, kept_through]
+            properties:
+              epoch: {type: integer, format: int64, description: The epoch that it began.}
+              from_epoch: {type: integer, format: int64, description: The epoch of the folder or backup that it was made from.}
+              kept_through: {type: integer, format: int64, description: The last position that it kept. Later ones were given anew.}
 
     Status:
       allOf:

@@ -9,10 +9,14 @@ import (
 
 // FromInfo converts an api.Info.
 func FromInfo(i api.Info) *InfoResponse {
-	return &InfoResponse{
+	x := &InfoResponse{
 		LogId: i.LogID[:], Epoch: i.Epoch, Signatures: string(i.Signatures),
 		Validator: i.Validator, Version: i.Version,
 	}
+	for _, r := range i.Recoveries {
+		x.Recoveries = append(x.Recoveries, &Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough})
+	}
+	return x
 }
 
 // API converts x. It fails if the log's identity is not 16 bytes.
@@ -21,10 +25,14 @@ func (x *InfoResponse) API() (api.Info, error) {
 	if err != nil {
 		return api.Info{}, err
 	}
-	return api.Info{
+	info := api.Info{
 		LogID: logID, Epoch: x.GetEpoch(), Signatures: api.Scheme(x.GetSignatures()),
 		Validator: x.GetValidator(), Version: x.GetVersion(),
-	}, nil
+	}
+	for _, r := range x.GetRecoveries() {
+		info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough()})
+	}
+	return info, nil
 }
 
 // FromWrites builds a request.

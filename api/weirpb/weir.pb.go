@@ -127,9 +127,12 @@ type InfoResponse struct {
 	// Rises only when an operator forces a recovery, which may have lost writes.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// "ed25519", or "synthetic" in a lab.
-	Signatures    string `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
-	Validator     string `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
-	Version       string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	Signatures string `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	Validator  string `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
+	Version    string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	// The latest that led to this epoch, oldest first. One made by release 0.1.0
+	// is not listed.
+	Recoveries    []*Recovery `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +202,76 @@ func (x *InfoResponse) GetVersion() string {
 	return ""
 }
 
+func (x *InfoResponse) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+// Recovery is a restore or a forced recovery, with which an epoch began.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The epoch of the folder or backup that it was made from.
+	FromEpoch uint64 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	// The last position that it kept. Later ones were given anew.
+	KeptThrough   uint64 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_weir_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recovery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Recovery) GetFromEpoch() uint64 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
+func (x *Recovery) GetKeptThrough() uint64 {
+	if x != nil {
+		return x.KeptThrough
+	}
+	return 0
+}
+
 // Write is one signed record on its way in.
 type Write struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +289,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_weir_proto_msgTypes[2]
+	mi := &file_weir_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +301,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[2]
+	mi := &file_weir_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +314,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{2}
+	return file_weir_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Write) GetGateway() string {
@@ -290,7 +363,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_weir_proto_msgTypes[3]
+	mi := &file_weir_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +375,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[3]
+	mi := &file_weir_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +388,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{3}
+	return file_weir_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WriteRequest) GetTag() uint64 {
@@ -344,7 +417,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_weir_proto_msgTypes[4]
+	mi := &file_weir_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +429,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[4]
+	mi := &file_weir_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +442,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{4}
+	return file_weir_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteResponse) GetTag() uint64 {
@@ -415,7 +488,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +500,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +513,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{5}
+	return file_weir_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -514,7 +587,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +599,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +612,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{6}
+	return file_weir_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -574,7 +647,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +659,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +672,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{7}
+	return file_weir_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupRequest) GetGateway() string {
@@ -634,7 +707,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +719,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +732,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{8}
+	return file_weir_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -693,7 +766,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +778,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +791,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{9}
+	return file_weir_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -785,7 +858,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +870,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +883,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{10}
+	return file_weir_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -856,7 +929,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +941,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +954,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{11}
+	return file_weir_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Error) GetReason() string {
@@ -925,7 +998,7 @@ const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"weir.proto\x12\aweir.v1\"\r\n" +
-	"\vInfoRequest\"\x93\x01\n" +
+	"\vInfoRequest\"\xc6\x01\n" +
 	"\fInfoResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -933,7 +1006,15 @@ const file_weir_proto_rawDesc = "" +
 	"signatures\x18\x03 \x01(\tR\n" +
 	"signatures\x12\x1c\n" +
 	"\tvalidator\x18\x04 \x01(\tR\tvalidator\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\tR\aversion\"\x8a\x01\n" +
+	"\aversion\x18\x05 \x01(\tR\aversion\x121\n" +
+	"\n" +
+	"recoveries\x18\x06 \x03(\v2\x11.weir.v1.RecoveryR\n" +
+	"recoveries\"b\n" +
+	"\bRecovery\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
+	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\x8a\x01\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -1015,44 +1096,46 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_weir_proto_goTypes = []any{
 	(Outcome)(0),          // 0: weir.v1.Outcome
 	(*InfoRequest)(nil),   // 1: weir.v1.InfoRequest
 	(*InfoResponse)(nil),  // 2: weir.v1.InfoResponse
-	(*Write)(nil),         // 3: weir.v1.Write
-	(*WriteRequest)(nil),  // 4: weir.v1.WriteRequest
-	(*WriteResponse)(nil), // 5: weir.v1.WriteResponse
-	(*Result)(nil),        // 6: weir.v1.Result
-	(*ReadRequest)(nil),   // 7: weir.v1.ReadRequest
-	(*LookupRequest)(nil), // 8: weir.v1.LookupRequest
-	(*TailRequest)(nil),   // 9: weir.v1.TailRequest
-	(*Record)(nil),        // 10: weir.v1.Record
-	(*Page)(nil),          // 11: weir.v1.Page
-	(*Error)(nil),         // 12: weir.v1.Error
+	(*Recovery)(nil),      // 3: weir.v1.Recovery
+	(*Write)(nil),         // 4: weir.v1.Write
+	(*WriteRequest)(nil),  // 5: weir.v1.WriteRequest
+	(*WriteResponse)(nil), // 6: weir.v1.WriteResponse
+	(*Result)(nil),        // 7: weir.v1.Result
+	(*ReadRequest)(nil),   // 8: weir.v1.ReadRequest
+	(*LookupRequest)(nil), // 9: weir.v1.LookupRequest
+	(*TailRequest)(nil),   // 10: weir.v1.TailRequest
+	(*Record)(nil),        // 11: weir.v1.Record
+	(*Page)(nil),          // 12: weir.v1.Page
+	(*Error)(nil),         // 13: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
-	3,  // 0: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
-	6,  // 1: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
-	0,  // 2: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
-	10, // 3: weir.v1.Page.records:type_name -> weir.v1.Record
-	1,  // 4: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
-	4,  // 5: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
-	4,  // 6: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
-	7,  // 7: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
-	8,  // 8: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
-	9,  // 9: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	2,  // 10: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	5,  // 11: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	5,  // 12: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	11, // 13: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	10, // 14: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	11, // 15: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
+	4,  // 1: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
+	7,  // 2: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
+	0,  // 3: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
+	11, // 4: weir.v1.Page.records:type_name -> weir.v1.Record
+	1,  // 5: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
+	5,  // 6: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
+	5,  // 7: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
+	8,  // 8: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
+	9,  // 9: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
+	10, // 10: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	2,  // 11: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	6,  // 12: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	6,  // 13: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	12, // 14: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	11, // 15: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	12, // 16: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_weir_proto_init() }
@@ -1066,7 +1149,7 @@ func file_weir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

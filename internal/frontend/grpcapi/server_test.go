@@ -42,7 +42,7 @@ func TestInfoOverTLS(t *testing.T) {
 	secured := d.client(grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{RootCAs: roots})))
 	response, err := secured.Info(t.Context(), &weirpb.InfoRequest{})
 	check(t, err)
-	if info, err := response.API(); err != nil || info != d.fake.Info() {
+	if info, err := response.API(); err != nil || !reflect.DeepEqual(info, d.fake.Info()) {
 		t.Errorf("got %+v, %v", info, err)
 	}
 	if _, err := d.client().Info(t.Context(), &weirpb.InfoRequest{}); status.Code(err) != codes.Unavailable {

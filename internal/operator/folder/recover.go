@@ -173,7 +173,7 @@ func (r *Recovery) force(current state.Snapshot, members []*wire.Member) (err er
 	old, founder := current.Checkpoint.Cluster, r.founder
 	r.AddsToken = len(founder.TokenSHA256) > 0 && !state.Administers(old, founder.TokenSHA256)
 	r.snapshot, err = current.Force(state.Forcing{
-		Index:   r.End.Index + 1,
+		Index: r.End.Index + 1, KeptThrough: r.End.Position,
 		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
 		Members: members, TokenSHA256: founder.TokenSHA256,
 	})

@@ -18,6 +18,8 @@ const recoveredToken = "recovery"
 type Forcing struct {
 	// Index is the entry with which the new epoch begins.
 	Index, Epoch uint64
+	// KeptThrough is the last position before that entry.
+	KeptThrough uint64
 	// Members has one voter, the validator that is being recovered.
 	Members []*wire.Member
 	// TokenSHA256, unless empty, is a token that must be able to administer.
@@ -27,6 +29,8 @@ type Forcing struct {
 // Force returns the state with which a new epoch begins.
 func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	cluster := proto.CloneOf(s.Checkpoint.Cluster)
+	cluster.Recoveries = append(cluster.Recoveries, &wire.Recovery{Epoch: f.Epoch, FromEpoch: cluster.Epoch, KeptThrough: f.KeptThrough})
+	cluster.Recoveries = cluster.Recoveries[max(0, len(cluster.Recoveries)-api.MaxRecoveries):]
 	cluster.Epoch = f.Epoch
 	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName)}
 	cluster.Conf = &raftpb.ConfState{}
