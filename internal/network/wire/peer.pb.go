@@ -293,6 +293,7 @@ type Pulse struct {
 	Run             uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                       // random at each start
 	StartCounter    uint64                 `protobuf:"varint,5,opt,name=start_counter,json=startCounter,proto3" json:"start_counter,omitempty"` // its counter when this run began
 	Notes           []*Note                `protobuf:"bytes,6,rep,name=notes,proto3" json:"notes,omitempty"`                                    // on the receiver
+	ReadsLevel      uint32                 `protobuf:"varint,40,opt,name=reads_level,json=readsLevel,proto3" json:"reads_level,omitempty"`      // see Pulse.Reads
 	RosterIndex     uint64                 `protobuf:"varint,7,opt,name=roster_index,json=rosterIndex,proto3" json:"roster_index,omitempty"`
 	Roster          *Roster                `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"` // only if the receiver's is older
 	Phase           string                 `protobuf:"bytes,9,opt,name=phase,proto3" json:"phase,omitempty"`
@@ -388,6 +389,13 @@ func (x *Pulse) GetNotes() []*Note {
 		return x.Notes
 	}
 	return nil
+}
+
+func (x *Pulse) GetReadsLevel() uint32 {
+	if x != nil {
+		return x.ReadsLevel
+	}
+	return 0
 }
 
 func (x *Pulse) GetRosterIndex() uint64 {
@@ -1500,14 +1508,16 @@ const file_peer_proto_rawDesc = "" +
 	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x12,\n" +
 	"\aoutline\x18\f \x01(\v2\x12.weir.wire.OutlineR\aoutline\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xae\x06\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xcf\x06\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12#\n" +
 	"\rstart_counter\x18\x05 \x01(\x04R\fstartCounter\x12%\n" +
-	"\x05notes\x18\x06 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12!\n" +
+	"\x05notes\x18\x06 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x1f\n" +
+	"\vreads_level\x18( \x01(\rR\n" +
+	"readsLevel\x12!\n" +
 	"\froster_index\x18\a \x01(\x04R\vrosterIndex\x12)\n" +
 	"\x06roster\x18\b \x01(\v2\x11.weir.wire.RosterR\x06roster\x12\x14\n" +
 	"\x05phase\x18\t \x01(\tR\x05phase\x12\x19\n" +

@@ -521,6 +521,7 @@ type Cluster struct {
 	RetainUntilBackedUp bool     `protobuf:"varint,14,opt,name=retain_until_backed_up,json=retainUntilBackedUp,proto3" json:"retain_until_backed_up,omitempty"`
 	BackedUp            uint64   `protobuf:"varint,15,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	Trim                *Mark    `protobuf:"bytes,16,opt,name=trim,proto3" json:"trim,omitempty"`
+	RaisedLevel         uint32   `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"` // see Cluster.Level
 	// Oldest first. Only a forced recovery changes them, so a release that does
 	// not know the field carries it along unread.
 	Recoveries    []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
@@ -668,6 +669,13 @@ func (x *Cluster) GetTrim() *Mark {
 		return x.Trim
 	}
 	return nil
+}
+
+func (x *Cluster) GetRaisedLevel() uint32 {
+	if x != nil {
+		return x.RaisedLevel
+	}
+	return 0
 }
 
 func (x *Cluster) GetRecoveries() []*Recovery {
@@ -865,6 +873,7 @@ type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Json          []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"` // an api.Command
 	Trim          *Mark                  `protobuf:"bytes,2,opt,name=trim,proto3" json:"trim,omitempty"`
+	RaiseLevel    uint32                 `protobuf:"varint,15,opt,name=raise_level,json=raiseLevel,proto3" json:"raise_level,omitempty"` // to this record.Level
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +920,13 @@ func (x *Command) GetTrim() *Mark {
 		return x.Trim
 	}
 	return nil
+}
+
+func (x *Command) GetRaiseLevel() uint32 {
+	if x != nil {
+		return x.RaiseLevel
+	}
+	return 0
 }
 
 // MemberChange is the context of a Raft configuration change.
@@ -1086,7 +1102,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe2\x04\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x85\x05\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1107,7 +1123,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x0eretain_seconds\x18\r \x01(\x03R\rretainSeconds\x123\n" +
 	"\x16retain_until_backed_up\x18\x0e \x01(\bR\x13retainUntilBackedUp\x12\x1b\n" +
 	"\tbacked_up\x18\x0f \x01(\x04R\bbackedUp\x12#\n" +
-	"\x04trim\x18\x10 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x123\n" +
+	"\x04trim\x18\x10 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12!\n" +
+	"\fraised_level\x18( \x01(\rR\vraisedLevel\x123\n" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
 	"recoveries\"b\n" +
@@ -1129,10 +1146,12 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\rR\aretired\"B\n" +
+	"\aretired\x18\x04 \x01(\rR\aretired\"c\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
-	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\"\xcd\x01\n" +
+	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12\x1f\n" +
+	"\vraise_level\x18\x0f \x01(\rR\n" +
+	"raiseLevel\"\xcd\x01\n" +
 	"\fMemberChange\x120\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1c.weir.wire.MemberChange.StepR\x04step\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +

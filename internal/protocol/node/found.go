@@ -49,7 +49,7 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 	case n.recovery.held || n.peers.Self.RaftID == 0:
 		return nil, unavailable(api.CatchingUp, "this validator is still starting")
 	}
-	f := &state.Founding{Found: request, TokenSHA256: n.options.FoundingTokenSHA256}
+	f := &state.Founding{Found: request, TokenSHA256: n.options.FoundingTokenSHA256, Level: n.options.Reads}
 	for _, name := range names {
 		id := n.peers.Self.RaftID
 		if name != n.options.Name {
@@ -60,7 +60,7 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 			if p.Pulse.LastIndex > 0 || len(p.Pulse.LogId) > 0 {
 				return nil, api.Errorf(api.Rejected, "the data folder of %s is not empty", name)
 			}
-			id = p.Pulse.RaftId
+			id, f.Level = p.Pulse.RaftId, min(f.Level, p.Pulse.Reads())
 		}
 		f.Members = append(f.Members, &wire.Member{Name: name, Address: n.options.Seeds[name], Voter: id})
 	}

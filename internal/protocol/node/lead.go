@@ -30,6 +30,7 @@ type reign struct {
 	handover     handover
 	orders       []order
 	memberChange uint64 // the index of the latest proposed
+	levelChange  uint64 // likewise
 	retainedAt   time.Time
 }
 
@@ -92,6 +93,7 @@ func (n *Node) lead(now time.Time) (next time.Time) {
 		r.stop, r.slack = n.stopReason(now), n.progress.wantsSlack
 		if r.sequencer != nil && !r.handover.active() {
 			n.changeMembers(now)
+			n.raiseLevel(now)
 			n.retain(now)
 		}
 	}

@@ -41,7 +41,7 @@ func (n *Node) changeMembers(now time.Time) {
 
 func (n *Node) nextStep(now time.Time, m *wire.Member) (step wire.MemberChange_Step, learner uint64, due bool) {
 	p := n.peers.Named(m.Name)
-	if !n.peers.Reachable(now, p) {
+	if !n.peers.Reachable(now, p) || p.Pulse.Reads() < n.State.Level() {
 		p = nil
 	}
 	// By naming the roster that it has seen, a join names the IDs that it replaces.

@@ -73,6 +73,8 @@ type Options struct {
 	ReplayBytes int
 	// SpreadRate is how many bytes a second relaying must spare the leader.
 	SpreadRate float64
+	// Reads is the level that the validator says it reads. Tests lower it to play an older release.
+	Reads record.Level
 }
 
 // Node is driven by one goroutine, its loop. Ingress.Submit, the Reader and
@@ -116,6 +118,7 @@ func Open(o Options) (*Node, error) {
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
 	o.ReplayBytes = cmp.Or(o.ReplayBytes, defaultReplayBytes)
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
+	o.Reads = cmp.Or(o.Reads, record.NewestLevel)
 	reserved, err := reserve.Open(o.Disk, o.SpareBytes/2)
 	if err != nil {
 		return nil, err

@@ -41,8 +41,9 @@ func (n *Node) pulse() *wire.Pulse {
 	pulse := &wire.Pulse{
 		Phase: string(n.phase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
 		CanLead: n.votes() && n.stopping.IsZero(), Ailing: n.raft == nil || n.raft.Ailing,
-		Links:   uint32(n.progress.links),
-		Applied: wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
+		ReadsLevel: uint32(n.options.Reads),
+		Links:      uint32(n.progress.links),
+		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
 		SeatUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 	}

@@ -124,16 +124,16 @@ func TestANewerIdentityOrCheckpointIsRefused(t *testing.T) {
 	for what, store := range map[string]func(*rig) error{
 		"identity": func(r *rig) error {
 			stored := r.writer.Durable()
-			stored.Local = encode(&wire.Local{Format: 2})
+			stored.Local = encode(&wire.Local{Format: 9})
 			return r.log.Append(nil, stored)
 		},
 		"checkpoint": func(r *rig) error {
-			return disk.WriteChecked(r, "state-checkpoint", encode(&wire.Checkpoint{Format: 2}))
+			return disk.WriteChecked(r, "state-checkpoint", encode(&wire.Checkpoint{Format: 9}))
 		},
 	} {
 		r := newRig(t)
 		r.must(errors.Join(store(r), r.Close()))
-		if _, err := Open(r.options); err == nil || !strings.Contains(err.Error(), "has format 2, and this release reads format 1") {
+		if _, err := Open(r.options); err == nil || !strings.Contains(err.Error(), "has format 9, and this release reads format") {
 			t.Errorf("a newer %s gave %v", what, err)
 		}
 	}

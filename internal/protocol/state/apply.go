@@ -47,6 +47,9 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if !isCommand || unmarshalWhole(data, &stored) != nil {
 		return Applied{}, fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", s.index)
 	}
+	if stored.RaiseLevel != 0 {
+		return Applied{}, s.raiseLevel(record.Level(stored.RaiseLevel))
+	}
 	var applied Applied
 	if stored.Trim != nil {
 		applied.Result, applied.Err = s.trim(stored.Trim)

@@ -12,13 +12,13 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // A saved snapshot is one file for the checkpoint, and one for each page of
 // gateways. A page's name holds its version, so saving a later snapshot writes
 // only what changed, and the old one stays whole until the checkpoint is replaced.
 const (
-	format         = 1
 	checkpointFile = "state-checkpoint"
 	pagePrefix     = "state-gateways-"
 )
@@ -53,10 +53,16 @@ func Load(folder disk.FS) (Snapshot, error) {
 	return snapshot, nil
 }
 
+// checkpointOf gives a checkpoint the log's level as its format, so that a release
+// which cannot read the log refuses the checkpoint too.
+func checkpointOf(index uint64, cluster *wire.Cluster) *wire.Checkpoint {
+	return &wire.Checkpoint{Format: uint32(cluster.Level()), Index: index, Cluster: cluster}
+}
+
 // CheckFormat fails for a checkpoint that this release cannot use.
 func CheckFormat(c *wire.Checkpoint) error {
-	if c.GetFormat() != format {
-		return fmt.Errorf("the checkpoint has format %d, and this release reads format %d", c.GetFormat(), format)
+	if format := record.Level(c.GetFormat()); format < record.Level1 || format > record.NewestLevel {
+		return fmt.Errorf("the checkpoint has format %d, and this release reads formats 1 to %d", format, record.NewestLevel)
 	}
 	if cluster := c.Cluster; len(cluster.GetLogId()) != len(api.LogID{}) || len(cluster.IndexKey) != len(Founding{}.IndexKey) ||
 		len(cluster.Roster.GetMembers()) == 0 || cluster.Conf == nil {

@@ -53,7 +53,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	if cluster.Trim.GetIndex() >= f.Index {
 		cluster.Trim = nil
 	}
-	forced := Snapshot{Checkpoint: &wire.Checkpoint{Format: format, Index: f.Index, Cluster: cluster}}
+	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
 	for _, page := range s.Pages {
 		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}
 		forced.Pages = append(forced.Pages, page)

@@ -24,6 +24,7 @@ type Founding struct {
 	IndexKey    [32]byte
 	Members     []*wire.Member // each with its voter's ID
 	TokenSHA256 []byte
+	Level       record.Level // zero means the newest
 }
 
 // Found returns the state of a log that has no entries.
@@ -32,6 +33,7 @@ func Found(f Founding) (Snapshot, error) {
 		LogId: f.LogID[:], Epoch: 1, Lab: f.Lab, IndexKey: f.IndexKey[:],
 		Signatures:      string(cmp.Or(f.Signatures, api.Ed25519)),
 		Roster:          &wire.Roster{Members: slices.SortedFunc(slices.Values(f.Members), byName)},
+		RaisedLevel:     uint32(cmp.Or(f.Level, record.NewestLevel)),
 		Conf:            &raftpb.ConfState{},
 		Tokens:          []*wire.Token{{Name: "founder", Role: string(api.RoleAdmin), Sha256: f.TokenSHA256}},
 		MaxBacklog:      cmp.Or(f.Bound.MaxBacklog, api.DefaultMaxBacklog),
@@ -40,7 +42,7 @@ func Found(f Founding) (Snapshot, error) {
 	for _, m := range cluster.Roster.Members {
 		cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 	}
-	return Snapshot{Checkpoint: &wire.Checkpoint{Format: format, Cluster: cluster}}, checkBound(cluster)
+	return Snapshot{Checkpoint: checkpointOf(0, cluster)}, checkBound(cluster)
 }
 
 func byName(a, b *wire.Member) int { return cmp.Compare(a.Name, b.Name) }

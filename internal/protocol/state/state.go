@@ -57,7 +57,7 @@ type Snapshot struct {
 // Snapshot is cheap, as it shares the pages.
 func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
-	checkpoint := &wire.Checkpoint{Format: format, Index: s.index, Cluster: s.Cluster()}
+	checkpoint := checkpointOf(s.index, s.Cluster())
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
 	}

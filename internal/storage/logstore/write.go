@@ -87,6 +87,9 @@ func frameAfter(last record.Mark, e *raftpb.Entry) (frame, error) {
 	if e.GetType() < raftpb.EntryNormal || e.GetType() > raftpb.EntryConfChangeV2 {
 		return frame{}, fmt.Errorf("entry %d has the unknown type %d", e.GetIndex(), e.GetType())
 	}
+	if err := record.CheckKind(e); err != nil {
+		return frame{}, err
+	}
 	batch, ok := record.BatchOf(e)
 	if !ok {
 		return entryFrame(e, last.Position), nil

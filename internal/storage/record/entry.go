@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -75,6 +76,16 @@ func CommandOf(e *raftpb.Entry) ([]byte, bool) {
 		return nil, false
 	}
 	return data[1:], true
+}
+
+// CheckKind fails for an entry of a kind that this release does not know. Such an
+// entry may hold records, so no position after it can be trusted.
+func CheckKind(e *raftpb.Entry) error {
+	_, isBatch := BatchOf(e)
+	if _, isCommand := CommandOf(e); isBatch || isCommand || e.GetType() != raftpb.EntryNormal || len(e.GetData()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", e.GetIndex())
 }
 
 // Mark is a place in the log: an entry, and the last position at or before it.

@@ -1,0 +1,24 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Level is what the log may hold as of the state's index. Any goroutine may call it.
+// Whoever proposes something that release 0.1.0 lacks must first find record.Level2 here.
+func (s *State) Level() record.Level { return s.Cluster().Level() }
+
+func (s *State) raiseLevel(level record.Level) error {
+	if level > record.NewestLevel {
+		return fmt.Errorf("entry %d raises the log to level %d, and this release reads up to level %d; a newer release wrote it",
+			s.index, level, record.NewestLevel)
+	}
+	if level > s.Level() {
+		draft := s.draft()
+		draft.RaisedLevel = uint32(level)
+		s.cluster.Store(draft)
+	}
+	return nil
+}

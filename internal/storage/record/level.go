@@ -1,0 +1,15 @@
+package record
+
+// Level says what a log may hold: which kinds of entry, which commands and which
+// replicated state. A log's level only rises, and only once every member has said
+// that it reads the new one. So validators of two releases can work together.
+type Level uint32
+
+const (
+	// Level1 is all that release 0.1.0 reads.
+	Level1 Level = 1
+	// Level2 is what release 0.2.0 adds.
+	Level2 Level = 2
+	// NewestLevel is the highest that this release reads.
+	NewestLevel = Level2
+)
