@@ -140,12 +140,17 @@ type GatewayPage struct {
 
 // Faults replaces the whole set of faults on one validator of a lab.
 type Faults struct {
-	SyncMicros   int64   `json:"sync_micros,omitempty"` // with MiBPerSecond zero too, the bare disk
-	MiBPerSecond float64 `json:"mib_per_s,omitempty"`
-	DiskFull     bool    `json:"disk_full,omitempty"`
-	FailSyncs    bool    `json:"fail_syncs,omitempty"`
+	SyncMicros     int64   `json:"sync_micros,omitempty"` // with the next two zero too, the bare disk
+	MiBPerSecond   float64 `json:"mib_per_s,omitempty"`
+	SyncsPerSecond float64 `json:"syncs_per_s,omitempty"`
+	DiskFull       bool    `json:"disk_full,omitempty"`
+	FailSyncs      bool    `json:"fail_syncs,omitempty"`
 	// DelayMicros holds back all that the validator sends to its peers.
 	DelayMicros int64 `json:"delay_micros,omitempty"`
+	// PeerDelayMicros replaces DelayMicros for the peers that it names.
+	PeerDelayMicros map[string]int64 `json:"peer_delay_micros,omitempty"`
+	// MbitPerSecond caps its links to all its peers together, each way.
+	MbitPerSecond float64 `json:"mbit_per_s,omitempty"`
 	// Mute lists the peers that hear nothing from it.
 	Mute []string `json:"mute,omitempty"`
 	// MuteBulk lists the peers that get its heartbeats but not its data.

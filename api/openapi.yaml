@@ -526,15 +526,19 @@ components:
     Faults:
       description: >-
         Replaces every fault on this validator, those of its configuration included, until it restarts.
-        A field left out is off. A sync takes sync_micros plus its bytes at mib_per_s; delay_micros holds
-        back all that it sends; peers in mute hear nothing from it, and those in mute_bulk get no data.
+        A field left out is off. A sync takes sync_micros plus its bytes at mib_per_s, and syncs_per_s rations
+        syncs. delay_micros holds back all that it sends, and peer_delay_micros replaces that for the peers named.
+        mbit_per_s caps its traffic with all peers, each way. Peers in mute hear nothing from it, and those in mute_bulk get no data.
       type: object
       additionalProperties: false
       properties:
         sync_micros: *integer
         mib_per_s: {type: number}
+        syncs_per_s: {type: number}
         disk_full: {type: boolean}
         fail_syncs: {type: boolean}
         delay_micros: *integer
+        peer_delay_micros: {type: object, additionalProperties: *integer}
+        mbit_per_s: {type: number}
         mute: {type: array, items: *name}
         mute_bulk: {type: array, items: *name}

@@ -67,11 +67,16 @@ type Limits struct {
 
 // Lab is the state of the fault hooks at start-up.
 type Lab struct {
-	Sync         time.Duration `yaml:"sync,omitempty"`
-	MiBPerSecond float64       `yaml:"mib_per_s,omitempty"`
-	DiskFull     bool          `yaml:"disk_full,omitempty"`
-	FailSyncs    bool          `yaml:"fail_syncs,omitempty"`
-	Delay        time.Duration `yaml:"delay,omitempty"`
+	Sync           time.Duration `yaml:"sync,omitempty"`
+	MiBPerSecond   float64       `yaml:"mib_per_s,omitempty"`
+	SyncsPerSecond float64       `yaml:"syncs_per_s,omitempty"`
+	DiskFull       bool          `yaml:"disk_full,omitempty"`
+	FailSyncs      bool          `yaml:"fail_syncs,omitempty"`
+	Delay          time.Duration `yaml:"delay,omitempty"`
+	// PeerDelays replaces Delay for the peers that it names.
+	PeerDelays map[string]time.Duration `yaml:"peer_delays,omitempty"`
+	// MbitPerSecond caps the links to all peers together, each way.
+	MbitPerSecond float64 `yaml:"mbit_per_s,omitempty"`
 	// Mute lists the peers that hear nothing from this validator.
 	Mute []string `yaml:"mute,omitempty"`
 	// MuteBulk lists the peers that get its heartbeats but not its data.
@@ -87,8 +92,13 @@ type Lab struct {
 
 // Faults is the part of l that can also change while the validator runs.
 func (l *Lab) Faults() api.Faults {
+	peerDelays := map[string]int64{}
+	for peer, delay := range l.PeerDelays {
+		peerDelays[peer] = delay.Microseconds()
+	}
 	return api.Faults{
 		SyncMicros: l.Sync.Microseconds(), MiBPerSecond: l.MiBPerSecond, DiskFull: l.DiskFull, FailSyncs: l.FailSyncs,
 		DelayMicros: l.Delay.Microseconds(), Mute: l.Mute, MuteBulk: l.MuteBulk,
+		SyncsPerSecond: l.SyncsPerSecond, PeerDelayMicros: peerDelays, MbitPerSecond: l.MbitPerSecond,
 	}
 }

@@ -184,7 +184,10 @@ func (v *Validator) checkTuning(lines keyLines) error {
 		{"limits.readers", v.Limits.Readers > 0},
 		{"lab.sync", lab.Sync >= 0},
 		{"lab.mib_per_s", lab.MiBPerSecond >= 0},
+		{"lab.syncs_per_s", lab.SyncsPerSecond >= 0},
 		{"lab.delay", lab.Delay >= 0},
+		{"lab.peer_delays", slices.Min(slices.AppendSeq([]time.Duration{0}, maps.Values(lab.PeerDelays))) >= 0},
+		{"lab.mbit_per_s", lab.MbitPerSecond >= 0},
 		{"lab.segment_bytes", lab.SegmentBytes >= 0},
 		{"lab.index_span", lab.IndexSpan >= 0},
 	} {

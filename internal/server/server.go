@@ -111,8 +111,8 @@ func (v *validator) addFaultHooks(lab *config.Lab, options *node.Options) error 
 		return err
 	}
 	v.setFaults = func(f api.Faults) {
-		slowed.Set(time.Duration(f.SyncMicros)*time.Microsecond, f.MiBPerSecond, f.DiskFull, f.FailSyncs)
-		v.links.SetFaults(time.Duration(f.DelayMicros)*time.Microsecond, f.Mute, f.MuteBulk)
+		slowed.Set(diskCondition(f))
+		v.links.SetFaults(linkFaults(f))
 	}
 	v.setFaults(lab.Faults())
 	options.Disk, options.Lab, options.SegmentBytes, options.IndexSpan = slowed, true, lab.SegmentBytes, lab.IndexSpan

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -37,6 +38,14 @@ func (p *faults) apply(ctx context.Context, f *fault) (undo func() error, err er
 		}
 		usual := p.bench.scenario.Cluster.Disk
 		return func() error { return set(usual) }, set(f.Disk(usual))
+	case scenario.Delay:
+		set := func(roundTrip time.Duration) error {
+			return each(nodes, func(i int) error { return c.SetRoundTrip(ctx, i, roundTrip) })
+		}
+		return func() error { return set(0) }, set(f.RoundTrip)
+	case scenario.CapLinks:
+		set := func(mbit float64) error { return each(nodes, func(i int) error { return c.CapLinks(ctx, i, mbit) }) }
+		return func() error { return set(0) }, set(f.MbitPerSecond)
 	case scenario.DiskFull:
 		set := func(full bool) error { return each(nodes, func(i int) error { return c.DiskFull(ctx, i, full) }) }
 		return func() error { return set(false) }, set(true)

@@ -59,6 +59,8 @@ type node struct {
 	disk                Disk
 	diskFull, failSyncs bool
 	muteBulk            []string
+	roundTrip           time.Duration
+	mbitPerSecond       float64
 	removed             bool
 }
 

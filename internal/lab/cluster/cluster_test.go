@@ -151,6 +151,29 @@ func TestIsolationSurvivesARestartAndAPause(t *testing.T) {
 	l.awaitPosition(cut, position)
 }
 
+func TestLinkFaultsReachBothEnds(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	l := newLab(t, cluster.Options{})
+	leader, err := l.Leader(l.ctx)
+	l.check(err)
+	far := (leader + 1) % l.Size()
+	l.check(l.SetRoundTrip(l.ctx, far, roundTrip))
+	gateway, err := l.client(far).Gateway(l.key)
+	l.check(err, gateway.Write(l.ctx, &client.Entry{}))
+	start := time.Now()
+	l.check(gateway.Write(l.ctx, &client.Entry{}))
+	if took := time.Since(start); took < roundTrip {
+		t.Errorf("a write through the far validator took only %v", took)
+	}
+
+	l.check(l.SetRoundTrip(l.ctx, far, 0), l.CapLinks(l.ctx, far, 2))
+	start = time.Now()
+	l.check(gateway.Write(l.ctx, &client.Entry{Payload: make([]byte, 60_000)}))
+	if took := time.Since(start); took < 200*time.Millisecond {
+		t.Errorf("60 kB passed a cap of 2 Mbit/s in %v", took)
+	}
+}
+
 func TestDiskFaultsReachTheValidator(t *testing.T) {
 	l := newLab(t, cluster.Options{})
 	l.check(l.DiskFull(l.ctx, 2, true))

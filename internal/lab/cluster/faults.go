@@ -8,6 +8,7 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
@@ -59,6 +60,18 @@ func (c *Cluster) MuteBulk(ctx context.Context, i int, peers []int) error {
 // SetDisk changes the speed of validator i's disk.
 func (c *Cluster) SetDisk(ctx context.Context, i int, disk Disk) error {
 	return c.change(ctx, func() { c.nodes[i].disk = disk })
+}
+
+// SetRoundTrip puts validator i so far from every other, or with zero brings it
+// back. Between two such validators, the longer round trip holds.
+func (c *Cluster) SetRoundTrip(ctx context.Context, i int, roundTrip time.Duration) error {
+	return c.change(ctx, func() { c.nodes[i].roundTrip = roundTrip })
+}
+
+// CapLinks limits what validator i sends to all the others, and what it gets
+// from them. Zero lifts the cap.
+func (c *Cluster) CapLinks(ctx context.Context, i int, mbitPerSecond float64) error {
+	return c.change(ctx, func() { c.nodes[i].mbitPerSecond = mbitPerSecond })
 }
 
 // DiskFull makes validator i's writes fail with ENOSPC, or work again.
@@ -114,9 +127,13 @@ func (c *Cluster) labConfig(n *node) *config.Lab {
 	lab := &config.Lab{
 		Sync: n.disk.Sync, MiBPerSecond: n.disk.MiBPerSecond, DiskFull: n.diskFull, FailSyncs: n.failSyncs,
 		Delay: c.options.RoundTrip / 2, MuteBulk: n.muteBulk,
+		SyncsPerSecond: n.disk.SyncsPerSecond, PeerDelays: map[string]time.Duration{}, MbitPerSecond: n.mbitPerSecond,
 		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan,
 	}
 	for _, peer := range c.nodes {
+		if roundTrip := max(n.roundTrip, peer.roundTrip); roundTrip > 0 && peer != n {
+			lab.PeerDelays[peer.Name] = roundTrip / 2
+		}
 		if slices.ContainsFunc(c.isolations, func(i isolation) bool { return i.mutes(n.Name, peer.Name) }) {
 			lab.Mute = append(lab.Mute, peer.Name)
 		}

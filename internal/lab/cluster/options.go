@@ -54,10 +54,11 @@ type Options struct {
 }
 
 // Disk is a modelled disk: a sync takes Sync, plus the unsynced bytes over the
-// rate. The zero value is the bare disk.
+// rate. SyncsPerSecond rations syncs. The zero value is the bare disk.
 type Disk struct {
-	Sync         time.Duration
-	MiBPerSecond float64
+	Sync           time.Duration
+	MiBPerSecond   float64
+	SyncsPerSecond float64
 }
 
 var errNotLab = errors.New("the fault hooks exist only in a cluster started as a lab")

@@ -15,12 +15,15 @@ type Fault struct {
 	Nodes []Node        `yaml:"nodes"`
 	For   time.Duration `yaml:"for"`
 
-	OneWay       bool           `yaml:"one_way"`
-	Sync         time.Duration  `yaml:"sync"`
-	MiBPerSecond float64        `yaml:"mib_per_s"`
-	CopiedAt     *time.Duration `yaml:"copied_at"`
-	InPlace      bool           `yaml:"in_place"`
-	Proxies      []int          `yaml:"proxies"`
+	OneWay         bool           `yaml:"one_way"`
+	Sync           time.Duration  `yaml:"sync"`
+	MiBPerSecond   float64        `yaml:"mib_per_s"`
+	SyncsPerSecond float64        `yaml:"syncs_per_s"`
+	RoundTrip      time.Duration  `yaml:"round_trip"`
+	MbitPerSecond  float64        `yaml:"mbit_per_s"`
+	CopiedAt       *time.Duration `yaml:"copied_at"`
+	InPlace        bool           `yaml:"in_place"`
+	Proxies        []int          `yaml:"proxies"`
 }
 
 // Action is a kind of fault.
@@ -33,6 +36,8 @@ const (
 	Pause           Action = "pause"
 	Isolate         Action = "isolate"
 	SlowDisk        Action = "disk"
+	Delay           Action = "delay"
+	CapLinks        Action = "link"
 	DiskFull        Action = "disk_full"
 	Wipe            Action = "wipe"
 	OldDisk         Action = "old_disk"
@@ -53,7 +58,9 @@ var (
 		Kill: onNodes, PowerLoss: onNodes, Pause: onNodes, DiskFull: onNodes,
 		Wipe: onNodes, Corrupt: onNodes, Restart: onNodes,
 		Isolate:         {[]string{"nodes"}, []string{"for", "one_way"}},
-		SlowDisk:        {[]string{"nodes"}, []string{"for", "sync", "mib_per_s"}},
+		SlowDisk:        {[]string{"nodes"}, []string{"for", "sync", "mib_per_s", "syncs_per_s"}},
+		Delay:           {[]string{"nodes", "round_trip"}, []string{"for"}},
+		CapLinks:        {[]string{"nodes", "mbit_per_s"}, []string{"for"}},
 		OldDisk:         {[]string{"nodes", "copied_at"}, []string{"for", "in_place"}},
 		KillProxy:       {[]string{"proxies"}, []string{"for"}},
 		MoveLeader:      {nil, []string{"nodes"}},
@@ -90,5 +97,8 @@ func (n *Node) UnmarshalYAML(node *yaml.Node) error {
 
 // Disk is the disk that a SlowDisk fault gives. What it leaves out stays as usual.
 func (f *Fault) Disk(usual Disk) Disk {
-	return Disk{Sync: cmp.Or(f.Sync, usual.Sync), MiBPerSecond: cmp.Or(f.MiBPerSecond, usual.MiBPerSecond)}
+	return Disk{
+		Sync: cmp.Or(f.Sync, usual.Sync), MiBPerSecond: cmp.Or(f.MiBPerSecond, usual.MiBPerSecond),
+		SyncsPerSecond: cmp.Or(f.SyncsPerSecond, usual.SyncsPerSecond),
+	}
 }

@@ -50,8 +50,9 @@ type Cluster struct {
 
 // Disk is the model of a slow disk. The zero value is the bare disk.
 type Disk struct {
-	Sync         time.Duration `yaml:"sync"`
-	MiBPerSecond float64       `yaml:"mib_per_s"`
+	Sync           time.Duration `yaml:"sync"`
+	MiBPerSecond   float64       `yaml:"mib_per_s"`
+	SyncsPerSecond float64       `yaml:"syncs_per_s"`
 }
 
 // Group is a set of like gateways. Pointers mark the keys whose default is not
@@ -172,8 +173,8 @@ func (s *Scenario) DiskLimit() float64 {
 	return s.Cluster.Disk.MiBPerSecond * (1 << 20) * writes / bytes
 }
 
-// Scaled returns a copy whose rates, gateway counts and disk rates are
-// multiplied by factor. A group keeps at least one gateway.
+// Scaled returns a copy whose rates, gateway counts and byte rates of disks and
+// links are multiplied by factor. A group keeps at least one gateway.
 func (s *Scenario) Scaled(factor float64) *Scenario {
 	c := *s
 	c.Gateways, c.Phases, c.Faults = slices.Clone(s.Gateways), slices.Clone(s.Phases), slices.Clone(s.Faults)
@@ -186,6 +187,7 @@ func (s *Scenario) Scaled(factor float64) *Scenario {
 	}
 	for i := range c.Faults {
 		c.Faults[i].MiBPerSecond *= factor
+		c.Faults[i].MbitPerSecond *= factor
 	}
 	return &c
 }

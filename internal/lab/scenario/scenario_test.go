@@ -96,6 +96,9 @@ func TestMistakesNameTheirLineAndCause(t *testing.T) {
 		name + group + phase + "faults: [{do: kill}]":             "line 4: nodes is needed by kill",
 		name + group + phase + "faults: [{do: kill, nodes: [0]}]": `line 4: nodes: "0" is not`,
 
+		name + group + phase + "cluster: {disk: {syncs_per_s: -1}}":                          "line 4: syncs_per_s must be zero or more",
+		name + group + phase + "faults: [{do: delay, nodes: [1]}]":                           "line 4: round_trip is needed by delay",
+		name + group + phase + "faults: [{do: link, nodes: [1], mib_per_s: 1}]":              "line 4: mbit_per_s is needed by link",
 		name + group + phase + "faults: [{do: kill, nodes: [10]}]":                           "line 4: nodes lists 10",
 		name + group + phase + "faults: [{do: kill, nodes: [1], at: 10s}]":                   "line 4: at must be from 0s to 9s",
 		name + group + phase + "faults: [{do: kill, nodes: [1], one_way: true}]":             "line 4: one_way does not apply to kill",

@@ -104,6 +104,7 @@ func (c *Cluster) validate(p place) {
 	oneOf(p.key("signatures"), c.Signatures, api.Synthetic, api.Ed25519)
 	notNegative(p.key("disk").key("sync"), c.Disk.Sync)
 	notNegative(p.key("disk").key("mib_per_s"), c.Disk.MiBPerSecond)
+	notNegative(p.key("disk").key("syncs_per_s"), c.Disk.SyncsPerSecond)
 	notNegative(p.key("round_trip"), c.RoundTrip)
 	notNegative(p.key("retain_mib"), c.RetainMiB)
 }
@@ -164,6 +165,7 @@ func (s *Scenario) validateFault(p place, f *Fault) {
 	set := map[string]bool{
 		"nodes": len(f.Nodes) > 0, "for": f.For != 0, "one_way": f.OneWay, "sync": f.Sync != 0,
 		"mib_per_s": f.MiBPerSecond != 0, "copied_at": f.CopiedAt != nil, "in_place": f.InPlace, "proxies": len(f.Proxies) > 0,
+		"syncs_per_s": f.SyncsPerSecond != 0, "round_trip": f.RoundTrip != 0, "mbit_per_s": f.MbitPerSecond != 0,
 	}
 	for _, key := range slices.Sorted(maps.Keys(set)) {
 		if slices.Contains(takes.required, key) {
@@ -176,6 +178,9 @@ func (s *Scenario) validateFault(p place, f *Fault) {
 	within(p.key("for"), f.For, 0, maxDuration)
 	notNegative(p.key("sync"), f.Sync)
 	notNegative(p.key("mib_per_s"), f.MiBPerSecond)
+	notNegative(p.key("syncs_per_s"), f.SyncsPerSecond)
+	notNegative(p.key("round_trip"), f.RoundTrip)
+	notNegative(p.key("mbit_per_s"), f.MbitPerSecond)
 	if f.CopiedAt != nil {
 		within(p.key("copied_at"), *f.CopiedAt, 0, f.At)
 	}

@@ -33,9 +33,10 @@ type conn struct {
 
 // secure completes TLS, as tls.Client or tls.Server, and returns the peer's
 // name. The socket closes when ctx ends, unless the conn is kept.
-func secure(ctx context.Context, tcp *net.TCPConn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, string, error) {
-	s := &socket{Conn: tcp, in: tcp}
-	c := &conn{tls: side(s, config), socket: s, keep: context.AfterFunc(ctx, func() { tcp.Close() })}
+func (t *Transport[M]) secure(ctx context.Context, tcp *net.TCPConn, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, string, error) {
+	capped := cappedConn{tcp, &t.faults}
+	s := &socket{Conn: capped, in: capped}
+	c := &conn{tls: side(s, t.tls), socket: s, keep: context.AfterFunc(ctx, func() { tcp.Close() })}
 	if err := limitSilence(tcp, deadAfter); err != nil {
 		return nil, "", err
 	}

@@ -104,7 +104,7 @@ func (p *peer[M]) connect(ctx context.Context, address string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, name, err := secure(ctx, socket.(*net.TCPConn), tls.Client, p.transport.tls)
+	c, name, err := p.transport.secure(ctx, socket.(*net.TCPConn), tls.Client)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +155,7 @@ func (t *Transport[M]) acceptLoop() {
 
 // greet is the listener's side of one connection's handshake.
 func (t *Transport[M]) greet(ctx context.Context, socket *net.TCPConn) error {
-	c, name, err := secure(ctx, socket, tls.Server, t.tls)
+	c, name, err := t.secure(ctx, socket, tls.Server)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,16 +75,6 @@ type Transport[M proto.Message] struct {
 	peers map[string]*peer[M] // only grows, and only by names that the operator or the CA gave
 }
 
-// faults is what a lab does to outgoing messages.
-type faults struct {
-	delay          time.Duration
-	mute, muteBulk []string
-}
-
-func (f *faults) mutes(peer string, lane wire.Lane) bool {
-	return slices.Contains(f.mute, peer) || lane == wire.Bulk && slices.Contains(f.muteBulk, peer)
-}
-
 // Listen starts accepting links from any validator that the CA has signed for,
 // since a new member may be unknown here. SetPeers starts the dialling.
 func Listen[M proto.Message](o Options[M]) (*Transport[M], error) {
@@ -125,11 +114,7 @@ func (t *Transport[M]) Send(peer string, lane wire.Lane, m M) {
 		l.discard(lane)
 		return
 	}
-	var due time.Time
-	if f.delay > 0 {
-		due = time.Now().Add(f.delay)
-	}
-	l.send(lane, m, due)
+	l.send(lane, m, f.due(peer))
 }
 
 // Drop closes the link to peer, if there is one. A new one soon follows.
@@ -151,25 +136,6 @@ func (t *Transport[M]) SetPeers(addresses map[string]string) {
 	defer t.mu.RUnlock()
 	for name, p := range t.peers {
 		p.setAddress(addresses[name])
-	}
-}
-
-// SetFaults is for labs. From now on each message is held for delay, and those
-// to the peers in mute, or on the Bulk lane to those in muteBulk, are lost in
-// silence. A link that lost one closes when its fault ends, so that no receiver
-// ever sees a gap.
-func (t *Transport[M]) SetFaults(delay time.Duration, mute, muteBulk []string) {
-	f := &faults{delay: delay, mute: slices.Clone(mute), muteBulk: slices.Clone(muteBulk)}
-	t.faults.Store(f)
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for name, p := range t.peers {
-		l := p.serving.Load()
-		for lane := range wire.Lanes {
-			if l != nil && !f.mutes(name, lane) && l.lanes[lane].lost.Load() {
-				l.close(errLost)
-			}
-		}
 	}
 }
 

@@ -117,12 +117,12 @@ func TestOversizedMessageClosesTheLink(t *testing.T) {
 func TestDelayHoldsMessagesSideBySide(t *testing.T) {
 	a, b := linked(t, must(pki.NewAuthority()))
 	const delay, count = 100 * time.Millisecond, 10_000 // one after another, they would outlast the test
-	a.SetFaults(delay, nil, nil)
+	a.SetFaults(Faults{Delay: delay})
 	start := time.Now()
 	for n := range uint64(count) {
 		a.Send("b", wire.Bulk, numbered(n, 0))
 	}
-	a.SetFaults(0, nil, nil)
+	a.SetFaults(Faults{})
 	a.Send("b", wire.Bulk, numbered(count, 0))
 	b.expectNumber(0)
 	if waited := time.Since(start); waited < delay {
@@ -133,22 +133,45 @@ func TestDelayHoldsMessagesSideBySide(t *testing.T) {
 	}
 }
 
+// A busy machine only adds time, so lower bounds hold under any load.
+func TestASlowedLinkIsNeverEarly(t *testing.T) {
+	const size, want = 200_000, 100 * time.Millisecond
+	for name, c := range map[string]struct{ sender, receiver Faults }{
+		"a delay to one peer": {sender: Faults{PeerDelays: map[string]time.Duration{"b": want}}},
+		"a cap on sending":    {sender: Faults{BytesPerSecond: 1e6}},
+		"a cap on receiving":  {receiver: Faults{BytesPerSecond: 1e6}},
+	} {
+		a, b := linked(t, must(pki.NewAuthority()))
+		a.SetFaults(c.sender)
+		b.SetFaults(c.receiver)
+		// A read that began before the cap is not held to it.
+		a.Send("b", wire.Bulk, numbered(0, 0))
+		b.expectNumber(0)
+		start := time.Now()
+		a.Send("b", wire.Bulk, numbered(1, size))
+		b.expectNumber(1)
+		if took := time.Since(start); took < want {
+			t.Errorf("with %s, the message came after %v", name, took)
+		}
+	}
+}
+
 func TestMuteIsOneWayAndLeavesNoGap(t *testing.T) {
 	a, b := linked(t, must(pki.NewAuthority()))
-	a.SetFaults(0, []string{"b"}, nil)
+	a.SetFaults(Faults{Mute: []string{"b"}})
 	a.Drop("b")
 	bounce(a, b)
 	a.Send("b", wire.Control, numbered(1, 0))
 	b.Send("a", wire.Control, numbered(2, 0))
 	a.expectNumber(2)
 
-	a.SetFaults(0, nil, []string{"b"})
+	a.SetFaults(Faults{MuteBulk: []string{"b"}})
 	bounce(a, b)
 	a.Send("b", wire.Bulk, numbered(3, 0))
 	a.Send("b", wire.Control, numbered(4, 0))
 	b.expectNumber(4)
 
-	a.SetFaults(0, nil, nil)
+	a.SetFaults(Faults{})
 	bounce(a, b)
 	a.Send("b", wire.Bulk, numbered(5, 0))
 	b.expectNumber(5)

@@ -20,19 +20,32 @@ const (
 	forever = 100_000 * time.Hour
 )
 
-type condition struct {
-	syncTime        time.Duration
-	bytesPerSecond  float64
-	full, failSyncs bool
-	since           time.Time
+// Condition is how a Disk behaves. The zero value is the real disk.
+//
+// A sync takes Sync, plus its file's unsynced bytes at MiBPerSecond, after all
+// earlier syncs. That is in place of the real sync, since several validators
+// share the real disk. A zero rate is no limit.
+type Condition struct {
+	Sync         time.Duration
+	MiBPerSecond float64
+	// SyncsPerSecond rations syncs, as an IOPS cap does.
+	SyncsPerSecond float64
+	// Full leaves only the space of the files removed since the disk became so.
+	Full      bool
+	FailSyncs bool
 }
 
-func (c *condition) slowed() bool { return c.syncTime > 0 || c.bytesPerSecond > 0 }
+type condition struct {
+	Condition
+	since time.Time
+}
+
+func (c *condition) slowed() bool { return c.Sync > 0 || c.MiBPerSecond > 0 || c.SyncsPerSecond > 0 }
 
 func (c *condition) timeFor(syncs int, bytes int64) time.Duration {
-	total := float64(syncs) * float64(max(0, c.syncTime))
-	if c.bytesPerSecond > 0 {
-		total += float64(bytes) / c.bytesPerSecond * float64(time.Second)
+	total := float64(syncs) * float64(max(0, c.Sync))
+	if c.MiBPerSecond > 0 {
+		total += float64(bytes) / (c.MiBPerSecond * (1 << 20)) * float64(time.Second)
 	}
 	return time.Duration(min(total, float64(forever)))
 }
@@ -44,12 +57,13 @@ type device struct {
 	// received it is to have the device.
 	turn chan time.Time
 	// headStart follows the median time by which the kernel wakes a sleeper late.
-	// It belongs to whoever has the turn.
+	// It belongs to whoever has the turn, as does ration.
 	headStart time.Duration
+	ration    ration
 }
 
 func newDevice() *device {
-	d := &device{turn: make(chan time.Time, 1)}
+	d := &device{turn: make(chan time.Time, 1), ration: ration{slice: time.Now()}}
 	d.condition.Store(&condition{})
 	d.turn <- time.Time{}
 	return d
@@ -62,7 +76,7 @@ func (d *device) sync(bytes int64, realSync func() error) error {
 		d.serve(1, bytes)
 	}
 	switch {
-	case d.condition.Load().failSyncs:
+	case d.condition.Load().FailSyncs:
 		return fmt.Errorf("sync: %w", syscall.EIO)
 	case slowed:
 		return nil
@@ -84,9 +98,14 @@ func (d *device) serve(syncs int, bytes int64) {
 	start := later(arrival, <-d.turn)
 	for {
 		c := d.condition.Load()
-		end := start.Add(c.timeFor(syncs, bytes))
+		begin, ration := start, d.ration
+		for range syncs {
+			begin, ration = ration.take(begin, c.SyncsPerSecond)
+		}
+		end := begin.Add(c.timeFor(syncs, bytes))
 		left := time.Until(end)
 		if left <= 0 {
+			d.ration = ration
 			d.turn <- later(end, c.since)
 			return
 		}

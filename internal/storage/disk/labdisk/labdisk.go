@@ -50,22 +50,14 @@ func (d *Disk) Close() error {
 }
 
 // Set changes the disk's condition, for the syncs in progress too.
-//
-// A sync takes syncTime, plus its file's unsynced bytes at mibPerSecond, after
-// all earlier syncs. That is in place of the real sync, since several validators
-// share the real disk. A zero rate is no limit, and with both zero syncs are real.
-// A disk that is full has only the space of the files removed since it became so.
-func (d *Disk) Set(syncTime time.Duration, mibPerSecond float64, full, failSyncs bool) {
+func (d *Disk) Set(c Condition) {
 	if !d.full() {
 		d.room.Store(0)
 	}
-	d.device.condition.Store(&condition{
-		syncTime: syncTime, bytesPerSecond: mibPerSecond * (1 << 20),
-		full: full, failSyncs: failSyncs, since: time.Now(),
-	})
+	d.device.condition.Store(&condition{c, time.Now()})
 }
 
-func (d *Disk) full() bool { return d.device.condition.Load().full }
+func (d *Disk) full() bool { return d.device.condition.Load().Full }
 
 // takeSpace fails if the disk is full and so many bytes do not fit.
 func (d *Disk) takeSpace(op, name string, bytes int64) error {

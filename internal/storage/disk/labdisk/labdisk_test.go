@@ -53,7 +53,7 @@ func (h *host) open() (err error) {
 	if h.Disk, err = Wrap(h.folder, h.journalPath); err != nil {
 		return err
 	}
-	h.Set(100*time.Microsecond, 0, false, false) // Real syncs would only slow the test.
+	h.Set(Condition{Sync: 100 * time.Microsecond}) // Real syncs would only slow the test.
 	return nil
 }
 
@@ -93,7 +93,7 @@ func TestPowerLossTakesOnlyUnsyncedBytes(t *testing.T) {
 		"closed":   {func(_ *host, f disk.File) { check(t, f.Close()) }, synced, written},
 		"synced":   {func(_ *host, f disk.File) { check(t, f.Sync()) }, written, written},
 		"sync failed": {func(h *host, f disk.File) {
-			h.Set(0, 0, false, true)
+			h.Set(Condition{FailSyncs: true})
 			if err := f.Sync(); !errors.Is(err, syscall.EIO) {
 				t.Errorf("Sync: %v", err)
 			}
@@ -167,7 +167,7 @@ func TestWrapRefusesAFileThatIsNoJournal(t *testing.T) {
 func TestAFullDisk(t *testing.T) {
 	h := startHost(t)
 	f := h.create("file", 1)
-	h.Set(0, 0, true, false)
+	h.Set(Condition{Full: true})
 	_, createErr := h.Create("other")
 	_, writeErr := f.WriteAt([]byte{1}, 1)
 	free, err := h.Free()
@@ -181,7 +181,7 @@ func TestAFullDisk(t *testing.T) {
 func TestASlowDiskIsNeverEarly(t *testing.T) {
 	const syncTime, size, transfer = 3 * time.Millisecond, 1 << 16, 10 * time.Millisecond
 	h := startHost(t)
-	h.Set(syncTime, 6.25, false, false)
+	h.Set(Condition{Sync: syncTime, MiBPerSecond: 6.25})
 	for name, c := range map[string]struct {
 		act  func()
 		want time.Duration
@@ -211,7 +211,7 @@ func TestASlowDiskIsNeverEarly(t *testing.T) {
 
 func TestAHungDiskCanBeHealed(t *testing.T) {
 	h := startHost(t)
-	h.Set(math.MaxInt64, 0, false, false)
+	h.Set(Condition{Sync: math.MaxInt64})
 	done := make(chan error)
 	go func() { done <- h.SyncDir() }()
 	select {
@@ -219,7 +219,7 @@ func TestAHungDiskCanBeHealed(t *testing.T) {
 		t.Fatalf("the sync did not hang, and gave %v", err)
 	case <-time.After(3 * recheckEvery):
 	}
-	h.Set(0, 0, false, false)
+	h.Set(Condition{})
 	check(t, <-done)
 }
 
@@ -227,7 +227,7 @@ func BenchmarkSlowSync(b *testing.B) {
 	for _, syncTime := range []time.Duration{500 * time.Microsecond, 5 * time.Millisecond} {
 		b.Run("lab "+syncTime.String(), func(b *testing.B) {
 			h := startHost(b)
-			h.Set(syncTime, 0, false, false)
+			h.Set(Condition{Sync: syncTime})
 			for b.Loop() {
 				check(b, h.SyncDir())
 			}
