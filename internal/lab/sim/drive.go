@@ -21,6 +21,10 @@ type drive struct {
 	fuse int
 	blow func()
 
+	// cached is the page cache, and readUntil is when the last cold read ends.
+	cached    [cachedBlocks]uint64
+	readUntil time.Duration
+
 	unsynced []*file
 	// handles is the newest one for each of the log's names, so that it can follow a rename.
 	handles map[string]*file
@@ -134,6 +138,7 @@ func (f *file) WriteAt(data []byte, offset int64) (n int, err error) {
 		n, err = f.File.WriteAt(data, offset)
 		return err
 	})
+	f.cache(offset, n)
 	switch t, d := f.p.workers.running, &f.p.drive; {
 	case f.p.dead || n == 0:
 		return n, err
@@ -165,7 +170,7 @@ func (m *machine) abandonUnsynced() {
 	for _, f := range m.drive.unsynced {
 		m.ledger.onSynced(m, f.contents)
 	}
-	m.drive.unsynced, m.drive.busyUntil = nil, 0
+	m.drive.unsynced, m.drive.busyUntil, m.drive.readUntil = nil, 0, 0
 }
 
 // durable reads the log's state from a copy of the disk that lacks every

@@ -149,6 +149,7 @@ func (m *machine) cutPower() {
 	}
 	m.kill()
 	m.drive.disk.PowerLoss(m.random)
+	clear(m.drive.cached[:])
 }
 
 func (m *machine) keepDown(until time.Duration) {

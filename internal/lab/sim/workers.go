@@ -85,9 +85,10 @@ func (p *process) Go(worker host.Worker, work, done func()) {
 	case worker >= host.Readers:
 		ws.reading++
 		p.soon(func() {
-			work()
-			ws.reading--
-			p.soon(func() { p.onLoop(done) })
+			p.afterReads(work, func() {
+				ws.reading--
+				p.soon(func() { p.onLoop(done) })
+			})
 		})
 	default:
 		ws.queued[worker] = append(ws.queued[worker], job{work, done})

@@ -15,7 +15,8 @@ const sectorBytes = 512
 
 // PowerLoss does to the folder of a killed process what a power cut might have:
 // it drops or tears the bytes that the journal shows to be unsynced, and no others.
-// Creations, renames and removals all survive. It fails if the process still runs.
+// Creations, renames and removals all survive, and the page cache does not.
+// It fails if the process still runs.
 func PowerLoss(dataDir, journalPath string, rng *rand.Rand) (err error) {
 	folder, err := disk.OpenDir(dataDir)
 	if err != nil {
@@ -27,6 +28,7 @@ func PowerLoss(dataDir, journalPath string, rng *rand.Rand) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, j.close()) }()
+	clear(j.cache.Cache)
 	for n := range j.inUse() {
 		if err := tear(folder, n.name(), n.synced.Load(), rng); err != nil {
 			return fmt.Errorf("cut the power to %s: %w", n.name(), err)

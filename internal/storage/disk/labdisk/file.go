@@ -82,6 +82,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 		s.size = max(s.size, offset+int64(n))
 		s.uncharged += int64(n)
 	})
+	f.cache(offset, n)
 	return n, err
 }
 

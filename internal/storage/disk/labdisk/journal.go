@@ -27,6 +27,7 @@ const (
 type journal struct {
 	memory []byte
 	table  *table // nil once closed
+	cache  *mappedCache
 }
 
 type table struct {
@@ -86,6 +87,9 @@ func openJournal(path string, folder disk.FS) (*journal, error) {
 	}
 	if string(j.table.magic[:]) != journalMagic {
 		return nil, errors.Join(fmt.Errorf("%s is not a disk journal of this version", path), j.close())
+	}
+	if j.cache, err = mapCache(path + ".cache"); err != nil {
+		return nil, errors.Join(err, j.close())
 	}
 	for n := range j.inUse() {
 		if err := n.reconcile(folder); err != nil {
@@ -170,5 +174,5 @@ func (j *journal) close() error {
 		return fs.ErrClosed
 	}
 	j.table = nil
-	return unix.Munmap(j.memory)
+	return errors.Join(unix.Munmap(j.memory), j.cache.close())
 }
