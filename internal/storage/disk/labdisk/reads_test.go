@@ -16,7 +16,7 @@ func TestOnlyColdReadsTakeTheDevicesTime(t *testing.T) {
 	check(t, f.Close())
 
 	read := func(rate float64) time.Duration {
-		h.Set(0, rate, false, false)
+		h.Set(Condition{MiBPerSecond: rate})
 		f, err := h.Open("file")
 		check(t, err)
 		defer f.Close()
