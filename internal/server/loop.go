@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/transport"
@@ -35,6 +36,8 @@ type loop struct {
 	wakeUp  chan struct{}
 	stopped chan struct{}
 	stop    func()
+	// removed is the node's Removed, for other goroutines.
+	removed atomic.Bool
 
 	jobs    [host.Workers]chan func()
 	workers sync.WaitGroup
@@ -136,6 +139,7 @@ func (l *loop) run(ctx context.Context) error {
 			due = next
 			timer.Reset(time.Until(next))
 		}
+		l.removed.Store(l.node.Removed())
 	}
 	return l.node.Err()
 }

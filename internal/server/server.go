@@ -82,6 +82,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 func (v *validator) serve(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go v.confirmTokens(ctx)
 	ports, err := openClientPorts(cfg, v, log, cancel)
 	if err == nil {
 		log.Info("serving", "validator", cfg.Name, "http", cfg.Listen.HTTP, "grpc", cfg.Listen.GRPC, "peer", cfg.Listen.Peer)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -25,6 +26,7 @@ type validator struct {
 	*loop
 	*reader.Reader
 	foundingToken []byte
+	tokens        tokenList
 	setFaults     func(api.Faults) // nil outside a lab
 }
 
@@ -55,6 +57,9 @@ func (l *loop) refresh() bool {
 }
 
 func (v *validator) Await(ctx context.Context, minPosition uint64) error {
+	if err := v.mayRead(); err != nil {
+		return err
+	}
 	if minPosition == 0 {
 		if v.barrier(ctx, readWait) {
 			return nil
@@ -157,7 +162,7 @@ func (v *validator) Admin(ctx context.Context, command *api.Command) (api.Comman
 }
 
 func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Command, error) {
-	if err := state.Validate(command); err != nil {
+	if err := cmp.Or(state.Validate(command), v.mayCommand()); err != nil {
 		return nil, err
 	}
 	if err := state.CheckKeys(command, v.Info().Signatures); err != nil {
@@ -196,6 +201,9 @@ func (v *validator) Gateways(ctx context.Context, name string, after uint32, lim
 }
 
 func (v *validator) Fetch(ctx context.Context, encoded []byte) ([]byte, error) {
+	if err := v.mayRead(); err != nil {
+		return nil, err
+	}
 	var request wire.Fetch
 	if err := proto.Unmarshal(encoded, &request); err != nil {
 		return nil, api.Errorf(api.Malformed, "this is no request of a backup: %v", err)

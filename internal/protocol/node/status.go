@@ -49,6 +49,9 @@ func (n *Node) Status() api.Status {
 	return status
 }
 
+// Removed reports whether the cluster no longer lists the validator.
+func (n *Node) Removed() bool { return n.phase() == api.PhaseRemoved }
+
 // listed is the roster, or before there is one, the founding list.
 func (n *Node) listed() []*wire.Member {
 	if roster := n.peers.Roster(); roster != nil {

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	// tokenListLife is how long a validator gives out records without proof that
+	// its list of tokens is current. It cannot tell a cluster with no leader, where
+	// readers should go on, from one that has removed a token without it.
+	tokenListLife = 5 * time.Minute
+	confirmEvery  = time.Second
+)
+
+var (
+	errRemoved = &api.Error{Reason: api.NoLeader, RetryAfterMS: 500,
+		Message: "this validator has been removed from the cluster; ask another"}
+	errNoLog = &api.Error{Reason: api.CatchingUp, RetryAfterMS: 500,
+		Message: "this validator has no log yet; ask another"}
+	errOldTokenList = &api.Error{Reason: api.CatchingUp, RetryAfterMS: 500,
+		Message: "this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another"}
+)
+
+// tokenList says how long the validator may rely on the tokens that it knows.
+// The zero value has no limit.
+type tokenList struct{ expires atomic.Pointer[time.Time] }
+
+func (t *tokenList) confirm(at time.Time) {
+	expires := at.Add(tokenListLife)
+	t.expires.Store(&expires)
+}
+
+func (t *tokenList) expired(now time.Time) bool {
+	expires := t.expires.Load()
+	return expires != nil && now.After(*expires)
+}
+
+// confirmTokens renews the list's life with each read barrier, until ctx ends.
+// The first life runs from the start, so that a survivor that restarts with no
+// leader still serves its readers.
+func (v *validator) confirmTokens(ctx context.Context) {
+	v.tokens.confirm(time.Now())
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(confirmEvery):
+		}
+		if asked := time.Now(); v.barrier(ctx, readWait) {
+			v.tokens.confirm(asked)
+		}
+	}
+}
+
+// mayRead refuses where a removed token could still look valid. Status is not
+// held to it, since that is how an operator finds out what is wrong.
+func (v *validator) mayRead() error {
+	switch {
+	case v.node.State.Cluster() == nil:
+		// It knows only the founding token, and records may arrive while the read waits.
+		return errNoLog
+	case v.removed.Load():
+		return errRemoved
+	case v.tokens.expired(time.Now()):
+		return errOldTokenList
+	}
+	return nil
+}
+
+// mayCommand keeps a validator that is far behind from passing on the command
+// of a removed token. One with no log has only the founding to do.
+func (v *validator) mayCommand() error {
+	if v.node.State.Cluster() != nil && v.tokens.expired(time.Now()) {
+		return errOldTokenList
+	}
+	return nil
+}
+
+// Scan checks before each piece, since a tail may take days over the history.
+func (v *validator) Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error) {
+	if err := v.mayRead(); err != nil {
+		return 0, 0, err
+	}
+	return v.Reader.Scan(from, limit, visit)
+}
