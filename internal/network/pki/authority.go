@@ -60,8 +60,8 @@ func NewAuthority() (*Authority, error) {
 		Subject:               pkix.Name{CommonName: "Weir CA " + rand.Text()[:8]},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
+		// With no limit on the length of a path, so that it can endorse its successors.
+		IsCA: true,
 	}, AuthorityLife, nil)
 	if err != nil {
 		return nil, err
@@ -127,9 +127,7 @@ func issue(template *x509.Certificate, life time.Duration, signer *Authority) (P
 	if signer == nil {
 		signer = &Authority{cert: template, key: key}
 	}
-	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-clockSlack), now.Add(life)
-	cert, err := x509.CreateCertificate(rand.Reader, template, signer.cert, key.Public(), signer.key)
+	cert, err := sign(template, key.Public(), time.Now().Add(life), signer)
 	if err != nil {
 		return Pair{}, err
 	}
@@ -137,10 +135,17 @@ func issue(template *x509.Certificate, life time.Duration, signer *Authority) (P
 	if err != nil {
 		return Pair{}, err
 	}
-	return Pair{
-		Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),
-		Key:  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}),
-	}, nil
+	return Pair{Cert: cert, Key: pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})}, nil
+}
+
+// sign returns a certificate in PEM.
+func sign(template *x509.Certificate, key crypto.PublicKey, expires time.Time, signer *Authority) ([]byte, error) {
+	template.NotBefore, template.NotAfter = time.Now().Add(-clockSlack), expires
+	cert, err := x509.CreateCertificate(rand.Reader, template, signer.cert, key, signer.key)
+	if err != nil {
+		return nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), nil
 }
 
 // PeerName returns the validator that a peer certificate names.

@@ -16,6 +16,32 @@ import (
 type authority struct {
 	Cert string `yaml:"cert"`
 	Key  string `yaml:"key"`
+	// Endorsements lead from this CA back through its predecessors. Client ports
+	// show them, so that a client that started with an earlier bundle keeps working.
+	Endorsements string `yaml:"endorsements,omitempty"`
+}
+
+func (a authority) parse() (*pki.Authority, error) {
+	return pki.ParseAuthority(pki.Pair{Cert: []byte(a.Cert), Key: []byte(a.Key)})
+}
+
+// successor makes the CA that replaces a.
+func (a authority) successor() (authority, error) {
+	old, err := a.parse()
+	if err != nil {
+		return authority{}, err
+	}
+	next, err := pki.NewAuthority()
+	if err != nil {
+		return authority{}, err
+	}
+	made := authority{Cert: string(next.Cert), Key: string(next.Key)}
+	if !old.CanEndorse() {
+		return made, nil
+	}
+	endorsement, err := old.Endorse(next)
+	made.Endorsements = string(endorsement) + a.Endorsements
+	return made, err
 }
 
 func newAuthority() (authority, error) {
@@ -93,14 +119,14 @@ func (f *Folder) Renew(names []string, life time.Duration) ([]Member, error) {
 			}
 		}
 	}
-	return members, nil
+	return members, f.writeBrowserCA()
 }
 
 // AddCA puts a new CA into every bundle, and signs with it from now on. While an
 // earlier one is still trusted it adds no third.
 func (f *Folder) AddCA() error {
 	if len(f.state.Authorities) == 1 {
-		ca, err := newAuthority()
+		ca, err := f.newest().successor()
 		if err != nil {
 			return err
 		}
@@ -130,9 +156,16 @@ func (f *Folder) DropOldCA() error {
 	return f.writeBundles()
 }
 
+// ClientsNeedNewBundle reports whether a CA is being replaced that could not
+// endorse its successor, so that clients must load the new bundle before a renewal.
+func (f *Folder) ClientsNeedNewBundle() bool {
+	return len(f.state.Authorities) > 1 && f.newest().Endorsements == "" && !f.state.Plan.NoClientTLS
+}
+
+func (f *Folder) newest() authority { return f.state.Authorities[len(f.state.Authorities)-1] }
+
 func (f *Folder) signer() (*pki.Authority, error) {
-	newest := f.state.Authorities[len(f.state.Authorities)-1]
-	ca, err := pki.ParseAuthority(pki.Pair{Cert: []byte(newest.Cert), Key: []byte(newest.Key)})
+	ca, err := f.newest().parse()
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.statePath(), err)
 	}
@@ -148,9 +181,8 @@ func (f *Folder) issue(m Member, files pairFiles, life time.Duration) error {
 	if files == peerPair {
 		pair, err = ca.IssuePeer(m.Name, life)
 	} else {
-		// Loopback is for health checks on the host itself.
-		hosts := slices.Concat([]string{m.Host, pki.ServerName, "localhost", "127.0.0.1", "::1"}, f.state.Plan.AlsoHosts)
-		pair, err = ca.IssueServer(m.Name, slices.Compact(slices.Sorted(slices.Values(hosts))), life)
+		pair, err = ca.IssueServer(m.Name, f.hosts(m), life)
+		pair.Cert = append(pair.Cert, f.newest().Endorsements...)
 	}
 	if err != nil {
 		return err
@@ -159,6 +191,40 @@ func (f *Folder) issue(m Member, files pairFiles, life time.Duration) error {
 		return err
 	}
 	return writeFile(filepath.Join(f.ValidatorDir(m.Name), files.cert), pair.Cert)
+}
+
+// hosts lists the names in the members' client-port certificates.
+func (f *Folder) hosts(members ...Member) []string {
+	// Loopback is for health checks on the host itself.
+	hosts := append([]string{pki.ServerName, "localhost", "127.0.0.1", "::1"}, f.state.Plan.AlsoHosts...)
+	for _, m := range members {
+		hosts = append(hosts, m.Host)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(hosts)))
+}
+
+// writeBrowserCA writes the newest CA in the form that is safe to give a
+// browser. It lasts as long as the certificates that it is for.
+func (f *Folder) writeBrowserCA() error {
+	if f.state.Plan.NoClientTLS {
+		return nil
+	}
+	ca, err := f.signer()
+	if err != nil {
+		return err
+	}
+	var expires time.Time
+	for _, m := range f.Members() {
+		// A validator's folder may have been moved to its host.
+		if leaf, err := clientPair.load(f.ValidatorDir(m.Name)); err == nil && leaf.NotAfter.After(expires) {
+			expires = leaf.NotAfter
+		}
+	}
+	cert, err := ca.ForBrowsers(f.hosts(f.Members()...), expires)
+	if err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(f.dir, browserCAFile), cert)
 }
 
 func (f *Folder) writeBundles() error {

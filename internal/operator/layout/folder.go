@@ -1,6 +1,7 @@
 // Package layout writes the files that a cluster starts from:
 //
 //	profile.yaml, ca.crt   for the operator's commands
+//	browser-ca.crt         for browsers that open the status page
 //	NAME/                  one validator's weir.yaml, certificates and keys
 //	authority/             the plan, the first admin token and the CA keys
 //
@@ -34,9 +35,10 @@ const (
 	DevDir     = "weir-dev"
 	DevKeyFile = "demo.key"
 
-	authorityDir = "authority"
-	stateFile    = "cluster.yaml"
-	bundleFile   = "ca.crt"
+	authorityDir  = "authority"
+	stateFile     = "cluster.yaml"
+	bundleFile    = "ca.crt"
+	browserCAFile = "browser-ca.crt"
 )
 
 const stateVersion = 1
@@ -129,6 +131,9 @@ func (f *Folder) Add(members ...Member) error {
 		return err
 	}
 	if err := f.complete(); err != nil {
+		return err
+	}
+	if err := f.writeBrowserCA(); err != nil {
 		return err
 	}
 	var profile config.Profile
@@ -228,6 +233,11 @@ func (f *Folder) complete() error {
 			if err := f.WriteConfig(f.Config(m)); err != nil {
 				return err
 			}
+		}
+	}
+	if !exists(filepath.Join(f.dir, browserCAFile)) {
+		if err := f.writeBrowserCA(); err != nil {
+			return err
 		}
 	}
 	if exists(f.ProfilePath()) {

@@ -178,6 +178,11 @@ func handshake(client, server *tls.Config) (*x509.Certificate, error) {
 	return conn.ConnectionState().PeerCertificates[0], nil
 }
 
+// trusting is a client that has read one of the folder's files of CAs.
+func trusting(f *Folder, file, host string) *tls.Config {
+	return &tls.Config{RootCAs: must(pki.LoadBundle(filepath.Join(f.dir, file))), ServerName: host}
+}
+
 // Two hosts install each step's files one at a time, as an operator would, and
 // can connect after every single file.
 func TestCARotatesWithNoRestartAndNoOutage(t *testing.T) {
@@ -192,13 +197,13 @@ func TestCARotatesWithNoRestartAndNoOutage(t *testing.T) {
 	one, two, leftBehind := peer(v1), peer(install("v2")), peer(install("v3"))
 	clientPort := must(pki.ServerConfig(v1.ClientTLS.Cert, v1.ClientTLS.Key))
 
+	running := trusting(f, bundleFile, "a.example") // never reads the bundle again
 	roll := func(files ...string) {
-		gateway := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "a.example"}
-		gateway.RootCAs.AppendCertsFromPEM(must(os.ReadFile(filepath.Join(f.dir, bundleFile))))
+		gateway := trusting(f, bundleFile, "a.example")
 		for _, name := range []string{"v1", "v2"} {
 			for _, file := range files {
 				check(t, os.WriteFile(filepath.Join(hosts, name, file), must(os.ReadFile(filepath.Join(f.ValidatorDir(name), file))), 0o600))
-				for _, ends := range [][2]*tls.Config{{one, two}, {two, one}, {gateway, clientPort}} {
+				for _, ends := range [][2]*tls.Config{{one, two}, {two, one}, {gateway, clientPort}, {running, clientPort}} {
 					_, err := handshake(ends[0], ends[1])
 					check(t, err)
 				}
@@ -215,6 +220,11 @@ func TestCARotatesWithNoRestartAndNoOutage(t *testing.T) {
 	roll(peerPair.cert, peerPair.key, clientPair.key, clientPair.cert)
 	check(t, f.DropOldCA())
 	roll(bundleFile)
+
+	check(t, f.AddCA()) // and a second time
+	roll(bundleFile)
+	must(f.Renew(nil, time.Hour))
+	roll(peerPair.cert, peerPair.key, clientPair.key, clientPair.cert)
 
 	if !must(f.signer()).Signed(must(handshake(one, two))) {
 		t.Error("v2 still shows its old certificate")
@@ -234,7 +244,7 @@ func TestRenewOnlyTheNamed(t *testing.T) {
 	expectError(t, err, "above zero")
 	must(f.Renew([]string{"v1"}, time.Hour))
 	for path, text := range contents(t, dir) {
-		if renewed := strings.HasPrefix(path, "v1/peer") || strings.HasPrefix(path, "v1/client"); renewed == (before[path] == text) {
+		if renewed := strings.HasPrefix(path, "v1/peer") || strings.HasPrefix(path, "v1/client") || path == browserCAFile; renewed == (before[path] == text) {
 			t.Errorf("%s: renewed should be %v", path, renewed)
 		}
 	}

@@ -17,6 +17,9 @@ import (
 // host: under the home folder, so that they need no privileges.
 const remoteDir = "weir-"
 
+// serviceDir is where the unit and the container in deploy/ read it.
+const serviceDir = "/etc/weir/"
+
 // PrintFoundingSteps tells the operator how to start the cluster.
 func (f *Folder) PrintFoundingSteps(w io.Writer) {
 	founders := f.state.Plan.Members
@@ -38,6 +41,8 @@ func (f *Folder) PrintFoundingSteps(w io.Writer) {
 func (f *Folder) PrintJoiningSteps(w io.Writer, members []Member) {
 	fmt.Fprintf(w, "Added to %s:\n\n", f.dir)
 	f.printMembers(w, members)
+	fmt.Fprintln(w)
+	f.printBrowserStep(w)
 	f.printStart(w, members)
 	fmt.Fprintf(w, "\n2. List each one from here:\n\n    export WEIR_PROFILE=%s\n", f.quotedProfile())
 	for _, m := range members {
@@ -58,6 +63,13 @@ func (f *Folder) PrintRenewalSteps(w io.Writer, members []Member) {
 		names = append(names, files.cert, files.key)
 	}
 	f.printCopy(w, members, names...)
+	f.printBrowserStep(w)
+}
+
+func (f *Folder) printBrowserStep(w io.Writer) {
+	if !f.state.Plan.NoClientTLS {
+		fmt.Fprintf(w, "Browsers that open the status page need the new %s.\n", filepath.Join(f.dir, browserCAFile))
+	}
 }
 
 // PrintCertificates lists the certificates in the folder and when they expire.
@@ -106,31 +118,48 @@ func (f *Folder) printStart(w io.Writer, members []Member) {
 }
 
 func (f *Folder) printCopy(w io.Writer, members []Member, names ...string) {
+	copyTo := func(heading string, command func(m Member, files string) string) {
+		fmt.Fprint(w, heading, "\n\n")
+		for _, m := range members {
+			var files []string
+			for _, name := range names {
+				files = append(files, Quote(filepath.Join(f.ValidatorDir(m.Name), name)))
+			}
+			fmt.Fprintln(w, "   ", command(m, strings.Join(files, " ")))
+		}
+		fmt.Fprintln(w)
+	}
+	fmt.Fprint(w, "A validator uses new files from its next connection on, with no restart.\n\n")
+	// The unit and the container cannot run a layout that keeps the data beside weir.yaml.
+	if f.state.Plan.Data != "" {
+		// Without -p, each file keeps the owner and the mode that let the service read it.
+		copyTo("For validators that run under the systemd unit or in the container:", func(m Member, files string) string {
+			if config.IsLoopback(m.Host) {
+				return "sudo cp " + files + " " + serviceDir
+			}
+			return "scp " + files + " " + Quote("root@"+scpHost(m)+":"+serviceDir)
+		})
+	}
 	if isLocal(members) {
-		fmt.Fprintln(w, "Validators that run from this folder use the new files from their next connection on.")
+		fmt.Fprintln(w, "Validators that run from this folder have the new files already.")
 		return
 	}
-	fmt.Fprint(w, "Copy the new files to each validator's folder. No restart is needed.\n\n")
-	for _, m := range members {
-		fmt.Fprint(w, "    scp -p")
-		for _, name := range names {
-			fmt.Fprint(w, " ", Quote(filepath.Join(f.ValidatorDir(m.Name), name)))
-		}
-		fmt.Fprintln(w, "", Quote(remotePath(m)+"/"))
-	}
-	fmt.Fprintln(w)
+	copyTo("For validators that run from the home folder:", func(m Member, files string) string {
+		return "scp -p " + files + " " + Quote(remotePath(m)+"/")
+	})
 }
 
 func isLocal(members []Member) bool {
 	return slices.ContainsFunc(members, func(m Member) bool { return config.IsLoopback(m.Host) })
 }
 
-func remotePath(m Member) string {
-	host := m.Host
-	if strings.Contains(host, ":") {
-		host = "[" + host + "]"
+func remotePath(m Member) string { return scpHost(m) + ":" + remoteDir + m.Name }
+
+func scpHost(m Member) string {
+	if strings.Contains(m.Host, ":") {
+		return "[" + m.Host + "]"
 	}
-	return host + ":" + remoteDir + m.Name
+	return m.Host
 }
 
 func (f *Folder) quotedProfile() string {
