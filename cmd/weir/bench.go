@@ -35,7 +35,7 @@ month-end of about a minute, scaled to this machine. It exits with 1 if a promis
 broke. The file's format is in docs/scenarios.md.
 
 With --profile it loads a cluster that is already running, and registers its
-gateways there for good.`,
+gateways there for good. It asks first, unless that cluster is a lab.`,
 		Example: `  weir bench
   weir bench scenarios/month-end.yaml --scale 0.1 --report out.json --plot out.svg
   weir bench scenarios/flood.yaml --profile profile.yaml --part 2/4 --start-at 1800000000 --report part2.json`,
@@ -66,6 +66,11 @@ gateways there for good.`,
 func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 	if err := f.prepare(cmd, args); err != nil {
 		return cli.Usage(err)
+	}
+	if f.options.Remote != nil {
+		if err := f.remote.permit(cmd); err != nil {
+			return err
+		}
 	}
 	// Each collection makes the generator late for a moment, and its heap is small.
 	if os.Getenv("GOGC") == "" {

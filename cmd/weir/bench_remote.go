@@ -7,8 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/bench"
 	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/operator/cli"
@@ -19,6 +21,7 @@ type benchRemote struct {
 	connection    cli.Connection
 	endpoints     []string
 	part, startAt string
+	confirm       cli.Confirmation
 }
 
 func (r *benchRemote) declare(flags *pflag.FlagSet) {
@@ -29,6 +32,8 @@ func (r *benchRemote) declare(flags *pflag.FlagSet) {
 	profile := all.Lookup("profile")
 	profile.Usage = "load the running cluster that this `file` describes, and start none"
 	flags.AddFlag(profile)
+	r.confirm.Flags(flags)
+	flags.Lookup("yes").Usage = "with --profile: load the cluster even if it is not a lab"
 	flags.StringSliceVar(&r.endpoints, "endpoint", nil, "with --profile: the `URLs` of proxies to send writes through")
 	flags.StringVar(&r.part, "part", "1/1", "with --profile: this machine's `share` of the gateways, such as 2/4")
 	flags.StringVar(&r.startAt, "start-at", "", "with --profile: the `time` when all parts start, in RFC 3339 or Unix seconds")
@@ -64,6 +69,21 @@ func (r *benchRemote) resolve(flags *pflag.FlagSet) (*bench.Remote, error) {
 	remote.GRPC = profile.GRPC
 	remote.Config, err = r.connection.Config()
 	return remote, err
+}
+
+// permit asks before loading a cluster that was not founded as a lab.
+func (r *benchRemote) permit(cmd *cobra.Command) error {
+	return r.connection.Use(func(c *client.Client) error {
+		if _, err := c.Identity(cmd.Context()); err != nil {
+			return err
+		}
+		status, err := c.Status(cmd.Context())
+		if err != nil || status.Lab {
+			return err
+		}
+		return r.confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), fmt.Sprintf(
+			"The log %s is not a lab. The bench will crowd out its gateways, and the bench's own gateways and writes will stay in it for good.", status.LogID))
+	})
 }
 
 func parsePart(text string) (load.Part, error) {

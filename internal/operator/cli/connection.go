@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,13 +63,23 @@ func (c *Connection) Profile() (*config.Profile, error) {
 	} else if err != nil {
 		return nil, Usage(err)
 	}
+	secure := slices.ContainsFunc(slices.Concat(profile.Endpoints, c.endpoints), usesTLS)
 	if len(c.endpoints) > 0 {
 		profile.Endpoints, profile.GRPC = c.endpoints, nil
 	}
 	profile.CA = cmp.Or(c.ca, profile.CA)
 	profile.Token = cmp.Or(strings.TrimSpace(os.Getenv("WEIR_TOKEN")), profile.Token)
+	if profile.Token != "" && (secure || profile.CA != "") {
+		if i := slices.IndexFunc(profile.Endpoints, isPlain); i >= 0 {
+			return nil, Usagef("this cluster uses TLS, and %s would get its token in plain text; use https://, "+
+				"or a profile that has only http:// endpoints and no CA", profile.Endpoints[i])
+		}
+	}
 	return profile, nil
 }
+
+func usesTLS(url string) bool { return strings.HasPrefix(strings.ToLower(url), "https://") }
+func isPlain(url string) bool { return strings.HasPrefix(strings.ToLower(url), "http://") }
 
 // Config returns the configuration of a client for the cluster.
 func (c *Connection) Config() (client.Config, error) {
@@ -94,7 +105,7 @@ func (c *Connection) Config() (client.Config, error) {
 	if len(profile.GRPC) == 0 {
 		return client.Config{}, Usagef("--grpc takes its addresses from the profile's grpc list, which is empty or overridden by --endpoint")
 	}
-	if strings.HasPrefix(profile.Endpoints[0], "http://") { // one setting secures both client ports
+	if isPlain(profile.Endpoints[0]) { // one setting secures both client ports
 		cfg.Transports, err = grpctransport.DialPlain(profile.GRPC, profile.Token)
 	} else {
 		cfg.Transports, err = grpctransport.Dial(profile.GRPC, cfg.TLS, profile.Token)
