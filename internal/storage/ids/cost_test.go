@@ -130,7 +130,7 @@ func TestFullSizedRuns(t *testing.T) {
 	for _, c := range []struct {
 		seal        uint64
 		bytesPerKey float64
-	}{{0, 4}, {DefaultSpan, 23.5}} {
+	}{{0, 5.1}, {DefaultSpan, 23.5}} {
 		for x.Seal(c.seal); x.Urgency() != Idle; {
 			_, err := x.Work(stepBytes, true)
 			must(t, err)

@@ -21,7 +21,14 @@ type Match struct {
 // Find looks a key up, reading runs and the log as needed. It knows every Add
 // that returned before the call. It fails if damage could be hiding the key.
 func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
-	l := lookup{Index: x, key: key, probe: x.probeFor(key), payload: payload}
+	return x.FindSigned(&record.Record{Key: key, Payload: payload})
+}
+
+// FindSigned is Find for a write whose signature has been verified. That covers
+// the gateway, the ID and the payload, so a record with the same signature is the
+// same write, and the rest of its entry need not be read.
+func (x *Index) FindSigned(r *record.Record) (Match, error) {
+	l := lookup{Index: x, key: r.Key, probe: x.probeFor(r.Key), payload: r.Payload, signature: r.Signature}
 	for {
 		l.view, l.failures = x.view.Load(), nil
 		match := l.search()
@@ -52,11 +59,12 @@ func (x *Index) noteDamage(err error) {
 // lookup is one Find. It carries on past failures, since the key may be elsewhere.
 type lookup struct {
 	*Index
-	view     *view
-	key      record.Key
-	probe    probe
-	payload  []byte
-	failures []error
+	view      *view
+	key       record.Key
+	probe     probe
+	payload   []byte
+	signature []byte // nil if there is none to go by
+	failures  []error
 }
 
 func (l *lookup) search() Match {
@@ -101,7 +109,7 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	defer c.release()
 
 	key := l.probe.sortKey
-	if p.run.kind == derived {
+	if p.run.kind != sealed {
 		key = sortKey{high: l.probe.hash}
 	}
 	for ok := c.seek(key); ok && c.entry().sortKey == key; ok = c.next() {
@@ -112,8 +120,8 @@ func (l *lookup) inPiece(p piece) (match Match) {
 		if !c.inPiece() {
 			continue
 		}
-		stretch := extent{max(e.place*stretchWrites+1, p.first), min((e.place+1)*stretchWrites, p.last)}
-		if match = l.inLog(stretch); match.Position != 0 {
+		at := p.run.kind.positions(e.place)
+		if match = l.inLog(extent{max(at.first, p.first), min(at.last, p.last)}); match.Position != 0 {
 			return match
 		}
 	}
@@ -125,6 +133,9 @@ func (l *lookup) inPiece(p piece) (match Match) {
 }
 
 func (l *lookup) inLog(e extent) Match {
+	if e.count() == 1 && l.signature != nil && l.log.HoldsSignature(e.first, l.signature) {
+		return Match{e.first, true}
+	}
 	var match Match
 	key, payload := l.key, l.payload
 	err := l.scan(e, func(position uint64, r *record.Record) {

@@ -13,9 +13,11 @@ import (
 // File names are a prefix and the first and last position. A run takes its
 // final name only once it is whole and synced.
 const (
-	filePrefix     = "ids-"
-	sealedPrefix   = filePrefix + "sealed"
-	derivedPrefix  = filePrefix + "derived"
+	filePrefix   = "ids-"
+	sealedPrefix = filePrefix + "sealed"
+	coarsePrefix = filePrefix + "derived"
+	// Release 0.1.0 passes over these names when it opens a folder, but removes them with its own.
+	derivedPrefix  = coarsePrefix + "-exact"
 	incomingPrefix = filePrefix + "incoming"
 	tempSuffix     = ".tmp"
 )
@@ -24,11 +26,17 @@ func (e extent) nameWith(prefix string) string {
 	return fmt.Sprintf("%s-%016d-%016d", prefix, e.first, e.last)
 }
 
-func (s shape) fileName() string {
-	if s.kind == sealed {
-		return s.nameWith(sealedPrefix)
+var prefixes = map[kind]string{sealed: sealedPrefix, derived: derivedPrefix, coarse: coarsePrefix}
+
+func (s shape) fileName() string { return s.nameWith(prefixes[s.kind]) }
+
+func parseRunName(name string) (shape, bool) {
+	for k, prefix := range prefixes {
+		if s, ok := parseName(name, prefix, k); ok {
+			return s, true
+		}
 	}
-	return s.nameWith(derivedPrefix)
+	return shape{}, false
 }
 
 func parseName(name, prefix string, k kind) (s shape, ok bool) {
@@ -41,7 +49,7 @@ func parseName(name, prefix string, k kind) (s shape, ok bool) {
 func RemoveDerived(fs disk.FS) error {
 	names, err := fs.List()
 	for _, name := range names {
-		if strings.HasPrefix(name, derivedPrefix) {
+		if strings.HasPrefix(name, coarsePrefix) {
 			err = errors.Join(err, fs.Remove(name))
 		}
 	}
@@ -61,10 +69,7 @@ func (x *Index) readFolder() (*view, error) {
 		if !strings.HasPrefix(name, filePrefix) {
 			continue
 		}
-		s, ok := parseName(name, sealedPrefix, sealed)
-		if !ok {
-			s, ok = parseName(name, derivedPrefix, derived)
-		}
+		s, ok := parseRunName(name)
 		if !ok {
 			x.noteUnfinished(v, name)
 			continue
@@ -86,7 +91,7 @@ func (x *Index) readFolder() (*view, error) {
 	}
 	for _, s := range unreadable {
 		// Primary data, even unreadable, is kept until something has replaced it.
-		if s.kind == derived || v.chain.seals(s.extent) {
+		if s.kind != sealed || v.chain.seals(s.extent) {
 			v.garbage = append(v.garbage, s.fileName())
 		}
 	}
@@ -120,9 +125,9 @@ func chainOf(runs []*run) chain {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
 	})
 	var c chain
-	for _, k := range []kind{sealed, derived} {
+	for _, primary := range []bool{true, false} {
 		for _, r := range runs {
-			if r.kind != k || r.last <= c.end() || k == derived && r.first > c.end()+1 {
+			if (r.kind == sealed) != primary || r.last <= c.end() || !primary && r.first > c.end()+1 {
 				continue
 			}
 			if gap := (extent{c.end() + 1, r.first - 1}); gap.first <= gap.last {

@@ -101,6 +101,8 @@ func (n *node) Scan(from, through uint64, visit func(uint64, *record.Record)) er
 	return nil
 }
 
+func (n *node) HoldsSignature(uint64, []byte) bool { return false }
+
 func (n *node) trimTo(position uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -2,7 +2,7 @@
 // bounded memory.
 //
 // New keys go into a table in memory. It is written out in parts as derived
-// runs, about four bytes a key, which only say where in the log to look. Before
+// runs, about five bytes a key, which only say where in the log to look. Before
 // the log trims, its records are sealed into runs that hold whole keys; those
 // are primary data. Runs are immutable files that each cover a range of
 // positions, so the folder needs no manifest. Groups summarise the runs in
@@ -39,6 +39,9 @@ var ErrDamaged = errors.New("the ID index is damaged")
 type Source interface {
 	// Scan visits the records at from..through in order, or fails.
 	Scan(from, through uint64, visit func(position uint64, r *record.Record)) error
+	// HoldsSignature reports that the record at a position has this signature. It
+	// reads far less than Scan and checks nothing, so false proves nothing.
+	HoldsSignature(position uint64, signature []byte) bool
 }
 
 // Options configures an Index.
@@ -103,9 +106,6 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	x := &Index{log: log, span: uint64(o.Span), shift: uint64(o.Stagger * float64(o.Span))}
 	x.tops = newTops(x.span)
 	x.fs, x.secret = fs, newSecret(o.Key)
-	if x.span > stretchWrites {
-		x.shift -= x.shift % stretchWrites // a straddled stretch would cost a bit for each key
-	}
 	v, err := x.readFolder()
 	if err != nil {
 		return nil, fmt.Errorf("open the ID index: %w", err)

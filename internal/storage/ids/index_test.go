@@ -218,6 +218,8 @@ func TestEqualHashesAreNotDuplicates(t *testing.T) {
 // skippingLog breaks its contract: it leaves records out and reports success.
 type skippingLog struct{}
 
+func (skippingLog) HoldsSignature(uint64, []byte) bool { return false }
+
 func (skippingLog) Scan(_, _ uint64, _ func(uint64, *record.Record)) error { return nil }
 
 func TestSkippedRecordsAreAnError(t *testing.T) {

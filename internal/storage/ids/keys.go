@@ -15,7 +15,7 @@ const (
 	// hashBits is how much of a key's hash is kept. In a run of 2^20 keys, one
 	// lookup in 2^18 reads the log for nothing.
 	hashBits = 38
-	// stretchWrites is how finely a derived run records positions.
+	// stretchWrites is how finely a coarse run records positions.
 	stretchWrites = 1024
 )
 
@@ -78,7 +78,7 @@ func sortKeyFrom(b []byte) sortKey {
 // entry is what a run holds for one write.
 type entry struct {
 	sortKey
-	// place is the position in a sealed run, and the stretch in a derived one.
+	// place is the position, or in a coarse run the stretch.
 	place uint64
 	// digest is of the payload, in sealed runs only.
 	digest uint64

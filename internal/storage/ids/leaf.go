@@ -6,28 +6,41 @@ import (
 	"math/bits"
 )
 
-// kind is one of the two kinds of run.
+// kind is what a run holds for each write.
 type kind byte
 
 const (
-	derived kind = 'd'
-	sealed  kind = 's'
+	// derived holds a hash and the position.
+	derived kind = 'e'
+	// coarse is the derived run of release 0.1.0, which holds a hash and a stretch
+	// of positions. Such runs are read and merged, but no new keys go into them.
+	coarse kind = 'd'
+	// sealed holds the whole key, the position and a digest of the payload.
+	sealed kind = 's'
 )
 
 // place is how a run of this kind records a position.
 func (k kind) place(position uint64) uint64 {
-	if k == derived {
+	if k == coarse {
 		return (position - 1) / stretchWrites
 	}
 	return position
 }
 
+// positions is those that have a place.
+func (k kind) positions(place uint64) extent {
+	if k == coarse {
+		return extent{place*stretchWrites + 1, (place + 1) * stretchWrites}
+	}
+	return extent{place, place}
+}
+
 // estimate is the usual size of a run of time-ordered IDs.
 func (k kind) estimate(writes uint64) int64 {
-	if k == derived {
-		return int64(writes * 4)
+	if k == sealed {
+		return int64(writes * 23)
 	}
-	return int64(writes * 23)
+	return int64(writes * 5)
 }
 
 // shape is all that is needed to encode or decode the entries of a run.
@@ -137,7 +150,7 @@ type leafReader struct {
 
 func (s shape) leafReader(data []byte, count int) leafReader {
 	r := leafReader{leafCodec: s.codec(), decoder: decoder{data: data}, left: count}
-	if s.kind == derived {
+	if s.kind != sealed {
 		r.previous.high = r.uint64()
 	}
 	return r

@@ -64,7 +64,7 @@ func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
 		}
 		switch e := c.entry(); {
 		case e.place < k.place(g.first) || e.place > k.place(g.last):
-		case k == derived:
+		case k != sealed:
 			g.filter.add(e.high)
 		default:
 			g.filter.add(s.hash(e.sortKey))

@@ -22,8 +22,8 @@ func (c chain) nextMerge(span uint64) chain {
 	for level, size := 0, span; level < mergeLevels; level, size = level+1, size*mergeRatio {
 		start := 0
 		for i, p := range c {
-			// Stretches cannot be split, so a derived run that is partly sealed stays out.
-			partial := p.run.kind == derived && p.extent != p.run.extent
+			// Stretches cannot be split, so a coarse run that is partly sealed stays out.
+			partial := p.run.kind == coarse && p.extent != p.run.extent
 			if 2*p.count() >= size || partial || p.run.damaged.Load() {
 				start = i + 1
 				continue

@@ -75,6 +75,8 @@ func (t *traffic) key(position uint64) record.Key {
 	return key
 }
 
+func (t *traffic) HoldsSignature(uint64, []byte) bool { return false }
+
 func (t *traffic) Scan(from, through uint64, visit func(uint64, *record.Record)) error {
 	r := record.Record{Payload: t.payload[:]}
 	for position := from; position <= through; position++ {

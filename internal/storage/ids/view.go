@@ -118,7 +118,7 @@ func (x *Index) update(change func(*view)) {
 			}
 			v.sealed = p.last
 		}
-		if damaged && v.broken.run == nil && (p.run.kind == derived || p.first > v.trimmed) {
+		if damaged && v.broken.run == nil && (p.run.kind != sealed || p.first > v.trimmed) {
 			v.broken = p
 		}
 	}
@@ -138,7 +138,7 @@ func (x *Index) update(change func(*view)) {
 func (x *Index) install(r *run) {
 	before := x.view.Load()
 	p := piece{r.extent, r}
-	if r.kind == derived {
+	if r.kind != sealed {
 		p.first = max(p.first, before.sealed+1)
 	}
 	after := before.chain

@@ -98,7 +98,11 @@ func (x *Index) step(maxBytes int, spare bool) (int, error) {
 	if w.scanning == nil {
 		switch {
 		case v.broken.run != nil:
-			w.scanning = x.newScanJob(v.broken.run.kind, extent{v.broken.first, min(v.broken.last, x.boundary(v.broken.first))})
+			k := v.broken.run.kind
+			if k == coarse {
+				k = derived
+			}
+			w.scanning = x.newScanJob(k, extent{v.broken.first, min(v.broken.last, x.boundary(v.broken.first))})
 			w.scanning.repairs = v.broken.run
 		case sealDue:
 			w.scanning = x.newScanJob(sealed, x.fitToSpace(seal))
