@@ -173,7 +173,7 @@ func (r *run) measurements(faults *faults) *report.Run {
 	m.Version, m.Name, m.Seed, m.Scale, m.LogID = report.FormatVersion, s.Name, s.Seed, r.Scale, r.site.info.LogID
 	m.Parts, m.PartCount = []int{r.site.part.Index + 1}, r.site.part.Of
 	if limit := s.DiskLimit(); limit > 0 {
-		m.DiskLimit = &limit
+		m.DiskLimit, m.DiskRate = &limit, s.Cluster.Disk.BytesPerSecond()
 	}
 	m.Faults, m.Activity, m.Chunks = faults.events(), r.generator.Activity(), r.log.Chunks()
 	r.monitor.fill(m)

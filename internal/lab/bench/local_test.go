@@ -28,6 +28,10 @@ faults:
 	if len(r.Faults) != 3 || r.LeaderChanges == 0 || r.Settle == nil || r.CurrentVoters != 3 || r.PeakRSSMiB == nil {
 		t.Errorf("faults %+v, settled in %v, cluster %+v", r.Faults, r.Settle, r.Cluster)
 	}
+	// Random payloads of 160 bytes and their signatures cannot shrink, and so few writes share little framing.
+	if load := r.Phases["load"]; load.OfDisk == nil || *load.BytesPerRecord < 224 || *load.BytesPerRecord > 450 {
+		t.Errorf("stored %+v", load.Stored)
+	}
 	if left, err := os.ReadDir(o.Cluster.Dir); err != nil || len(left) > 0 {
 		t.Errorf("left behind %v, %v", left, err)
 	}

@@ -20,6 +20,9 @@ type sighting struct {
 	asked time.Time
 }
 
+// logEnd is about the position of the last record in the validator's log.
+func (s *sighting) logEnd() int64 { return int64(s.LastPosition) + s.Storage.UncommittedWrites }
+
 // monitor keeps asking every validator for its status. It is safe for concurrent use.
 type monitor struct {
 	validators *fleet
@@ -82,7 +85,8 @@ func (m *monitor) ask(ctx context.Context, v *validator, now time.Time) {
 func (m *monitor) observe(s sighting) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if s.Ingress.Accepted > m.latest[s.Validator].Ingress.Accepted {
+	before := m.latest[s.Validator]
+	if s.Ingress.Accepted > before.Ingress.Accepted {
 		m.lastAccepted = s.asked
 	}
 	m.latest[s.Validator] = s
@@ -112,7 +116,7 @@ func (m *monitor) observe(s sighting) {
 		c.Drain = new(report.Seconds(time.Since(m.loadEnded)))
 	}
 	if s.asked.After(m.start) {
-		m.sample(&s, backlog)
+		m.sample(&before, &s, backlog)
 	}
 }
 
@@ -125,7 +129,7 @@ func voters(status *api.Status) (count int) {
 	return count
 }
 
-func (m *monitor) sample(s *sighting, backlog int64) {
+func (m *monitor) sample(before, s *sighting, backlog int64) {
 	second := int(s.asked.Sub(m.start) / time.Second)
 	for len(m.samples) <= second {
 		m.samples = append(m.samples, report.Sample{})
@@ -137,6 +141,9 @@ func (m *monitor) sample(s *sighting, backlog int64) {
 	}
 	sample.Leader, sample.WindowBytes = s.Validator, s.Flow.WindowBytes
 	sample.FairBytesPerSecond, sample.CommitDelayMS = s.Flow.FairBytesPerSecond, s.Flow.CommitDelayMS
+	if before.Term == s.Term && before.Phase == s.Phase && before.FirstPosition == s.FirstPosition && before.Storage.LogBytes <= s.Storage.LogBytes {
+		sample.Growth.Add(report.Growth{Bytes: s.Storage.LogBytes - before.Storage.LogBytes, Records: s.logEnd() - before.logEnd()})
+	}
 	for _, peer := range s.Validators {
 		if peer.Reachable {
 			sample.FollowerLag = max(sample.FollowerLag, peer.Lag)

@@ -3,6 +3,8 @@ package load
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/weirlog/weir/internal/lab/payload"
 )
 
 const (
@@ -40,7 +42,7 @@ func (e *endpoints) pick(via []int, turn int) (endpoint int, ok bool) {
 	via = e.among(via)
 	// Hashed, so that a shunned endpoint's turns do not all fall to its neighbour.
 	for try := range 4 {
-		if endpoint = via[mix(uint64(4*turn+try))%uint64(len(via))]; !e.shunned[endpoint].Load() {
+		if endpoint = via[payload.Mix(uint64(4*turn+try))%uint64(len(via))]; !e.shunned[endpoint].Load() {
 			return endpoint, true
 		}
 	}

@@ -16,6 +16,7 @@ type gateway struct {
 	*identity
 	again          []write
 	unsent, unborn cursor
+	lastTick       uint64
 
 	pacer    pace.Pacer // stays unpaced unless the gateway obeys hints
 	wake     time.Duration
@@ -34,6 +35,8 @@ type write struct {
 	gateway   *gateway
 	arrived   time.Duration
 	due       time.Duration
+	tick      uint64 // of its ID
+	turn      uint32 // among all its group's writes
 	retries   int
 	returning bool
 }
@@ -95,7 +98,9 @@ func (s *shard) pump(gw *gateway, now time.Duration) {
 
 func (s *shard) takeUnsent(gw *gateway) write {
 	at := s.schedule.Load().arrival(gw.group, gw.unsent.mark)
-	w := write{gateway: gw, arrived: at, due: at}
+	w := write{gateway: gw, arrived: at, due: at, tick: gw.nextTick(s.start.Add(at))}
+	part := s.options.Population.part
+	w.turn = (gw.group.turns.Add(1)-1)*uint32(part.Of) + uint32(part.Index)
 	w.Key = check.Key{Gateway: gw.index, Seq: gw.unsent.seq}
 	if gw.forged(w.Seq) {
 		w.Purpose = check.Forged
@@ -156,7 +161,7 @@ func (s *shard) retry(w write, now time.Duration) bool {
 func (s *shard) followUp(w write, endpoint int, now time.Duration) {
 	gw := w.gateway
 	if gw.draw(w.Seq, drawReadBack) < gw.group.ReadBack {
-		s.options.Observer.ReadBack(Receipt{w.Attempt, gw.name, gw.id(w.Seq, s.start.Add(w.arrived)), endpoint})
+		s.options.Observer.ReadBack(Receipt{w.Attempt, gw.name, w.id(), endpoint})
 	}
 	w.Retry, w.retries = false, 0
 	if gw.draw(w.Seq, drawConflict) < gw.group.Conflicts {

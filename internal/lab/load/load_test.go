@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"math"
 	"math/rand/v2"
@@ -73,14 +74,37 @@ phases: [{for: 10s, rate: 200}, {for: 1s, rate: 200}]`)
 	}
 }
 
+func (g *gateway) testWrite(seq uint32, arrived time.Time) *write {
+	return &write{Attempt: check.Attempt{Key: check.Key{Seq: seq}}, gateway: g, tick: g.nextTick(arrived)}
+}
+
+// IDs with a visible counter would flatter a format that packs them.
+func TestIDsAreAsRandomAsAClients(t *testing.T) {
+	const count = 4000
+	g := &gateway{identity: &population(t, "gateways: [{}]\nphases: [{for: 1s}]").identities[0]}
+	var previous uint64
+	var flips [62]int
+	for seq := range uint32(count) {
+		id := g.testWrite(seq, time.Unix(1_800_000_000, 0)).id()
+		low := binary.BigEndian.Uint64(id[8:])
+		for bit := range flips {
+			flips[bit] += int((low ^ previous) >> bit & 1)
+		}
+		previous = low
+	}
+	if slices.Min(flips[:]) < 0.45*count || slices.Max(flips[:]) > 0.55*count {
+		t.Errorf("in %d IDs, the bits changed %v times", count, flips)
+	}
+}
+
 func TestAnIDLeadsBackToItsWrite(t *testing.T) {
 	p := population(t, "gateways: [{name: a-1, count: 2}, {name: a, count: 2, ids: random}]\nphases: [{for: 1s}]")
 	arrived := time.UnixMilli(1_800_000_000_123)
 	for i := range p.identities {
-		g := &p.identities[i]
+		g := &gateway{identity: &p.identities[i]}
 		var previous api.ID
 		for _, seq := range []uint32{0, 1, 255, 256, 1 << 20, math.MaxUint32} {
-			id := g.id(seq, arrived)
+			id := g.testWrite(seq, arrived).id()
 			if key, ours := p.Key(g.name, &id); !ours || key != (check.Key{Gateway: g.index, Seq: seq}) {
 				t.Errorf("write %d of %s came back as %v", seq, g.name, key)
 			}
@@ -102,12 +126,14 @@ func TestAnIDLeadsBackToItsWrite(t *testing.T) {
 }
 
 func TestPayloadsCoverTheirRange(t *testing.T) {
-	g := &population(t, "gateways: [{payload_bytes: [0, 9]}]\nphases: [{for: 1s}]").identities[0]
+	g := &gateway{identity: &population(t, "gateways: [{payload_bytes: [0, 9]}]\nphases: [{for: 1s}]").identities[0]}
 	sizes := map[int]bool{}
 	for seq := range uint32(500) {
-		payload := g.appendPayload(nil, seq, false)
+		w, conflict := g.testWrite(seq, time.Time{}), g.testWrite(seq, time.Time{})
+		conflict.Purpose = check.Conflict
+		payload := w.appendPayload(nil)
 		sizes[len(payload)] = true
-		if !bytes.Equal(g.appendPayload([]byte("before"), seq, false)[6:], payload) || bytes.Equal(g.appendPayload(nil, seq, true), payload) {
+		if !bytes.Equal(w.appendPayload([]byte("before"))[6:], payload) || bytes.Equal(conflict.appendPayload(nil), payload) {
 			t.Fatalf("write %d: its payload must repeat, and its conflict differ", seq)
 		}
 	}

@@ -2,22 +2,23 @@
 //
 // Everything about a write follows from the seed, its gateway and its sequence
 // number there: when it arrives, its ID, its payload, and whether it is later
-// sent again. An outbox of any length is therefore two cursors.
+// sent again. An outbox of any length is therefore two cursors. Only a file's
+// lines go to whichever write is next to leave.
 package load
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/payload"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
@@ -35,6 +36,7 @@ type group struct {
 	*scenario.Group
 	index int
 	first uint32
+	turns atomic.Uint32 // writes that have left their outboxes
 }
 
 // identity is all that is fixed about a gateway.
@@ -74,7 +76,7 @@ func NewPopulation(s *scenario.Scenario, part Part, scheme api.Scheme, secret st
 			if p.owns(index) {
 				p.identities = append(p.identities, identity{
 					group: g, index: index, name: g.Name + "-" + strconv.Itoa(rank+1),
-					salt:   mix(mix(s.Seed) + uint64(index)),
+					salt:   payload.Mix(payload.Mix(s.Seed) + uint64(index)),
 					weight: math.Pow(float64(rank+1), -g.Zipf) / total,
 				})
 			}
@@ -116,10 +118,7 @@ func (p *Population) Key(gateway string, id *api.ID) (key check.Key, ours bool) 
 	if g == nil || err != nil || rank < 1 || rank > *g.Count {
 		return check.Key{}, false
 	}
-	key = check.Key{Gateway: g.first + uint32(rank-1), Seq: binary.BigEndian.Uint32(id[seqOffset:])}
-	if g.IDs == scenario.Random {
-		key.Seq ^= seqMask(id)
-	}
+	key = check.Key{Gateway: g.first + uint32(rank-1), Seq: seqOf(id)}
 	return key, p.owns(key.Gateway)
 }
 
@@ -134,63 +133,14 @@ const (
 	drawResend
 	drawConflict
 	drawReadBack
+	drawMerchant
 )
 
-const golden = 0x9e3779b97f4a7c15
-
-// mix is the finalizer of SplitMix64.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
-
 func (g *identity) bits(seq uint32, t topic) uint64 {
-	return mix(g.salt + (uint64(seq)<<3|uint64(t)+1)*golden)
+	return payload.Mix(g.salt + (uint64(seq)<<3|uint64(t)+1)*payload.Golden)
 }
 
 // draw is uniform in [0, 1).
 func (g *identity) draw(seq uint32, t topic) float64 { return float64(g.bits(seq, t)>>11) / (1 << 53) }
 
 func (g *identity) forged(seq uint32) bool { return g.draw(seq, drawForged) < g.group.BadSignatures }
-
-// seqOffset is where an ID holds its sequence number, just past the variant.
-const seqOffset = 9
-
-// seqMask hides the sequence number in a random ID.
-func seqMask(id *api.ID) uint32 { return uint32(mix(binary.BigEndian.Uint64(id[:]))) }
-
-// id builds a UUIDv7 that rises with seq, or a UUIDv4. Either holds seq, so
-// that the checker needs no table of IDs, and the time, so that a later run
-// against the same log uses other IDs.
-func (g *identity) id(seq uint32, arrived time.Time) (id api.ID) {
-	noise, millis := g.bits(seq, drawID), uint64(arrived.UnixMilli())
-	binary.BigEndian.PutUint64(id[8:], noise)
-	if g.group.IDs == scenario.Random {
-		binary.BigEndian.PutUint64(id[:], mix(noise+millis))
-		id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
-		seq ^= seqMask(&id)
-	} else {
-		binary.BigEndian.PutUint64(id[:], millis<<16|0x7000|g.salt&0x0fff)
-		id[8] = byte(g.salt>>16)&0x3f | 0x80
-	}
-	binary.BigEndian.PutUint32(id[seqOffset:], seq)
-	return id
-}
-
-// appendPayload appends a write's payload, or for a conflict a different one.
-func (g *identity) appendPayload(dst []byte, seq uint32, conflict bool) []byte {
-	state, size, start := g.bits(seq, drawPayload), g.group.PayloadBytes, len(dst)
-	end := start + size.Min + int(state%uint64(size.Max-size.Min+1))
-	if conflict {
-		end = max(end, start+1)
-	}
-	for len(dst) < end {
-		state += golden
-		dst = binary.LittleEndian.AppendUint64(dst, mix(state))
-	}
-	if conflict {
-		dst[start] ^= 0xff
-	}
-	return dst[:end]
-}

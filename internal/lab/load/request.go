@@ -63,7 +63,7 @@ type lane struct {
 // batchLimit is the group's batch, or fewer writes if that could be too many bytes.
 func (g *group) batchLimit() int {
 	const envelopeBytes = 320 // of JSON around a payload
-	return min(*g.Batch, api.MaxRequestBytes/(base64.StdEncoding.EncodedLen(g.PayloadBytes.Max)+envelopeBytes))
+	return min(*g.Batch, api.MaxRequestBytes/(base64.StdEncoding.EncodedLen(g.MaxPayloadBytes())+envelopeBytes))
 }
 
 func (s *shard) pack(l *lane, w *write) {
@@ -117,9 +117,9 @@ func (c *scribe) sign(r *request) []api.Write {
 	c.writes, c.bytes = c.writes[:0], c.bytes[:0]
 	for i := range r.writes {
 		w, gw, start := &r.writes[i], r.writes[i].gateway, len(c.bytes)
-		c.writes = append(c.writes, api.Write{Gateway: gw.name, ID: gw.id(w.Seq, s.start.Add(w.arrived))})
+		c.writes = append(c.writes, api.Write{Gateway: gw.name, ID: w.id()})
 		out := &c.writes[i]
-		c.bytes = gw.appendPayload(c.bytes, w.Seq, w.Purpose == check.Conflict)
+		c.bytes = w.appendPayload(c.bytes)
 		out.Payload = c.bytes[start:]
 		c.signed = api.AppendSigned(c.signed[:0], s.options.LogID, gw.name, out.ID, out.Payload)
 		signature := gw.signer.Sign(c.signed)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/weirlog/weir/internal/lab/payload"
 	"github.com/weirlog/weir/internal/lab/poll"
 	"github.com/weirlog/weir/internal/lab/report"
 	"github.com/weirlog/weir/internal/lab/scenario"
@@ -120,7 +121,7 @@ func (s *shard) handOver(r *request) bool {
 	s.turn++
 	if r.spread {
 		r.spread = false
-		s.shards[mix(uint64(s.turn))%uint64(len(s.shards))].carry(r)
+		s.shards[payload.Mix(uint64(s.turn))%uint64(len(s.shards))].carry(r)
 		return true
 	}
 	endpoint, up := s.endpoints.pick(r.group.Via, s.turn)

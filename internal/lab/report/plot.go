@@ -48,7 +48,7 @@ func (r *Report) panels() []panel {
 		{"refused", orange, false, func(s *Second) *float64 { return &s.Refused }},
 	}
 	if r.DiskLimit != nil {
-		rates = append(rates, series{"disk limit", grey, true, func(*Second) *float64 { return r.DiskLimit }})
+		rates = append(rates, series{"disk limit", grey, true, func(s *Second) *float64 { return r.Phases[s.Phase].StoredLimit }})
 	}
 	return []panel{
 		{"Writes a second", 220, rates},

@@ -35,6 +35,7 @@ type Report struct {
 	LongestGapMS int64    `json:"longest_gap_ms"`
 	Acknowledged int64    `json:"acknowledged"`
 	TailDelayP99 *float64 `json:"tail_delay_p99_ms"`
+	Stored
 	Counts
 
 	Phases  map[string]Phase `json:"phases"`
@@ -52,6 +53,9 @@ type Phase struct {
 	Start   float64  `json:"start_s"`
 	Seconds float64  `json:"duration_s"`
 	Settle  *float64 `json:"settle_s,omitempty"`
+	// OfDisk is the goodput as a fraction of StoredLimit.
+	OfDisk *float64 `json:"of_disk"`
+	Stored
 	Figures
 }
 
@@ -61,6 +65,7 @@ type Second struct {
 	Phase    string `json:"phase"`
 	Outboxes int64  `json:"outboxes"`
 	Sample
+	Stored
 	Figures
 }
 
@@ -81,6 +86,7 @@ func Build(run *Run) *Report {
 	}
 	r.addPhases(run)
 	r.addSeconds(run)
+	r.addStored()
 	r.addGaps(run)
 	r.addBacklog(run)
 	return r
@@ -111,7 +117,9 @@ func (r *Report) addPhases(run *Run) {
 		span := run.Phases[p]
 		length := span.End - span.Start
 		r.phaseOrder = append(r.phaseOrder, span.Name)
-		r.Phases[span.Name] = Phase{Seconds(span.Start), Seconds(length), span.Settle, Summarize(run.Groups, tallies, length.Seconds())}
+		r.Phases[span.Name] = Phase{
+			Start: Seconds(span.Start), Seconds: Seconds(length), Settle: span.Settle, Figures: Summarize(run.Groups, tallies, length.Seconds()),
+		}
 		if span.UntilSettled {
 			settles = append(settles, span.Settle)
 		}

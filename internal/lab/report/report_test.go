@@ -69,6 +69,17 @@ func TestRatesArePerSecondOfTheirOwnStretch(t *testing.T) {
 	}
 }
 
+func TestTheDiskIsJudgedByStoredBytes(t *testing.T) {
+	run := newRun(&Cell{Slot{0, 0, 0}, Tally{Goodput: 180}})
+	run.DiskRate = 10_000
+	run.Samples = []Sample{{Growth: Growth{Bytes: 12_000, Records: 100}}, {Growth: Growth{Bytes: 6000, Records: 80}}}
+	r := Build(run)
+	rush, after := r.Phases["rush"], r.Phases["after"]
+	if *rush.BytesPerRecord != 100 || *rush.StoredLimit != 100 || *rush.OfDisk != 0.9 || *r.Seconds[1].BytesPerRecord != 75 || after.OfDisk != nil {
+		t.Errorf("rush %+v, after %+v", rush, after)
+	}
+}
+
 func TestALateGeneratorVoidsTheRun(t *testing.T) {
 	for late, want := range map[int64]bool{10: true, 11: false} {
 		if r := Build(newRun(&Cell{Tally: Tally{Attempts: 1000, Late: late}})); r.Valid != want {

@@ -47,6 +47,8 @@ type Header struct {
 	Parts     []int    `json:"parts"`
 	PartCount int      `json:"part_count"`
 	DiskLimit *float64 `json:"disk_limit"`
+	// DiskRate is zero for a disk with no set rate.
+	DiskRate float64 `json:"disk_bytes_per_s,omitempty"`
 }
 
 // Group is a group of gateways.
@@ -88,6 +90,7 @@ type Sample struct {
 	FairBytesPerSecond float64 `json:"fair_bytes_per_s"`
 	CommitDelayMS      float64 `json:"commit_delay_ms"`
 	RSSMiB             float64 `json:"rss_mib,omitempty"`
+	Growth             Growth  `json:"growth"`
 }
 
 // Cluster is the figures of the validators. What only their host can tell is

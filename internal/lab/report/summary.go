@@ -34,13 +34,13 @@ func (s *Second) Progress() string {
 func (r *Report) Summary(out io.Writer) error {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "phase\toffered/s\tgoodput/s\tof disk\trefused/s\tunknown/s\tack p50 ms\tack p99 ms\trefusal p99 ms\tlight first try\ton return\t")
+	fmt.Fprintln(table, "phase\toffered/s\tgoodput/s\tstored bytes\tof disk\trefused/s\tunknown/s\tack p50 ms\tack p99 ms\trefusal p99 ms\tlight first try\ton return\t")
 	for _, name := range r.phaseOrder {
 		phase := r.Phases[name]
-		r.summarizeRow(table, name, phase.Figures)
+		summarizeRow(table, name, phase)
 		if len(phase.Groups) > 1 {
 			for _, group := range slices.Sorted(maps.Keys(phase.Groups)) {
-				r.summarizeRow(table, name+"/"+group, phase.Groups[group])
+				summarizeRow(table, name+"/"+group, Phase{Figures: phase.Groups[group]})
 			}
 		}
 	}
@@ -84,12 +84,12 @@ func (r *Report) Summary(out io.Writer) error {
 	return err
 }
 
-func (r *Report) summarizeRow(table io.Writer, name string, f Figures) {
+func summarizeRow(table io.Writer, name string, f Phase) {
 	var ofDisk *float64
-	if r.DiskLimit != nil {
-		ofDisk = new(100 * f.Goodput / *r.DiskLimit)
+	if f.OfDisk != nil {
+		ofDisk = new(100 * *f.OfDisk)
 	}
-	fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%s\t%.0f\t%.0f\t%s\t%s\t%s\t%s\t%s\t\n", name, f.Offered, f.Goodput, show("%.1f%%", ofDisk),
-		f.Refused, f.Unknown, show("%.1f", f.AckP50), show("%.1f", f.AckP99), show("%.1f", f.RefusalP99),
+	fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%s\t%s\t%.0f\t%.0f\t%s\t%s\t%s\t%s\t%s\t\n", name, f.Offered, f.Goodput,
+		show("%.0f", f.BytesPerRecord), show("%.1f%%", ofDisk), f.Refused, f.Unknown, show("%.1f", f.AckP50), show("%.1f", f.AckP99), show("%.1f", f.RefusalP99),
 		show("%.4f", f.LightFirstTry), show("%.4f", f.AcceptedOnReturn))
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	_ "embed"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -17,7 +18,7 @@ var builtin []byte
 
 // Load reads and checks a scenario file.
 func Load(path string) (*Scenario, error) {
-	var s Scenario
+	s := Scenario{folder: filepath.Dir(path)}
 	if err := config.DecodeYAML(path, &s); err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (s *Scenario) FitTo(cores int) (scale float64) {
 // UnmarshalYAML decodes strictly, fills in the defaults and checks the result.
 func (s *Scenario) UnmarshalYAML(node *yaml.Node) error {
 	*s = Scenario{
-		Seed: 1, Proxy: "builtin", Interface: HTTP,
+		Seed: 1, Proxy: "builtin", Interface: HTTP, folder: s.folder,
 		Cluster: Cluster{Validators: 9, Signatures: api.Synthetic},
 	}
 	type plain Scenario
@@ -62,7 +63,6 @@ func (s *Scenario) UnmarshalYAML(node *yaml.Node) error {
 		g.Name = cmp.Or(g.Name, "group"+strconv.Itoa(i+1))
 		g.Count = cmp.Or(g.Count, new(1))
 		g.Share = cmp.Or(g.Share, new(1.0))
-		g.PayloadBytes = cmp.Or(g.PayloadBytes, &Range{128, 192})
 		g.Batch = cmp.Or(g.Batch, new(1))
 		g.IDs = cmp.Or(g.IDs, Ordered)
 		g.Timeout = cmp.Or(g.Timeout, new(time.Second))

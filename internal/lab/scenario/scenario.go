@@ -27,6 +27,8 @@ type Scenario struct {
 	Gateways       []Group   `yaml:"gateways"`
 	Phases         []Phase   `yaml:"phases"`
 	Faults         []Fault   `yaml:"faults"`
+
+	folder string // in which a relative payload_file is found
 }
 
 // Interface is the protocol that gateways and readers speak.
@@ -55,8 +57,11 @@ type Disk struct {
 	SyncsPerSecond float64       `yaml:"syncs_per_s"`
 }
 
+// BytesPerSecond is zero for a disk with no set rate.
+func (d Disk) BytesPerSecond() float64 { return d.MiBPerSecond * (1 << 20) }
+
 // Group is a set of like gateways. Pointers mark the keys whose default is not
-// zero; none is nil after Load.
+// zero; after Load, only PayloadBytes may be nil.
 type Group struct {
 	Name          string         `yaml:"name"`
 	Count         *int           `yaml:"count"`
@@ -64,6 +69,8 @@ type Group struct {
 	Zipf          float64        `yaml:"zipf"`
 	Arrivals      Arrivals       `yaml:"arrivals"`
 	PayloadBytes  *Range         `yaml:"payload_bytes"`
+	Payload       string         `yaml:"payload"`
+	PayloadFile   string         `yaml:"payload_file"`
 	Batch         *int           `yaml:"batch"`
 	IDs           IDs            `yaml:"ids"`
 	Timeout       *time.Duration `yaml:"timeout"`
@@ -73,6 +80,8 @@ type Group struct {
 	BadSignatures float64        `yaml:"bad_signatures"`
 	Via           []int          `yaml:"via"`
 	ReadBack      float64        `yaml:"read_back"`
+
+	payloads payloads
 }
 
 // IDs is how a group chooses its IDs.
@@ -97,11 +106,6 @@ type Phase struct {
 	Rate         float64            `yaml:"rate"`
 	Shares       map[string]float64 `yaml:"shares"`
 	UntilSettled bool               `yaml:"until_settled"`
-}
-
-// RecordBytes is the mean size of the group's records, as the disk limit counts it.
-func (g *Group) RecordBytes() float64 {
-	return float64(g.PayloadBytes.Min+g.PayloadBytes.Max)/2 + recordOverhead
 }
 
 func (p *Phase) share(g *Group) float64 {
@@ -170,7 +174,7 @@ func (s *Scenario) DiskLimit() float64 {
 	if writes == 0 {
 		return 0
 	}
-	return s.Cluster.Disk.MiBPerSecond * (1 << 20) * writes / bytes
+	return s.Cluster.Disk.BytesPerSecond() * writes / bytes
 }
 
 // Scaled returns a copy whose rates, gateway counts and byte rates of disks and

@@ -67,6 +67,24 @@ func TestDefaultsAndForms(t *testing.T) {
 	}
 }
 
+func TestAPayloadFileLiesBesideItsScenario(t *testing.T) {
+	folder := t.TempDir()
+	for name, text := range map[string]string{
+		"s.yaml": "name: s\ngateways: [{payload_file: sales.jsonl}]\nphases: [{for: 1s}]", "sales.jsonl": "12\n345678\n",
+	} {
+		if err := os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s, err := Load(filepath.Join(folder, "s.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if g := s.Scaled(0.5).Gateways[0]; g.RecordBytes() != 4+recordOverhead || g.MaxPayloadBytes() != 6 {
+		t.Errorf("records of %v bytes, with payloads of up to %d", g.RecordBytes(), g.MaxPayloadBytes())
+	}
+}
+
 func TestMistakesNameTheirLineAndCause(t *testing.T) {
 	const name, group, phase = "name: x\n", "gateways: [{name: g}]\n", "phases: [{for: 9s, rate: 1}]\n"
 	for text, want := range map[string]string{
@@ -74,27 +92,30 @@ func TestMistakesNameTheirLineAndCause(t *testing.T) {
 		name + phase:  "gateways must list",
 		name + group:  "phases must list",
 
-		name + group + phase + "proxys: 2":                        `line 4: unknown key "proxys"`,
-		name + group + phase + "proxy: envoy":                     "line 4: proxy must be one of",
-		name + group + phase + "cluster: {validators: 0}":         "line 4: validators must be from 1 to 15",
-		name + group + phase + "cluster: {disk: {sync: 2}}":       "line 4: cluster.disk.sync",
-		name + group + phase + "cluster: {retain_mib: .inf}":      "line 4: retain_mib must be zero or more",
-		name + phase + "gateways: [{retry: {afer: 1s}}]":          `line 3: unknown key "afer"`,
-		name + phase + "gateways: [{retry: always}]":              "line 3: retry must be",
-		name + phase + "gateways: [{arrivals: {every: 0s}}]":      "line 3: every must be",
-		name + phase + "gateways: [{payload_bytes: [9, 1]}]":      "line 3: payload_bytes must go from low to high",
-		name + phase + "gateways: [{payload_bytes: [1.5, 2]}]":    "line 3: payload_bytes must be",
-		name + phase + "gateways: [{count: 0}]":                   "line 3: count must be from 1",
-		name + phase + "gateways: [{conflicts: .nan}]":            "line 3: conflicts must be from 0 to 1",
-		name + phase + "gateways: [{via: [9]}]":                   "line 3: via must be from 0 to 8",
-		name + phase + "gateways: [{name: a b}]":                  "line 3: name must be",
-		name + phase + "gateways:\n- {name: a}\n- {name: a}":      `line 5: name "a" is used`,
-		name + phase + "gateways: [{share: 0}]":                   "line 2: rate is above zero, but every group's share is zero",
-		name + group + "phases: [{rate: 1}]":                      "line 3: for must be",
-		name + group + "phases: [{for: 1s, shares: {h: 1}}]":      `line 3: shares names "h"`,
-		name + group + phase + "faults: [{do: flood}]":            "line 4: do must be one of",
-		name + group + phase + "faults: [{do: kill}]":             "line 4: nodes is needed by kill",
-		name + group + phase + "faults: [{do: kill, nodes: [0]}]": `line 4: nodes: "0" is not`,
+		name + group + phase + "proxys: 2":                             `line 4: unknown key "proxys"`,
+		name + group + phase + "proxy: envoy":                          "line 4: proxy must be one of",
+		name + group + phase + "cluster: {validators: 0}":              "line 4: validators must be from 1 to 15",
+		name + group + phase + "cluster: {disk: {sync: 2}}":            "line 4: cluster.disk.sync",
+		name + group + phase + "cluster: {retain_mib: .inf}":           "line 4: retain_mib must be zero or more",
+		name + phase + "gateways: [{retry: {afer: 1s}}]":               `line 3: unknown key "afer"`,
+		name + phase + "gateways: [{retry: always}]":                   "line 3: retry must be",
+		name + phase + "gateways: [{arrivals: {every: 0s}}]":           "line 3: every must be",
+		name + phase + "gateways: [{payload_bytes: [9, 1]}]":           "line 3: payload_bytes must go from low to high",
+		name + phase + "gateways: [{payload_bytes: [1.5, 2]}]":         "line 3: payload_bytes must be",
+		name + phase + "gateways: [{payload: yaml}]":                   "line 3: payload must be one of [binary iso20022 json]",
+		name + phase + "gateways: [{payload: json, payload_bytes: 9}]": "line 3: payload cannot go with payload_bytes",
+		name + phase + "gateways: [{payload_file: absent}]":            `line 3: payload_file "absent" cannot be used: open absent: no such file`,
+		name + phase + "gateways: [{count: 0}]":                        "line 3: count must be from 1",
+		name + phase + "gateways: [{conflicts: .nan}]":                 "line 3: conflicts must be from 0 to 1",
+		name + phase + "gateways: [{via: [9]}]":                        "line 3: via must be from 0 to 8",
+		name + phase + "gateways: [{name: a b}]":                       "line 3: name must be",
+		name + phase + "gateways:\n- {name: a}\n- {name: a}":           `line 5: name "a" is used`,
+		name + phase + "gateways: [{share: 0}]":                        "line 2: rate is above zero, but every group's share is zero",
+		name + group + "phases: [{rate: 1}]":                           "line 3: for must be",
+		name + group + "phases: [{for: 1s, shares: {h: 1}}]":           `line 3: shares names "h"`,
+		name + group + phase + "faults: [{do: flood}]":                 "line 4: do must be one of",
+		name + group + phase + "faults: [{do: kill}]":                  "line 4: nodes is needed by kill",
+		name + group + phase + "faults: [{do: kill, nodes: [0]}]":      `line 4: nodes: "0" is not`,
 
 		name + group + phase + "cluster: {disk: {syncs_per_s: -1}}":                          "line 4: syncs_per_s must be zero or more",
 		name + group + phase + "faults: [{do: delay, nodes: [1]}]":                           "line 4: round_trip is needed by delay",

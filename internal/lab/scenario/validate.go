@@ -121,9 +121,7 @@ func (s *Scenario) validateGroup(p place, index int) {
 	within(p.key("count"), *g.Count, 1, maxGateways)
 	notNegative(p.key("share"), *g.Share)
 	within(p.key("zipf"), g.Zipf, 0, 10)
-	size := g.PayloadBytes
-	p.key("payload_bytes").require(0 <= size.Min && size.Min <= size.Max && size.Max <= api.MaxPayloadBytes,
-		"must go from low to high, within 0 to %d", api.MaxPayloadBytes)
+	g.openPayloads(p, s.folder)
 	within(p.key("batch"), *g.Batch, 1, api.MaxRequestWrites)
 	oneOf(p.key("ids"), g.IDs, Ordered, Random)
 	within(p.key("timeout"), *g.Timeout, time.Millisecond, 10*time.Minute)

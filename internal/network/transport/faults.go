@@ -96,11 +96,12 @@ func (c cappedConn) Read(p []byte) (int, error) {
 
 func (c cappedConn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		part, n := p[written:], 0
+		part := p[written:]
 		if limiter := c.faults.Load().out; limiter != nil {
 			part = oneTurn(part, limiter)
 			time.Sleep(limiter.ReserveN(time.Now(), len(part)).Delay())
 		}
+		var n int
 		n, err = c.Conn.Write(part)
 		written += n
 	}
