@@ -31,6 +31,8 @@ type Error struct {
 	RetryAfterMS int64  `json:"retry_after_ms,omitempty"`
 	// FirstPosition comes with Trimmed: the oldest record still held.
 	FirstPosition uint64 `json:"first_position,omitempty"`
+	// Ticket comes with TicketNeeded.
+	Ticket string `json:"ticket,omitempty"`
 }
 
 // Errorf builds an Error.

@@ -103,6 +103,8 @@ func (r Reason) HTTPStatus() int {
 		return http.StatusNotFound
 	case Trimmed:
 		return http.StatusGone
+	case TicketNeeded:
+		return http.StatusPreconditionRequired
 	case Forbidden:
 		return http.StatusForbidden
 	}

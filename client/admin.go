@@ -15,10 +15,21 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	return control[api.Status](ctx, c, api.PathStatus, nil)
 }
 
-// Admin carries out a command. If the error is not an *api.Error with a reason
-// such as api.Rejected, it may have taken effect; repeating it is harmless.
-func (c *Client) Admin(ctx context.Context, command api.Command) (api.CommandResult, error) {
-	return control[api.CommandResult](ctx, c, api.PathAdmin, command)
+// Admin carries out a command. However often it has to try, the command takes
+// effect at most once, and never after one that was begun later. If the error is not
+// an *api.Error with a reason such as api.Rejected, it may have taken effect.
+func (c *Client) Admin(ctx context.Context, command api.Command) (result api.CommandResult, err error) {
+	ticket := api.NewTicket
+	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) error {
+		for {
+			_, err := t.Call(ctx, withQuery(api.PathAdmin, "ticket", ticket), command, &result)
+			if api.TicketIn(err) == "" {
+				return err
+			}
+			ticket = api.TicketIn(err)
+		}
+	})
+	return result, err
 }
 
 // Gateways yields every gateway in the order of registration, or ends with an error.

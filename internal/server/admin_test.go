@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
@@ -33,7 +34,7 @@ func TestACommandThatAStopInterruptsMayHaveTakenEffect(t *testing.T) {
 		l.stop()
 	}()
 	v := &validator{loop: l}
-	if _, err := v.Admin(t.Context(), &api.Command{MoveLeader: &api.Named{}}); !client.HasReason(err, api.LeaderLost) {
+	if _, err := v.Admin(t.Context(), &api.Command{MoveLeader: &api.Named{}}, service.Caller{Waiting: func() bool { return true }}); !client.HasReason(err, api.LeaderLost) {
 		t.Errorf("got %v", err)
 	}
 }

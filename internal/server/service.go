@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -12,7 +11,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/reader"
-	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (
@@ -132,49 +130,6 @@ func (v *validator) roleOf(token string) (api.Role, bool) {
 	}
 	hash := sha256.Sum256([]byte(token))
 	return api.RoleAdmin, subtle.ConstantTimeCompare(hash[:], v.foundingToken) == 1
-}
-
-func (v *validator) Admin(ctx context.Context, command *api.Command) (api.CommandResult, error) {
-	stored, err := v.prepare(ctx, command)
-	if err != nil {
-		return api.CommandResult{}, err
-	}
-	type outcome struct {
-		result api.CommandResult
-		err    error
-	}
-	o, ok := ask(ctx, v.loop, func(answer func(outcome)) {
-		done := func(result api.CommandResult, err error) { answer(outcome{result, err}) }
-		if command.Found != nil {
-			v.node.Found(*command.Found, done)
-		} else {
-			v.node.Order(stored, done)
-		}
-	})
-	if !ok {
-		// Not errStopping, which invites a retry as if nothing had happened: the leader may have the command.
-		return api.CommandResult{}, api.Errorf(api.LeaderLost, "the validator is stopping, so the command may or may not take effect; it is safe to repeat")
-	}
-	if o.err == nil && command.Found == nil && command.MoveLeader == nil {
-		v.refresh() // so that the caller's next request here sees the change
-	}
-	return o.result, o.err
-}
-
-func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Command, error) {
-	if err := cmp.Or(state.Validate(command), v.mayCommand()); err != nil {
-		return nil, err
-	}
-	if err := state.CheckKeys(command, v.Info().Signatures); err != nil {
-		return nil, err
-	}
-	if command.Trim == nil {
-		return state.Encode(command)
-	}
-	if err := v.Await(ctx, 0); err != nil {
-		return nil, err
-	}
-	return v.node.TrimOrder(command.Trim.Position)
 }
 
 func (v *validator) Gateways(ctx context.Context, name string, after uint32, limit int) (api.GatewayPage, error) {

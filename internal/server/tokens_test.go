@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
@@ -22,7 +23,10 @@ func TestAnOldListOfTokensAdmitsNobody(t *testing.T) {
 		"lookup":            func() error { _, err := v.Lookup(ctx, "shop", api.ID{1}, 1); return err },
 		"open tail":         func() error { _, _, err := v.Scan(0, 1, func(*api.Record) {}); return err },
 		"backup":            func() error { _, err := v.Fetch(ctx, nil); return err },
-		"command":           func() error { _, err := v.Admin(ctx, &api.Command{MoveLeader: &api.Named{}}); return err },
+		"command": func() error {
+			_, err := v.Admin(ctx, &api.Command{MoveLeader: &api.Named{}}, service.Caller{})
+			return err
+		},
 	}
 	v.tokens.confirm(time.Now().Add(-tokenListLife - time.Second))
 	for name, use := range uses {
@@ -71,7 +75,7 @@ func foundedAlone(t *testing.T) *validator {
 	v.Reader = v.node.Reader
 	go func() { _ = v.run(t.Context()) }()
 	await(t, func() bool {
-		_, _ = v.Admin(t.Context(), &api.Command{Found: &api.Found{}})
+		_, _ = v.Admin(t.Context(), &api.Command{Found: &api.Found{}}, service.Caller{})
 		return v.Await(t.Context(), 0) == nil
 	})
 	return v

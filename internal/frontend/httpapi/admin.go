@@ -12,6 +12,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 const defaultGateways = 1000
@@ -21,7 +23,14 @@ func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
 	if err := s.decodeBody(ctx, &command); err != nil {
 		return err
 	}
-	result, err := s.svc.Admin(s.running, &command)
+	q := newQuery(ctx, "ticket")
+	if q.err != nil {
+		return q.err
+	}
+	result, err := s.svc.Admin(s.running, &command, service.Caller{
+		Token: bearer.Token(authorization(ctx)), Ticket: string(q.args.Peek("ticket")),
+		Waiting: func() bool { return !conn(ctx).HungUp() },
+	})
 	if err != nil {
 		return err
 	}

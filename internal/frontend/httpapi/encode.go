@@ -48,6 +48,7 @@ func appendError(dst []byte, e *api.Error) []byte {
 	dst = json.AppendEscape(append(dst, `,"message":`...), e.Message, json.EscapeHTML)
 	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, e.RetryAfterMS)))
 	dst = appendNumber(dst, `,"first_position":`, e.FirstPosition)
+	dst = appendText(dst, `,"ticket":`, e.Ticket)
 	return append(dst, '}')
 }
 

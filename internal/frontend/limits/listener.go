@@ -79,6 +79,11 @@ func (l *Listener) Accept() (net.Conn, error) {
 
 // limitUnsent is an economy, so a socket that lacks the option is left alone.
 func limitUnsent(c net.Conn) {
+	withSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
+}
+
+// withSocket calls use with the descriptor under c, if c is an open TCP connection.
+func withSocket(c net.Conn, use func(fd int)) {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()
 	}
@@ -87,9 +92,7 @@ func limitUnsent(c net.Conn) {
 		return
 	}
 	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-		})
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 	}
 }
 

@@ -41,11 +41,20 @@ type Service interface {
 
 	// Authorize checks a bearer token against the role that a request needs.
 	Authorize(token string, need api.Role) error
-	Admin(ctx context.Context, command *api.Command) (api.CommandResult, error)
+	Admin(ctx context.Context, command *api.Command, caller Caller) (api.CommandResult, error)
 	// Gateways lists up to limit gateways after a cursor, or the named one alone.
 	Gateways(ctx context.Context, name string, after uint32, limit int) (api.GatewayPage, error)
 	// Fetch answers one request of a backup.
 	Fetch(ctx context.Context, request []byte) ([]byte, error)
 	// SetFaults reports api.NotFound unless the cluster was founded as a lab.
 	SetFaults(faults api.Faults) error
+}
+
+// Caller is who sent a command.
+type Caller struct {
+	Token string
+	// Ticket is empty if the caller uses no tickets.
+	Ticket string
+	// Waiting reports whether the caller's connection is still open.
+	Waiting func() bool
 }

@@ -150,7 +150,7 @@ func (*fakeValidator) Ready() bool                         { return true }
 func (*fakeValidator) Authorize(string, api.Role) error    { return nil }
 func (*fakeValidator) Await(context.Context, uint64) error { return nil }
 
-func (v *fakeValidator) Admin(_ context.Context, command *api.Command) (api.CommandResult, error) {
+func (v *fakeValidator) Admin(_ context.Context, command *api.Command, _ service.Caller) (api.CommandResult, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, gateway := range command.AddGateways {

@@ -89,6 +89,7 @@ var faults = []fault{
 	{"key change", administer((*world).changeKeys)},
 	{"new bound", administer(func(w *world) { w.order(&api.Command{SetBound: new(drawBound(w.random, w.plan.validators))}, nil) })},
 	{"new retention", administer(func(w *world) { w.order(&api.Command{SetRetention: new(drawRetention(w.random))}, nil) })},
+	{"late command", (*world).stallCommand},
 	{"trim", administer((*world).trim)},
 	{"move leader", administer(func(w *world) {
 		w.order(&api.Command{MoveLeader: &api.Named{Name: pick(w.random, "", pick(w.random, w.machines...).name)}}, nil)

@@ -31,11 +31,7 @@ func (w *world) trimAlone(leader *machine, followers []*machine) (trimmed *machi
 	}
 	w.plan.segmentBytes, trimmed = short, followers[0]
 	w.write(trimmed, 60)
-	command, err := trimmed.process.node.TrimOrder(40)
-	if err != nil {
-		w.failf("ordering a trim: %v", err)
-	}
-	trimmed.process.send(command, nil)
+	trimmed.process.trimThrough(40)
 	w.write(trimmed, 1)
 	w.pass(8 * time.Second)
 	if theirs, own := leader.process.said.Base.GetPosition(), trimmed.process.said.Base.GetPosition(); own <= theirs {

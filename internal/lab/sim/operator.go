@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const operatorPatience = time.Second
@@ -18,10 +16,14 @@ type operator struct {
 	adding, removing [maxMachines]bool
 	// unfinished counts the commands that are being repeated until they are answered.
 	unfinished int
+	ticketed   map[string]*command
+	// latestRun is the latest time at which a command that has run was begun.
+	latestRun time.Duration
 }
 
 // found starts the machines, founds the log and registers the gateways.
 func (w *world) found() {
+	w.operator.ticketed = map[string]*command{}
 	w.dial()
 	for _, m := range w.machines {
 		m.keepDown(w.between(0, 50*ms))
@@ -66,38 +68,32 @@ func (w *world) anyRunning() *process { return pick(w.random, w.machines...).pro
 
 // order sends a command once. done may be nil, and may never be called.
 func (w *world) order(command *api.Command, done func(api.CommandResult, error)) {
-	stored, err := state.Encode(command)
-	if err != nil {
-		w.failf("encoding a command: %v", err)
-	}
 	if p := w.anyRunning(); p != nil {
-		p.send(stored, done)
+		w.try(p, w.newCommand(command), done)
 	}
 }
 
-func (p *process) send(command *wire.Command, done func(api.CommandResult, error)) {
-	p.onLoop(func() {
-		p.node.Order(command, func(result api.CommandResult, err error) {
-			p.tell("%s answers %.80s: %s %v", p, command.Json, result.Message, err)
-			if done != nil {
-				done(result, err)
-			}
-		})
-	})
+func isReason(err error, reason api.Reason) bool {
+	failure, ok := errors.AsType[*api.Error](err)
+	return ok && failure.Reason == reason
 }
 
 // insist repeats a command until it is carried out or rejected.
 func (w *world) insist(command *api.Command) {
 	w.operator.unfinished++
-	answered := false
+	c, answered := w.newCommand(command), false
 	var try func()
 	try = func() {
 		if answered {
 			return
 		}
 		w.after(w.between(100*ms, operatorPatience), try)
-		w.order(command, func(_ api.CommandResult, err error) {
-			if failure, _ := errors.AsType[*api.Error](err); !answered && (err == nil || failure.Reason == api.Rejected) {
+		p := w.anyRunning()
+		if p == nil {
+			return
+		}
+		w.try(p, c, func(_ api.CommandResult, err error) {
+			if !answered && (err == nil || isReason(err, api.Rejected)) {
 				answered = true
 				w.operator.unfinished--
 			}
@@ -130,8 +126,14 @@ func (w *world) trim() {
 		return
 	}
 	applied, _ := p.node.Reader.Applied()
-	if command, err := p.node.TrimOrder(applied - w.random.Uint64N(applied/4+1)); err == nil {
-		p.send(command, nil)
+	p.trimThrough(applied - w.random.Uint64N(applied/4+1))
+}
+
+func (p *process) trimThrough(position uint64) {
+	c := p.newCommand(&api.Command{Trim: &api.Through{Position: position}})
+	var err error
+	if c.stored, err = p.node.TrimOrder(position); err == nil {
+		p.try(p, c, nil)
 	}
 }
 

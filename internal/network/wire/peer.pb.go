@@ -1423,6 +1423,7 @@ type OrderDone struct {
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	KeyVersion    uint32                 `protobuf:"varint,4,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"` // with the reason ticket_needed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1484,13 @@ func (x *OrderDone) GetKeyVersion() uint32 {
 		return x.KeyVersion
 	}
 	return 0
+}
+
+func (x *OrderDone) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -1627,13 +1635,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x03ids\x18\b \x01(\fR\x03ids\"O\n" +
 	"\x05Order\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"x\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"\x90\x01\n" +
 	"\tOrderDone\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
-	"keyVersionB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
+	"keyVersion\x12\x16\n" +
+	"\x06ticket\x18\x05 \x01(\tR\x06ticketB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11, 0}
+	return file_stored_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Mark is a record.Mark.
@@ -512,16 +512,17 @@ type Cluster struct {
 	Roster     *Roster                `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	Conf       *raftpb.ConfState      `protobuf:"bytes,7,opt,name=conf,proto3" json:"conf,omitempty"`
 	// Set by a forced recovery, until the voters are a majority of the roster again.
-	Regrowing           bool     `protobuf:"varint,8,opt,name=regrowing,proto3" json:"regrowing,omitempty"`
-	Tokens              []*Token `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	MaxBacklog          int64    `protobuf:"varint,10,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
-	MaxBacklogBytes     int64    `protobuf:"varint,11,opt,name=max_backlog_bytes,json=maxBacklogBytes,proto3" json:"max_backlog_bytes,omitempty"`
-	RetainBytes         int64    `protobuf:"varint,12,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
-	RetainSeconds       int64    `protobuf:"varint,13,opt,name=retain_seconds,json=retainSeconds,proto3" json:"retain_seconds,omitempty"`
-	RetainUntilBackedUp bool     `protobuf:"varint,14,opt,name=retain_until_backed_up,json=retainUntilBackedUp,proto3" json:"retain_until_backed_up,omitempty"`
-	BackedUp            uint64   `protobuf:"varint,15,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
-	Trim                *Mark    `protobuf:"bytes,16,opt,name=trim,proto3" json:"trim,omitempty"`
-	RaisedLevel         uint32   `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"` // see Cluster.Level
+	Regrowing           bool           `protobuf:"varint,8,opt,name=regrowing,proto3" json:"regrowing,omitempty"`
+	Tokens              []*Token       `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	MaxBacklog          int64          `protobuf:"varint,10,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
+	MaxBacklogBytes     int64          `protobuf:"varint,11,opt,name=max_backlog_bytes,json=maxBacklogBytes,proto3" json:"max_backlog_bytes,omitempty"`
+	RetainBytes         int64          `protobuf:"varint,12,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
+	RetainSeconds       int64          `protobuf:"varint,13,opt,name=retain_seconds,json=retainSeconds,proto3" json:"retain_seconds,omitempty"`
+	RetainUntilBackedUp bool           `protobuf:"varint,14,opt,name=retain_until_backed_up,json=retainUntilBackedUp,proto3" json:"retain_until_backed_up,omitempty"`
+	BackedUp            uint64         `protobuf:"varint,15,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	Trim                *Mark          `protobuf:"bytes,16,opt,name=trim,proto3" json:"trim,omitempty"`
+	PastCommands        []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"` // the latest that had tickets, oldest first
+	RaisedLevel         uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`   // see Cluster.Level
 	// Oldest first. Only a forced recovery changes them, so a release that does
 	// not know the field carries it along unread.
 	Recoveries    []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
@@ -667,6 +668,13 @@ func (x *Cluster) GetBackedUp() uint64 {
 func (x *Cluster) GetTrim() *Mark {
 	if x != nil {
 		return x.Trim
+	}
+	return nil
+}
+
+func (x *Cluster) GetPastCommands() []*PastCommand {
+	if x != nil {
+		return x.PastCommands
 	}
 	return nil
 }
@@ -873,6 +881,7 @@ type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Json          []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"` // an api.Command
 	Trim          *Mark                  `protobuf:"bytes,2,opt,name=trim,proto3" json:"trim,omitempty"`
+	Guard         *Guard                 `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
 	RaiseLevel    uint32                 `protobuf:"varint,15,opt,name=raise_level,json=raiseLevel,proto3" json:"raise_level,omitempty"` // to this record.Level
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -922,9 +931,223 @@ func (x *Command) GetTrim() *Mark {
 	return nil
 }
 
+func (x *Command) GetGuard() *Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseLevel() uint32 {
 	if x != nil {
 		return x.RaiseLevel
+	}
+	return 0
+}
+
+// Guard keeps an operator's command from running twice, late or for a removed token.
+type Guard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`                  // the name of the token that sent it
+	Unticketed    bool                   `protobuf:"varint,3,opt,name=unticketed,proto3" json:"unticketed,omitempty"` // the caller used no ticket, so a validator got one for it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guard) Reset() {
+	*x = Guard{}
+	mi := &file_stored_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guard) ProtoMessage() {}
+
+func (x *Guard) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guard.ProtoReflect.Descriptor instead.
+func (*Guard) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Guard) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *Guard) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Guard) GetUnticketed() bool {
+	if x != nil {
+		return x.Unticketed
+	}
+	return false
+}
+
+// Ticket is a command's place in the order in which commands were begun.
+type Ticket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"` // among those that the term's leader has issued
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_stored_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Ticket) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Ticket) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Ticket) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// PastCommand is a command that has run, and its answer. An empty reason is success.
+type PastCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Message       string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	KeyVersion    uint32                 `protobuf:"varint,6,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastCommand) Reset() {
+	*x = PastCommand{}
+	mi := &file_stored_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastCommand) ProtoMessage() {}
+
+func (x *PastCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
+func (*PastCommand) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PastCommand) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *PastCommand) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *PastCommand) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *PastCommand) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PastCommand) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *PastCommand) GetKeyVersion() uint32 {
+	if x != nil {
+		return x.KeyVersion
 	}
 	return 0
 }
@@ -942,7 +1165,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1177,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1190,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -1010,7 +1233,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1245,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1325,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x85\x05\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xc2\x05\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1123,7 +1346,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x0eretain_seconds\x18\r \x01(\x03R\rretainSeconds\x123\n" +
 	"\x16retain_until_backed_up\x18\x0e \x01(\bR\x13retainUntilBackedUp\x12\x1b\n" +
 	"\tbacked_up\x18\x0f \x01(\x04R\bbackedUp\x12#\n" +
-	"\x04trim\x18\x10 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12!\n" +
+	"\x04trim\x18\x10 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12;\n" +
+	"\rpast_commands\x182 \x03(\v2\x16.weir.wire.PastCommandR\fpastCommands\x12!\n" +
 	"\fraised_level\x18( \x01(\rR\vraisedLevel\x123\n" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
@@ -1146,12 +1370,31 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\rR\aretired\"c\n" +
+	"\aretired\x18\x04 \x01(\rR\aretired\"\x8b\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
-	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12\x1f\n" +
+	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
+	"\x05guard\x18\x0e \x01(\v2\x10.weir.wire.GuardR\x05guard\x12\x1f\n" +
 	"\vraise_level\x18\x0f \x01(\rR\n" +
-	"raiseLevel\"\xcd\x01\n" +
+	"raiseLevel\"b\n" +
+	"\x05Guard\x12)\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
+	"\n" +
+	"unticketed\x18\x03 \x01(\bR\n" +
+	"unticketed\"J\n" +
+	"\x06Ticket\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\xbd\x01\n" +
+	"\vPastCommand\x12)\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\x12\x1f\n" +
+	"\vkey_version\x18\x06 \x01(\rR\n" +
+	"keyVersion\"\xcd\x01\n" +
 	"\fMemberChange\x120\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1c.weir.wire.MemberChange.StepR\x04step\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1177,7 +1420,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -1191,27 +1434,34 @@ var file_stored_proto_goTypes = []any{
 	(*Checkpoint)(nil),          // 9: weir.wire.Checkpoint
 	(*GatewayPage)(nil),         // 10: weir.wire.GatewayPage
 	(*Command)(nil),             // 11: weir.wire.Command
-	(*MemberChange)(nil),        // 12: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 13: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 14: raftpb.ConfState
+	(*Guard)(nil),               // 12: weir.wire.Guard
+	(*Ticket)(nil),              // 13: weir.wire.Ticket
+	(*PastCommand)(nil),         // 14: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 15: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 16: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 17: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.notes:type_name -> weir.wire.Note
 	4,  // 1: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 2: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	14, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	17, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 4: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 5: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
-	8,  // 6: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	7,  // 7: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	13, // 8: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 9: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	0,  // 10: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 6: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	8,  // 7: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	7,  // 8: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	16, // 9: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 10: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	12, // 11: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	13, // 12: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	13, // 13: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 14: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -1225,7 +1475,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

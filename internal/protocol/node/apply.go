@@ -47,6 +47,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 	if cluster := n.State.Cluster(); cluster != before {
 		n.peers.Learn(cluster.Roster)
 	}
+	n.logCommand(applied)
 	if n.reign != nil {
 		n.answerOrder(e.GetIndex(), applied)
 	}

@@ -29,6 +29,7 @@ type reign struct {
 
 	handover     handover
 	orders       []order
+	tickets      uint64 // how many it has issued
 	memberChange uint64 // the index of the latest proposed
 	levelChange  uint64 // likewise
 	retainedAt   time.Time

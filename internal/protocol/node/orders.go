@@ -66,7 +66,7 @@ func (o *orders) finish(answer *wire.OrderDone) {
 		case answer.Reason == "":
 			sent.done(api.CommandResult{Message: answer.Message, KeyVersion: answer.KeyVersion}, nil)
 		default:
-			sent.done(api.CommandResult{}, &api.Error{Reason: api.Reason(answer.Reason), Message: answer.Message})
+			sent.done(api.CommandResult{}, &api.Error{Reason: api.Reason(answer.Reason), Message: answer.Message, Ticket: answer.Ticket})
 		}
 		return true
 	})
@@ -85,19 +85,32 @@ func (n *Node) onOrder(from string, m *wire.Order) {
 	if m.Command.GetTrim() == nil {
 		o.command, err = state.Decode(m.Command)
 	}
-	switch {
+	switch guard := m.Command.GetGuard(); {
 	case err != nil:
 		n.answer(o, api.CommandResult{}, err)
 	case n.reign == nil || n.State.Cluster().Roster.Member(from) == nil:
 		n.answer(o, api.CommandResult{}, unavailable(api.NoLeader, "the leader has changed"))
+	case guard != nil && guard.Ticket == nil:
+		n.answer(o, api.CommandResult{}, n.issueTicket())
+	case guard.GetTicket().GetTerm() == n.reign.term && guard.Ticket.Compare(n.lastTicket()) > 0:
+		n.answer(o, api.CommandResult{}, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
 	case len(n.reign.orders) >= maxOrders:
 		n.answer(o, api.CommandResult{}, unavailable(api.OverCapacity, "too many commands are under way"))
-	case o.command != nil && o.command.MoveLeader != nil:
+	case guard == nil && o.command != nil && o.command.MoveLeader != nil:
 		result, err := n.moveLeader(o.command.MoveLeader.Name)
 		n.answer(o, result, err)
 	default:
 		n.reign.orders = append(n.reign.orders, o)
 	}
+}
+
+func (n *Node) lastTicket() *wire.Ticket {
+	return &wire.Ticket{Epoch: n.State.Cluster().Epoch, Term: n.reign.term, Serial: n.reign.tickets}
+}
+
+func (n *Node) issueTicket() *api.Error {
+	n.reign.tickets++
+	return &api.Error{Reason: api.TicketNeeded, Message: "send the command again with this ticket", Ticket: n.lastTicket().Text()}
 }
 
 func (n *Node) moveLeader(to string) (api.CommandResult, error) {
@@ -137,6 +150,11 @@ func (n *Node) proposeOrders() {
 func (n *Node) answerOrder(index uint64, applied state.Applied) {
 	r := n.reign
 	if len(r.orders) > 0 && r.orders[0].index == index && n.applied.Term == r.term {
+		if errors.Is(applied.Err, state.ErrTicketExpired) {
+			applied.Err = n.issueTicket()
+		} else if applied.Ran != nil && applied.Ran.MoveLeader != nil {
+			applied.Result, applied.Err = n.moveLeader(applied.Ran.MoveLeader.Name)
+		}
 		n.answer(r.orders[0], applied.Result, applied.Err)
 		r.orders = r.orders[1:]
 	}
@@ -152,7 +170,7 @@ func (n *Node) abandonOrders(r *reign) {
 func (n *Node) answer(o order, result api.CommandResult, err error) {
 	answer := &wire.OrderDone{Request: o.request, Message: result.Message, KeyVersion: result.KeyVersion}
 	if failure, ok := errors.AsType[*api.Error](err); ok {
-		answer.Reason, answer.Message = string(failure.Reason), failure.Message
+		answer.Reason, answer.Message, answer.Ticket = string(failure.Reason), failure.Message, failure.Ticket
 	} else if err != nil {
 		answer.Reason, answer.Message = string(api.Malformed), err.Error()
 	}

@@ -23,6 +23,10 @@ type Applied struct {
 	// Result and Err answer the command that the entry held, if any.
 	Result api.CommandResult
 	Err    error
+	// Ran is the operator's command, unless it was a repeat or came too late. By
+	// names the token that sent it, which a log at the first level does not record.
+	Ran *api.Command
+	By  string
 	// ConfChange, if not nil, must be applied to Raft as well.
 	ConfChange *raftpb.ConfChangeV2
 }
@@ -50,16 +54,25 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if stored.RaiseLevel != 0 {
 		return Applied{}, s.raiseLevel(record.Level(stored.RaiseLevel))
 	}
-	var applied Applied
-	if stored.Trim != nil {
-		applied.Result, applied.Err = s.trim(stored.Trim)
-		return applied, nil
+	return s.applyCommand(e.GetTerm(), &stored)
+}
+
+func (s *State) applyCommand(term uint64, stored *wire.Command) (applied Applied, err error) {
+	if stored.Trim == nil || stored.Guard != nil {
+		if applied.Ran, err = Decode(stored); err != nil {
+			return Applied{}, fmt.Errorf("entry %d: %w; a newer release may have written it", s.index, err)
+		}
 	}
-	command, err := Decode(&stored)
-	if err != nil {
-		return Applied{}, fmt.Errorf("entry %d: %w; a newer release may have written it", s.index, err)
+	run := func() (api.CommandResult, error) {
+		if stored.Trim != nil {
+			return s.trim(stored.Trim)
+		}
+		return s.run(applied.Ran)
 	}
-	applied.Result, applied.Err = s.run(command)
+	if stored.Guard != nil {
+		return s.runOnce(term, stored, applied.Ran, run), nil
+	}
+	applied.Result, applied.Err = run()
 	return applied, nil
 }
 
@@ -94,6 +107,8 @@ func unmarshalWhole(data []byte, m proto.Message) error {
 
 func (s *State) run(c *api.Command) (api.CommandResult, error) {
 	switch {
+	case c.MoveLeader != nil: // the leader acts on it, and the log only gives it its turn
+		return done("the leader was asked to hand over")
 	case len(c.AddGateways) > 0:
 		return s.addGateways(c.AddGateways)
 	case c.RotateGateway != nil:

@@ -14,7 +14,7 @@ import (
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
-// Cluster, RoleOf and the methods of Gateways that say so.
+// Cluster, TokenOf, RoleOf and the methods of Gateways that say so.
 //
 // It may be ahead of the local log, since a joining validator starts from a
 // peer's checkpoint and fills its log afterwards.
@@ -37,15 +37,21 @@ func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
 
 func (s *State) draft() *wire.Cluster { return proto.CloneOf(s.Cluster()) }
 
-// RoleOf returns the role of a bearer token.
-func (s *State) RoleOf(token string) (api.Role, bool) {
+// TokenOf returns the entry for a bearer token, or nil.
+func (s *State) TokenOf(token string) *wire.Token {
 	hash := sha256.Sum256([]byte(token))
 	for _, t := range s.Cluster().GetTokens() {
 		if subtle.ConstantTimeCompare(t.Sha256, hash[:]) == 1 {
-			return api.Role(t.Role), true
+			return t
 		}
 	}
-	return "", false
+	return nil
+}
+
+// RoleOf returns the role of a bearer token.
+func (s *State) RoleOf(token string) (api.Role, bool) {
+	t := s.TokenOf(token)
+	return api.Role(t.GetRole()), t != nil
 }
 
 // Snapshot is the state at one index. It never changes.

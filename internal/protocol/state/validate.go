@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"reflect"
+	"strings"
 
 	"github.com/weirlog/weir/api"
 )
@@ -15,12 +16,7 @@ const minWeight, maxWeight = 0.001, 1_000_000
 // held to it at every replay, so it may never be tightened: a new rule belongs
 // beside CheckKeys.
 func Validate(c *api.Command) error {
-	set := 0
-	for _, field := range reflect.ValueOf(c).Elem().Fields() {
-		if !field.IsZero() && (field.Kind() != reflect.Slice || field.Len() > 0) {
-			set++
-		}
-	}
+	set := len(kinds(c))
 	switch {
 	case set != 1:
 		return malformed("command", "exactly one field must be set, not %d", set)
@@ -47,6 +43,19 @@ func Validate(c *api.Command) error {
 		return malformed("found.signatures", "only a lab may use synthetic signatures")
 	}
 	return nil
+}
+
+// Kind is the name, in JSON, of a valid command's one field.
+func Kind(c *api.Command) string { return kinds(c)[0] }
+
+func kinds(c *api.Command) (names []string) {
+	for about, field := range reflect.ValueOf(c).Elem().Fields() {
+		if !field.IsZero() && (field.Kind() != reflect.Slice || field.Len() > 0) {
+			name, _, _ := strings.Cut(about.Tag.Get("json"), ",")
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func validateNewGateways(gateways []api.NewGateway) error {

@@ -217,7 +217,7 @@ func (f *Fake) Authorize(token string, need api.Role) error {
 }
 
 // Admin implements service.Service. Its key version counts the gateways added.
-func (f *Fake) Admin(_ context.Context, command *api.Command) (api.CommandResult, error) {
+func (f *Fake) Admin(_ context.Context, command *api.Command, _ service.Caller) (api.CommandResult, error) {
 	return api.CommandResult{Message: "done", KeyVersion: uint32(len(command.AddGateways))}, f.failure()
 }
 

@@ -1,0 +1,151 @@
+package state
+
+// An attempt at a command can stall anywhere, for any time, and arrive after its
+// caller has moved on. So a caller first gets a ticket from the leader, and puts
+// it on every attempt. A command runs only in the term that issued its ticket, and
+// only if no later ticket has been used. The results of the latest commands are
+// kept, so that a repeat gets the first answer and changes nothing.
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	rememberedCommands = 256
+	// A rejection may quote a name of any length.
+	rememberedTextBytes = 400
+	digestBytes         = 16
+)
+
+// ErrTicketExpired answers a command that has not run under its ticket and never
+// will. Its caller, if it is still waiting, may ask for another ticket.
+var ErrTicketExpired = errors.New("the ticket has expired")
+
+// runOnce runs a command that came with a guard, in an entry of the given term,
+// unless it has run before or is late.
+func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run func() (api.CommandResult, error)) Applied {
+	guard, cluster := stored.Guard, s.Cluster()
+	digest := sha256.Sum256(stored.Json)
+	this := &wire.PastCommand{Ticket: guard.Ticket, Digest: digest[:digestBytes], Subject: clip(subject(c))}
+	past := cluster.PastCommands
+	at, used := slices.BinarySearchFunc(past, this.Ticket, func(p *wire.PastCommand, t *wire.Ticket) int { return p.Ticket.Compare(t) })
+
+	switch {
+	case used && bytes.Equal(past[at].Digest, this.Digest):
+		return answerOf(past[at])
+	case used:
+		return Applied{Err: malformed("ticket", "was used for another command")}
+	case at == 0 && len(past) == rememberedCommands, this.Ticket.GetEpoch() != cluster.Epoch:
+		return Applied{Err: api.Errorf(api.TimedOut, "the command is too old to take effect now, or for the cluster to know whether it once did")}
+	case changed(past[at:], this.Subject):
+		return rejected("a later command about %s came first, so this one does not take effect", this.Subject)
+	case at < len(past) || this.Ticket.GetTerm() != term:
+		return Applied{Err: ErrTicketExpired}
+	case !slices.ContainsFunc(cluster.Tokens, func(t *wire.Token) bool { return t.Name == guard.By && t.Role == string(api.RoleAdmin) }):
+		return Applied{Err: api.Errorf(api.Unauthorized, "the token was removed before the command could take effect")}
+	case guard.Unticketed && s.undoesSafeguard(this, c):
+		return rejected("this repeats a command about %s that a later one replaced, so it may be a delayed copy; "+
+			"if it is meant, send it with the command line, or with a ticket", this.Subject)
+	}
+
+	applied := Applied{Ran: c, By: guard.By}
+	applied.Result, applied.Err = run()
+	this.Message, this.KeyVersion = clip(applied.Result.Message), applied.Result.KeyVersion
+	if failure, failed := errors.AsType[*api.Error](applied.Err); failed {
+		this.Reason, this.Message = string(failure.Reason), clip(failure.Message)
+	}
+	draft := s.draft()
+	draft.PastCommands = append(draft.PastCommands[max(len(past)+1-rememberedCommands, 0):], this)
+	s.cluster.Store(draft)
+	return applied
+}
+
+// undoesSafeguard reports whether a command repeats a remembered one, and would
+// bring back a removed token or keep fewer records than now. Without a ticket from
+// its caller, a delayed copy looks like a change of mind, so only these are refused.
+func (s *State) undoesSafeguard(this *wire.PastCommand, c *api.Command) bool {
+	now := s.Cluster()
+	repeats := func(p *wire.PastCommand) bool { return p.Reason == "" && bytes.Equal(p.Digest, this.Digest) }
+	if c.AddToken == nil && c.SetRetention == nil || !slices.ContainsFunc(now.PastCommands, repeats) {
+		return false
+	}
+	next := s.draft()
+	if _, err := s.changeCluster(next, c); err != nil {
+		return false
+	}
+	lowers := func(next, now int64) bool { return next != 0 && (now == 0 || next < now) }
+	return len(next.Tokens) > len(now.Tokens) || now.RetainUntilBackedUp && !next.RetainUntilBackedUp ||
+		lowers(next.RetainBytes, now.RetainBytes) || lowers(next.RetainSeconds, now.RetainSeconds)
+}
+
+// subject names what a command sets. It is empty for one that undoes no other.
+func subject(c *api.Command) string {
+	switch {
+	case c.RotateGateway != nil:
+		return "gateway " + c.RotateGateway.Name
+	case c.RetireKeys != nil:
+		return "gateway " + c.RetireKeys.Name
+	case c.RevokeGateway != nil:
+		return "gateway " + c.RevokeGateway.Name
+	case c.SetWeight != nil:
+		return "gateway " + c.SetWeight.Name
+	case c.AddToken != nil:
+		return "token " + c.AddToken.Name
+	case c.RemoveToken != nil:
+		return "token " + c.RemoveToken.Name
+	case c.AddValidator != nil:
+		return "validator " + c.AddValidator.Name
+	case c.RemoveValidator != nil:
+		return "validator " + c.RemoveValidator.Name
+	case c.MoveLeader != nil:
+		return "the leader"
+	case c.SetBound != nil:
+		return "the bound"
+	case c.SetRetention != nil, c.Trim != nil:
+		return "retention"
+	}
+	return ""
+}
+
+func changed(commands []*wire.PastCommand, subject string) bool {
+	return subject != "" && slices.ContainsFunc(commands, func(p *wire.PastCommand) bool { return p.Subject == subject })
+}
+
+func answerOf(p *wire.PastCommand) Applied {
+	if p.Reason != "" {
+		return Applied{Err: &api.Error{Reason: api.Reason(p.Reason), Message: p.Message}}
+	}
+	return Applied{Result: api.CommandResult{Message: p.Message, KeyVersion: p.KeyVersion}}
+}
+
+func rejected(format string, args ...any) Applied {
+	return Applied{Err: api.Errorf(api.Rejected, format, args...)}
+}
+
+func clip(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), rememberedTextBytes)], "")
+}
+
+// Guarded returns a copy of a stored command with a guard, which gets the ticket
+// unless that is empty or api.NewTicket. The leader answers a guard that has no
+// ticket by issuing one.
+func Guarded(c *api.Command, stored *wire.Command, ticket string, guard *wire.Guard) (*wire.Command, error) {
+	if ticket != "" && ticket != api.NewTicket {
+		var ok bool
+		if guard.Ticket, ok = wire.ParseTicket(ticket); !ok {
+			return nil, malformed("ticket", "must be %q, or a ticket that the cluster gave", api.NewTicket)
+		}
+	}
+	text, err := Encode(c) // a trim needs its text too, by which its repeats are known
+	guarded := proto.CloneOf(stored)
+	guarded.Json, guarded.Guard = text.Json, guard
+	return guarded, err
+}

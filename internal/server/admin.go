@@ -1,0 +1,87 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+var errCallerGone = api.Errorf(api.Rejected, "the caller had closed its connection, so the command was dropped")
+
+func (v *validator) Admin(ctx context.Context, command *api.Command, caller service.Caller) (api.CommandResult, error) {
+	stored, err := v.prepare(ctx, command)
+	if err != nil {
+		return api.CommandResult{}, err
+	}
+	if command.Found != nil {
+		return v.await(ctx, func(done commandDone) { v.node.Found(*command.Found, done) })
+	}
+	result, err := v.carryOut(ctx, command, stored, caller)
+	if err == nil && command.MoveLeader == nil {
+		v.refresh() // so that the caller's next request here sees the change
+	}
+	return result, err
+}
+
+func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Command, error) {
+	if err := cmp.Or(state.Validate(command), v.mayCommand()); err != nil {
+		return nil, err
+	}
+	if err := state.CheckKeys(command, v.Info().Signatures); err != nil {
+		return nil, err
+	}
+	if command.Trim == nil {
+		return state.Encode(command)
+	}
+	if err := v.Await(ctx, 0); err != nil {
+		return nil, err
+	}
+	return v.node.TrimOrder(command.Trim.Position)
+}
+
+// carryOut sends a command under the caller's ticket. For a caller that uses none,
+// it gets one, which covers a delay anywhere after this validator. The caller must
+// still be waiting by then: one that has given up may have sent a later command.
+func (v *validator) carryOut(ctx context.Context, command *api.Command, stored *wire.Command, caller service.Caller) (api.CommandResult, error) {
+	for ticket := caller.Ticket; ; {
+		if !caller.Waiting() {
+			return api.CommandResult{}, errCallerGone
+		}
+		attempt := stored
+		// A log at the first level has no tickets, so only a lagging validator is shown one there.
+		if v.node.State.Level() >= record.Level2 || ticket != "" && ticket != api.NewTicket {
+			var err error
+			by := v.node.State.TokenOf(caller.Token).GetName()
+			if attempt, err = state.Guarded(command, stored, ticket, &wire.Guard{By: by, Unticketed: caller.Ticket == ""}); err != nil {
+				return api.CommandResult{}, err
+			}
+		}
+		result, err := v.await(ctx, func(done commandDone) { v.node.Order(attempt, done) })
+		if ticket = api.TicketIn(err); ticket == "" || caller.Ticket != "" {
+			return result, err
+		}
+	}
+}
+
+type commandDone = func(api.CommandResult, error)
+
+// await starts a command on the loop, and waits for its answer.
+func (v *validator) await(ctx context.Context, start func(commandDone)) (api.CommandResult, error) {
+	type outcome struct {
+		result api.CommandResult
+		err    error
+	}
+	o, ok := ask(ctx, v.loop, func(answer func(outcome)) {
+		start(func(result api.CommandResult, err error) { answer(outcome{result, err}) })
+	})
+	if !ok {
+		// Not errStopping, which invites a retry as if nothing had happened: the leader may have the command.
+		return api.CommandResult{}, api.Errorf(api.LeaderLost, "the validator is stopping, so the command may or may not take effect; it is safe to repeat")
+	}
+	return o.result, o.err
+}
