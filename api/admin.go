@@ -151,6 +151,8 @@ type Faults struct {
 	PeerDelayMicros map[string]int64 `json:"peer_delay_micros,omitempty"`
 	// MbitPerSecond caps its links to all its peers together, each way.
 	MbitPerSecond float64 `json:"mbit_per_s,omitempty"`
+	// ClockOffsetSeconds sets its time of day ahead, or back if it is negative.
+	ClockOffsetSeconds float64 `json:"clock_offset_seconds,omitempty"`
 	// Mute lists the peers that hear nothing from it.
 	Mute []string `json:"mute,omitempty"`
 	// MuteBulk lists the peers that get its heartbeats but not its data.

@@ -159,7 +159,12 @@ paths:
     post:
       operationId: admin
       summary: Run one command (admin token)
-      description: Repeating a command that took effect is harmless.
+      description: With a ticket, a command takes effect at most once, and never after one that was begun later.
+      parameters:
+        - name: ticket
+          in: query
+          description: The word new at first, and then the ticket in the latest 428 answer.
+          schema: {type: string}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}
@@ -171,6 +176,9 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Rejected"}
         "413": {$ref: "#/components/responses/Malformed"}
+        "428":
+          description: "ticket_needed: no attempt has taken effect. Send the command again with this answer's ticket."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
@@ -352,6 +360,7 @@ components:
         field: {type: string}
         message: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
+        ticket: {type: string}
         first_position: {$ref: "#/components/schemas/Count"}
     Info:
       type: object
@@ -529,6 +538,7 @@ components:
         A field left out is off. A sync takes sync_micros plus its bytes at mib_per_s, and syncs_per_s rations
         syncs. delay_micros holds back all that it sends, and peer_delay_micros replaces that for the peers named.
         mbit_per_s caps its traffic with all peers, each way. Peers in mute hear nothing from it, and those in mute_bulk get no data.
+        clock_offset_seconds sets its time of day ahead, or back if it is negative.
       type: object
       additionalProperties: false
       properties:
@@ -540,5 +550,6 @@ components:
         delay_micros: *integer
         peer_delay_micros: {type: object, additionalProperties: *integer}
         mbit_per_s: {type: number}
+        clock_offset_seconds: {type: number}
         mute: {type: array, items: *name}
         mute_bulk: {type: array, items: *name}

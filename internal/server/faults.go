@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -11,6 +12,16 @@ import (
 const bytesPerMegabit = 1e6 / 8
 
 func micros(count int64) time.Duration { return time.Duration(count) * time.Microsecond }
+
+// labClock is a time of day that a fault can make wrong.
+type labClock struct{ offset atomic.Int64 }
+
+func (c *labClock) set(f api.Faults) {
+	const century = 100 * 365 * 24 * 3600 // well inside a Duration
+	c.offset.Store(int64(min(max(f.ClockOffsetSeconds, -century), century) * float64(time.Second)))
+}
+
+func (c *labClock) now() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
 
 func diskCondition(f api.Faults) labdisk.Condition {
 	return labdisk.Condition{

@@ -111,7 +111,10 @@ func (v *validator) addFaultHooks(lab *config.Lab, options *node.Options) error 
 	if err != nil {
 		return err
 	}
+	var clock labClock
+	options.TimeOfDay = clock.now
 	v.setFaults = func(f api.Faults) {
+		clock.set(f)
 		slowed.Set(diskCondition(f))
 		v.links.SetFaults(linkFaults(f))
 	}

@@ -79,7 +79,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7, 0}
+	return file_peer_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Fetch_Piece int32
@@ -131,7 +131,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11, 0}
+	return file_peer_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -313,8 +313,10 @@ type Pulse struct {
 	ShortOfSpace    bool                   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	SeatUnsaved     bool                   `protobuf:"varint,26,opt,name=seat_unsaved,json=seatUnsaved,proto3" json:"seat_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
 	// For the round trip: its clock, and the receiver's last one plus the time since.
-	ClockMicros   int64 `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
-	EchoMicros    int64 `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	ClockMicros   int64    `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	EchoMicros    int64    `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	UnixMicros    int64    `protobuf:"varint,60,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"` // its time of day, which may be wrong
+	Expired       *Expired `protobuf:"bytes,61,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,73 @@ func (x *Pulse) GetEchoMicros() int64 {
 	return 0
 }
 
+func (x *Pulse) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *Pulse) GetExpired() *Expired {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+// Expired is a voter's word that the records through a position are at least so old.
+type Expired struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seconds       int64                  `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expired) Reset() {
+	*x = Expired{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expired) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expired) ProtoMessage() {}
+
+func (x *Expired) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expired.ProtoReflect.Descriptor instead.
+func (*Expired) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Expired) GetSeconds() int64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Expired) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Open asks the leader of a term for a session.
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +618,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +630,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +643,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Open) GetSession() uint64 {
@@ -601,7 +670,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +682,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +695,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Close) GetSession() uint64 {
@@ -655,7 +724,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +736,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +749,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Forward) GetSession() uint64 {
@@ -757,7 +826,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +838,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +851,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Amount) GetWrites() int64 {
@@ -825,7 +894,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +906,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +919,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetSession() uint64 {
@@ -978,7 +1047,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1059,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1072,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -1045,7 +1114,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1126,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1139,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outline) GetAppend() *raftpb.Message {
@@ -1098,7 +1167,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1179,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1192,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -1151,7 +1220,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1232,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1245,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -1206,7 +1275,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1287,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1300,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1279,7 +1348,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1360,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1373,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1374,7 +1443,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1455,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1468,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Order) GetRequest() uint64 {
@@ -1423,6 +1492,7 @@ type OrderDone struct {
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	KeyVersion    uint32                 `protobuf:"varint,4,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	Deletes       uint64                 `protobuf:"varint,40,opt,name=deletes,proto3" json:"deletes,omitempty"`
 	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"` // with the reason ticket_needed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1430,7 +1500,7 @@ type OrderDone struct {
 
 func (x *OrderDone) Reset() {
 	*x = OrderDone{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1512,7 @@ func (x *OrderDone) String() string {
 func (*OrderDone) ProtoMessage() {}
 
 func (x *OrderDone) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1525,7 @@ func (x *OrderDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderDone.ProtoReflect.Descriptor instead.
 func (*OrderDone) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OrderDone) GetRequest() uint64 {
@@ -1482,6 +1552,13 @@ func (x *OrderDone) GetMessage() string {
 func (x *OrderDone) GetKeyVersion() uint32 {
 	if x != nil {
 		return x.KeyVersion
+	}
+	return 0
+}
+
+func (x *OrderDone) GetDeletes() uint64 {
+	if x != nil {
+		return x.Deletes
 	}
 	return 0
 }
@@ -1516,7 +1593,7 @@ const file_peer_proto_rawDesc = "" +
 	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x12,\n" +
 	"\aoutline\x18\f \x01(\v2\x12.weir.wire.OutlineR\aoutline\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xcf\x06\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\x9e\a\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1548,7 +1625,13 @@ const file_peer_proto_rawDesc = "" +
 	"\fseat_unsaved\x18\x1a \x01(\bR\vseatUnsaved\x12!\n" +
 	"\fclock_micros\x18\x17 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x18 \x01(\x03R\n" +
-	"echoMicros\"4\n" +
+	"echoMicros\x12\x1f\n" +
+	"\vunix_micros\x18< \x01(\x03R\n" +
+	"unixMicros\x12,\n" +
+	"\aexpired\x18= \x01(\v2\x12.weir.wire.ExpiredR\aexpired\"?\n" +
+	"\aExpired\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"4\n" +
 	"\x04Open\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
@@ -1635,13 +1718,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x03ids\x18\b \x01(\fR\x03ids\"O\n" +
 	"\x05Order\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"\x90\x01\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"\xaa\x01\n" +
 	"\tOrderDone\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
-	"keyVersion\x12\x16\n" +
+	"keyVersion\x12\x18\n" +
+	"\adeletes\x18( \x01(\x04R\adeletes\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\tR\x06ticketB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
 
 var (
@@ -1657,73 +1741,75 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
 	(*Message)(nil),        // 2: weir.wire.Message
 	(*Pulse)(nil),          // 3: weir.wire.Pulse
-	(*Open)(nil),           // 4: weir.wire.Open
-	(*Close)(nil),          // 5: weir.wire.Close
-	(*Forward)(nil),        // 6: weir.wire.Forward
-	(*Amount)(nil),         // 7: weir.wire.Amount
-	(*Grant)(nil),          // 8: weir.wire.Grant
-	(*Receipt)(nil),        // 9: weir.wire.Receipt
-	(*Outline)(nil),        // 10: weir.wire.Outline
-	(*Relayed)(nil),        // 11: weir.wire.Relayed
-	(*Missing)(nil),        // 12: weir.wire.Missing
-	(*Fetch)(nil),          // 13: weir.wire.Fetch
-	(*Fetched)(nil),        // 14: weir.wire.Fetched
-	(*Order)(nil),          // 15: weir.wire.Order
-	(*OrderDone)(nil),      // 16: weir.wire.OrderDone
-	(*raftpb.Message)(nil), // 17: raftpb.Message
-	(*Note)(nil),           // 18: weir.wire.Note
-	(*Roster)(nil),         // 19: weir.wire.Roster
-	(*Mark)(nil),           // 20: weir.wire.Mark
-	(*raftpb.Entry)(nil),   // 21: raftpb.Entry
-	(*Checkpoint)(nil),     // 22: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 23: weir.wire.GatewayPage
-	(*Command)(nil),        // 24: weir.wire.Command
+	(*Expired)(nil),        // 4: weir.wire.Expired
+	(*Open)(nil),           // 5: weir.wire.Open
+	(*Close)(nil),          // 6: weir.wire.Close
+	(*Forward)(nil),        // 7: weir.wire.Forward
+	(*Amount)(nil),         // 8: weir.wire.Amount
+	(*Grant)(nil),          // 9: weir.wire.Grant
+	(*Receipt)(nil),        // 10: weir.wire.Receipt
+	(*Outline)(nil),        // 11: weir.wire.Outline
+	(*Relayed)(nil),        // 12: weir.wire.Relayed
+	(*Missing)(nil),        // 13: weir.wire.Missing
+	(*Fetch)(nil),          // 14: weir.wire.Fetch
+	(*Fetched)(nil),        // 15: weir.wire.Fetched
+	(*Order)(nil),          // 16: weir.wire.Order
+	(*OrderDone)(nil),      // 17: weir.wire.OrderDone
+	(*raftpb.Message)(nil), // 18: raftpb.Message
+	(*Note)(nil),           // 19: weir.wire.Note
+	(*Roster)(nil),         // 20: weir.wire.Roster
+	(*Mark)(nil),           // 21: weir.wire.Mark
+	(*raftpb.Entry)(nil),   // 22: raftpb.Entry
+	(*Checkpoint)(nil),     // 23: weir.wire.Checkpoint
+	(*GatewayPage)(nil),    // 24: weir.wire.GatewayPage
+	(*Command)(nil),        // 25: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	17, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	18, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	3,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
-	4,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
-	6,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
-	8,  // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
-	5,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	13, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	14, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	15, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
-	16, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
-	10, // 10: weir.wire.Message.outline:type_name -> weir.wire.Outline
-	11, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	12, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
-	18, // 13: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	19, // 14: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	20, // 15: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	20, // 16: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	20, // 17: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	7,  // 18: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	9,  // 19: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	7,  // 20: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	7,  // 21: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	7,  // 22: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 23: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	17, // 24: weir.wire.Outline.append:type_name -> raftpb.Message
-	21, // 25: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 26: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	22, // 27: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	20, // 28: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	20, // 29: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	23, // 30: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	21, // 31: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	24, // 32: weir.wire.Order.command:type_name -> weir.wire.Command
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	5,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
+	7,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
+	9,  // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
+	6,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
+	14, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	15, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	16, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
+	17, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
+	11, // 10: weir.wire.Message.outline:type_name -> weir.wire.Outline
+	12, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	13, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	19, // 13: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	20, // 14: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	21, // 15: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	21, // 16: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	21, // 17: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	4,  // 18: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	8,  // 19: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	10, // 20: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	8,  // 21: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	8,  // 22: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	8,  // 23: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 24: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	18, // 25: weir.wire.Outline.append:type_name -> raftpb.Message
+	22, // 26: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 27: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	23, // 28: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	21, // 29: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	21, // 30: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	24, // 31: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	22, // 32: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	25, // 33: weir.wire.Order.command:type_name -> weir.wire.Command
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1738,7 +1824,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,7 +49,7 @@ func (n *Node) checkpointDue(now time.Time) bool {
 }
 
 // trimWaits ends all pacing, since the disk may be filling.
-func (u *upkeep) trimWaits() bool { return u.saved.Checkpoint.Index < u.wantsTrim }
+func (u *chores) trimWaits() bool { return u.saved.Checkpoint.Index < u.wantsTrim }
 
 func (n *Node) stepCheckpoint(now time.Time) {
 	u := &n.upkeep

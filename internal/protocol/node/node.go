@@ -25,6 +25,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/replica"
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -52,7 +53,9 @@ type Options struct {
 
 	Disk disk.FS
 	Host host.Host
-	Now  func() time.Time
+	// Now measures durations, and never jumps. TimeOfDay is the machine's clock, which
+	// may be wrong; nil means Now.
+	Now, TimeOfDay func() time.Time
 	// Random makes identities and keys too, so a server's must be unpredictable.
 	Random *rand.Rand
 	Log    *slog.Logger
@@ -89,6 +92,7 @@ type Node struct {
 	log     *logstore.Log
 	writer  *replica.Writer
 	peers   *peers.Table
+	clock   *peers.Clock
 	index   *ids.Index       // nil until there is a log
 	raft    *replica.Replica // nil until the validator may speak
 	applied record.Mark
@@ -99,8 +103,9 @@ type Node struct {
 	reign    *reign // nil unless it leads
 	orders   orders
 	fetcher  fetcher
-	upkeep   upkeep
+	upkeep   chores
 	space    space
+	expiry   expiry
 	progress progress
 
 	// loopback holds messages between the leader's own ingress and its sequencer.
@@ -119,17 +124,22 @@ func Open(o Options) (*Node, error) {
 	o.ReplayBytes = cmp.Or(o.ReplayBytes, defaultReplayBytes)
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
 	o.Reads = cmp.Or(o.Reads, record.NewestLevel)
+	if o.TimeOfDay == nil {
+		o.TimeOfDay = o.Now
+	}
 	reserved, err := reserve.Open(o.Disk, o.SpareBytes/2)
 	if err != nil {
 		return nil, err
 	}
 	o.Disk = reserved.Whole()
-	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: o.Now})
+	clock := &peers.Clock{}
+	date := func() time.Time { return upkeep.SegmentDate(clock, o.Now()) }
+	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: date})
 	if err != nil {
 		return nil, err
 	}
 	now := o.Now()
-	n := &Node{options: o, reserve: reserved, log: log, State: &state.State{}, tickedAt: now}
+	n := &Node{options: o, clock: clock, reserve: reserved, log: log, State: &state.State{}, tickedAt: now}
 	n.Reader = reader.New(log, n.State)
 	n.writer = replica.NewWriter(log, found.State, o.Host, o.Now)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
@@ -286,6 +296,8 @@ func (n *Node) tick(now time.Time) {
 		n.fail(errors.New("the cluster has been recovered by force since this folder was in use, so it may hold " +
 			"writes that the log has lost: move the folder aside, and start the validator with an empty one"))
 	}
+	n.compareClocks(now)
+	n.tendRetention(now)
 	n.measureProgress(now)
 	n.tendIdentity(now)
 	n.learnMembers()

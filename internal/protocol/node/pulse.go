@@ -45,6 +45,7 @@ func (n *Node) pulse() *wire.Pulse {
 		Links:      uint32(n.progress.links),
 		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
+		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.expiry.vote,
 		SeatUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 	}
 	if n.raft != nil {

@@ -1,19 +1,59 @@
 package node
 
 import (
+	"math"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
 	retainEvery = 250 * time.Millisecond
+	// clockPatience outlasts the wait for a jump of the clocks to be believed.
+	clockPatience = 2 * time.Minute
 	// leastHold is how much trimmed log a validator keeps for a peer that is
 	// catching up, unless the retention is larger.
 	leastHold = 1 << 30
 )
+
+// expiry is what this validator makes of its records' age.
+type expiry struct {
+	ages    upkeep.Ages
+	vote    *wire.Expired // nil unless there is an age limit, and an agreed time
+	votedAt time.Time
+	// agreedAt is when it last had the time that it needed, and warned whether it has said so since.
+	agreedAt time.Time
+	warned   bool
+	logged   uint64 // the trim point last logged
+}
+
+func (n *Node) tendRetention(now time.Time) {
+	e, cluster := &n.expiry, n.State.Cluster()
+	if now.Sub(e.votedAt) < retainEvery {
+		return
+	}
+	e.vote, e.votedAt = nil, now
+	span, agreed := n.agreedTime(now)
+	seconds := cluster.GetRetainSeconds()
+	if agreed && seconds > 0 {
+		e.vote = &wire.Expired{Seconds: seconds, Position: e.ages.Expired(n.log.Segments(), span, seconds)}
+	}
+	if agreed || seconds == 0 || n.knownLeader().Name == "" {
+		e.agreedAt, e.warned = now, false
+	} else if !e.warned && now.Sub(e.agreedAt) > clockPatience {
+		e.warned = true
+		n.options.Log.Warn("no record can expire, as no majority of the voters agrees on the time; check their clocks")
+	}
+	if trim := cluster.GetTrim().GetPosition(); n.raft == nil {
+		e.logged = trim // it is replaying what it has logged before
+	} else if trim > e.logged {
+		n.options.Log.Info("trimmed the log", "records", trim-e.logged, "first_position", trim+1)
+		e.logged = trim
+	}
+}
 
 // retain has the leader move the trim point, as the retention asks.
 func (n *Node) retain(now time.Time) {
@@ -22,22 +62,31 @@ func (n *Node) retain(now time.Time) {
 		return
 	}
 	r.retainedAt = now
-	var through record.Mark
-	kept := n.log.Bytes()
-	for _, segment := range n.log.Segments() {
-		kept -= segment.Bytes
-		tooMuch := cluster.RetainBytes > 0 && kept >= cluster.RetainBytes
-		tooOld := cluster.RetainSeconds > 0 && now.Sub(segment.Closed).Seconds() >= float64(cluster.RetainSeconds)
-		// A segment that ends with the backup's last record may hold later entries too.
-		needed := cluster.RetainUntilBackedUp && segment.Last.Position >= cluster.BackedUp
-		if segment.Closed.IsZero() || segment.Last.Index > n.applied.Index || needed || !tooMuch && !tooOld {
-			break
-		}
-		through = segment.Last
+	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: n.expired(now), Needed: math.MaxUint64}
+	if cluster.RetainUntilBackedUp {
+		limits.Needed = cluster.BackedUp
 	}
-	if through.Position > cluster.Trim.GetPosition() {
+	if through := limits.TrimPoint(n.log.Segments(), n.applied); through.Position > cluster.Trim.GetPosition() {
+		why := "the log is larger than max_bytes"
+		if through.Position <= limits.Expired {
+			why = "the records are older than max_seconds"
+		}
+		n.options.Log.Info("retention asks for a trim", "why", why, "through", through.Position)
 		r.orders = append(r.orders, order{from: n.options.Name, stored: &wire.Command{Trim: wire.MarkOf(through)}})
 	}
+}
+
+// expired is the last position that both the leader and a majority find too old.
+func (n *Node) expired(now time.Time) uint64 {
+	own, seconds := n.expiry.vote, n.State.Cluster().RetainSeconds
+	if seconds == 0 || own.GetSeconds() != seconds {
+		return 0
+	}
+	votes := []*wire.Expired{own}
+	for _, p := range n.peers.Voters(now) {
+		votes = append(votes, p.Pulse.Expired)
+	}
+	return min(own.Position, upkeep.ExpiredByMajority(votes, n.peers.Roster().Majority(), seconds))
 }
 
 // rotateForAge closes the active segment now and then, since only a closed one

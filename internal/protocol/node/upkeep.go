@@ -28,8 +28,8 @@ const (
 	troublePause = time.Second
 )
 
-// upkeep is the disk work that no write waits for. One job runs at a time.
-type upkeep struct {
+// chores is the disk work that no write waits for. One job runs at a time.
+type chores struct {
 	working bool
 
 	inspectedAt time.Time
@@ -53,7 +53,7 @@ type upkeep struct {
 	troubledJob string
 }
 
-func (u *upkeep) onApplied(bytes int) {
+func (u *chores) onApplied(bytes int) {
 	u.unsavedBytes += bytes
 	u.indexBudget += u.indexShare * float64(bytes)
 }

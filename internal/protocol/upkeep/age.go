@@ -1,0 +1,69 @@
+// Package upkeep is the disk work that no write waits for, and the rules by
+// which old records are deleted.
+package upkeep
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/storage/logstore"
+)
+
+// SegmentDate is the date for a segment that is closed now: no earlier than the
+// true time. With no agreed time it is the far future, which Ages takes as no date.
+func SegmentDate(clock *peers.Clock, now time.Time) time.Time {
+	if span, ok := clock.Read(now); ok {
+		return span.Latest
+	}
+	return time.Unix(0, math.MaxInt64)
+}
+
+// Ages tells how old records are by one validator's own segments. That is only
+// its vote, since release 0.1.0 and a restore date segments by a single clock.
+type Ages struct {
+	// An undated segment is as old as the next dated one. If none follows, it is
+	// dated when it is first seen: these are its last index, and that time.
+	undated uint64
+	seenAt  time.Time
+}
+
+// Expired returns the position through which records are at least so many seconds old.
+func (a *Ages) Expired(segments []logstore.SegmentInfo, now peers.Span, seconds int64) (position uint64) {
+	old := func(date time.Time) bool { return now.Earliest.Sub(date).Seconds() >= float64(seconds) }
+	for i, segment := range segments {
+		date := segment.Closed
+		if date.After(now.Latest) {
+			if i+1 < len(segments) && !segments[i+1].Closed.IsZero() {
+				continue
+			}
+			if a.undated != segment.Last.Index {
+				a.undated, a.seenAt = segment.Last.Index, now.Latest
+			}
+			date = a.seenAt
+		}
+		if date.IsZero() || !old(date) {
+			break
+		}
+		position = segment.Last.Position
+	}
+	return position
+}
+
+// ExpiredByMajority returns the position through which a majority of the votes
+// find the records to be at least so many seconds old.
+func ExpiredByMajority(votes []*wire.Expired, majority int, seconds int64) uint64 {
+	var positions []uint64
+	for _, vote := range votes {
+		if vote.GetSeconds() >= seconds { // or it has not heard of a longer retention yet
+			positions = append(positions, vote.GetPosition())
+		}
+	}
+	if len(positions) < majority {
+		return 0
+	}
+	slices.Sort(positions)
+	return positions[len(positions)-majority]
+}
