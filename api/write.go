@@ -50,9 +50,11 @@ type Reason string
 const (
 	OverCapacity Reason = "over_capacity"
 	OverShare    Reason = "over_share"
-	NoLeader     Reason = "no_leader"
-	NoSpace      Reason = "no_space"
-	CatchingUp   Reason = "catching_up"
+	// LookupsBusy holds back one write, whose ID the leader would have to read from its disk.
+	LookupsBusy Reason = "lookups_busy"
+	NoLeader    Reason = "no_leader"
+	NoSpace     Reason = "no_space"
+	CatchingUp  Reason = "catching_up"
 )
 
 // Reasons for an unknown outcome.
@@ -85,7 +87,7 @@ const (
 // HTTPStatus is the status code that carries r.
 func (r Reason) HTTPStatus() int {
 	switch r {
-	case OverCapacity, OverShare:
+	case OverCapacity, OverShare, LookupsBusy:
 		return http.StatusTooManyRequests
 	case NoLeader, NoSpace, CatchingUp, Repairing:
 		return http.StatusServiceUnavailable

@@ -33,6 +33,7 @@ const (
 	Receipt_RETIRED_KEY  Receipt_Verdict = 3
 	Receipt_NOT_PROPOSED Receipt_Verdict = 4
 	Receipt_NOT_CHECKED  Receipt_Verdict = 5 // the leader cannot check the ID or the key just now
+	Receipt_LOOKUPS_BUSY Receipt_Verdict = 6 // the ID needs a lookup, and too many are waiting
 )
 
 // Enum value maps for Receipt_Verdict.
@@ -44,6 +45,7 @@ var (
 		3: "RETIRED_KEY",
 		4: "NOT_PROPOSED",
 		5: "NOT_CHECKED",
+		6: "LOOKUPS_BUSY",
 	}
 	Receipt_Verdict_value = map[string]int32{
 		"COMMITTED":    0,
@@ -52,6 +54,7 @@ var (
 		"RETIRED_KEY":  3,
 		"NOT_PROPOSED": 4,
 		"NOT_CHECKED":  5,
+		"LOOKUPS_BUSY": 6,
 	}
 )
 
@@ -877,9 +880,10 @@ type Grant struct {
 	CreditBytes   int64                  `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"` // the most that may be held once these receipts are counted
 	ShareBytes    int64                  `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`    // the ingress's part of the window, which credit may exceed
 	Ceiling       *Amount                `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Carried       *Amount                `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                     // uncommitted from this validator's earlier sessions
-	Stop          string                 `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                           // an api.Reason, while no credit is given at all
-	FairRate      float64                `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"` // bytes a second; zero is no limit
+	Carried       *Amount                `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                              // uncommitted from this validator's earlier sessions
+	Stop          string                 `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                                    // an api.Reason, while no credit is given at all
+	LookupBytes   int64                  `protobuf:"varint,17,opt,name=lookup_bytes,json=lookupBytes,proto3" json:"lookup_bytes,omitempty"` // held, but waiting for lookups of IDs, and so using no credit
+	FairRate      float64                `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`          // bytes a second; zero is no limit
 	HorizonMicros int64                  `protobuf:"varint,10,opt,name=horizon_micros,json=horizonMicros,proto3" json:"horizon_micros,omitempty"`
 	WriteBytes    float32                `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"` // the mean of late
 	// For the status page.
@@ -976,6 +980,13 @@ func (x *Grant) GetStop() string {
 		return x.Stop
 	}
 	return ""
+}
+
+func (x *Grant) GetLookupBytes() int64 {
+	if x != nil {
+		return x.LookupBytes
+	}
+	return 0
 }
 
 func (x *Grant) GetFairRate() float64 {
@@ -1651,7 +1662,7 @@ const file_peer_proto_rawDesc = "" +
 	"heavyBytes\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xb7\x04\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xda\x04\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -1661,7 +1672,8 @@ const file_peer_proto_rawDesc = "" +
 	"shareBytes\x12+\n" +
 	"\aceiling\x18\x06 \x01(\v2\x11.weir.wire.AmountR\aceiling\x12+\n" +
 	"\acarried\x18\a \x01(\v2\x11.weir.wire.AmountR\acarried\x12\x12\n" +
-	"\x04stop\x18\b \x01(\tR\x04stop\x12\x1b\n" +
+	"\x04stop\x18\b \x01(\tR\x04stop\x12!\n" +
+	"\flookup_bytes\x18\x11 \x01(\x03R\vlookupBytes\x12\x1b\n" +
 	"\tfair_rate\x18\t \x01(\x01R\bfairRate\x12%\n" +
 	"\x0ehorizon_micros\x18\n" +
 	" \x01(\x03R\rhorizonMicros\x12\x1f\n" +
@@ -1672,19 +1684,20 @@ const file_peer_proto_rawDesc = "" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
-	"\x05slack\x18\x0f \x01(\bR\x05slack\"\xf2\x01\n" +
+	"\x05slack\x18\x0f \x01(\bR\x05slack\"\x84\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
 	"\averdict\x18\x03 \x01(\x0e2\x1a.weir.wire.Receipt.VerdictR\averdict\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"i\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"{\n" +
 	"\aVerdict\x12\r\n" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tDUPLICATE\x10\x01\x12\f\n" +
 	"\bCONFLICT\x10\x02\x12\x0f\n" +
 	"\vRETIRED_KEY\x10\x03\x12\x10\n" +
 	"\fNOT_PROPOSED\x10\x04\x12\x0f\n" +
-	"\vNOT_CHECKED\x10\x05\"J\n" +
+	"\vNOT_CHECKED\x10\x05\x12\x10\n" +
+	"\fLOOKUPS_BUSY\x10\x06\"J\n" +
 	"\aOutline\x12'\n" +
 	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relays\"G\n" +
