@@ -26,7 +26,7 @@ func (s *site) withEntry(path string, position uint64, use func(log *logstore.Lo
 
 // batchFrom restarts a validator, to find in its log the first batch of several
 // records that reaches a position.
-func (s *site) batchFrom(node int, position uint64) (batch record.Batch) {
+func (s *site) batchFrom(node int, position uint64) (batch record.Description) {
 	s.t.Helper()
 	s.checkLog(node)
 	s.must(s.Stop(s.context(), node))
@@ -34,8 +34,8 @@ func (s *site) batchFrom(node int, position uint64) (batch record.Batch) {
 		s.withEntry(s.DataDir(node), position, func(log *logstore.Log, _ logstore.State, index uint64) error {
 			entries, err := log.Entries(index, index+1, 0)
 			s.must(err)
-			batch, _ = record.BatchOf(entries[0])
-			return nil
+			batch, err = record.Describe(entries[0])
+			return err
 		})
 	}
 	s.must(s.Restart(node))
@@ -50,7 +50,8 @@ func (s *site) damage(path string, position uint64) (intact uint64, positions st
 	s.withEntry(path, position, func(log *logstore.Log, _ logstore.State, index uint64) error {
 		entries, err := log.Entries(index, index+1, 0)
 		s.must(err)
-		batch, _ := record.BatchOf(entries[0])
+		batch, err := record.Describe(entries[0])
+		s.must(err)
 		intact, positions = batch.First-1, fmt.Sprintf("(positions %d to %d)", batch.First, batch.Last())
 		extent, err := log.Locate(index)
 		s.must(err)
@@ -67,12 +68,11 @@ func (s *site) spoilSignature(path string, position uint64) {
 		if err != nil {
 			return err
 		}
-		batch, _ := record.BatchOf(entries[0])
-		for at, r := range batch.All() {
-			if at == position {
-				r.Signature[0] ^= 1
-			}
-		}
+		batch, err := record.Open(entries[0])
+		s.must(err)
+		records, err := batch.Records()
+		s.must(err)
+		records.At(position).Signature[0] ^= 1
 		return log.Append(entries, stored)
 	})
 }

@@ -243,7 +243,10 @@ func (c *cluster) acknowledge(i, through int) {
 	c.advance(validators)
 	c.after(c.roundTrip/2, func() {
 		for _, data := range committed {
-			batch, _ := record.BatchOf(&raftpb.Entry{Data: data})
+			batch, err := record.Open(&raftpb.Entry{Data: data})
+			if err != nil {
+				panic(err)
+			}
 			for _, in := range c.ingresses {
 				in.Committed(c.clock(), batch)
 			}

@@ -214,8 +214,7 @@ func (l *ledger) append(e *raftpb.Entry) {
 	if l.state.Cluster() != before {
 		l.onCluster()
 	}
-	batch, _ := record.BatchOf(e)
-	for position, r := range batch.All() {
+	for position, r := range l.recordsOf(e).From(0) {
 		if mark.Position++; position != mark.Position {
 			l.w.failf("position %d follows position %d", position, mark.Position-1)
 		}
@@ -227,6 +226,18 @@ func (l *ledger) append(e *raftpb.Entry) {
 		l.at[position].winner.proposed = l.proposed[logEnd{mark.Term, mark.Index}]
 	}
 	l.marks = append(l.marks, mark)
+}
+
+func (l *ledger) recordsOf(e *raftpb.Entry) record.Records {
+	batch, err := record.Open(e)
+	if err != nil {
+		l.w.failf("%v", err)
+	}
+	records, err := batch.Records()
+	if err != nil {
+		l.w.failf("%v", err)
+	}
+	return records
 }
 
 func (l *ledger) onCluster() {

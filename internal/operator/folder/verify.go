@@ -116,32 +116,36 @@ func (v *verifier) checkLog(ctx context.Context, progress *Progress) error {
 }
 
 func (v *verifier) checkEntries(entries []*raftpb.Entry) error {
-	before, err := v.Log.MarkAt(entries[0].GetIndex() - 1)
+	for _, e := range entries {
+		before, err := v.Log.MarkAt(e.GetIndex() - 1)
+		if err != nil {
+			return err
+		}
+		v.note(v.checkEntry(e, before.Position))
+	}
+	return nil
+}
+
+// checkEntry returns what keeps it from checking the records of the entry after a position.
+func (v *verifier) checkEntry(e *raftpb.Entry, after uint64) error {
+	batch, err := record.Open(e)
+	if err != nil {
+		return err
+	}
+	if _, err := batch.After(after); err != nil {
+		return err
+	}
+	records, err := batch.Records()
 	if err != nil {
 		return err
 	}
 	var signed []byte
-	next, indexed := before.Position+1, v.index.Covered()
-	for _, e := range entries {
-		batch, ok := record.BatchOf(e)
-		if !ok {
-			continue
+	indexed := v.index.Covered()
+	for position, r := range records.From(0) {
+		signed = v.checkSignature(signed[:0], position, r)
+		if position <= indexed && position%lookupEvery == 1 {
+			v.checkLookup(position, r)
 		}
-		if batch.First != next {
-			v.notef("entry %d starts at position %d, where %d was due", e.GetIndex(), batch.First, next)
-		}
-		var count uint32
-		for position, r := range batch.All() {
-			count++
-			signed = v.checkSignature(signed[:0], position, r)
-			if position <= indexed && position%lookupEvery == 1 {
-				v.checkLookup(position, r)
-			}
-		}
-		if count != batch.Count {
-			v.notef("entry %d should hold %d records, but holds %d", e.GetIndex(), batch.Count, count)
-		}
-		next = batch.Last() + 1
 	}
 	return nil
 }

@@ -82,16 +82,17 @@ func (in *Ingress) unlock() {
 }
 
 // Committed charges the gateways of a batch, whichever validator it entered by.
-func (in *Ingress) Committed(now time.Time, batch record.Batch) {
+func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.behind {
 		return
 	}
 	in.gate.Advance(now)
-	for _, r := range batch.All() {
-		if g := in.State.Gateways.OnLoop(r.Gateway); g != nil {
-			in.gate.Charge(r.Gateway, weighted(r.Size(), g))
+	for i := range batch.Heads {
+		head := &batch.Heads[i]
+		if g := in.State.Gateways.OnLoop(head.Gateway); g != nil {
+			in.gate.Charge(head.Gateway, weighted(head.Size(), g))
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/storage/record"
@@ -23,27 +21,13 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 	}
 	before := n.State.Cluster()
 	applied, err := n.State.Apply(e)
+	if err == nil {
+		err = n.applyRecords(e)
+	}
 	if err != nil {
 		n.fail(err)
 		return nil
 	}
-	n.Reader.Keep(e)
-	if batch, ok := record.BatchOf(e); ok {
-		if batch.First != n.applied.Position+1 {
-			n.fail(fmt.Errorf("entry %d starts at position %d, after position %d", e.GetIndex(), batch.First, n.applied.Position))
-			return nil
-		}
-		record.Prefetch(e.Data)
-		for position, r := range batch.All() {
-			n.index.Add(position, r.Key)
-		}
-		n.index.BoundReplay(len(e.Data), n.options.ReplayBytes)
-		n.Ingress.Committed(n.tickedAt, batch)
-		n.applied.Position = batch.Last()
-	}
-	n.applied.Index, n.applied.Term = e.GetIndex(), e.GetTerm()
-	n.upkeep.onApplied(len(e.Data))
-
 	if cluster := n.State.Cluster(); cluster != before {
 		n.peers.Learn(cluster.Roster)
 	}
@@ -54,4 +38,26 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 	// A reader that this entry releases must find it there.
 	n.Reader.Publish(n.applied)
 	return applied.ConfChange
+}
+
+// applyRecords takes an entry of any kind. It needs no payload.
+func (n *Node) applyRecords(e *raftpb.Entry) error {
+	batch, err := n.Reader.Admit(e)
+	if err != nil {
+		return err
+	}
+	position, err := batch.After(n.applied.Position)
+	if err != nil {
+		return err
+	}
+	if batch.Count > 0 {
+		for i := range batch.Heads {
+			n.index.Add(batch.First+uint64(i), batch.Heads[i].Key)
+		}
+		n.index.BoundReplay(batch.StoredBytes, n.options.ReplayBytes)
+		n.Ingress.Committed(n.tickedAt, batch)
+	}
+	n.applied = record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: position}
+	n.upkeep.onApplied(batch.StoredBytes)
+	return nil
 }

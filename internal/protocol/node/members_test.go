@@ -28,8 +28,8 @@ func TestReplayAppliesAChangeOfMembersThatALaterOneProves(t *testing.T) {
 	const fillsTheIndex = 1000
 	for position := range uint64(fillsTheIndex) {
 		write := record.Record{Key: record.Key{Gateway: 1, ID: api.ID{byte(position >> 8), byte(position)}}, Signature: make([]byte, api.SignatureBytes)}
-		data := write.Append(make([]byte, record.BatchHeaderBytes))
-		record.SealBatch(data, position+1, 1)
+		data := write.Append(make([]byte, record.RowsHeaderBytes))
+		record.PutRowsHeader(data, position+1, 1)
 		add(raftpb.EntryNormal, data)
 	}
 	change, err := state.ConfChange(wire.MemberChange_ADD_LEARNER, &wire.Member{Name: "b"}, 7)

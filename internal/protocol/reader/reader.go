@@ -1,40 +1,29 @@
-// Package reader serves applied records to any goroutine, from the log store
-// and a small cache, without touching the validator's loop.
+// Package reader serves applied records to any goroutine, as the API
+// shows them, without touching the validator's loop.
 package reader
 
 import (
 	"errors"
-	"fmt"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const (
-	cachedEntries = 64
-	// A read from the disk fetches guessedRecordBytes for each record wanted, up to readAhead.
-	guessedRecordBytes = 256
-	readAhead          = 128 << 10
-)
-
 // Reader reads what the loop has published as applied.
 type Reader struct {
-	log   *logstore.Log
-	state *state.State
-	index atomic.Pointer[ids.Index]
+	log     *logstore.Log
+	batches *batches.Store
+	state   *state.State
+	index   atomic.Pointer[ids.Index]
 
 	applied atomic.Pointer[progress]
-	// readable runs ahead of applied while entries are being applied.
-	readable atomic.Uint64
-	// cache holds applied entries by index, so that tails share one copy and a
-	// read that resumes inside an entry does not fetch it again.
-	cache [cachedEntries]atomic.Pointer[raftpb.Entry]
 }
 
 type progress struct {
@@ -44,7 +33,7 @@ type progress struct {
 
 // New returns a Reader to which nothing is applied yet.
 func New(log *logstore.Log, s *state.State) *Reader {
-	r := &Reader{log: log, state: s}
+	r := &Reader{log: log, batches: batches.New(log, batches.DefaultCacheBytes), state: s}
 	r.applied.Store(&progress{more: make(chan struct{})})
 	return r
 }
@@ -52,11 +41,8 @@ func New(log *logstore.Log, s *state.State) *Reader {
 // SetIndex enables Lookup.
 func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
 
-// Keep takes an entry that is about to be applied.
-func (r *Reader) Keep(e *raftpb.Entry) {
-	r.cache[e.GetIndex()%cachedEntries].Store(e)
-	r.readable.Store(e.GetIndex())
-}
+// Admit opens an entry that is about to be applied. The ID index may read it at once.
+func (r *Reader) Admit(e *raftpb.Entry) (*record.Batch, error) { return r.batches.Admit(e) }
 
 // Publish makes the log readable through a mark, and wakes those who wait.
 func (r *Reader) Publish(applied record.Mark) {
@@ -64,7 +50,7 @@ func (r *Reader) Publish(applied record.Mark) {
 	if applied == old.Mark {
 		return
 	}
-	r.readable.Store(applied.Index)
+	r.batches.SetReadable(applied.Index)
 	if applied.Position == old.Position {
 		r.applied.Store(&progress{applied, old.more})
 		return
@@ -99,7 +85,7 @@ func (r *Reader) Scan(from uint64, limit int, visit func(*api.Record)) (next, la
 	var out api.Record
 	var gateway *state.Gateway
 	next, bytes := from, 0
-	err = r.walk(from, min(last, from+uint64(limit)-1), func(position uint64, stored *record.Record) bool {
+	err = r.batches.Scan(from, min(last, from+uint64(limit)-1), func(position uint64, stored *record.Record) bool {
 		if gateway == nil || gateway.Number != stored.Gateway {
 			gateway = r.state.Gateways.ByNumber(stored.Gateway)
 		}
@@ -117,51 +103,13 @@ func (r *Reader) Scan(from uint64, limit int, visit func(*api.Record)) (next, la
 	return next, last, nil
 }
 
-// walk visits the records from one position through another, until told to stop.
-func (r *Reader) walk(from, through uint64, visit func(uint64, *record.Record) bool) error {
-	index, err := r.log.IndexOf(from)
-	if err != nil {
-		return err
-	}
-	var fetched []*raftpb.Entry
-	for ; ; index++ {
-		readable := r.readable.Load()
-		if index > readable {
-			return fmt.Errorf("position %d has not been applied", from)
-		}
-		e := r.cache[index%cachedEntries].Load()
-		if len(fetched) > 0 {
-			e, fetched = fetched[0], fetched[1:]
-		} else if e.GetIndex() != index {
-			bytes := min(int(through-from+1)*guessedRecordBytes, readAhead)
-			if fetched, err = r.log.Entries(index, readable+1, bytes); err != nil {
-				return err
-			}
-			e, fetched = fetched[0], fetched[1:]
-		}
-		batch, _ := record.BatchOf(e)
-		for position, stored := range batch.All() {
-			if position < from {
-				continue
-			}
-			if !visit(position, stored) || position == through {
-				if position < batch.Last() {
-					r.cache[index%cachedEntries].Store(e)
-				}
-				return nil
-			}
-			from++
-		}
-	}
-}
-
 // Source is the log as the ID index reads it.
 func (r *Reader) Source() ids.Source { return source{r} }
 
 type source struct{ *Reader }
 
 func (s source) Scan(from, through uint64, visit func(uint64, *record.Record)) error {
-	return s.walk(from, through, func(position uint64, stored *record.Record) bool {
+	return s.batches.Scan(from, through, func(position uint64, stored *record.Record) bool {
 		visit(position, stored)
 		return true
 	})

@@ -168,8 +168,8 @@ func (r *Replica) UncommittedWrites() (writes int64) {
 		if e.GetIndex() <= r.commit {
 			break
 		}
-		if batch, ok := record.BatchOf(e); ok {
-			writes += int64(batch.Count)
+		if d, err := record.Describe(e); err == nil { // the log store has refused any other
+			writes += int64(d.Count)
 		}
 	}
 	return writes

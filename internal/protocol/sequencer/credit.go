@@ -33,10 +33,10 @@ func (c *credit) onCommit(now time.Time, e *entry) {
 	if e.isProbe {
 		c.window.Probed(now.Sub(e.proposedAt))
 	}
-	c.window.Commit(e.proposedAt, now, now.Sub(c.busySince), e.bytes)
+	c.window.Commit(e.proposedAt, now, now.Sub(c.busySince), e.recordBytes)
 	c.busySince = now
 	if count := float64(len(e.writes)); count > 0 {
-		c.writeBytes += (float64(e.bytes)/count - c.writeBytes) * count / (count + 1000)
+		c.writeBytes += (float64(e.recordBytes)/count - c.writeBytes) * count / (count + 1000)
 	}
 	c.commits += len(e.writes)
 }

@@ -24,8 +24,10 @@ const (
 type entry struct {
 	index      uint64
 	proposedAt time.Time
-	bytes      int
-	writes     []*write
+	// recordBytes is all that flow control is told of. What the entry takes on disk
+	// depends on other gateways' payloads.
+	recordBytes int
+	writes      []*write
 	// riders hold no place in it, but their receipts wait for its commit.
 	riders  []*write
 	isProbe bool
@@ -69,7 +71,7 @@ func (s *Sequencer) gatherUntil() time.Time {
 // proposeGathered proposes one entry from the front of the gathered writes.
 func (s *Sequencer) proposeGathered(now time.Time) {
 	e := &entry{writes: make([]*write, 0, min(len(s.gathered), 2048))}
-	data := make([]byte, record.BatchHeaderBytes, record.BatchHeaderBytes+min(s.gatheredBytes, fullEntry+1024))
+	data := make([]byte, record.RowsHeaderBytes, record.RowsHeaderBytes+min(s.gatheredBytes, fullEntry+1024))
 	var dropped []*write
 	for len(s.gathered) > 0 && len(data) < fullEntry {
 		w := s.gathered[0]
@@ -77,7 +79,7 @@ func (s *Sequencer) proposeGathered(now time.Time) {
 		switch w.verdict = s.judge(w); w.verdict {
 		case wire.Receipt_COMMITTED:
 			e.writes = append(e.writes, w)
-			data = append(data, w.encoded...)
+			data, e.recordBytes = append(data, w.encoded...), e.recordBytes+len(w.encoded)
 			continue
 		case wire.Receipt_RETIRED_KEY:
 			// A deposed leader must not say so: the ID may have committed since.
@@ -88,7 +90,7 @@ func (s *Sequencer) proposeGathered(now time.Time) {
 		dropped = append(dropped, w)
 	}
 
-	record.SealBatch(data, s.LastPosition+1, uint32(len(e.writes)))
+	record.PutRowsHeader(data, s.LastPosition+1, uint32(len(e.writes)))
 	if len(e.writes) == 0 {
 		data = nil
 	}
@@ -130,7 +132,7 @@ func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 		if len(s.uncommitted) == 0 {
 			s.credit.busySince = now
 		}
-		e.index, e.proposedAt, e.bytes = index, now, len(data)
+		e.index, e.proposedAt = index, now
 		s.uncommitted, s.proposedAt = append(s.uncommitted, e), now
 	}
 	return ok

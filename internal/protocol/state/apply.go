@@ -39,8 +39,8 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 		return Applied{}, nil
 	}
 	s.index = e.GetIndex()
-	if _, isBatch := record.BatchOf(e); isBatch || e.GetType() == raftpb.EntryNormal && len(e.GetData()) == 0 {
-		return Applied{}, nil
+	if d, err := record.Describe(e); err != nil || d.Kind == record.KindBatch || d.Kind == record.KindEmpty {
+		return Applied{}, err
 	}
 	s.changed = s.index
 	if e.GetType() == raftpb.EntryConfChangeV2 {

@@ -130,8 +130,8 @@ func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
 		mended.synced = old.synced
 	}
 	p := mended.encode(nil, run.seed, run.offset())
-	batch, isBatch := record.BatchOf(e)
-	if int64(len(p)) != run.bytes() || (isBatch && batch.Last() != position) ||
+	d, err := record.Describe(e)
+	if err != nil || int64(len(p)) != run.bytes() || (d.Kind == record.KindBatch && d.Last() != position) ||
 		(headerGood && (old.kind != mended.kind || old.dataSum != mended.dataSum)) {
 		return errors.New("the copy differs from what was stored")
 	}

@@ -104,7 +104,7 @@ func TestCostOfWriting(t *testing.T) {
 	if got := m.writes.Load() - writes; got != appends+2*rotations {
 		t.Errorf("%d writes for %d appends and %d rotations", got, appends, rotations)
 	}
-	if overhead := l.Bytes()/appends - recordBytes - record.BatchHeaderBytes; overhead > 64 {
+	if overhead := l.Bytes()/appends - recordBytes - record.RowsHeaderBytes; overhead > 64 {
 		t.Errorf("an entry and a state take %d bytes of framing", overhead)
 	}
 }
@@ -187,7 +187,7 @@ func TestBadArgumentsAreRefusedAndHarmless(t *testing.T) {
 		"cannot follow":      f.log.Append(after(record.Mark{Index: last.Index + 1, Position: last.Position}), state),
 		"starts at position": f.log.Append(after(record.Mark{Index: last.Index, Position: last.Position + 1}), state),
 		"trimmed":            f.log.Append(after(record.Mark{}), state),
-		"unknown type":       f.log.Append(unknownType, state),
+		"unknown kind":       f.log.Append(unknownType, state),
 		"would go back":      f.log.Append(nil, State{}),
 		"over the limit":     f.log.Append(nil, State{Counter: state.Counter, Local: make([]byte, MaxLocalBytes+1)}),
 		"is synced":          f.log.Announce(state.Counter + 1),
@@ -231,7 +231,7 @@ func TestAPayloadCannotForgeAFrame(t *testing.T) {
 		l, _ := mustOpen(t, d, Options{Salt: 2, Now: testOptions(0).Now})
 		start := l.writer.end
 		forged := frame{kind: kindState, synced: start + 1}
-		e, _ := batchAfter(record.Mark{}, 1, 1, forged.encode(nil, own.active().seed, start+17+record.BatchHeaderBytes))
+		e, _ := batchAfter(record.Mark{}, 1, 1, forged.encode(nil, own.active().seed, start+17+record.RowsHeaderBytes))
 		check(t, l.Append(entriesOf(e), State{}))
 		check(t, d.FlipByte(segmentName(1), start, 1)) // a torn header
 

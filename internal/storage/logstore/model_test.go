@@ -47,8 +47,8 @@ func randomBytes(rng *rand.Rand, n int) []byte {
 
 // batchAfter returns an entry that says it holds count records, and its mark.
 func batchAfter(last record.Mark, term uint64, count uint32, records []byte) (*raftpb.Entry, record.Mark) {
-	data := append(make([]byte, record.BatchHeaderBytes), records...)
-	record.SealBatch(data, last.Position+1, count)
+	data := append(make([]byte, record.RowsHeaderBytes), records...)
+	record.PutRowsHeader(data, last.Position+1, count)
 	mark := record.Mark{Index: last.Index + 1, Term: term, Position: last.Position + uint64(count)}
 	return &raftpb.Entry{Index: new(mark.Index), Term: new(term), Data: data}, mark
 }

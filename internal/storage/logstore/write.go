@@ -84,20 +84,15 @@ func frameAfter(last record.Mark, e *raftpb.Entry) (frame, error) {
 	if e.GetIndex() != last.Index+1 {
 		return frame{}, fmt.Errorf("entry %d cannot follow entry %d", e.GetIndex(), last.Index)
 	}
-	if e.GetType() < raftpb.EntryNormal || e.GetType() > raftpb.EntryConfChangeV2 {
-		return frame{}, fmt.Errorf("entry %d has the unknown type %d", e.GetIndex(), e.GetType())
-	}
-	if err := record.CheckKind(e); err != nil {
+	d, err := record.Describe(e)
+	if err != nil {
 		return frame{}, err
 	}
-	batch, ok := record.BatchOf(e)
-	if !ok {
-		return entryFrame(e, last.Position), nil
+	position, err := d.After(last.Position)
+	if err != nil {
+		return frame{}, err
 	}
-	if batch.First != last.Position+1 {
-		return frame{}, fmt.Errorf("entry %d starts at position %d, but the log ends at %d", e.GetIndex(), batch.First, last.Position)
-	}
-	return entryFrame(e, batch.Last()), nil
+	return entryFrame(e, position), nil
 }
 
 // appendFrames writes frames, of which the last is a state frame, in one call.

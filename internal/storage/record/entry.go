@@ -2,90 +2,122 @@ package record
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"iter"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// The first byte of a normal Raft entry says what it holds, and in which
-// version of the format. An entry with no data holds nothing.
+// The first byte of a normal Raft entry says what it holds, and in which format.
+// An entry with no data holds nothing. Fixed-width numbers are little-endian.
 //
-//	batch:   1 | first position (8, little-endian) | count (4) | records
-//	command: 2 | a wire.Command
+//	batch in rows: 1 | first position (8) | count (4) | records
+//	command:       2 | a wire.Command
 const (
-	kindBatch   = 1
-	kindCommand = 2
+	tagRows    = 1
+	tagCommand = 2
 
-	// BatchHeaderBytes is the room that SealBatch needs before the records.
-	BatchHeaderBytes = 1 + 8 + 4
+	// RowsHeaderBytes is the room that PutRowsHeader needs before the records.
+	RowsHeaderBytes = 1 + 8 + 4
 )
 
-// Batch is the records of one entry, at consecutive positions.
-type Batch struct {
+// ErrUnknownKind reports an entry that may hold anything, records included.
+var ErrUnknownKind = errors.New("it is of an unknown kind; a newer release may have written it")
+
+// Kind is what an entry holds.
+type Kind uint8
+
+// The kinds of entry.
+const (
+	KindEmpty Kind = iota
+	KindBatch
+	KindCommand
+	KindConfChange
+)
+
+// Description is what an entry says of itself in its first few bytes.
+type Description struct {
+	Index uint64
+	Kind  Kind
+	// A batch holds Count records, at consecutive positions from First.
 	First uint64
 	Count uint32
-	data  []byte
+	// RecordBytes is the sum of its records' sizes, which is what credit, shares and
+	// the bound count. StoredBytes is what the entry takes on a disk or a link.
+	RecordBytes, StoredBytes int
 }
 
-// SealBatch fills in the header at the start of an entry's data.
-func SealBatch(data []byte, first uint64, count uint32) {
-	data[0] = kindBatch
+// Describe reads the header of an entry, and none of its records.
+func Describe(e *raftpb.Entry) (Description, error) {
+	d, err := describe(e)
+	d.Index = e.GetIndex()
+	return d, d.explain(err)
+}
+
+func describe(e *raftpb.Entry) (Description, error) {
+	data := e.GetData()
+	d := Description{StoredBytes: len(data)}
+	switch kind := e.GetType(); {
+	case kind == raftpb.EntryConfChange || kind == raftpb.EntryConfChangeV2:
+		d.Kind = KindConfChange
+	case kind != raftpb.EntryNormal:
+		return Description{}, ErrUnknownKind
+	case len(data) == 0:
+	case data[0] == tagCommand:
+		d.Kind = KindCommand
+	case data[0] == tagRows:
+		return describeRows(data)
+	default:
+		return Description{}, ErrUnknownKind
+	}
+	return d, nil
+}
+
+func describeRows(data []byte) (Description, error) {
+	if len(data) < RowsHeaderBytes {
+		return Description{}, ErrMalformed
+	}
+	return Description{
+		Kind: KindBatch, First: binary.LittleEndian.Uint64(data[1:]), Count: binary.LittleEndian.Uint32(data[9:]),
+		RecordBytes: len(data) - RowsHeaderBytes, StoredBytes: len(data),
+	}, nil
+}
+
+func (d *Description) explain(err error) error {
+	if err != nil {
+		return fmt.Errorf("entry %d: %w", d.Index, err)
+	}
+	return nil
+}
+
+// Last is the position of a batch's last record.
+func (d *Description) Last() uint64 { return d.First + uint64(d.Count) - 1 }
+
+// After returns the log's last position once the entry has followed a position.
+// It fails if that would leave a gap, or give a position twice.
+func (d *Description) After(position uint64) (uint64, error) {
+	if d.Kind == KindBatch && d.First != position+1 {
+		return 0, fmt.Errorf("entry %d starts at position %d, where %d was due", d.Index, d.First, position+1)
+	}
+	return position + uint64(d.Count), nil
+}
+
+// PutRowsHeader fills in the header at the start of an entry's data.
+func PutRowsHeader(data []byte, first uint64, count uint32) {
+	data[0] = tagRows
 	binary.LittleEndian.PutUint64(data[1:], first)
 	binary.LittleEndian.PutUint32(data[9:], count)
 }
 
-// BatchOf returns the records of e, if it holds any.
-func BatchOf(e *raftpb.Entry) (Batch, bool) {
-	data := e.GetData()
-	if e.GetType() != raftpb.EntryNormal || len(data) < BatchHeaderBytes || data[0] != kindBatch {
-		return Batch{}, false
-	}
-	return Batch{
-		First: binary.LittleEndian.Uint64(data[1:]),
-		Count: binary.LittleEndian.Uint32(data[9:]),
-		data:  data[BatchHeaderBytes:],
-	}, true
-}
-
-// Last is the position of the batch's last record.
-func (b Batch) Last() uint64 { return b.First + uint64(b.Count) - 1 }
-
-// All yields each record with its position. The Record is reused between
-// turns. The leader parsed these bytes before it proposed them, and they have
-// been under a checksum since, so All just stops at any that are malformed.
-func (b Batch) All() iter.Seq2[uint64, *Record] {
-	return func(yield func(uint64, *Record) bool) {
-		var r Record
-		var err error
-		for position, rest := b.First, b.data; len(rest) > 0; position++ {
-			if rest, err = r.Cut(rest); err != nil || !yield(position, &r) {
-				return
-			}
-		}
-	}
-}
-
 // CommandData wraps an encoded command as an entry's data.
-func CommandData(command []byte) []byte { return append([]byte{kindCommand}, command...) }
+func CommandData(command []byte) []byte { return append([]byte{tagCommand}, command...) }
 
 // CommandOf returns the encoded command of e, if it holds one.
 func CommandOf(e *raftpb.Entry) ([]byte, bool) {
-	data := e.GetData()
-	if e.GetType() != raftpb.EntryNormal || len(data) == 0 || data[0] != kindCommand {
+	if d, err := describe(e); err != nil || d.Kind != KindCommand {
 		return nil, false
 	}
-	return data[1:], true
-}
-
-// CheckKind fails for an entry of a kind that this release does not know. Such an
-// entry may hold records, so no position after it can be trusted.
-func CheckKind(e *raftpb.Entry) error {
-	_, isBatch := BatchOf(e)
-	if _, isCommand := CommandOf(e); isBatch || isCommand || e.GetType() != raftpb.EntryNormal || len(e.GetData()) == 0 {
-		return nil
-	}
-	return fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", e.GetIndex())
+	return e.Data[1:], true
 }
 
 // Mark is a place in the log: an entry, and the last position at or before it.

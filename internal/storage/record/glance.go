@@ -17,8 +17,8 @@ const glanceBytes = 2 << 10
 // a signature. It reads as little as it can, and so cannot check what it reads.
 // Damage never makes it true, but false proves nothing.
 func HoldsSignature(data *io.SectionReader, position uint64, signature []byte) bool {
-	var header [BatchHeaderBytes]byte
-	if _, err := data.ReadAt(header[:], 0); err != nil || header[0] != kindBatch {
+	var header [RowsHeaderBytes]byte
+	if _, err := data.ReadAt(header[:], 0); err != nil || header[0] != tagRows {
 		return false
 	}
 	nth := position - binary.LittleEndian.Uint64(header[1:])
@@ -36,7 +36,7 @@ func HoldsSignature(data *io.SectionReader, position uint64, signature []byte) b
 func walkToSignature(data *io.SectionReader, nth uint64) (offset int64, ok bool) {
 	const mostHeadBytes = 3 * binary.MaxVarintLen32
 	from := func(offset int64) io.Reader { return io.NewSectionReader(data, offset, data.Size()-offset) }
-	offset = BatchHeaderBytes
+	offset = RowsHeaderBytes
 	for buffer := bufio.NewReaderSize(from(offset), glanceBytes); ; nth-- {
 		head, _ := buffer.Peek(mostHeadBytes) // one that is cut short fails below
 		var headBytes int

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"runtime"
 
 	"github.com/weirlog/weir/api"
@@ -40,9 +41,10 @@ const (
 var ErrMalformed = errors.New("malformed record or entry")
 
 // Size is how many bytes Append adds.
-func (r *Record) Size() int {
-	return uvarintSize(r.Gateway) + uvarintSize(r.KeyVersion) + uvarintSize(uint32(len(r.Payload))) +
-		fixedBytes + len(r.Payload)
+func (r *Record) Size() int { return sizeOf(r.Gateway, r.KeyVersion, uint32(len(r.Payload))) }
+
+func sizeOf(gateway, keyVersion, payloadBytes uint32) int {
+	return uvarintSize(gateway) + uvarintSize(keyVersion) + uvarintSize(payloadBytes) + fixedBytes + int(payloadBytes)
 }
 
 // Append encodes r, whose signature must be api.SignatureBytes long.
@@ -86,10 +88,4 @@ func Prefetch(data []byte) {
 	runtime.KeepAlive(sum)
 }
 
-func uvarintSize(v uint32) int {
-	size := 1
-	for ; v >= 0x80; v >>= 7 {
-		size++
-	}
-	return size
-}
+func uvarintSize(v uint32) int { return (bits.Len32(v|1) + 6) / 7 }

@@ -26,20 +26,24 @@ func TestARecordCostsAtMost86BytesBeyondATypicalPayload(t *testing.T) {
 
 func TestABatchYieldsItsRecordsAtConsecutivePositions(t *testing.T) {
 	want := []Record{sample(1, 0), sample(128, 127), sample(1<<32-1, api.MaxPayloadBytes)}
-	data := make([]byte, BatchHeaderBytes)
+	data := make([]byte, RowsHeaderBytes)
 	for _, r := range want {
 		before := len(data)
 		if data = r.Append(data); len(data)-before != r.Size() || r.Size() > MaxBytes {
 			t.Fatalf("Append added %d bytes, and Size says %d", len(data)-before, r.Size())
 		}
 	}
-	SealBatch(data, 41, 3)
-	batch, ok := BatchOf(&raftpb.Entry{Data: data})
-	if !ok || batch.Last() != 43 {
-		t.Fatalf("got %+v, %v", batch, ok)
+	PutRowsHeader(data, 41, 3)
+	batch, err := Open(&raftpb.Entry{Data: data})
+	if err != nil || batch.Last() != 43 {
+		t.Fatalf("got %+v, %v", batch, err)
+	}
+	records, err := batch.Records()
+	if err != nil {
+		t.Fatal(err)
 	}
 	var got []Record
-	for position, r := range batch.All() {
+	for position, r := range records.From(0) {
 		if position != 41+uint64(len(got)) {
 			t.Fatalf("record %d is at position %d", len(got), position)
 		}

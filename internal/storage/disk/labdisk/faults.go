@@ -96,7 +96,7 @@ func FlipRecordByte(folder disk.FS, rng *rand.Rand) (record.Mark, error) {
 	if err != nil {
 		return record.Mark{}, err
 	}
-	recordBytes := int64(max(1, len(entries[0].GetData())-record.BatchHeaderBytes))
+	recordBytes := int64(max(1, len(entries[0].GetData())-record.RowsHeaderBytes))
 	if err := flipBit(folder, extent.File, extent.Offset+extent.Bytes-1-rng.Int64N(recordBytes), rng.IntN(8)); err != nil {
 		return record.Mark{}, err
 	}

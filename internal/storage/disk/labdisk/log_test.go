@@ -48,7 +48,7 @@ func writeForever(h *host) error {
 func appendBatch(log *logstore.Log) error {
 	last := log.Last()
 	data := slices.Repeat([]byte{1}, 3000)
-	record.SealBatch(data, last.Position+1, 1)
+	record.PutRowsHeader(data, last.Position+1, 1)
 	entry := &raftpb.Entry{Index: new(last.Index + 1), Term: new(uint64(1)), Data: data}
 	state := logstore.State{Term: 1, Commit: last.Index, Counter: last.Index + 1}
 	return errors.Join(log.Append([]*raftpb.Entry{entry}, state), log.Sync(), log.Announce(state.Counter))

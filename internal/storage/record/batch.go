@@ -1,0 +1,106 @@
+package record
+
+import (
+	"iter"
+	"unsafe"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Head is a record without its signature and payload.
+type Head struct {
+	Key
+	KeyVersion   uint32
+	PayloadBytes uint32
+
+	// These are offsets in the entry's data and in the batch's payloads.
+	signatureAt, payloadAt uint32
+}
+
+// Size is the record's.
+func (h *Head) Size() int { return sizeOf(h.Gateway, h.KeyVersion, h.PayloadBytes) }
+
+// Batch is an entry whose heads have all been read and checked. An entry of
+// another kind opens as a batch of no records. Any goroutine may use it.
+type Batch struct {
+	Description
+	// Heads[i] is of the record at position First+i. It must not be changed.
+	Heads []Head
+
+	data []byte
+}
+
+// Open reads an entry as far as its heads. The batch shares the entry's data.
+func Open(e *raftpb.Entry) (*Batch, error) {
+	d, err := Describe(e)
+	if err != nil {
+		return nil, err
+	}
+	b := &Batch{Description: d}
+	if d.Kind != KindBatch {
+		return b, nil
+	}
+	if int64(d.Count) > int64(len(e.Data)/api.SignatureBytes) {
+		return nil, d.explain(ErrMalformed)
+	}
+	b.data, b.Heads = e.Data, make([]Head, d.Count)
+	if err := b.readRows(); err != nil {
+		return nil, d.explain(err)
+	}
+	return b, nil
+}
+
+func (b *Batch) readRows() (err error) {
+	Prefetch(b.data)
+	var r Record
+	rest := b.data[RowsHeaderBytes:]
+	for i := range b.Heads {
+		if rest, err = r.Cut(rest); err != nil {
+			return err
+		}
+		payloadAt := uint32(len(b.data) - len(rest) - len(r.Payload))
+		b.Heads[i] = Head{r.Key, r.KeyVersion, uint32(len(r.Payload)), payloadAt - api.SignatureBytes, payloadAt}
+	}
+	if len(rest) > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// MemoryBytes is the most memory that the batch comes to hold.
+func (b *Batch) MemoryBytes() int {
+	return int(unsafe.Sizeof(*b)) + len(b.data) + len(b.Heads)*int(unsafe.Sizeof(Head{}))
+}
+
+// Records gives the whole records of a batch.
+func (b *Batch) Records() (Records, error) { return Records{b, b.data}, nil }
+
+// Records is a batch with its payloads at hand.
+type Records struct {
+	batch    *Batch
+	payloads []byte
+}
+
+// At returns the record at a position that the batch holds.
+func (r Records) At(position uint64) Record {
+	h := &r.batch.Heads[position-r.batch.First]
+	signatureEnd, payloadEnd := h.signatureAt+api.SignatureBytes, h.payloadAt+h.PayloadBytes
+	return Record{
+		Key: h.Key, KeyVersion: h.KeyVersion,
+		Signature: r.batch.data[h.signatureAt:signatureEnd:signatureEnd], Payload: r.payloads[h.payloadAt:payloadEnd:payloadEnd],
+	}
+}
+
+// From yields each record at or after a position. The Record is reused between turns.
+func (r Records) From(position uint64) iter.Seq2[uint64, *Record] {
+	return func(yield func(uint64, *Record) bool) {
+		var record Record
+		for at, end := max(position, r.batch.First), r.batch.First+uint64(r.batch.Count); at < end; at++ {
+			if record = r.At(at); !yield(at, &record) {
+				return
+			}
+		}
+	}
+}
