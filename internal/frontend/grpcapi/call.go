@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,10 @@ type call struct {
 func (s *Server) handler(method func(*call) error) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
 		err := method(&call{Server: s, stream: stream, link: linkOf(stream.Context())})
+		if epoch := s.svc.Info().Epoch; epoch != 0 {
+			// Neither a record nor an error has a field for it.
+			stream.SetTrailer(metadata.Pairs(api.HeaderEpoch, strconv.FormatUint(epoch, 10)))
+		}
 		if cause, ok := errors.AsType[*api.Error](err); ok {
 			return weirpb.FromError(cause)
 		}

@@ -3,9 +3,6 @@ package grpcapi
 import (
 	"context"
 	"fmt"
-	"strconv"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -36,8 +33,6 @@ func (c *call) lookup() error {
 	ctx, cancel := c.context()
 	defer cancel()
 	record, err := c.svc.Lookup(ctx, request.GetGateway(), id, request.GetMinPosition())
-	// Neither a record nor "not found" has a field for the epoch.
-	c.stream.SetTrailer(metadata.Pairs(api.HeaderEpoch, strconv.FormatUint(c.svc.Info().Epoch, 10)))
 	if err != nil {
 		return err
 	}

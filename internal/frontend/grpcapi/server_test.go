@@ -121,7 +121,10 @@ func TestLookupAndReadErrors(t *testing.T) {
 	checkFailure(t, err, codes.InvalidArgument, api.Malformed)
 	_, err = client.Read(ctx, &weirpb.ReadRequest{Limit: api.MaxPageRecords + 1})
 	checkFailure(t, err, codes.InvalidArgument, api.Malformed)
-	_, err = client.Read(ctx, &weirpb.ReadRequest{MinPosition: 11})
+	_, err = client.Read(ctx, &weirpb.ReadRequest{MinPosition: 11}, grpc.Trailer(&trailer))
+	if got := trailer.Get("weir-epoch"); len(got) != 1 || got[0] != fmt.Sprint(servicetest.Epoch) {
+		t.Errorf("a failed read gives the epoch as %q", got)
+	}
 	checkFailure(t, err, codes.Unavailable, api.CatchingUp)
 	_, err = client.Read(ctx, &weirpb.ReadRequest{From: 2})
 	if cause := checkFailure(t, err, codes.OutOfRange, api.Trimmed); cause.FirstPosition != 5 {

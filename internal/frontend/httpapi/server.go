@@ -144,9 +144,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) serve(ctx *fasthttp.RequestCtx) {
-	if info := s.svc.Info(); info.LogID != (api.LogID{}) {
-		setNumber(ctx, api.HeaderEpoch, info.Epoch)
-	}
+	defer s.stateEpoch(ctx)
 	if !ctx.IsPost() {
 		// An answer from a cache would not be linearizable.
 		ctx.Response.Header.Set(fasthttp.HeaderCacheControl, "no-store")
@@ -177,6 +175,14 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		if err != nil {
 			s.fail(ctx, r.writes, err)
 		}
+	}
+}
+
+// stateEpoch comes last, since a validator may get its log while a request waits.
+// It keeps that epoch for as long as it runs.
+func (s *Server) stateEpoch(ctx *fasthttp.RequestCtx) {
+	if epoch := s.svc.Info().Epoch; epoch != 0 {
+		setNumber(ctx, api.HeaderEpoch, epoch)
 	}
 }
 
@@ -231,6 +237,7 @@ func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
 		err = api.Errorf(api.Malformed, "the request is not valid HTTP/1.1, or was cut short")
 	}
 	s.fail(ctx, true, err)
+	s.stateEpoch(ctx)
 	conn(ctx).Linger()
 }
 
