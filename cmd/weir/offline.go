@@ -1,12 +1,18 @@
 package main
 
 import (
+	"context"
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/network/pki"
+	"github.com/weirlog/weir/internal/network/transport"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -17,16 +23,18 @@ const maxEpoch = 1 << 52
 
 // offline is what the commands that change a stopped validator's folder share.
 type offline struct {
-	config     cli.ConfigFile
-	epochAbove uint64
-	admitToken bool
+	config                               cli.ConfigFile
+	epochAbove                           uint64
+	admitToken, newAddresses, newMembers bool
+	drill                                bool
 }
 
 // epochFlags declares the flags of a command that begins an epoch.
-func (o *offline) epochFlags(cmd *cobra.Command, admitToken bool) {
+func (o *offline) epochFlags(cmd *cobra.Command) {
 	o.config.Flags(cmd.Flags())
 	cmd.Flags().Uint64Var(&o.epochAbove, "epoch-above", 0, "an `epoch` to exceed, if this machine's clock may be behind that of an earlier recovery")
-	cmd.Flags().BoolVar(&o.admitToken, "admit-token", admitToken, "make the configuration's founding token an admin token, if the log does not know it")
+	cmd.Flags().BoolVar(&o.admitToken, "admit-token", false, "make the configuration's founding token an admin token, if the log does not know it")
+	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
 }
 
 func (o *offline) load() (*config.Validator, folder.Founder, error) {
@@ -37,7 +45,21 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	if err != nil {
 		return nil, folder.Founder{}, err
 	}
+	// Without a good certificate, a running cluster would pass for a dead one.
+	if _, err := pki.PeerConfig(cfg.Name, cfg.PeerTLS); err != nil {
+		return nil, folder.Founder{}, cli.Usagef("peer_tls: %w", err)
+	}
 	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), EpochAbove: o.epochAbove}
+	if !o.drill {
+		founder.Inquire = func(ctx context.Context, address string) (wire.Standing, error) {
+			return transport.Inquire(ctx, cfg.Name, cfg.PeerTLS, address)
+		}
+	}
+	if o.newMembers {
+		founder.Membership = folder.NewMembers
+	} else if o.newAddresses {
+		founder.Membership = folder.NewAddresses
+	}
 	if cfg.Lab != nil {
 		founder.Lab, founder.SegmentBytes = true, cfg.Lab.SegmentBytes
 	}
@@ -45,6 +67,15 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 		founder.TokenSHA256, err = hex.DecodeString(cfg.FoundingTokenSHA256)
 	}
 	return cfg, founder, cli.Usage(err)
+}
+
+func adviseIfLive(err error) error {
+	if !errors.Is(err, folder.ErrLive) {
+		return err
+	}
+	return fmt.Errorf("%w. A new epoch would stop it, and lose its latest writes. "+
+		"To rehearse, run `weir restore BACKUP --drill DIR`. To replace one validator, start that with an empty folder. "+
+		"To replace the cluster, stop every validator first", err)
 }
 
 // withData runs use on the validator's data folder, which it holds locked.

@@ -23,7 +23,8 @@ func newRecoverCommand() *cobra.Command {
 lose acknowledged writes: only what this folder holds is kept. The epoch rises, so that
 clients notice. The other validators then join with empty folders.
 
-Stop every validator first. Run it without --yes on each survivor to see what that holds,
+It refuses while a majority of the cluster works. Stop every validator first.
+Run it without --yes on each survivor to see what that holds,
 and choose the one with the highest last term, and then the highest last entry.`,
 		Example: `  weir recover --config v2/weir.yaml`,
 		Args:    cobra.NoArgs,
@@ -34,7 +35,7 @@ and choose the one with the highest last term, and then the highest last entry.`
 					return folder.PlanRecovery(cmd.Context(), dir, options, progress)
 				})
 				if err != nil {
-					return err
+					return adviseIfLive(err)
 				}
 				if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
 					return err
@@ -44,16 +45,15 @@ and choose the one with the highest last term, and then the highest last entry.`
 				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
 					return err
 				}
-				if err := recovery.Carry(); err != nil {
-					return err
+				if err := recovery.Carry(cmd.Context()); err != nil {
+					return adviseIfLive(err)
 				}
-				return cli.PrintNextSteps(cmd.OutOrStdout(), founder.Name, recovery)
+				return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 			})
 		},
 	}
-	o.epochFlags(cmd, false)
+	o.epochFlags(cmd)
 	flags := cmd.Flags()
-	flags.BoolVar(&options.NewAddresses, "new-addresses", false, "take the validators' addresses from the configuration's peers")
 	flags.BoolVar(&options.DropFromDamage, "drop-from-damage", false, "if the log is damaged, lose everything from the first damage on")
 	confirm.Flags(flags)
 	return cmd

@@ -10,46 +10,65 @@ import (
 
 func newRestoreCommand() *cobra.Command {
 	var (
-		o       offline
-		options folder.RestoreOptions
+		o        offline
+		options  folder.RestoreOptions
+		drillDir string
 	)
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP",
-		Short: "Make the first validator of a cluster from a backup",
-		Long: `Copy a backup into one validator's empty data folder, and begin a new epoch there, whose
-members are that configuration's peers. The others then join with empty folders; do not
-run "weir found". Writes after the backup's end are lost. The backup is left as it is.`,
-		Example: `  weir restore /mnt/backup/weir --config v1/weir.yaml`,
-		Args:    cobra.ExactArgs(1),
+		Short: "Make the first validator of a cluster from a backup, or rehearse that",
+		Long: `Copy a backup into one validator's empty data folder, and begin a new epoch there, with the
+backup's members, tokens and keys. The other members then join with empty folders; do not
+run "weir found". Writes after the backup's end are lost. The backup is left as it is.
+
+It refuses while a majority of the old cluster works. To rehearse, give --drill: that makes
+a cluster of one on this machine, with its own certificates, which cannot touch any other.`,
+		Example: `  weir restore /mnt/backup/weir --config v1/weir.yaml
+  weir restore /mnt/backup/weir --drill /tmp/drill`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			cfg, founder, err := o.load()
-			if err != nil {
-				return err
-			}
 			backup, err := cli.OpenFolder(args[0])
 			if err != nil {
 				return err
 			}
 			defer backup.Close()
-			dir, err := disk.OpenDir(cfg.Data)
+			if cmd.Flags().Changed("drill") {
+				return drill(cmd, backup, drillDir, options)
+			}
+			recovery, err := restore(cmd, backup, &o, options)
 			if err != nil {
-				return err
+				return adviseIfLive(err)
 			}
-			defer dir.Close()
-			options.Founder = founder
-			recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
-				return folder.Restore(cmd.Context(), backup, dir, options, progress)
-			})
-			if err != nil {
-				return err
-			}
-			if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
-				return err
-			}
-			return cli.PrintNextSteps(cmd.OutOrStdout(), cfg.Name, recovery)
+			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 		},
 	}
-	o.epochFlags(cmd, true)
-	cmd.Flags().BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
+	o.epochFlags(cmd)
+	flags := cmd.Flags()
+	flags.BoolVar(&o.newMembers, "new-members", false, "replace the backup's members by the configuration's peers")
+	flags.BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
+	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
+	for _, other := range []string{"config", "new-members", "new-addresses", "admit-token"} {
+		cmd.MarkFlagsMutuallyExclusive("drill", other)
+	}
 	return cmd
+}
+
+func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.RestoreOptions) (*folder.Recovery, error) {
+	cfg, founder, err := o.load()
+	if err != nil {
+		return nil, err
+	}
+	dir, err := disk.OpenDir(cfg.Data)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	options.Founder = founder
+	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
+		return folder.Restore(cmd.Context(), backup, dir, options, progress)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return recovery, recovery.Before.Print(cmd.OutOrStdout())
 }

@@ -52,7 +52,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
 		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log,
-		New: func() *wire.Message { return new(wire.Message) }, Deliver: l.deliver,
+		New: func() *wire.Message { return new(wire.Message) }, Deliver: l.deliver, Standing: l.standing,
 	})
 	if err != nil {
 		l.stop()

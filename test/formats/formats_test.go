@@ -52,7 +52,7 @@ func TestSamplesStillOpen(t *testing.T) {
 			must(t, c.Wipe(0))
 			must(t, os.CopyFS(backup, os.DirFS(filepath.Join(set, "backup"))))
 			weir(t, "verify", backup)
-			weir(t, "restore", backup, "--config", c.ConfigPath(0))
+			weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token")
 			check(t, c)
 		})
 	}

@@ -63,7 +63,7 @@ func TestARestoredBackupReadsTheSameAndKnowsEveryID(t *testing.T) {
 	// Other addresses, certificates and token, and another number of validators.
 	other := start(t, cluster.Options{Validators: 2})
 	other.refused("another log", "backup", dir)
-	other.restore(dir, s.through(second.Last))
+	other.restore(dir, s.through(second.Last), "--new-members", "--admit-token")
 	restored, err := other.client().Read(s.context(), client.Query{Limit: api.MaxPageRecords})
 	s.must(err)
 	if !equalJSON(original, restored) || restored.Records[0].Position != trimPoint {
@@ -80,7 +80,7 @@ func TestARestoredBackupReadsTheSameAndKnowsEveryID(t *testing.T) {
 	// The same backup again loses those writes, so clients must be able to tell.
 	knowing := other.config()
 	knowing.Epoch = other.status(0).Epoch
-	other.restore(dir, s.through(second.Last), "--all-history")
+	other.restore(dir, s.through(second.Last), "--new-members", "--admit-token", "--all-history")
 	if _, err := other.connect(knowing).Read(s.context(), client.Query{}); !errors.As(err, new(*client.EpochError)) {
 		t.Fatalf("a client of the first restore got %v from the second", err)
 	}

@@ -78,7 +78,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 	s.trim(400, 0)
 	backed = interrupt(t, backed, backUp, sound(400, 1), sound(600, 1))
 
-	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1", "v2": "v2:1"}, Now: time.UnixMilli(1000)}
+	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1", "v2": "v2:1"}, Membership: folder.NewMembers, Now: time.UnixMilli(1000)}
 	restored := interrupt(t, memdisk.New(), func(d *memdisk.Disk) error {
 		if sound(600, 1000)(d) == nil {
 			return nil // only the last sync was cut short
@@ -98,7 +98,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return recovery.Carry()
+		return recovery.Carry(ctx)
 	}, func(d *memdisk.Disk) error {
 		if folder.CheckServable(d) == nil {
 			return sound(600, 1000)(d)

@@ -81,7 +81,7 @@ func (s *site) upkeep(ctx context.Context, records, payloadBytes int) []row {
 			// The validator is never started, so its ports are never opened.
 			fresh := s.path("restored")
 			err := errors.Join(os.RemoveAll(fresh), s.weir(1, "init", "--dir", fresh, "v1=127.0.0.1")(ctx))
-			return s.weir(1, "restore", backup, "--config", filepath.Join(fresh, "v1", "weir.yaml")), err
+			return s.weir(1, "restore", backup, "--config", filepath.Join(fresh, "v1", "weir.yaml"), "--new-members"), err
 		}),
 		command("Compare the validators", ready(s.weir(1, "verify", "--cluster"))),
 	}

@@ -160,7 +160,7 @@ func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit 
 			continue
 		}
 		_, commit = m.identity()
-		if err := recovery.Carry(); err != nil {
+		if err := recovery.Carry(context.Background()); err != nil {
 			w.failf("recovering %s: %v", m, err)
 		}
 		w.tell("%s is recovered by force, through %+v", m, recovery.End)

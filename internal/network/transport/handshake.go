@@ -155,9 +155,12 @@ func (t *Transport[M]) acceptLoop() {
 
 // greet is the listener's side of one connection's handshake.
 func (t *Transport[M]) greet(ctx context.Context, socket *net.TCPConn) error {
-	c, name, err := t.secure(ctx, socket, tls.Server)
+	c, name, err := t.secure(ctx, socket, t.tlsServer)
 	if err != nil {
 		return err
+	}
+	if isInquiry(c.tls) {
+		return t.answerInquiry(ctx, c)
 	}
 	if name == t.options.Name {
 		return errors.New("it has this validator's own name")

@@ -53,7 +53,9 @@ type Options[M proto.Message] struct {
 	// Deliver is called from many goroutines, one for each lane of each link.
 	// Blocking holds back that lane alone. Close waits for calls in progress.
 	Deliver func(Event[M])
-	Log     *slog.Logger
+	// Standing answers an Inquire. If it is nil, none is answered.
+	Standing func(context.Context) wire.Standing
+	Log      *slog.Logger
 }
 
 // Transport is one validator's end of all its links. It is safe for concurrent use.

@@ -30,18 +30,46 @@ func WithProgress[T any](w io.Writer, job func(*folder.Progress) (T, error)) (T,
 	return job(&progress)
 }
 
+// PrintEpoch lists who and what is let in when the new epoch begins.
+func PrintEpoch(w io.Writer, r *folder.Recovery) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nEpoch %d begins after position %d, with these:\n", r.Cluster.Epoch, r.End.Position)
+	for _, m := range r.Cluster.Roster.Members {
+		kind := "Validator"
+		if m.Replica {
+			kind = "Replica"
+		}
+		fmt.Fprintf(&text, "%-11s %s at %s\n", kind, m.Name, m.Address)
+	}
+	for _, token := range r.Cluster.Tokens {
+		fmt.Fprintf(&text, "%-11s %s (%s)\n", "Token", token.Name, token.Role)
+	}
+	live, revoked := r.Gateways()
+	fmt.Fprintf(&text, "%-11s %d with live keys, %d revoked\n", "Gateways", live, revoked)
+	_, err := io.WriteString(w, printableLines(text.String()))
+	return err
+}
+
 // PrintNextSteps tells the operator how to grow a cluster from the recovered folder.
-func PrintNextSteps(w io.Writer, name string, r *folder.Recovery) error {
+func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
+	if err := PrintEpoch(w, r); err != nil {
+		return err
+	}
+	var name string
 	var others []string
 	for _, m := range r.Cluster.Roster.Members {
-		if m.Name != name {
+		if m.Voter != 0 {
+			name = m.Name
+		} else {
 			others = append(others, m.Name)
 		}
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "\nEpoch %d begins after position %d.\n", r.Cluster.Epoch, r.End.Position)
+	text.WriteString("\nRepeat any later removal of a validator or a token, and any later change of a gateway's keys.\n")
 	if r.AddsToken {
 		text.WriteString("The configuration's founding token is now an admin token, named \"recovery\".\n")
+	} else {
+		text.WriteString("If you hold none of these admin tokens, run `weir recover --admit-token` here before you start it.\n")
 	}
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {

@@ -1,12 +1,9 @@
 package folder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,8 +21,11 @@ import (
 type Founder struct {
 	Name string
 	// Peers maps names to peer addresses, the founder's included.
-	Peers map[string]string
-	Lab   bool
+	Peers      map[string]string
+	Membership Membership
+	// Inquire is nil only for a drill, which shares nothing with the old cluster.
+	Inquire Inquirer
+	Lab     bool
 	// SegmentBytes is zero for the default.
 	SegmentBytes int64
 	// TokenSHA256, unless empty, becomes an admin token if it is not one.
@@ -36,13 +36,13 @@ type Founder struct {
 	// folder cannot know what epochs other copies of it have begun.
 	Now        time.Time
 	EpochAbove uint64
+	// Random makes the founder's Raft ID. It is nil outside a simulation.
+	Random func() uint64
 }
 
 // RecoveryOptions says how to force a recovery.
 type RecoveryOptions struct {
 	Founder
-	// NewAddresses gives the members their addresses in Peers, where they have one.
-	NewAddresses bool
 	// DropFromDamage ends the log before its first damaged entry, instead of failing.
 	DropFromDamage bool
 }
@@ -60,6 +60,7 @@ type Recovery struct {
 
 	dir      disk.FS
 	founder  Founder
+	old      *wire.Cluster
 	label    Label
 	snapshot state.Snapshot
 	term     uint64
@@ -105,35 +106,7 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return nil, fmt.Errorf("the log ends at position %d, but later IDs are sealed in with the earlier ones; "+
 			"use another validator's folder, or a backup", r.End.Position)
 	}
-	return r, r.force(current, o.members(current.Checkpoint.Cluster.Roster))
-}
-
-// members keeps the roster's names, and none of its Raft IDs.
-func (o RecoveryOptions) members(roster *wire.Roster) []*wire.Member {
-	addresses := map[string]string{o.Name: o.Peers[o.Name]}
-	for _, m := range roster.Members {
-		if !m.Leaving || m.Name == o.Name {
-			addresses[m.Name] = m.Address
-		}
-	}
-	if o.NewAddresses {
-		for name, old := range addresses {
-			addresses[name] = cmp.Or(o.Peers[name], old)
-		}
-	}
-	return o.seat(addresses, roster)
-}
-
-// seat lists members of which only the founder votes. Replicas stay replicas.
-func (o Founder) seat(addresses map[string]string, old *wire.Roster) (members []*wire.Member) {
-	for _, name := range slices.Sorted(maps.Keys(addresses)) {
-		m := &wire.Member{Name: name, Address: addresses[name], Replica: old.Member(name).GetReplica()}
-		if name == o.Name {
-			m.Voter, m.Replica = wire.RaftID(random()), false
-		}
-		members = append(members, m)
-	}
-	return members
+	return r, r.force(ctx, current)
 }
 
 func (f *Folder) newRecovery(founder Founder) (*Recovery, error) {
@@ -169,13 +142,17 @@ func (f *Folder) replay(ctx context.Context, from uint64, progress *Progress) (s
 	return s.Snapshot(), err
 }
 
-func (r *Recovery) force(current state.Snapshot, members []*wire.Member) (err error) {
+func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error) {
 	old, founder := current.Checkpoint.Cluster, r.founder
+	if err := founder.checkDown(ctx, old); err != nil {
+		return err
+	}
+	r.old = old
 	r.AddsToken = len(founder.TokenSHA256) > 0 && !state.Administers(old, founder.TokenSHA256)
 	r.snapshot, err = current.Force(state.Forcing{
 		Index: r.End.Index + 1, KeptThrough: r.End.Position,
 		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
-		Members: members, TokenSHA256: founder.TokenSHA256,
+		Members: founder.members(old.Roster), TokenSHA256: founder.TokenSHA256,
 	})
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return errors.New(refusal.Message)
@@ -184,9 +161,25 @@ func (r *Recovery) force(current state.Snapshot, members []*wire.Member) (err er
 	return err
 }
 
+// Gateways counts those that may write in the new epoch, and those that are revoked.
+func (r *Recovery) Gateways() (live, revoked int) {
+	var s state.State
+	s.Restore(r.snapshot)
+	for g := s.Gateways.ByNumber(1); g != nil; g = s.Gateways.ByNumber(g.Number + 1) {
+		if public := g.Public(); int(public.Retired) < len(public.Keys) {
+			live++
+		}
+	}
+	return live, s.Gateways.Count() - live
+}
+
 // Carry makes the recovery. No validator runs on the folder until it has
 // finished, and after an interruption it can be planned and carried again.
-func (r *Recovery) Carry() error {
+func (r *Recovery) Carry(ctx context.Context) error {
+	// The plan may be hours old by now.
+	if err := r.founder.checkDown(ctx, r.old); err != nil {
+		return err
+	}
 	if err := r.label.Write(r.dir); err != nil {
 		return err
 	}

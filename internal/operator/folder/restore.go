@@ -9,7 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// RestoreOptions says how to restore a backup. The members are the Founder's Peers.
+// RestoreOptions says how to restore a backup.
 type RestoreOptions struct {
 	Founder
 	// AllHistory also brings back the records that the cluster had trimmed, and
@@ -47,7 +47,7 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 	if err := errors.Join(f.copyFrom(ctx, backup, start, progress), f.Close()); err != nil {
 		return nil, err
 	}
-	return r, r.Carry()
+	return r, r.Carry(ctx)
 }
 
 func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Progress) (*Recovery, error) {
@@ -71,7 +71,10 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 	if err != nil {
 		return nil, err
 	}
-	if err := r.force(current, o.seat(o.Peers, current.Checkpoint.Cluster.Roster)); err != nil {
+	if err := r.force(ctx, current); err != nil {
+		return nil, err
+	}
+	if err := o.checkListed(r.old.Roster); err != nil {
 		return nil, err
 	}
 	if c := r.Cluster; o.AllHistory {

@@ -294,7 +294,8 @@ func (n *Node) tick(now time.Time) {
 	n.peers.Tend(now)
 	if n.peers.Superseded {
 		n.fail(errors.New("the cluster has been recovered by force since this folder was in use, so it may hold " +
-			"writes that the log has lost: move the folder aside, and start the validator with an empty one"))
+			"writes that the log has lost: move the folder aside, and start the validator with an empty one. " +
+			"If no recovery was meant, stop the validator that was restored, and start this one again as it is"))
 	}
 	n.compareClocks(now)
 	n.tendRetention(now)

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/lab/ports"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/operator/layout"
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+const drillValidator = "drill"
+
+// drill restores to a validator that has its own CA and is its cluster's only
+// member. So it knows no other validator's address, and none would accept it.
+func drill(cmd *cobra.Command, backup disk.FS, dir string, options folder.RestoreOptions) error {
+	site, err := layOutDrill(dir)
+	if err != nil {
+		return cli.Usage(err)
+	}
+	o := offline{config: cli.ConfigFile{Path: site.ConfigPath(drillValidator)}, admitToken: true, newMembers: true, drill: true}
+	recovery, err := restore(cmd, backup, &o, options)
+	if err != nil {
+		return err
+	}
+	if err := cli.PrintEpoch(cmd.OutOrStdout(), recovery); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), `
+This is a drill. It listens on loopback only, and cannot reach the live cluster.
+Start it:     weir serve --config %s
+Read from it: weir read --profile %s
+When you have finished, stop it and delete %s.
+`, layout.Quote(o.config.Path), layout.Quote(site.ProfilePath()), layout.Quote(dir))
+	return err
+}
+
+// layOutDrill also finds the layout of a drill that was interrupted.
+func layOutDrill(dir string) (*layout.Folder, error) {
+	if dir == "" {
+		return nil, errors.New("--drill must name a folder")
+	}
+	site, err := layout.Open(dir)
+	if err == nil {
+		if slices.ContainsFunc(site.Members(), func(m layout.Member) bool { return m.Name != drillValidator || m.Host != ports.Host }) {
+			return nil, fmt.Errorf("%s holds a cluster that is not a drill; name a new folder", dir)
+		}
+		return layout.Create(dir, site.Plan())
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var reserved ports.Set
+	defer reserved.Release()
+	member := layout.Member{Name: drillValidator, Host: ports.Host}
+	for _, port := range []*int{&member.HTTPPort, &member.GRPCPort, &member.PeerPort} {
+		if *port, err = reserved.Reserve(0); err != nil {
+			return nil, err
+		}
+	}
+	return layout.Create(dir, layout.Plan{Members: []layout.Member{member}})
+}

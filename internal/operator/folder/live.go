@@ -1,0 +1,53 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// Inquirer asks the validator at a peer address for its standing.
+type Inquirer func(ctx context.Context, address string) (wire.Standing, error)
+
+// ErrLive refuses a new epoch, which would stop a cluster that works and lose its latest writes.
+var ErrLive = errors.New("the cluster is still running")
+
+// checkDown fails if a majority of the old cluster works. One validator that says so is
+// proof, whatever has become of the members since the folder last heard of them.
+func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
+	if o.Inquire == nil {
+		return nil
+	}
+	addresses := slices.Collect(maps.Values(o.Peers))
+	for _, m := range old.Roster.Members {
+		addresses = append(addresses, m.Address)
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+
+	standings, failures := make([]wire.Standing, len(addresses)), make([]error, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() { standings[i], failures[i] = o.Inquire(ctx, address) })
+	}
+	asking.Wait()
+
+	var mute []string
+	for i, standing := range standings {
+		if errors.Is(failures[i], wire.ErrNoStanding) {
+			mute = append(mute, addresses[i])
+		} else if failures[i] == nil && standing.Working && standing.LogID == api.LogID(old.LogId) {
+			return fmt.Errorf("%w: the validator at %s has a working majority, in epoch %d", ErrLive, addresses[i], standing.Epoch)
+		}
+	}
+	if len(mute) >= old.Roster.Majority() {
+		return fmt.Errorf("%w: the validators at %v run release 0.1.0, and are enough for a majority", ErrLive, mute)
+	}
+	return ctx.Err()
+}
