@@ -100,6 +100,29 @@ func TestAnHonestClusterPasses(t *testing.T) {
 	}
 }
 
+// Both gateways are refused throughout. Only one was left behind by a rush.
+func TestADrainingGatewayIsNotLightButAStarvedOneIs(t *testing.T) {
+	log := newFakeLog()
+	log.answer = func(w *api.Write) api.Result {
+		if w.Gateway == "served-1" {
+			return log.honest(w)
+		}
+		return refusal
+	}
+	r := run(t, options(t, `
+name: drain
+gateways: [{name: served, share: 20, timeout: 1m}, {name: draining, timeout: 1m}, {name: starved, timeout: 1m}]
+phases: [{name: rush, for: 500ms, rate: 1000, shares: {draining: 20, starved: 0}}, {name: after, for: 1s, rate: 660}]
+`, log.start(t)))
+	after := r.Phases["after"].Groups
+	if light := after["draining"].LightFirstTry; light != nil {
+		t.Errorf("the draining gateway counted as light, with first tries of %v", *light)
+	}
+	if light := after["starved"].LightFirstTry; light == nil || *light != 0 {
+		t.Error("the starved gateway's failures went uncounted")
+	}
+}
+
 const steady = `
 name: steady
 readers: 3

@@ -37,11 +37,40 @@ func (s *shard) countArrival(gw *gateway, at time.Duration) {
 	s.outboxes.add(at, 1)
 	t := s.tally(gw.group, at)
 	t.Offered++
-	if !gw.forged(gw.unborn.seq) {
-		t.Demand.Add(s.demand(gw, at))
-		s.activity.Asked.Set(at)
+	demand := s.demand(gw, at)
+	gw.leftovers.arrive(gw.unborn.seq, demand, gw.waiting())
+	if gw.forged(gw.unborn.seq) {
+		return
+	}
+	s.activity.Asked.Set(at)
+	if gw.leftovers.held {
+		t.DrainingDemand.Add(demand)
+	} else {
+		t.Demand.Add(demand)
 	}
 }
+
+// leftovers tells whether a gateway is still draining what a busier phase left
+// in its outbox. It then asks for all that it can get, whatever its new rate. A
+// gateway that falls behind at a steady rate has no such excuse, so one that is
+// light and starved still counts as light.
+type leftovers struct {
+	demand uint64 // at the last arrival
+	held   bool
+	from   uint32 // the first write to arrive behind them
+}
+
+func (l *leftovers) arrive(seq uint32, demand uint64, waiting int) {
+	if waiting == 0 {
+		l.held = false
+	} else if demand < l.demand && !l.held {
+		l.held, l.from = true, seq
+	}
+	l.demand = demand
+}
+
+// delay reports whether a write that is still in the outbox arrived behind them.
+func (l *leftovers) delay(seq uint32) bool { return l.held && seq >= l.from }
 
 func (s *shard) countAnswer(r *request, w *write, result *api.Result, now time.Duration) {
 	t := s.tally(r.group, w.due)
@@ -95,7 +124,9 @@ func (s *shard) countAck(r *request, w *write, result *api.Result, now time.Dura
 	if !w.Retry && now-w.arrived <= firstTryWithin {
 		t := s.tally(r.group, w.arrived)
 		t.FirstTry++
-		t.FirstTryDemand.Add(s.demand(w.gateway, w.arrived))
+		if !w.behind {
+			t.FirstTryDemand.Add(s.demand(w.gateway, w.arrived))
+		}
 	}
 	t := s.tally(r.group, now)
 	t.Settle.AddWait(now - w.arrived)

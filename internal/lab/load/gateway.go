@@ -17,6 +17,7 @@ type gateway struct {
 	again          []write
 	unsent, unborn cursor
 	lastTick       uint64
+	leftovers      leftovers
 
 	pacer    pace.Pacer // stays unpaced unless the gateway obeys hints
 	wake     time.Duration
@@ -29,6 +30,8 @@ type gateway struct {
 	ownLane lane
 }
 
+func (g *gateway) waiting() int { return len(g.again) + int(g.unborn.seq-g.unsent.seq) }
+
 // write is one attempt, with what is needed to judge its answer.
 type write struct {
 	check.Attempt
@@ -39,6 +42,7 @@ type write struct {
 	turn      uint32 // among all its group's writes
 	retries   int
 	returning bool
+	behind    bool // it arrived behind leftovers
 }
 
 // isNew reports whether the write is still in its gateway's outbox, rather than
@@ -52,7 +56,7 @@ func (s *shard) sendAgain(w write) {
 
 // pump sends as much of a gateway's outbox as its policy allows.
 func (s *shard) pump(gw *gateway, now time.Duration) {
-	waiting, resent := len(gw.again)+int(gw.unborn.seq-gw.unsent.seq), 0
+	waiting, resent := gw.waiting(), 0
 	if waiting == 0 {
 		gw.pacer.Idle(now)
 	}
@@ -102,6 +106,7 @@ func (s *shard) takeUnsent(gw *gateway) write {
 	part := s.options.Population.part
 	w.turn = (gw.group.turns.Add(1)-1)*uint32(part.Of) + uint32(part.Index)
 	w.Key = check.Key{Gateway: gw.index, Seq: gw.unsent.seq}
+	w.behind = gw.leftovers.delay(w.Seq)
 	if gw.forged(w.Seq) {
 		w.Purpose = check.Forged
 	}

@@ -58,6 +58,16 @@ func TestLightGatewaysAreThoseUnderHalfTheFairShare(t *testing.T) {
 	}
 }
 
+func TestDrainingGatewaysTakeAWholeShare(t *testing.T) {
+	// 100 gateways ask for 10. Another 100 get 50 each, though only 20 are new.
+	tally := Tally{Goodput: 6000}
+	tally.Demand.add(bucketOf(10), 1000)
+	tally.DrainingDemand.add(bucketOf(20), 2000)
+	if share := fairShare([]Group{{"g", 250}}, []Tally{tally}); math.Abs(share-50) > 1 {
+		t.Errorf("the fair share is %v", share)
+	}
+}
+
 func TestRatesArePerSecondOfTheirOwnStretch(t *testing.T) {
 	r := Build(newRun(
 		&Cell{Slot{0, 0, 0}, Tally{Offered: 100}}, &Cell{Slot{1, 0, 0}, Tally{Offered: 300}},

@@ -24,6 +24,9 @@ type Tally struct {
 	// their gateway's demand, which is scaled by DemandUnit.
 	Demand         Histogram `json:"demand,omitzero"`
 	FirstTryDemand Histogram `json:"first_try_demand,omitzero"`
+	// DrainingDemand takes the place of both for gateways that still hold writes
+	// from a busier phase, and so are not light.
+	DrainingDemand Histogram `json:"draining_demand,omitzero"`
 
 	Attempts int64 `json:"attempts,omitempty"`
 	Refused  int64 `json:"refused,omitempty"`
@@ -71,6 +74,7 @@ func (t *Tally) Merge(other *Tally) {
 	}
 	t.Demand.Merge(&other.Demand)
 	t.FirstTryDemand.Merge(&other.FirstTryDemand)
+	t.DrainingDemand.Merge(&other.DrainingDemand)
 	t.Ack.Merge(&other.Ack)
 	t.Refusal.Merge(&other.Refusal)
 	t.Lag.Merge(&other.Lag)
@@ -153,7 +157,7 @@ func Summarize(groups []Group, tallies []Tally, seconds float64) Figures {
 
 // fairShare finds the max-min fair share: the cap on each gateway's demand at
 // which the bytes offered shrink to the bytes acknowledged. It is infinite if
-// they need not shrink.
+// they need not shrink. A gateway that is draining its outbox takes a whole share.
 func fairShare(groups []Group, tallies []Tally) float64 {
 	var acknowledged float64
 	for i := range tallies {
@@ -163,6 +167,9 @@ func fairShare(groups []Group, tallies []Tally) float64 {
 		for i := range tallies {
 			for demand, writes := range tallies[i].Demand.buckets() {
 				bytes += writes * groups[i].RecordBytes * min(1, share/demand)
+			}
+			for demand, writes := range tallies[i].DrainingDemand.buckets() {
+				bytes += writes * groups[i].RecordBytes * share / demand
 			}
 		}
 		return bytes
