@@ -198,13 +198,17 @@ func newReportCommand() *cobra.Command {
 
 func newSlowDiskCommand() *cobra.Command {
 	var onlyAppends bool
+	speed := slowdisk.Reference
 	cmd := &cobra.Command{
-		Use: "slowdisk PROGRAM [ARG...]", Short: "Run any program with syncs of 2 ms plus 11 MiB/s, which are not durable", Args: cobra.MinimumNArgs(1),
+		Use: "slowdisk PROGRAM [ARG...]", Short: "Run any program with slow syncs, which are not durable", Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := speed.Check(); err != nil {
+				return err
+			}
 			program := exec.CommandContext(cmd.Context(), args[0], args[1:]...)
 			program.Stdin, program.Stdout, program.Stderr = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 			program.Cancel = func() error { return program.Process.Signal(syscall.SIGTERM) }
-			exited, err := machine.Start(program, slowdisk.Reference(), onlyAppends)
+			exited, err := machine.Start(program, &slowdisk.Disk{Speed: speed}, onlyAppends)
 			if err != nil {
 				return err
 			}
@@ -215,6 +219,8 @@ func newSlowDiskCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().SetInterspersed(false)
+	cmd.Flags().DurationVar(&speed.Sync, "sync", speed.Sync, "the fixed cost of a sync")
+	cmd.Flags().Float64Var(&speed.MiBPerSecond, "mib-per-s", speed.MiBPerSecond, "how fast unsynced bytes are written; 0 is no limit")
 	cmd.Flags().BoolVar(&onlyAppends, "only-appends", false, "charge for a file's growth, and do not trap pwrite")
 	return cmd
 }

@@ -110,9 +110,9 @@ func TestServeAndDriveMeetByTheClock(t *testing.T) {
 // Only a floor is asserted, which no machine can be too slow for.
 func TestTheSlowDiskChargesForUnsyncedBytes(t *testing.T) {
 	t.Parallel()
-	for _, flag := range []string{"--only-appends=false", "--only-appends=true"} {
+	for _, flag := range []string{"--only-appends=false", "--only-appends=true", "--sync=1s --mib-per-s=0"} {
 		began := time.Now()
-		if _, err := compare(t, t.TempDir(), "slowdisk", flag, "dd", "if=/dev/zero", "of=file", "bs=1M", "count=11", "conv=fdatasync"); err != nil {
+		if _, err := compare(t, t.TempDir(), strings.Fields("slowdisk "+flag+" dd if=/dev/zero of=file bs=1M count=11 conv=fdatasync")...); err != nil {
 			t.Fatal(err)
 		}
 		if took := time.Since(began); took < time.Second {

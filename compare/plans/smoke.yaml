@@ -6,6 +6,6 @@ trials:
   - {system: nats, mode: atomic, to_leader: true, loads: [{batch: 10, window: 4, for: 1s}]}
   - {system: nats, mode: fast, loads: [{batch: 10, window: 4, for: 1s}]}
   - {system: nats, mode: packed, loads: [{batch: 10, rate: 1000, window: 4, for: 1s}]}
-  - {system: etcd, mode: put, slow_disk: true, loads: [{window: 8, for: 1s}]}
+  - {system: etcd, mode: put, disk: {sync: 5ms}, loads: [{window: 8, for: 1s}]}
   - {system: etcd, mode: txn, to_leader: true, loads: [{batch: 10, window: 4, for: 1s}]}
   - {system: etcd, mode: packed, loads: [{batch: 10, window: 4, for: 1s}]}

@@ -52,8 +52,8 @@ func (m Machine) Serve(ctx context.Context, trial plan.Trial, member layout.Memb
 	cmd.Env = append(os.Environ(), trial.Env...)
 	cmd.Stdout, cmd.Stderr = m.Log, m.Log
 	var disk *slowdisk.Disk
-	if trial.SlowDisk {
-		disk = slowdisk.Reference()
+	if speed, slowed := trial.DiskSpeed(); slowed {
+		disk = &slowdisk.Disk{Speed: speed}
 	}
 	exited, err := Start(cmd, disk, command.OnlyAppends)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/compare/internal/slowdisk"
 	"github.com/weirlog/weir/internal/config"
 )
 
@@ -45,7 +46,9 @@ var modes = map[System][]Mode{
 type Trial struct {
 	System System `yaml:"system" json:"system"`
 	Mode   Mode   `yaml:"mode" json:"mode"`
-	// SlowDisk puts every server on the reference disk.
+	// Disk slows every server's disk, unless it is zero.
+	Disk slowdisk.Speed `yaml:"disk" json:"disk,omitzero"`
+	// SlowDisk is short for the reference disk.
 	SlowDisk bool `yaml:"slow_disk" json:"slow_disk,omitempty"`
 	// ToLeader connects the client to the leader alone, and not to every server.
 	ToLeader bool `yaml:"to_leader" json:"to_leader,omitempty"`
@@ -82,6 +85,14 @@ const (
 	// maxBatch keeps a packed batch inside NATS's default message size.
 	maxBatch = 4000
 )
+
+// DiskSpeed reports false for a trial on the machines' own disks.
+func (t Trial) DiskSpeed() (speed slowdisk.Speed, slowed bool) {
+	if t.SlowDisk {
+		return slowdisk.Reference, true
+	}
+	return t.Disk, t.Disk != slowdisk.Speed{}
+}
 
 // Length is the most time that one run of t may take.
 func (t Trial) Length() time.Duration {
@@ -133,6 +144,11 @@ func (t *Trial) complete() error {
 		return errors.New("runs, connections and spare cannot be negative")
 	case len(t.Loads) == 0:
 		return errors.New("it has no loads")
+	case t.SlowDisk && t.Disk != slowdisk.Speed{}:
+		return errors.New("it has both disk and slow_disk")
+	}
+	if err := t.Disk.Check(); err != nil {
+		return err
 	}
 	t.Runs, t.Connections = max(t.Runs, 1), max(t.Connections, 1)
 	if t.Spare == 0 {

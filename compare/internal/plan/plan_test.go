@@ -26,14 +26,16 @@ func TestRunsAlternate(t *testing.T) {
 
 func TestABadTrialIsNamedWithItsCause(t *testing.T) {
 	for trial, cause := range map[string]string{
-		"{system: kafka}":                                                  `trial 1: system "kafka"`,
-		"{system: nats, mode: txn}":                                        `no mode "txn"`,
-		"{system: nats, mode: fast}":                                       "no loads",
-		"{system: nats, mood: fast}":                                       "mood",
-		"{system: etcd, mode: put, loads: [{for: 1s}]}":                    "load 1: it needs a rate",
-		"{system: etcd, mode: put, loads: [{rate: 1}]}":                    "needs a length",
-		"{system: etcd, mode: put, loads: [{rate: -1, for: 1s}]}":          "negative",
-		"{system: etcd, mode: put, loads: [{rate: 1, batch: 2, for: 1s}]}": "one record a request",
+		"{system: kafka}":                                           `trial 1: system "kafka"`,
+		"{system: nats, mode: txn}":                                 `no mode "txn"`,
+		"{system: nats, mode: fast}":                                "no loads",
+		"{system: nats, mood: fast}":                                "mood",
+		"{system: etcd, mode: put, disk: {sync: -1s}, loads: [{}]}": "must be zero or more",
+		"{system: etcd, mode: put, disk: {sync: 1s}, slow_disk: true, loads: [{}]}": "both disk and slow_disk",
+		"{system: etcd, mode: put, loads: [{for: 1s}]}":                             "load 1: it needs a rate",
+		"{system: etcd, mode: put, loads: [{rate: 1}]}":                             "needs a length",
+		"{system: etcd, mode: put, loads: [{rate: -1, for: 1s}]}":                   "negative",
+		"{system: etcd, mode: put, loads: [{rate: 1, batch: 2, for: 1s}]}":          "one record a request",
 	} {
 		if _, err := read(t, "trials: ["+trial+"]"); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: got %v, want %q", trial, err, cause)

@@ -80,8 +80,8 @@ func (r *row) add(run Run, m load.Measure, cpuSeconds []float64) {
 func describe(run Run, m load.Measure) string {
 	trial := run.Trial
 	setup := []string{fmt.Sprintf("%s × %d", trial.System, run.Servers), string(trial.Mode)}
-	if trial.SlowDisk {
-		setup = append(setup, "slow disk")
+	if speed, slowed := trial.DiskSpeed(); slowed {
+		setup = append(setup, speed.String())
 	}
 	if trial.ToLeader {
 		setup = append(setup, "to leader")
