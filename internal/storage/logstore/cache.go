@@ -138,7 +138,7 @@ func (l *Log) openClosed(h *header, final record.Mark) (*closedFile, contents, e
 	file := &closedFile{File: opened, header: h, final: final}
 	var found contents
 	if file.size, err = opened.Size(); err == nil {
-		found, err = file.readSeal(true)
+		found, err = file.readFooter(true)
 	}
 	if errors.Is(err, errUnreadable) {
 		found, err = l.rebuild(file)
@@ -149,17 +149,17 @@ func (l *Log) openClosed(h *header, final record.Mark) (*closedFile, contents, e
 	return file, found, nil
 }
 
-// rebuild scans a segment whose seal is damaged, and stores what it learns.
+// rebuild scans a segment whose footer is damaged, and stores what it learns.
 func (l *Log) rebuild(file *closedFile) (contents, error) {
 	found, err := file.readFrames()
 	mayWrite := l.writable() == nil
 	switch {
 	case errors.Is(err, errUnreadable) && mayWrite:
-		err = errors.Join(ErrUnrepairable, file.unseal())
+		err = errors.Join(ErrUnrepairable, file.spoilFooter())
 	case errors.Is(err, errUnreadable):
 		err = ErrUnrepairable
 	case err == nil && mayWrite:
-		file.reseal(&found)
+		file.rewriteFooter(&found)
 	}
 	return found, err
 }

@@ -146,16 +146,16 @@ func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
 		return err
 	}
 	if run.sequence != l.writer.segment.sequence {
-		if err := l.mendSeal(run); err != nil {
+		if err := l.mendFooter(run); err != nil {
 			return err
 		}
 	}
 	return l.mustHold(run.file.Sync())
 }
 
-// mendSeal gives run's closed segment a new seal if it needs one, as when a repair's
+// mendFooter gives run's closed segment a new footer if it needs one, as when a repair's
 // zeros have reached the old. No scan could make it: the zeros took state frames too.
-func (l *Log) mendSeal(run *stretch) error {
+func (l *Log) mendFooter(run *stretch) error {
 	size, err := run.file.Size()
 	if err != nil {
 		return err
@@ -167,13 +167,13 @@ func (l *Log) mendSeal(run *stretch) error {
 	if !errors.Is(err, errUnreadable) {
 		return err
 	}
-	var seal []byte
+	var footer []byte
 	err = l.withEntry(run.first, func(s *segment) {
-		seal = encodeSeal(&s.contents, s.seed, size)
-		l.setBytes(s, size+int64(len(seal)))
+		footer = encodeFooter(&s.contents, s.seed, size)
+		l.setBytes(s, size+int64(len(footer)))
 	})
 	if err == nil {
-		_, err = run.file.WriteAt(seal, size)
+		_, err = run.file.WriteAt(footer, size)
 	}
 	return err
 }

@@ -188,7 +188,7 @@ func spoilIndex(t *testing.T, d *memdisk.Disk, s *segment) {
 	check(t, d.FlipByte(s.name(), found.indexOffset, 1))
 }
 
-func TestADamagedSealIsMadeAgain(t *testing.T) {
+func TestADamagedFooterIsMadeAgain(t *testing.T) {
 	f := newFixture(t, 7, 700)
 	f.write(20)
 	first := f.log.segments[0]
@@ -196,7 +196,7 @@ func TestADamagedSealIsMadeAgain(t *testing.T) {
 	f.reopen()
 	check(t, f.model.differs(f.log))
 
-	// With the seal mended, the segment survives the loss of a frame header too.
+	// With the footer mended, the segment survives the loss of a frame header too.
 	check(t, f.disk.FlipByte(first.name(), int64(first.slots[0].offset), 1))
 	f.reopen()
 	if mendAll(t, f.log, f.model) != 1 {

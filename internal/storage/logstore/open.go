@@ -121,8 +121,8 @@ func (l *Log) mend(found *survey) error {
 	if err := l.resume(found); err != nil {
 		return err
 	}
-	for _, s := range found.unsealed {
-		if err := l.load(s); err != nil { // Loading seals it again.
+	for _, s := range found.footerless {
+		if err := l.load(s); err != nil { // Loading writes its footer again.
 			return err
 		}
 	}

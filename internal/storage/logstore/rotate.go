@@ -9,12 +9,12 @@ import (
 
 // Rotation has three steps, which ride on the caller's own calls:
 //
-//  1. The Sync that finds the segment full seals it first.
+//  1. The Sync that finds the segment full writes its footer first.
 //  2. The next Append starts a successor, under a temporary name.
 //  3. The next Sync syncs the successor, and publishes it.
 //
 // So its whole cost is one sync of the folder. After a crash between the steps,
-// Open cuts the seal off like a torn tail and removes the unpublished file.
+// Open cuts the footer off like a torn tail and removes the unpublished file.
 
 // Rotate syncs, and closes the active segment unless it holds no entries.
 func (l *Log) Rotate() error {
@@ -30,7 +30,7 @@ func (l *Log) Rotate() error {
 }
 
 func (l *Log) rotate() error {
-	if err := l.seal(); err != nil {
+	if err := l.writeFooter(); err != nil {
 		return err
 	}
 	if err := l.sync(); err != nil {
@@ -42,22 +42,22 @@ func (l *Log) rotate() error {
 	return l.sync()
 }
 
-func (l *Log) seal() error {
+func (l *Log) writeFooter() error {
 	w := &l.writer
-	if w.sealed {
+	if w.hasFooter {
 		return nil
 	}
-	if err := l.extend(encodeSeal(&w.segment.contents, w.segment.seed, w.end)); err != nil {
+	if err := l.extend(encodeFooter(&w.segment.contents, w.segment.seed, w.end)); err != nil {
 		return err
 	}
-	w.sealed = true
+	w.hasFooter = true
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.setBytes(w.segment, w.end)
 	return nil
 }
 
-// startSuccessor makes a new segment the active one. The last is sealed and synced.
+// startSuccessor makes a new segment the active one. The last has its footer, and is synced.
 func (l *Log) startSuccessor() error {
 	old := l.writer.segment
 	next, err := l.createSegment(header{sequence: old.sequence + 1, previous: old.last})
@@ -95,7 +95,7 @@ func (l *Log) createSegment(h header) (*segment, error) {
 // writeTo points the writer at a segment from createSegment.
 func (l *Log) writeTo(s *segment) {
 	w := &l.writer
-	w.segment, w.end, w.synced, w.published, w.sealed = s, s.bytes, 0, false, false
+	w.segment, w.end, w.synced, w.published, w.hasFooter = s, s.bytes, 0, false, false
 }
 
 // publish gives the active segment, which is synced, its final name. Only then

@@ -23,8 +23,8 @@ type survey struct {
 	// obsolete segments were trimmed or reset, but not yet removed. unusable
 	// ones come after a break in the chain.
 	obsolete, unusable []uint64
-	// unsealed lists the closed segments whose summary is bad.
-	unsealed []*segment
+	// footerless lists the closed segments whose summary is bad.
+	footerless []*segment
 
 	state State
 	// stored is what earlier runs suspected, and found what this survey does.
@@ -45,7 +45,7 @@ type tail struct {
 type candidate struct {
 	sequence uint64
 	*segment
-	sealed bool
+	hasFooter bool
 }
 
 func takeSurvey(fs disk.FS) (*survey, error) {
@@ -121,7 +121,7 @@ func (s *survey) readCandidate(sequence uint64) (c candidate, err error) {
 		}
 		c.segment = &segment{header: h, bytes: size}
 		found, err := readSummary(f, size, h.seed)
-		c.contents, c.sealed = found.contents, err == nil
+		c.contents, c.hasFooter = found.contents, err == nil
 		return err
 	})
 	if errors.Is(err, errUnreadable) {
@@ -160,7 +160,7 @@ func (s *survey) countLinked(candidates []candidate) (int, error) {
 			return i, nil
 		}
 		c.final, c.closed = next.previous, next.createdAt()
-		if c.sealed && c.last == c.final {
+		if c.hasFooter && c.last == c.final {
 			continue
 		}
 		err := s.withFile(c.sequence, func(f disk.File, size int64) (err error) {
@@ -175,7 +175,7 @@ func (s *survey) countLinked(candidates []candidate) (int, error) {
 			return 0, err
 		}
 		c.slots = nil
-		s.unsealed = append(s.unsealed, c.segment)
+		s.footerless = append(s.footerless, c.segment)
 	}
 	return len(candidates), nil
 }

@@ -22,8 +22,8 @@ type writer struct {
 	end, synced int64
 	// published is whether the file has its final name.
 	published bool
-	// sealed means that the next frame goes into a new segment.
-	sealed bool
+	// hasFooter means that the next frame goes into a new segment.
+	hasFooter bool
 
 	state         State
 	localChanged  bool
@@ -98,7 +98,7 @@ func frameAfter(last record.Mark, e *raftpb.Entry) (frame, error) {
 // appendFrames writes frames, of which the last is a state frame, in one call.
 func (l *Log) appendFrames(frames []frame) error {
 	w := &l.writer
-	if w.sealed {
+	if w.hasFooter {
 		if err := l.startSuccessor(); err != nil {
 			return err
 		}
@@ -176,8 +176,8 @@ func (l *Log) Sync() error {
 		return err
 	}
 	if w := &l.writer; w.end >= l.options.SegmentBytes && w.end > w.synced {
-		// The seal shares the sync of the segment's last frames.
-		if err := unlessFull(l.seal()); err != nil {
+		// The footer shares the sync of the segment's last frames.
+		if err := unlessFull(l.writeFooter()); err != nil {
 			return err
 		}
 	}
@@ -223,7 +223,7 @@ func (l *Log) Announce(counter uint64) error {
 // finish syncs, and then adds a frame to prove it. Without that frame the next
 // Open would take damage to the last entries for a torn tail.
 func (l *Log) finish() error {
-	if err := l.sync(); err != nil || l.writer.sealed {
+	if err := l.sync(); err != nil || l.writer.hasFooter {
 		return err
 	}
 	s := l.writer.state

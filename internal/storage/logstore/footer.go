@@ -8,22 +8,22 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// A closed segment ends with a seal, which spares readers a scan:
+// A closed segment ends with a footer, which spares readers a scan:
 //
 //	index:   for each entry, uvarints: gap before its frame | frame size | positions added
 //	summary: uvarints: before (3) | last (3) | index size | index CRC | first entry of each term (3 each)
 //	trailer: summary size (4) | summary CRC (4)
 //
 // Open reads the summary; the first read of an entry loads the index. All of it
-// derives from the frames, so a damaged seal is simply made again.
+// derives from the frames, so a damaged footer is simply made again.
 const (
 	trailerBytes = 8
 	// summaryGuessBytes covers nearly every summary and trailer in one read.
 	summaryGuessBytes = 256
 )
 
-// encodeSeal returns the seal for c, as it is to be stored at offset.
-func encodeSeal(c *contents, s seed, offset int64) []byte {
+// encodeFooter returns the footer for c, as it is to be stored at offset.
+func encodeFooter(c *contents, s seed, offset int64) []byte {
 	var p []byte
 	previous := slot{position: c.before.Position}
 	for _, next := range c.slots {
@@ -117,8 +117,8 @@ type closedFile struct {
 	final record.Mark
 }
 
-// readSeal returns the contents as the seal gives them.
-func (f *closedFile) readSeal(withSlots bool) (contents, error) {
+// readFooter returns the contents as the footer gives them.
+func (f *closedFile) readFooter(withSlots bool) (contents, error) {
 	found, err := readSummary(f, f.size, f.seed)
 	if err == nil && found.last != f.final {
 		err = errUnreadable
@@ -146,17 +146,17 @@ func (f *closedFile) readFrames() (contents, error) {
 	return found.contents, nil
 }
 
-// reseal appends a new seal. The old one stays, as bytes that are no frame. If
+// rewriteFooter appends a new footer. The old one stays, as bytes that are no frame. If
 // the disk fails the segment is no worse off: the next reader scans it again.
-func (f *closedFile) reseal(c *contents) {
-	seal := encodeSeal(c, f.seed, f.size)
-	if _, err := f.WriteAt(seal, f.size); err == nil && f.Sync() == nil {
-		f.size += int64(len(seal))
+func (f *closedFile) rewriteFooter(c *contents) {
+	footer := encodeFooter(c, f.seed, f.size)
+	if _, err := f.WriteAt(footer, f.size); err == nil && f.Sync() == nil {
+		f.size += int64(len(footer))
 	}
 }
 
-// unseal spoils the trailer, so that the next Open has to scan the segment.
-func (f *closedFile) unseal() error {
+// spoilFooter spoils the trailer, so that the next Open has to scan the segment.
+func (f *closedFile) spoilFooter() error {
 	_, err := f.WriteAt(make([]byte, trailerBytes), max(f.size, framesOffset+trailerBytes)-trailerBytes)
 	return errors.Join(err, f.Sync())
 }
