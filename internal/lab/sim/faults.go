@@ -55,6 +55,8 @@ var faults = []fault{
 		m.drive.blow = func() { m.losePower(min(until, m.now+m.around(100*ms))) }
 	})},
 
+	{"wrong clock", each((*machine).setWrongClock)},
+
 	{"slow disk", each(func(m *machine, until time.Duration) {
 		m.drive.slowUntil, m.drive.slowBy = until, pick(m.random, 30*ms, 200*ms, 900*ms)
 	})},

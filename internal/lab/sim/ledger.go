@@ -212,6 +212,7 @@ func (l *ledger) append(e *raftpb.Entry) {
 		l.w.failf("entry %d: %v", mark.Index, err)
 	}
 	if l.state.Cluster() != before {
+		l.checkAge(before, l.state.Cluster())
 		l.onCluster()
 	}
 	for position, r := range l.recordsOf(e).From(0) {

@@ -32,6 +32,9 @@ type machine struct {
 	// downUntil keeps the supervisor from starting it.
 	downUntil time.Duration
 	past      past
+	// badClock is set for good once clockOffset has been moved by a fault.
+	clockOffset time.Duration
+	badClock    bool
 }
 
 func (w *world) addMachine() *machine {
@@ -106,7 +109,7 @@ func (m *machine) start() {
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, Lab: true, Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
-		Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
+		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
 		SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
 		ReplayBytes: int(4 * m.plan.segmentBytes),
 	})

@@ -16,7 +16,9 @@ type operator struct {
 	adding, removing [maxMachines]bool
 	// unfinished counts the commands that are being repeated until they are answered.
 	unfinished int
-	ticketed   map[string]*command
+	// trims holds the indexes through which it has asked to trim.
+	trims    []uint64
+	ticketed map[string]*command
 	// latestRun is the latest time at which a command that has run was begun.
 	latestRun time.Duration
 }
@@ -133,6 +135,7 @@ func (p *process) trimThrough(position uint64) {
 	c := p.newCommand(&api.Command{Trim: &api.Through{Position: position}})
 	var err error
 	if c.stored, err = p.node.TrimOrder(position); err == nil {
+		p.operator.trims = append(p.operator.trims, c.stored.Trim.Index)
 		p.try(p, c, nil)
 	}
 }

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+const maxAge = 8 * time.Second
+
+func (w *world) retainByAge() {
+	w.insist(&api.Command{SetRetention: &api.Retention{MaxSeconds: int64(maxAge.Seconds())}})
+	w.await("the retention is set", w.operator.busy)
+}
+
+// awaitExpiry shows that a wrong clock has not stopped retention either.
+func (w *world) awaitExpiry() {
+	w.await("every record expires", func() string {
+		if w.ledger.state.Cluster().Trim.GetPosition() < w.ledger.last {
+			return "some are left"
+		}
+		return ""
+	})
+}
+
+// The ledger checks the age of what is trimmed.
+func TestAWrongClockTrimsNothingEarly(t *testing.T) {
+	for name, script := range map[string]func(w *world, leader *machine, followers []*machine){
+		"the leader's is ahead": func(w *world, leader *machine, _ []*machine) {
+			w.write(leader, 40)
+			leader.clockOffset = 8 * day
+		},
+		"the leader's is behind while it dates the records": func(w *world, leader *machine, _ []*machine) {
+			leader.clockOffset = -8 * day
+			w.write(leader, 40)
+			leader.clockOffset = 0
+		},
+		"each is behind in turn while records are dated": func(w *world, leader *machine, _ []*machine) {
+			for _, m := range w.machines {
+				m.clockOffset = -8 * day
+				w.write(leader, 20)
+				m.clockOffset = 0
+				w.pass(200 * ms)
+			}
+		},
+		"one of a bare majority is ahead": func(w *world, leader *machine, followers []*machine) {
+			w.write(leader, 40)
+			followers[0].kill()
+			followers[1].clockOffset = 8 * day
+			w.pass(2 * time.Second)
+			followers[0].start()
+		},
+		"one of a bare majority is a little behind, and then the other ahead": func(w *world, leader *machine, followers []*machine) {
+			followers[0].kill()
+			followers[1].clockOffset = -30 * time.Second
+			w.pass(200 * ms)
+			w.write(leader, 40)
+			followers[1].clockOffset = 0
+			w.pass(200 * ms)
+			leader.clockOffset = 30 * time.Second
+			w.pass(2 * time.Second)
+			followers[0].start()
+			leader.clockOffset = 0
+		},
+		"all are ahead for a moment": func(w *world, leader *machine, _ []*machine) {
+			w.write(leader, 40)
+			for _, m := range w.machines {
+				m.clockOffset = 8 * day
+				w.after(time.Second, func() { m.clockOffset = 0 })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+				w.retainByAge()
+				script(w, leader, followers)
+				w.awaitExpiry()
+			})
+		})
+	}
+}
