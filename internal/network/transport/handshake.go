@@ -7,13 +7,14 @@ package transport
 //  3. If it still has no link, it says hello on Control: the offer. The listener
 //     accepts, and both ends have the link, or refuses.
 //
-// Only a validator with no link makes an offer, so an offer replaces whatever
-// link its receiver has. That is how a restarted peer gets back at once. The
+// A validator makes an offer only if it has no link to the process that it dialled,
+// so an offer replaces whatever link its receiver has, if Incumbent admits it. The
 // exception is two offers that cross: the validator whose name sorts first
 // refuses the other's. It knows a crossed offer because its own is still
 // unanswered, or because the offer's stamp is older than the acceptance's.
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -36,7 +37,10 @@ const (
 	maxHandshakes = 256
 )
 
-var errRefused = errors.New("the peer refused the link")
+var (
+	errRefused = errors.New("the peer refused the link")
+	errTwin    = errors.New("the peer is linked to another process under this validator's name; stop one of the two")
+)
 
 // agreement is a peer's handshake state, guarded by its mutex.
 type agreement struct {
@@ -45,6 +49,20 @@ type agreement struct {
 	offering bool   // our offer is unanswered
 	parked   *conn  // a Bulk connection that waits for its offer
 	attempt  uint64 // of parked
+
+	incumbent Incumbent
+	// challenger made an offer that was not admitted, from challengerAt. It may be
+	// the peer after a restart, so the listed address is dialled again.
+	challenger   uint64
+	challengerAt net.Addr
+}
+
+// linkedRun is the run at the other end of the live link, or zero. The caller holds p.mu.
+func (p *peer[M]) linkedRun() uint64 {
+	if p.live() == nil {
+		return 0
+	}
+	return p.theirs.Run
 }
 
 func (p *peer[M]) nextStamp() stamp {
@@ -57,26 +75,17 @@ func (p *peer[M]) dial(address string) error {
 	ctx, cancel := context.WithTimeout(p.transport.ctx, handshakeTimeout)
 	defer cancel() // closes the connections, unless they became a link
 
-	var conns [wire.Lanes]*conn
-	var opening errgroup.Group
-	for lane := range wire.Lanes {
-		opening.Go(func() (err error) {
-			conns[lane], err = p.connect(ctx, address)
-			return err
-		})
-	}
-	if err := opening.Wait(); err != nil {
-		return err
-	}
 	attempt := randomID()
-	if _, err := ask(conns[wire.Bulk], hello{Lane: wire.Bulk, Attempt: attempt}); err != nil {
-		return err
-	}
+	conns, run, err := p.reach(ctx, address, attempt)
 
 	p.mu.Lock()
-	if p.live() != nil {
+	if err == nil && run == 0 {
+		run = p.linkedRun() // release 0.1.0 does not say, so any link to it stands
+	}
+	p.onDialled(run)
+	if err != nil || run != 0 && run == p.linkedRun() {
 		p.mu.Unlock()
-		return nil
+		return err
 	}
 	p.offering = true
 	offer := hello{Lane: wire.Control, Attempt: attempt, Stamp: p.nextStamp()}
@@ -87,7 +96,7 @@ func (p *peer[M]) dial(address string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.offering = false
-	if p.live() != nil {
+	if linked := p.linkedRun(); linked != 0 && (run == 0 || run == linked) {
 		return nil
 	}
 	if err != nil {
@@ -96,6 +105,33 @@ func (p *peer[M]) dial(address string) error {
 	p.theirs = answer.Stamp
 	p.install(conns).open()
 	return nil
+}
+
+// reach takes the first two steps, and returns the run that answers at the address.
+func (p *peer[M]) reach(ctx context.Context, address string, attempt uint64) (conns [wire.Lanes]*conn, run uint64, err error) {
+	var opening errgroup.Group
+	for lane := range wire.Lanes {
+		opening.Go(func() (err error) {
+			conns[lane], err = p.connect(ctx, address)
+			return err
+		})
+	}
+	if err := opening.Wait(); err != nil {
+		return conns, 0, err
+	}
+	answer, err := ask(conns[wire.Bulk], hello{Lane: wire.Bulk, Attempt: attempt})
+	return conns, answer.Stamp.Run, err
+}
+
+// onDialled records who answers at the listed address. The caller holds p.mu.
+func (p *peer[M]) onDialled(run uint64) {
+	p.incumbent.Answered(run)
+	if p.challenger != 0 && run != 0 && run != p.challenger {
+		p.twinLog.Do(func() {
+			p.transport.options.Log.Warn("refused a second process under a validator's name", "peer", p.name, "from", p.challengerAt)
+		})
+	}
+	p.challenger = 0
 }
 
 func (p *peer[M]) connect(ctx context.Context, address string) (*conn, error) {
@@ -120,15 +156,18 @@ func ask(c *conn, h hello) (hello, error) {
 		return hello{}, err
 	}
 	answer, err := readHello(c)
-	if err == nil && !answer.Accepted {
-		err = errRefused
+	switch {
+	case err != nil || answer.Accepted:
+		return answer, err
+	case answer.Stamp.Run != 0:
+		return hello{}, errTwin
 	}
-	return answer, err
+	return hello{}, errRefused
 }
 
 func (t *Transport[M]) acceptLoop() {
-	var recent [maxHandshakes]context.CancelFunc
-	for next := 0; ; next = (next + 1) % maxHandshakes {
+	recent := make([]context.CancelFunc, cmp.Or(t.options.MaxHandshakes, maxHandshakes))
+	for next := 0; ; next = (next + 1) % len(recent) {
 		socket, err := t.listener.Accept()
 		if err != nil {
 			if !sleep(t.ctx, maxRedial) {
@@ -187,7 +226,7 @@ func (p *peer[M]) park(ctx context.Context, c *conn, attempt uint64) error {
 	p.mu.Lock()
 	p.parked, p.attempt = c, attempt
 	p.mu.Unlock()
-	if err := writeHello(c, hello{Lane: wire.Bulk, Accepted: true, Attempt: attempt}); err != nil {
+	if err := writeHello(c, hello{Lane: wire.Bulk, Accepted: true, Attempt: attempt, Stamp: stamp{Run: p.transport.run}}); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -199,6 +238,12 @@ func (p *peer[M]) consider(control *conn, offer hello) (*link[M], hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	answer := hello{Lane: wire.Control, Attempt: offer.Attempt}
+	if !p.incumbent.Admits(offer.Stamp.Run, p.linkedRun()) {
+		p.challenger, p.challengerAt = offer.Stamp.Run, control.socket.RemoteAddr()
+		signal(p.doubted)
+		answer.Stamp.Run = p.linkedRun()
+		return nil, answer
+	}
 	crossed := p.offering && p.transport.options.Name < p.name || offer.Stamp.before(p.theirs)
 	if crossed || p.parked == nil || p.attempt != offer.Attempt {
 		return nil, answer

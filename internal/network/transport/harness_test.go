@@ -15,7 +15,10 @@ import (
 	"github.com/weirlog/weir/internal/network/pki"
 )
 
-const patience = 30 * time.Second
+const (
+	patience = 30 * time.Second
+	anyPort  = "127.0.0.1:0"
+)
 
 type message = *wrapperspb.BytesValue
 
@@ -54,8 +57,12 @@ type end struct {
 }
 
 func listen(t testing.TB, ca *pki.Authority, name string, deliver func(Event[message])) *Transport[message] {
+	return listenAt(t, ca, name, anyPort, deliver)
+}
+
+func listenAt(t testing.TB, ca *pki.Authority, name, address string, deliver func(Event[message])) *Transport[message] {
 	transport, err := Listen(Options[message]{
-		Name: name, Address: "127.0.0.1:0", TLS: writeFiles(t, ca, must(ca.IssuePeer(name, time.Hour))),
+		Name: name, Address: address, TLS: writeFiles(t, ca, must(ca.IssuePeer(name, time.Hour))),
 		New: func() message { return new(wrapperspb.BytesValue) }, Deliver: deliver, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
@@ -65,11 +72,13 @@ func listen(t testing.TB, ca *pki.Authority, name string, deliver func(Event[mes
 	return transport
 }
 
-func newEnd(t testing.TB, ca *pki.Authority, name string) *end {
+func newEnd(t testing.TB, ca *pki.Authority, name string) *end { return newEndAt(t, ca, name, anyPort) }
+
+func newEndAt(t testing.TB, ca *pki.Authority, name, address string) *end {
 	e := &end{t: t, events: make(chan Event[message], 64)}
 	var mu sync.Mutex
 	up := map[string]bool{}
-	e.Transport = listen(t, ca, name, func(event Event[message]) {
+	e.Transport = listenAt(t, ca, name, address, func(event Event[message]) {
 		mu.Lock()
 		if up[event.Peer] == (event.Kind == Up) {
 			t.Errorf("%s: event of kind %d while up is %v", name, event.Kind, up[event.Peer])

@@ -28,7 +28,9 @@ type hello struct {
 	Accepted bool
 	// Attempt is random, and ties the two connections of one dial together.
 	Attempt uint64
-	Stamp   stamp
+	// Stamp holds just a run in two answers: on Bulk the listener's own, and in a
+	// refusal the one that is linked under the dialler's name.
+	Stamp stamp
 }
 
 // stamp orders the offers and acceptances that one process sent to one peer.
@@ -40,7 +42,7 @@ type stamp struct {
 // before reports whether s is known to be the older.
 func (s stamp) before(other stamp) bool { return s.Run == other.Run && s.Serial < other.Serial }
 
-func randomID() uint64 { return rand.Uint64() }
+func randomID() uint64 { return rand.Uint64() | 1 }
 
 func writeHello(w io.Writer, h hello) error {
 	return binary.Write(w, binary.BigEndian, struct {

@@ -15,6 +15,8 @@ import (
 const (
 	minRedial = 10 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
+	// recheckPause spaces the dials that check a link against the listed address.
+	recheckPause = time.Second
 
 	// logInterval spaces the lines about one lasting problem.
 	logInterval = 30 * time.Second
@@ -24,7 +26,7 @@ const (
 
 // peer is all that is known of one other validator. One goroutine serves its
 // links, one after another, which is what keeps their events in order.
-// Another dials whenever there is none.
+// Another dials whenever there is none, or it may lead to the wrong process.
 type peer[M proto.Message] struct {
 	transport *Transport[M]
 	name      string
@@ -32,10 +34,11 @@ type peer[M proto.Message] struct {
 	// serving is the link between its Up and its Down.
 	serving atomic.Pointer[link[M]]
 
-	linked      chan struct{} // signalled when newest changes
-	readdressed chan struct{} // signalled when address changes
-	linkLog     *rate.Limiter
-	dialLog     rate.Sometimes
+	linked  chan struct{} // signalled when newest changes
+	doubted chan struct{} // signalled when the listed address should be dialled again
+	linkLog *rate.Limiter
+	dialLog rate.Sometimes
+	twinLog rate.Sometimes
 
 	mu      sync.Mutex
 	address string   // empty if it is not ours to dial
@@ -46,10 +49,12 @@ type peer[M proto.Message] struct {
 func newPeer[M proto.Message](t *Transport[M], name string) *peer[M] {
 	return &peer[M]{
 		transport: t, name: name,
-		linked:      make(chan struct{}, 1),
-		readdressed: make(chan struct{}, 1),
-		linkLog:     rate.NewLimiter(rate.Every(logInterval/linkLogBurst), linkLogBurst),
-		dialLog:     rate.Sometimes{Interval: logInterval},
+		linked:    make(chan struct{}, 1),
+		doubted:   make(chan struct{}, 1),
+		linkLog:   rate.NewLimiter(rate.Every(logInterval/linkLogBurst), linkLogBurst),
+		dialLog:   rate.Sometimes{Interval: logInterval},
+		twinLog:   rate.Sometimes{Interval: logInterval},
+		agreement: agreement{incumbent: Incumbent{vacant: true}},
 	}
 }
 
@@ -57,8 +62,8 @@ func (p *peer[M]) setAddress(address string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.address != address {
-		p.address = address
-		signal(p.readdressed)
+		p.address, p.incumbent = address, Incumbent{vacant: address == ""}
+		signal(p.doubted)
 	}
 }
 
@@ -125,14 +130,14 @@ func (p *peer[M]) dialLoop() {
 		address, l := p.state()
 		switch {
 		case l != nil:
-			<-l.ctx.Done()
+			p.checkWhileLinked(l)
 			if time.Since(l.born) > maxRedial {
 				pause = minRedial
 			}
 		case address == "":
 			select {
 			case <-t.ctx.Done():
-			case <-p.readdressed:
+			case <-p.doubted:
 			}
 			continue
 		default:
@@ -147,5 +152,24 @@ func (p *peer[M]) dialLoop() {
 		}
 		sleep(t.ctx, pause/2+rand.N(pause/2))
 		pause = min(2*pause, maxRedial)
+	}
+}
+
+// checkWhileLinked returns once a link has closed. Until then it dials whenever
+// the link is not known to lead to the listed address.
+func (p *peer[M]) checkWhileLinked(l *link[M]) {
+	for l.ctx.Err() == nil {
+		p.mu.Lock()
+		address, settled := p.address, p.incumbent.Listed(p.theirs.Run) && p.challenger == 0
+		p.mu.Unlock()
+		if address != "" && !settled {
+			_ = p.dial(address) // if it fails, the link stands
+			sleep(l.ctx, recheckPause)
+			continue
+		}
+		select {
+		case <-l.ctx.Done():
+		case <-p.doubted:
+		}
 	}
 }

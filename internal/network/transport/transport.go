@@ -48,6 +48,8 @@ type Options[M proto.Message] struct {
 	Name    string
 	Address string
 	TLS     config.PeerTLS
+	// MaxHandshakes lowers the number of unfinished inbound handshakes, unless it is zero.
+	MaxHandshakes int
 	// New returns an empty message to decode into.
 	New func() M
 	// Deliver is called from many goroutines, one for each lane of each link.
@@ -127,7 +129,7 @@ func (t *Transport[M]) Drop(peer string) {
 }
 
 // SetPeers replaces the set of validators to dial, and ignores this one's own
-// name. It closes no link.
+// name. It closes a link only if another process answers at the new address.
 func (t *Transport[M]) SetPeers(addresses map[string]string) {
 	for name := range addresses {
 		if name != t.options.Name {

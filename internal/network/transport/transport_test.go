@@ -62,7 +62,7 @@ func TestDropBringsANewLink(t *testing.T) {
 	}
 }
 
-// The old process is left running, as a host that lost power leaves its
+// The old process only stops listening, as a host that lost power leaves its
 // connections open at the other end.
 func TestRestartedPeerReplacesItsLinkAtOnce(t *testing.T) {
 	for _, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
@@ -72,7 +72,8 @@ func TestRestartedPeerReplacesItsLinkAtOnce(t *testing.T) {
 		stays.expect(Up)
 		old.expect(Up) // although it knows no peer
 
-		restarted := newEnd(t, ca, names[1])
+		old.listener.Close()
+		restarted := newEndAt(t, ca, names[1], old.Addr())
 		restarted.SetPeers(map[string]string{names[0]: stays.Addr()})
 		bounce(stays)
 		restarted.expect(Up)
