@@ -20,7 +20,6 @@ const (
 	// blocks the loop. The simulation checks that.
 	queuedJobs    = 256
 	readerWorkers = 6
-	lookupWorkers = 4
 )
 
 type linkEvent = transport.Event[*wire.Message]
@@ -49,7 +48,7 @@ func newLoop() *loop {
 		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
-	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: lookupWorkers, host.Gauge: 1} {
+	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1} {
 		l.jobs[worker] = make(chan func(), queuedJobs)
 		for range count {
 			l.workers.Go(func() { l.work(l.jobs[worker]) })

@@ -12,7 +12,7 @@ func TestLookupsAndCatchUpReadsDoNotWaitForEachOther(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l := newLoop()
 			defer l.stop()
-			for range readerWorkers + lookupWorkers {
+			for range readerWorkers + host.LookupWorkers {
 				l.Go(stuck, func() { <-l.stopped }, func() {})
 			}
 			l.Go(other, func() {}, func() {})

@@ -181,7 +181,7 @@ func checkValidity(f *facts, v *verdict) {
 // documented is the table of outcomes in docs/api.md.
 var documented = map[outcome]map[string]int{
 	committed: {"": 200},
-	refused:   {"over_capacity": 429, "over_share": 429, "no_leader": 503, "no_space": 503, "catching_up": 503},
+	refused:   {"over_capacity": 429, "over_share": 429, "lookups_busy": 429, "no_leader": 503, "no_space": 503, "catching_up": 503},
 	unknown:   {"leader_lost": 504, "timed_out": 504},
 	invalid: {
 		"malformed": 400, "unknown_gateway": 401, "unknown_key": 401, "retired_key": 401, "bad_signature": 401,

@@ -38,8 +38,9 @@ type write struct {
 	gateway   *gateway
 	arrived   time.Duration
 	due       time.Duration
-	tick      uint64 // of its ID
-	turn      uint32 // among all its group's writes
+	resentAt  time.Duration // when a resend was first due
+	tick      uint64        // of its ID
+	turn      uint32        // among all its group's writes
 	retries   int
 	returning bool
 	behind    bool // it arrived behind leftovers
@@ -118,6 +119,13 @@ func (s *shard) takeUnsent(gw *gateway) write {
 func (s *shard) react(w *write, result *api.Result, endpoint int, now time.Duration) {
 	gw := w.gateway
 	if gw.group.Retry.Policy == scenario.Hint {
+		if wait, alone := pace.Alone(result, w.retries); alone {
+			gw.pacer.Skip()
+			w.Retry, w.retries, w.due = true, w.retries+1, now+wait
+			s.delayed.push(w.due, *w)
+			s.stir(gw)
+			return
+		}
 		gw.pacer.Answer(now, result, s.random.Float64())
 		gw.answered = now
 		gw.told = gw.told || result.Outcome == api.Refused && result.RetryAfterMS > 0
@@ -175,6 +183,7 @@ func (s *shard) followUp(w write, endpoint int, now time.Duration) {
 	}
 	if gw.draw(w.Seq, drawResend) < gw.group.Resend.Fraction {
 		w.Purpose, w.due = check.Resend, now+gw.group.Resend.After
+		w.resentAt = w.due
 		s.delayed.push(w.due, w)
 	}
 }

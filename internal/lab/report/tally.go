@@ -43,6 +43,8 @@ type Tally struct {
 
 	Goodput int64     `json:"goodput,omitempty"`
 	Settle  Histogram `json:"settle,omitzero"`
+	// Resend is the waits of acknowledged writes that were sent again, refusals included.
+	Resend Histogram `json:"resend,omitzero"`
 }
 
 // DemandUnit turns bytes a second into whole numbers fine enough for the
@@ -79,6 +81,7 @@ func (t *Tally) Merge(other *Tally) {
 	t.Refusal.Merge(&other.Refusal)
 	t.Lag.Merge(&other.Lag)
 	t.Settle.Merge(&other.Settle)
+	t.Resend.Merge(&other.Resend)
 }
 
 // Cell is a Tally with its Slot.
@@ -96,6 +99,7 @@ type Figures struct {
 	Unknown  float64 `json:"unknown"`
 	Invalid  float64 `json:"invalid"`
 	Goodput  float64 `json:"goodput"`
+	Resends  float64 `json:"resends"`
 
 	AckP50       *float64 `json:"ack_p50_ms"`
 	AckP99       *float64 `json:"ack_p99_ms"`
@@ -103,6 +107,7 @@ type Figures struct {
 	RefusalP50   *float64 `json:"refusal_p50_ms"`
 	RefusalP99   *float64 `json:"refusal_p99_ms"`
 	SettleP99    *float64 `json:"settle_p99_ms"`
+	ResendP99    *float64 `json:"resend_p99_ms"`
 	GeneratorP99 *float64 `json:"generator_lag_p99_ms"`
 
 	FirstTry         *float64 `json:"first_try"`
@@ -130,6 +135,7 @@ func (t *Tally) figures(seconds, fairShare float64) Figures {
 		AckP50: t.Ack.Millis(0.5), AckP99: t.Ack.Millis(0.99), AckP999: t.Ack.Millis(0.999),
 		RefusalP50: t.Refusal.Millis(0.5), RefusalP99: t.Refusal.Millis(0.99),
 		SettleP99: t.Settle.Millis(0.99), GeneratorP99: t.Lag.Millis(0.99),
+		Resends: rate(int64(t.Resend.below(math.Inf(1)))), ResendP99: t.Resend.Millis(0.99),
 		FirstTry:         fraction(float64(t.FirstTry), float64(t.Offered)),
 		LightFirstTry:    fraction(t.FirstTryDemand.below(fairShare/2), t.Demand.below(fairShare/2)),
 		AcceptedOnReturn: fraction(float64(t.ReturnsAccepted), float64(t.Returns)),

@@ -22,6 +22,9 @@ const (
 	Workers
 )
 
+// LookupWorkers is how many jobs of Lookups a host runs at once.
+const LookupWorkers = 8
+
 // Host is called from the validator's loop only, and never calls back before
 // it returns.
 type Host interface {

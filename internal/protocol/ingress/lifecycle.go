@@ -13,6 +13,8 @@ const (
 	maxSealedSlots = 1 << 20
 	// grantMemory is how long a grant still says something of the cluster's load.
 	grantMemory = 10 * time.Second
+	// lookupsBusyWait is short, since older clients pause the whole gateway for it.
+	lookupsBusyWait = 100 * time.Millisecond
 )
 
 // Leader is the validator that leads a term. The zero value is none.
@@ -172,6 +174,8 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, pace fl
 		return refusal(api.NoLeader, in.gate.Jitter(outageWait), pace)
 	case wire.Receipt_NOT_CHECKED:
 		return refusal(api.CatchingUp, in.gate.Jitter(outageWait), pace)
+	case wire.Receipt_LOOKUPS_BUSY:
+		return refusal(api.LookupsBusy, in.gate.Jitter(lookupsBusyWait), pace)
 	}
 	return in.unknown(api.LeaderLost)
 }

@@ -74,6 +74,9 @@ type batch struct {
 // backlog is what counts against the validator's ceiling.
 func (s *session) backlog() record.Amount { return s.held.Plus(s.grant.Carried.Value()) }
 
+// creditUsed is the bytes held, less those that wait for the leader to look their IDs up.
+func (s *session) creditUsed() int64 { return s.held.Bytes - s.grant.LookupBytes }
+
 // considerRequest lets an idle cluster take a request of many writes whole. A
 // window that has seen no load yet says nothing of what the cluster can do.
 func (s *session) considerRequest(writes int) {
@@ -90,14 +93,14 @@ func (s *session) credit() int64 { return max(s.grant.CreditBytes, s.idleCredit)
 func (s *session) fits(ahead record.Amount, size int, credit int64) bool {
 	after := s.backlog().Plus(ahead).Plus(record.OneWrite(size))
 	ceiling := s.grant.Ceiling.Value()
-	return s.held.Bytes+ahead.Bytes < credit && after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
+	return s.creditUsed()+ahead.Bytes < credit && after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
 }
 
 // used is how full some credit and the ceiling are, counting those ahead.
 func (s *session) used(ahead record.Amount, creditBytes int64) (ofCredit, ofCeiling float64) {
 	backlog, ceiling := s.backlog().Plus(ahead), s.grant.Ceiling.Value()
 	part := func(held, limit int64) float64 { return min(1, float64(held)/float64(max(limit, 1))) }
-	return part(s.held.Bytes+ahead.Bytes, creditBytes), max(part(backlog.Writes, ceiling.Writes), part(backlog.Bytes, ceiling.Bytes))
+	return part(s.creditUsed()+ahead.Bytes, creditBytes), max(part(backlog.Writes, ceiling.Writes), part(backlog.Bytes, ceiling.Bytes))
 }
 
 // free is the unused part of the tightest limit.

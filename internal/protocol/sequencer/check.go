@@ -2,11 +2,8 @@ package sequencer
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/host"
-	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -20,10 +17,14 @@ type write struct {
 	keyVersion   uint32
 	payloadBytes uint32
 
+	// aside is set while it waits for a lookup, and so holds no credit.
+	aside    bool
 	verdict  wire.Receipt_Verdict
 	position uint64
 	index    uint64 // of the entry that holds it, once that is proposed
 }
+
+func (w *write) size() record.Amount { return record.OneWrite(len(w.encoded)) }
 
 func (w *write) payload() []byte { return w.encoded[len(w.encoded)-int(w.payloadBytes):] }
 
@@ -43,8 +44,10 @@ func (s *Sequencer) check(w *write) {
 		if s.Index.IsNew(w.key) {
 			s.gather(w)
 		} else {
-			s.lookups.queued = append(s.lookups.queued, w)
+			s.lookUp(w)
 		}
+	case first.aside && !w.setAside():
+		w.refuseAsBusy()
 	case first.index == 0:
 		s.waiting[w.key] = append(s.waiting[w.key], w)
 	default:
@@ -77,67 +80,7 @@ func (s *Sequencer) recheck(key record.Key) {
 	retries := s.waiting[key]
 	delete(s.waiting, key)
 	for _, w := range retries {
+		w.takeBack()
 		s.check(w)
 	}
-}
-
-// A slow lookup holds up only the few in its own job.
-const (
-	lookupJobs = 4
-	lookupsPer = 16
-)
-
-// lookups holds the writes whose IDs the index may know. Credit bounds them.
-type lookups struct {
-	queued  []*write
-	running int
-	// failing is set if the latest failed, and workedAt is when it was last not.
-	failing  bool
-	workedAt time.Time
-}
-
-// LookupsFailing is how long every lookup of an ID has failed.
-func (s *Sequencer) LookupsFailing(now time.Time) time.Duration {
-	if !s.lookups.failing {
-		return 0
-	}
-	return now.Sub(s.lookups.workedAt)
-}
-
-func (s *Sequencer) startLookups(now time.Time) {
-	if !s.lookups.failing {
-		s.lookups.workedAt = now
-	}
-	for len(s.lookups.queued) > 0 && s.lookups.running < lookupJobs {
-		n := min(len(s.lookups.queued), lookupsPer)
-		job := s.lookups.queued[:n]
-		s.lookups.queued = s.lookups.queued[n:]
-		s.lookups.running++
-
-		matches, errs := make([]ids.Match, n), make([]error, n)
-		s.Go(host.Lookups, func() {
-			for i, w := range job {
-				matches[i], errs[i] = s.Index.Find(w.key, w.payload())
-			}
-		}, func() {
-			s.lookups.running--
-			for i, w := range job {
-				s.onLookup(w, matches[i], errs[i])
-			}
-		})
-	}
-}
-
-func (s *Sequencer) onLookup(w *write, match ids.Match, err error) {
-	switch s.lookups.failing = err != nil; {
-	case err != nil:
-		w.verdict = wire.Receipt_NOT_CHECKED
-	case match.Position != 0:
-		w.repeats(match.Position, match.SamePayload)
-	default:
-		s.gather(w)
-		return
-	}
-	w.seal()
-	s.release(w)
 }

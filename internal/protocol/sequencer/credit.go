@@ -103,7 +103,7 @@ func (s *Sequencer) split(now time.Time) {
 	claims := make([]*flow.Claim, 0, len(s.accounts))
 	for _, a := range s.accounts {
 		if a.session != nil {
-			a.session.claim.Held = float64(a.held.Bytes)
+			a.session.claim.Held = float64(a.held.Bytes - a.session.aside.Bytes)
 			claims = append(claims, &a.session.claim)
 		}
 	}
@@ -129,7 +129,8 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		Session: session.id, Number: session.grants, Receipts: session.receipts,
 		CreditBytes: int64(session.claim.Credit), ShareBytes: int64(session.claim.Share),
 		Ceiling: wire.AmountOf(session.ceiling), Carried: wire.AmountOf(session.carried()), Stop: c.stop,
-		FairRate: c.fair.Rate(), WriteBytes: float32(c.writeBytes), HorizonMicros: c.window.Horizon().Microseconds(),
+		LookupBytes: session.aside.Bytes,
+		FairRate:    c.fair.Rate(), WriteBytes: float32(c.writeBytes), HorizonMicros: c.window.Horizon().Microseconds(),
 		WindowBytes: int64(c.window.Size()), CommitRate: float32(math.Round(c.commitRate)),
 		CommitDelayMicros: c.window.Delay().Microseconds(), Backlog: wire.AmountOf(s.backlog()), Slack: c.window.Slack(),
 	}

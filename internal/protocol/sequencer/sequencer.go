@@ -19,7 +19,7 @@ import (
 // Index is the IDs of all applied writes.
 type Index interface {
 	IsNew(key record.Key) bool
-	Find(key record.Key, payload []byte) (ids.Match, error)
+	FindSigned(r *record.Record) (ids.Match, error)
 }
 
 // Options connects a Sequencer to its validator. The leader's first entry must
@@ -75,6 +75,7 @@ func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
 		Options: o,
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
+		lookups: lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime, now: now},
 		credit: credit{
 			window: window, fair: flow.NewFairRate(o.Inherited.GetFairRate()), steeredAt: now,
 			writeBytes: cmp.Or(float64(o.Inherited.GetWriteBytes()), flow.TypicalWrite),
@@ -100,7 +101,7 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	s.onCommit(now, situation.Commit)
 	s.onApplied(situation.Applied)
 	s.closeSilent(now, situation.Timeout)
-	s.startLookups(now)
+	s.advanceLookups(now)
 	next = s.propose(now)
 	s.grant(now, situation)
 	return next

@@ -23,6 +23,7 @@ type session struct {
 	heard   time.Time
 	next    uint64 // the number of the next write
 	held    record.Amount
+	aside   record.Amount // the part of held that waits for lookups
 	claim   flow.Claim
 
 	// From the latest report.
@@ -145,7 +146,7 @@ func (s *Sequencer) cutWrites(session *session, f *wire.Forward) ([]*write, erro
 
 // seal frees a write's credit, and queues its receipt if its session lives.
 func (w *write) seal() {
-	session, size := w.session, record.OneWrite(len(w.encoded))
+	session, size := w.session, w.size()
 	session.held, session.account.held = session.held.Minus(size), session.account.held.Minus(size)
 	if !session.open() {
 		return

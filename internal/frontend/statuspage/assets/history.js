@@ -2,7 +2,7 @@
 
 export const SPAN_MS = 120_000;
 
-const REFUSALS = ["over_capacity", "over_share", "no_leader", "no_space", "catching_up"];
+const REFUSALS = ["over_capacity", "over_share", "lookups_busy", "no_leader", "no_space", "catching_up"];
 
 export class History {
   /** Oldest first. A figure that was not known at the time is undefined. */

@@ -88,7 +88,7 @@ func openJournal(path string, folder disk.FS) (*journal, error) {
 	if string(j.table.magic[:]) != journalMagic {
 		return nil, errors.Join(fmt.Errorf("%s is not a disk journal of this version", path), j.close())
 	}
-	if j.cache, err = mapCache(path + ".cache"); err != nil {
+	if j.cache, err = mapCache(path); err != nil {
 		return nil, errors.Join(err, j.close())
 	}
 	for n := range j.inUse() {

@@ -19,7 +19,18 @@ type mappedCache struct {
 	memory []byte
 }
 
-func mapCache(path string) (*mappedCache, error) {
+// DropCache empties the page cache that goes with a journal. Its process may be running.
+func DropCache(journalPath string) error {
+	c, err := mapCache(journalPath)
+	if err != nil {
+		return err
+	}
+	clear(c.Cache)
+	return c.close()
+}
+
+func mapCache(journalPath string) (*mappedCache, error) {
+	path := journalPath + ".cache"
 	memory, err := mapFile(path, 8*cachedBlocks)
 	if err != nil {
 		return nil, fmt.Errorf("open the lab's page cache %s: %w", path, err)

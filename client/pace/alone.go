@@ -1,0 +1,24 @@
+package pace
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// mostDoublingsAlone keeps the longest wait of one write to some seconds.
+const mostDoublingsAlone = 6
+
+// Alone reports whether a result holds back only its own write, and for how long.
+// The wait doubles with each earlier attempt that failed. The caller keeps that
+// write aside for so long, and gives the Pacer Skip in place of Answer.
+func Alone(result *api.Result, earlierAttempts int) (wait time.Duration, alone bool) {
+	if result.Outcome != api.Refused || result.Reason != api.LookupsBusy {
+		return 0, false
+	}
+	hint := time.Duration(min(max(result.RetryAfterMS, 1), longestPause.Milliseconds())) * time.Millisecond
+	return min(hint<<min(earlierAttempts, mostDoublingsAlone), longestPause), true
+}
+
+// Skip ends the flight of a write whose result says nothing of the gateway's others.
+func (p *Pacer) Skip() { p.inFlight-- }

@@ -1,0 +1,207 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// A job takes about jobTime, so a slow lookup holds up few others.
+	jobTime      = 5 * time.Millisecond
+	mostInOneJob = 16
+
+	// A write is refused if it would wait longer than expectedWait for its turn.
+	// If that estimate proves wrong, it is refused after longestWait in the queue,
+	// or longestJob in a job. Together they are less than the ingress waits.
+	expectedWait = 250 * time.Millisecond
+	longestWait  = time.Second
+	longestJob   = 3 * time.Second
+	sweepEvery   = 100 * time.Millisecond
+
+	// firstLookupTime stands for the time of a lookup until one has been measured.
+	firstLookupTime = 250 * time.Microsecond
+	// Failures further apart than this are separate events.
+	failureGap = 2 * time.Second
+)
+
+// lookups is the writes whose IDs the index may know. They wait for the leader's
+// reads and not for the cluster's syncs, so they have an allowance of their own
+// in place of credit. They still count against their validator's ceiling.
+type lookups struct {
+	queue   turns
+	running []*lookupJob
+	// lookupTime is how long one has lately taken.
+	lookupTime   time.Duration
+	now, sweptAt time.Time
+	// Every lookup from failingSince to failedAt has failed. Both are zero after a success.
+	failingSince, failedAt time.Time
+}
+
+type lookupJob struct {
+	// writes is nil once they have been refused, though the job still runs.
+	writes  []*write
+	began   time.Time
+	results []lookupResult
+	done    bool
+}
+
+type lookupResult struct {
+	match ids.Match
+	err   error
+}
+
+// LookupsFailing is how long lookups have kept failing, with no success among them.
+func (s *Sequencer) LookupsFailing(now time.Time) time.Duration {
+	if now.Sub(s.lookups.failedAt) > failureGap {
+		return 0
+	}
+	return s.lookups.failedAt.Sub(s.lookups.failingSince)
+}
+
+// lookUp queues a write that holds its ID in the pending set, or refuses it.
+// Gateways take turns, so one that floods is refused long before the others.
+func (s *Sequencer) lookUp(w *write) {
+	l := &s.lookups
+	ahead, own := l.queue.ahead(w.key.Gateway)
+	wait := time.Duration(ahead/host.LookupWorkers) * l.lookupTime
+	if wait > expectedWait || !fitsPart(own, w, 4) || !w.setAside() {
+		s.refuseLookup(w)
+		return
+	}
+	l.queue.push(w, l.now)
+}
+
+// fitsPart reports whether a write, with those before it, stays within one nth of
+// its validator's ceiling. The first always does.
+func fitsPart(before record.Amount, w *write, n int64) bool {
+	after, ceiling := before.Plus(w.size()), w.session.ceiling
+	return before.Writes == 0 || n*after.Writes <= ceiling.Writes && n*after.Bytes <= ceiling.Bytes
+}
+
+// setAside stops counting a write against credit, if that leaves half of its
+// validator's ceiling to new writes.
+func (w *write) setAside() bool {
+	if w.aside = fitsPart(w.session.aside, w, 2); w.aside {
+		w.session.aside = w.session.aside.Plus(w.size())
+	}
+	return w.aside
+}
+
+// takeBack undoes setAside, if that was done.
+func (w *write) takeBack() {
+	if w.aside {
+		w.aside, w.session.aside = false, w.session.aside.Minus(w.size())
+	}
+}
+
+// refuseLookup refuses the write that holds an ID, and the retries behind it.
+func (s *Sequencer) refuseLookup(first *write) {
+	s.pending.remove(first)
+	first.refuseAsBusy()
+	for _, w := range s.waiting[first.key] {
+		w.refuseAsBusy()
+	}
+	delete(s.waiting, first.key)
+}
+
+func (w *write) refuseAsBusy() {
+	w.takeBack()
+	w.verdict = wire.Receipt_LOOKUPS_BUSY
+	w.seal()
+}
+
+func (s *Sequencer) advanceLookups(now time.Time) {
+	l := &s.lookups
+	l.now = now
+	l.running = slices.DeleteFunc(l.running, func(job *lookupJob) bool {
+		if job.done {
+			s.finishJob(now, job)
+		}
+		return job.done
+	})
+	if now.Sub(l.sweptAt) >= sweepEvery {
+		l.sweptAt = now
+		s.dropOverdue(now)
+	}
+	for l.queue.count > 0 && len(l.running) < host.LookupWorkers {
+		s.startJob(now)
+	}
+}
+
+// dropOverdue also drops the queued writes that nobody waits for any more.
+func (s *Sequencer) dropOverdue(now time.Time) {
+	dropped := s.lookups.queue.remove(func(w *write, queuedAt time.Time) bool {
+		return !w.session.open() || now.Sub(queuedAt) > longestWait
+	})
+	for _, job := range s.lookups.running {
+		if now.Sub(job.began) > longestJob {
+			dropped, job.writes = append(dropped, job.writes...), nil
+		}
+	}
+	for _, w := range dropped {
+		if w.session.open() {
+			s.refuseLookup(w)
+		} else { // its gateway's next attempt may be waiting behind it
+			w.refuseAsBusy()
+			s.release(w)
+		}
+	}
+}
+
+func (s *Sequencer) startJob(now time.Time) {
+	l := &s.lookups
+	writes := make([]*write, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
+	for i := range writes {
+		writes[i] = l.queue.pop()
+	}
+	job := &lookupJob{writes: writes, began: now, results: make([]lookupResult, len(writes))}
+	l.running = append(l.running, job)
+	s.Go(host.Lookups, func() {
+		for i, w := range writes {
+			var r record.Record
+			result := &job.results[i]
+			if _, result.err = r.Cut(w.encoded); result.err == nil {
+				result.match, result.err = s.Index.FindSigned(&r)
+			}
+		}
+	}, func() { job.done = true })
+}
+
+func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
+	l := &s.lookups
+	took := now.Sub(job.began) / time.Duration(len(job.results))
+	l.lookupTime = max(l.lookupTime+(took-l.lookupTime)/(2*host.LookupWorkers), time.Microsecond)
+	for _, result := range job.results {
+		switch {
+		case result.err == nil:
+			l.failingSince, l.failedAt = time.Time{}, time.Time{}
+		case now.Sub(l.failedAt) > failureGap:
+			l.failingSince, l.failedAt = now, now
+		default:
+			l.failedAt = now
+		}
+	}
+	for i, w := range job.writes {
+		s.onLookup(w, job.results[i])
+	}
+}
+
+func (s *Sequencer) onLookup(w *write, result lookupResult) {
+	w.takeBack()
+	switch {
+	case result.err != nil:
+		w.verdict = wire.Receipt_NOT_CHECKED
+	case result.match.Position != 0:
+		w.repeats(result.match.Position, result.match.SamePayload)
+	default:
+		s.gather(w)
+		return
+	}
+	w.seal()
+	s.release(w)
+}
