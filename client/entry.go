@@ -17,14 +17,24 @@ type Entry struct {
 	// its own crash chooses the ID first, and stores it with the payload.
 	ID      api.ID
 	Payload []byte
+	// NeverSent is the caller's promise that no program has sent this ID before.
+	// Without it, an entry that comes with its ID starts InDoubt. The first call
+	// clears it.
+	NeverSent bool
 
-	// Result is the last attempt's, with one change: once the entry is InDoubt, a
+	// Result is the last attempt's, with one change: while the entry is InDoubt, a
 	// refusal reads api.Unknown. So api.Refused means that nothing has committed
 	// or ever will.
 	Result api.Result
-	// InDoubt is true from an attempt with an unknown outcome until a commit. Set
-	// it on an entry that an earlier run of the program may have sent.
+	// Epoch is the one in which the entry committed. Store it with the position.
+	Epoch uint64
+	// InDoubt is true while an attempt, by this program or an earlier one, may have
+	// committed unseen.
 	InDoubt bool
+
+	// writer and writtenID say whom Result speaks of, since a caller may reuse an Entry.
+	writer    *Gateway
+	writtenID api.ID
 }
 
 // Committed reports whether the entry is in the log, at Result.Position.
@@ -33,10 +43,24 @@ func (e *Entry) Committed() bool { return e.Result.Outcome == api.Committed }
 // settled reports whether another attempt would be pointless.
 func (e *Entry) settled() bool { return e.Committed() || e.Result.Outcome == api.Invalid }
 
+// adopt makes the entry g's. Whatever it was told elsewhere does not hold here.
+func (e *Entry) adopt(g *Gateway) {
+	if e.ID == (api.ID{}) {
+		e.ID, e.NeverSent = NewID(), true
+	}
+	if e.writer != g || e.writtenID != e.ID {
+		e.InDoubt = e.InDoubt || !e.NeverSent
+		e.writer, e.writtenID, e.Result = g, e.ID, api.Result{}
+	}
+	e.NeverSent = false
+}
+
 func (e *Entry) record(result api.Result) {
 	switch result.Outcome {
 	case api.Committed:
 		e.InDoubt = false
+	case api.Invalid:
+		e.InDoubt = e.InDoubt && result.Reason != api.Conflict // the ID is another payload's for good
 	case api.Unknown:
 		e.InDoubt = true
 	case api.Refused:

@@ -23,22 +23,11 @@ const (
 var (
 	// ErrUnreachable marks a request that was certainly not sent.
 	ErrUnreachable = endpoint.ErrUnreachable
-	// ErrWrongLog means that an endpoint serves another log than the client's.
-	ErrWrongLog = errors.New("this is another log")
+	// ErrWrongLog means that every endpoint serves another log than the client's.
+	ErrWrongLog = errors.New("every endpoint serves another log")
 	// ErrGap means that a validator skipped a position.
 	ErrGap = errors.New("gap in the log")
 )
-
-// EpochError says that an operator forced a recovery, which may have lost
-// acknowledged writes and given their positions to others. Writes and reads fail
-// with it until the caller has reconciled its records and calls AcceptEpoch.
-type EpochError struct {
-	Known, Now uint64
-}
-
-func (e *EpochError) Error() string {
-	return fmt.Sprintf("the log's epoch rose from %d to %d: a forced recovery may have lost acknowledged writes", e.Known, e.Now)
-}
 
 // WriteError describes an entry that a call left uncommitted.
 type WriteError struct {

@@ -125,9 +125,11 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 		}
 		writes[i] = *o.signed
 	}
-	results, err := f.gateway.client.submit(ctx, writes)
+	results, epoch, err := f.gateway.client.submit(ctx, writes)
 	for i, o := range group {
-		o.record(results[i])
+		if o.record(results[i]); o.Committed() {
+			o.Epoch = epoch
+		}
 	}
 	if err == nil && ctx.Err() != nil && !allSettled(group) {
 		// One caller's giving up is no reason to pause the others.
@@ -144,16 +146,18 @@ func allSettled(group []outgoing) bool {
 
 // submit gives writes to the first validator that can be reached. It always
 // returns one result for each; the error is an *EpochError.
-func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.Result, err error) {
+func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	route := c.data
 	if len(writes) == maxRequestWrites {
 		route = c.bulk[c.bulkTurn.Add(1)%uint64(len(c.bulk))]
 	}
 	first := route.turn.Load()
 	for i := range uint64(len(route.endpoints)) {
-		var epoch uint64
 		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
 			results, epoch, err = t.Write(ctx, writes)
+			if err == nil && len(results) > 0 && results[0].Reason == api.WrongLog { // as gRPC says it
+				return strangerError{results[0].Message}
+			}
 			return err
 		})
 		if err == nil {
@@ -161,7 +165,7 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 		}
 		var risen *EpochError
 		if mismatch := c.checkEpoch(epoch); errors.As(mismatch, &risen) && err == nil && epoch == risen.Now {
-			return results, risen
+			return results, epoch, risen
 		} else if mismatch != nil {
 			err = mismatch
 		}
@@ -169,7 +173,7 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 			results = slices.Repeat([]api.Result{outcomeOf(err)}, len(writes))
 		}
 		if risen != nil {
-			return results, risen
+			return results, epoch, risen
 		}
 		if why := validatorFault(results, err); why != nil && ctx.Err() == nil {
 			route.leave(first+i, why)
@@ -178,7 +182,7 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 			break
 		}
 	}
-	return results, nil
+	return results, epoch, nil
 }
 
 func checkResults(results []api.Result, want int) error {

@@ -39,10 +39,11 @@ func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
 //
 // Entries travel in as few requests as the pace allows, many at a time. They are
 // not atomic, and may commit in any order. Each has its own Result; the error is
-// a *WriteError for the first that is not committed. Those already committed
-// are skipped, so a call can be repeated with the same entries.
+// a *WriteError for the first that is not committed. A call can be repeated with
+// the same entries: it skips those that have committed in the present epoch,
+// unless all have, since then the caller must be asking whether that still holds.
 func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
-	fresh := prepare(entries)
+	fresh := g.prepare(entries)
 	log, err := g.logID(ctx, fresh)
 	for err != nil && !permanent(err) {
 		if err = pauseAfterRound(ctx); err != nil {
@@ -74,7 +75,7 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 // What the gateway may not send now is refused at once, with the reason Paused.
 // The entries that may be tried again say when in Result.RetryAfterMS.
 func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
-	fresh := prepare(entries)
+	fresh := g.prepare(entries)
 	log, err := g.logID(ctx, fresh)
 	flight := newFlight(g, log)
 	for err == nil && len(fresh) > 0 {
@@ -98,14 +99,20 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 }
 
 // prepare returns the entries to send, each marked as not sent yet.
-func prepare(entries []*Entry) []outgoing {
+func (g *Gateway) prepare(entries []*Entry) []outgoing {
+	for _, e := range entries {
+		e.adopt(g)
+	}
+	epoch := g.client.newestEpoch()
+	pending := func(e *Entry) bool { return !e.Committed() || e.Epoch != epoch }
+	repeatAll := !slices.ContainsFunc(entries, pending)
 	fresh := make([]outgoing, 0, len(entries))
 	for _, e := range entries {
-		if e.ID == (api.ID{}) {
-			e.ID = NewID()
+		if !repeatAll && !pending(e) {
+			continue
 		}
+		e.InDoubt = e.InDoubt || e.Committed()
 		switch {
-		case e.Committed():
 		case len(e.Payload) > api.MaxPayloadBytes:
 			e.record(api.Result{
 				Outcome: api.Invalid, Reason: api.TooLarge, Field: "payload",

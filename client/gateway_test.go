@@ -257,7 +257,7 @@ func TestARisenEpochStopsWritesUntilItIsAccepted(t *testing.T) {
 	wantResult(t, list[1], api.Committed, "") // it was in flight when the news came
 	wantResult(t, list[2], api.Refused, client.Paused)
 	c.AcceptEpoch(2)
-	if err := gateway.Write(t.Context(), list...); err != nil || len(validator.attempts) != 3 {
+	if err := gateway.Write(t.Context(), list...); err != nil || len(validator.attempts) != 4 { // the first may have been lost
 		t.Fatalf("%v after %d attempts", err, len(validator.attempts))
 	}
 

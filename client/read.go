@@ -20,8 +20,10 @@ type Query struct {
 
 // Read returns one page of the log. It may be shorter than the limit even when
 // more follows: the reader is at the end once Next is past Last.
+//
+// A reader that resumes from a stored position gives its epoch in the Config.
 func (c *Client) Read(ctx context.Context, query Query) (page api.Page, err error) {
-	err = c.read(ctx, func(ctx context.Context, t Transport) (epoch uint64, err error) {
+	err = c.read(ctx, query.From, func(ctx context.Context, t Transport) (epoch uint64, err error) {
 		if page, epoch, err = t.Read(ctx, query); err != nil {
 			return epoch, err
 		}
@@ -36,13 +38,20 @@ func (c *Client) Read(ctx context.Context, query Query) (page api.Page, err erro
 	if err != nil {
 		return api.Page{}, err
 	}
+	if n := len(page.Records); n > 0 {
+		c.noteRead(page.Records[n-1].Position)
+	} else if query.From == 0 && page.Next > 0 { // all is trimmed
+		c.noteRead(page.Next - 1)
+	}
 	return page, nil
 }
 
 // Lookup finds a write by its ID. If that has not committed, the error is an
-// *api.Error with the reason api.NotFound; an attempt in flight may yet commit.
+// *api.Error with the reason api.NotFound; an attempt in flight may yet commit, so
+// only writing it again gives a final answer. A name that no gateway has gives
+// api.UnknownGateway.
 func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, err error) {
-	err = c.read(ctx, func(ctx context.Context, t Transport) (epoch uint64, err error) {
+	err = c.read(ctx, 0, func(ctx context.Context, t Transport) (epoch uint64, err error) {
 		record, epoch, err = t.Lookup(ctx, gateway, id)
 		return epoch, err
 	})
@@ -52,8 +61,11 @@ func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record 
 	return record, nil
 }
 
-func (c *Client) read(ctx context.Context, request func(context.Context, Transport) (epoch uint64, err error)) error {
+func (c *Client) read(ctx context.Context, from uint64, request func(context.Context, Transport) (epoch uint64, err error)) error {
 	if _, err := c.Identity(ctx); err != nil {
+		return err
+	}
+	if err := c.checkStart(from); err != nil {
 		return err
 	}
 	return c.data.ask(ctx, func(ctx context.Context, t Transport) error {

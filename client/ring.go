@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,29 +12,40 @@ import (
 	"time"
 )
 
-// roundPause is the mean wait after every endpoint has failed once.
-const roundPause = 200 * time.Millisecond
+const (
+	// roundPause is the mean wait after every endpoint has failed once.
+	roundPause = 200 * time.Millisecond
+	// strangerRounds is how often an endpoint must answer for another log before
+	// that is believed of it. It may be a proxy with one stranger behind it.
+	strangerRounds = 5
+)
+
+// ringRules is what the rings of one client share.
+type ringRules struct {
+	timeout   time.Duration
+	onFailure func(error)
+	naming    func(context.Context) context.Context
+}
 
 // ring is a set of endpoints, of which one is in use. Each client shuffles its
 // own, so that those who leave a validator spread over the rest.
 type ring[T io.Closer] struct {
 	endpoints []T
 	turn      atomic.Uint64
-	timeout   time.Duration
-	onFailure func(error)
+	ringRules
 }
 
-func newRing[T io.Closer](endpoints []T, timeout time.Duration, onFailure func(error)) *ring[T] {
+func newRing[T io.Closer](endpoints []T, rules ringRules) *ring[T] {
 	endpoints = slices.Clone(endpoints)
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
-	return &ring[T]{endpoints: endpoints, timeout: timeout, onFailure: onFailure}
+	return &ring[T]{endpoints: endpoints, ringRules: rules}
 }
 
 // fanOut returns a ring that starts at each endpoint, and fails over by itself.
 func (r *ring[T]) fanOut() []*ring[T] {
 	rings := make([]*ring[T], len(r.endpoints))
 	for i := range rings {
-		rings[i] = &ring[T]{endpoints: r.endpoints, timeout: r.timeout, onFailure: r.onFailure}
+		rings[i] = &ring[T]{endpoints: r.endpoints, ringRules: r.ringRules}
 		rings[i].turn.Store(uint64(i))
 	}
 	return rings
@@ -55,7 +67,8 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 	if len(r.endpoints) == 0 {
 		return errors.New("status and administration need HTTP endpoints, and the client has none")
 	}
-	for began := time.Now(); ; {
+	began, strangers := time.Now(), 0
+	for round := 1; ; round++ {
 		var answer, failure error
 		first := r.turn.Load()
 		for i := range uint64(len(r.endpoints)) {
@@ -64,26 +77,30 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 				return failure
 			}
 			r.leave(first+i, failure)
-			if !errors.Is(failure, ErrUnreachable) {
+			if isStranger(failure) {
+				strangers++
+			} else if !errors.Is(failure, ErrUnreachable) {
 				answer = failure
 			}
 		}
-		if answer == nil {
+		switch {
+		case strangers == strangerRounds*len(r.endpoints) && round == strangerRounds:
+			return fmt.Errorf("%w: %w", ErrWrongLog, failure)
+		case answer == nil && (strangers == 0 || round >= strangerRounds):
 			return failure
-		}
-		if time.Since(began) >= r.timeout {
+		case answer != nil && time.Since(began) >= r.timeout:
 			return answer
 		}
 		if err := pauseAfterRound(ctx); err != nil {
-			return fmt.Errorf("%w (%w)", answer, err)
+			return fmt.Errorf("%w (%w)", cmp.Or(answer, failure), err)
 		}
 	}
 }
 
 func (r *ring[T]) attempt(ctx context.Context, turn uint64, request func(context.Context, T) error) error {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	ctx, cancel := context.WithTimeout(r.naming(ctx), r.timeout)
 	defer cancel()
-	return request(ctx, r.at(turn))
+	return asStranger(request(ctx, r.at(turn)))
 }
 
 func (r *ring[T]) close() (err error) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -20,8 +21,10 @@ var (
 // It outlasts any outage by resuming at another validator. It also leaves one
 // that sends no record for the client's Timeout, since a validator that is cut
 // off from the rest looks just like an idle one. The last thing yielded is the
-// error that retrying cannot cure: the context's, an *EpochError, ErrWrongLog,
+// error that retrying cannot cure: the context's, an *EpochError, ErrWrongLog or
 // ErrGap from every endpoint, or an *api.Error such as api.Trimmed.
+//
+// A reader that resumes from a stored position gives its epoch in the Config.
 func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, error] {
 	return func(yield func(api.Record, error) bool) {
 		if err := c.tail(ctx, from, yield); !errors.Is(err, errStopped) {
@@ -32,17 +35,22 @@ func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, er
 
 func (c *Client) tail(ctx context.Context, next uint64, yield func(api.Record, error) bool) error {
 	endpoints := len(c.data.endpoints)
-	failures, gaps := 0, 0
+	failures, gaps, strangers := 0, 0, 0
 	for turn := c.data.turn.Load(); ; turn++ {
 		before := next
-		err := c.follow(ctx, c.data.at(turn), &next, yield)
+		err := asStranger(c.follow(ctx, c.data.at(turn), &next, yield))
 		if next != before {
 			failures, gaps = 0, 0
 		}
 		if errors.Is(err, ErrGap) {
 			gaps++
 		}
+		if strangers++; !isStranger(err) {
+			strangers = 0
+		}
 		switch {
+		case strangers == strangerRounds*endpoints:
+			return fmt.Errorf("%w: %w", ErrWrongLog, err)
 		case errors.Is(err, errStopped), permanent(err), gaps == endpoints:
 			return err
 		case ctx.Err() != nil:
@@ -72,7 +80,10 @@ func (c *Client) follow(ctx context.Context, t Transport, next *uint64, yield fu
 	if err := c.identify(ctx, t); err != nil {
 		return err
 	}
-	err := t.Tail(ctx, *next, func(record api.Record, epoch uint64) error {
+	if err := c.checkStart(*next); err != nil {
+		return err
+	}
+	err := t.Tail(c.naming(ctx), *next, func(record api.Record, epoch uint64) error {
 		quiet.Stop() // a slow reader is not a quiet validator
 		if err := c.checkEpoch(epoch); err != nil {
 			return err
@@ -80,6 +91,7 @@ func (c *Client) follow(ctx context.Context, t Transport, next *uint64, yield fu
 		if err := advance(next, record.Position); err != nil {
 			return err
 		}
+		c.noteRead(record.Position)
 		if !yield(record, nil) {
 			return errStopped
 		}

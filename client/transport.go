@@ -4,11 +4,13 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // Transport reaches one endpoint. It never retries, and is safe for concurrent
 // use. An error is an *api.Error if the validator gave it, and wraps
 // ErrUnreachable if nothing was sent. An epoch is zero if the answer had none.
+// Each request names the log that LogOf gives for its context.
 type Transport interface {
 	Info(ctx context.Context) (api.Info, error)
 	Write(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error)
@@ -19,3 +21,6 @@ type Transport interface {
 	Tail(ctx context.Context, from uint64, deliver func(record api.Record, epoch uint64) error) error
 	Close() error
 }
+
+// LogOf returns what a Transport sends as api.HeaderLog, or "" for nothing.
+func LogOf(ctx context.Context) string { return endpoint.LogOf(ctx) }

@@ -15,11 +15,12 @@ type streamHolder struct {
 	current *stream
 }
 
-func (h *streamHolder) get(weir weirpb.WeirClient) *stream {
+// get takes the log to name, which is the same for all of a client's writes.
+func (h *streamHolder) get(weir weirpb.WeirClient, log string) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.current == nil || h.current.ctx.Err() != nil {
-		h.current = openStream(weir)
+		h.current = openStream(weir, log)
 	}
 	return h.current
 }
@@ -35,8 +36,8 @@ type stream struct {
 	waiting map[uint64]chan *weirpb.WriteResponse
 }
 
-func openStream(weir weirpb.WeirClient) *stream {
-	ctx, fail := context.WithCancelCause(context.Background())
+func openStream(weir weirpb.WeirClient, log string) *stream {
+	ctx, fail := context.WithCancelCause(naming(context.Background(), log))
 	s := &stream{
 		ctx:      ctx,
 		requests: make(chan *weirpb.WriteRequest),

@@ -100,7 +100,15 @@ func (t *transport) unreachable(cause error) error {
 }
 
 func (t *transport) authorized(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+t.token)
+	return metadata.AppendToOutgoingContext(naming(ctx, client.LogOf(ctx)), "authorization", "Bearer "+t.token)
+}
+
+// naming makes the calls under ctx name a log, unless that is "".
+func naming(ctx context.Context, log string) context.Context {
+	if log == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, api.HeaderLog, log)
 }
 
 func (t *transport) Info(ctx context.Context) (api.Info, error) {
@@ -118,7 +126,7 @@ func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result
 	if err := t.connect(ctx); err != nil {
 		return nil, 0, err
 	}
-	answer, err := t.writes.get(t.weir).exchange(ctx, writes)
+	answer, err := t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, writes)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -167,6 +167,9 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	if post != nil {
 		request.Header.Set("Content-Type", post.ContentType)
 	}
+	if log := LogOf(ctx); log != "" {
+		request.Header.Set(api.HeaderLog, log)
+	}
 	if e.Token != "" && target != api.PathWrites && target != api.PathInfo {
 		request.Header.Set("Authorization", "Bearer "+e.Token)
 	}
@@ -174,7 +177,8 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 }
 
 // failure reads an answer other than 200. One without a reason comes from a
-// proxy, whose 5xx says nothing of whether a validator saw the request.
+// proxy, whose 5xx says nothing of whether a validator saw the request. Its
+// other statuses mean that none did, and are no verdict on the request.
 func (e Endpoint) failure(response *http.Response) error {
 	var answer api.Error
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
@@ -184,9 +188,10 @@ func (e Endpoint) failure(response *http.Response) error {
 	switch status := response.StatusCode; {
 	case status == http.StatusRequestEntityTooLarge:
 		return api.Errorf(api.TooLarge, "a proxy at %s does not take a request of this size", e.URL)
-	case status >= http.StatusInternalServerError, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
+	case status >= http.StatusInternalServerError, status < http.StatusMultipleChoices,
+		status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
 		return fmt.Errorf("%s answered HTTP %d", e.URL, status)
 	default:
-		return api.Errorf(api.Malformed, "%s answered HTTP %d, and not as Weir does; check the endpoint's URL", e.URL, status)
+		return fmt.Errorf("%w to a validator: %s answered HTTP %d, and not as Weir does; check the endpoint's URL", ErrUnreachable, e.URL, status)
 	}
 }
