@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -119,15 +121,21 @@ func parseJSON(line []byte) (item, error) {
 	const shape = `want {"id": UUID, "text": "..."} or {"id": UUID, "payload": BASE64}`
 	var fields struct {
 		ID      string
-		Text    *string
+		Text    *exactString
 		Payload *[]byte
+		Trimmed bool
 	}
 	// The decoder would quietly replace such bytes, and so change the payload.
 	if !utf8.Valid(line) {
 		return item{}, errors.New("not UTF-8; save the file as UTF-8")
 	}
-	if err := json.Unmarshal(line, &fields); err != nil {
+	if err := json.Unmarshal(line, &fields); errors.Is(err, errLoneSurrogate) {
+		return item{}, err
+	} else if err != nil {
 		return item{}, fmt.Errorf("%w; %s", err, shape)
+	}
+	if fields.Trimmed {
+		return item{}, errors.New("this record was trimmed, so the line lacks its payload")
 	}
 	if fields.ID == "" || (fields.Text == nil) == (fields.Payload == nil) {
 		return item{}, errors.New(shape)
@@ -137,6 +145,27 @@ func parseJSON(line []byte) (item, error) {
 		return item{id: id, payload: []byte(*fields.Text)}, err
 	}
 	return item{id: id, payload: *fields.Payload}, err
+}
+
+var errLoneSurrogate = errors.New(`the text has an escape from \ud800 to \udfff without its pair, which UTF-8 cannot hold; ` +
+	`mend the text, or give its bytes as a "payload"`)
+
+// escapes matches, from left to right, a surrogate pair, half of one (the group),
+// or the start of any other escape.
+var escapes = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f])|\\.`)
+
+// exactString is a JSON string without a lone surrogate, which the decoder would
+// quietly replace.
+type exactString string
+
+func (s *exactString) UnmarshalJSON(text []byte) error {
+	if err := json.Unmarshal(text, (*string)(s)); err != nil || !strings.ContainsRune(string(*s), utf8.RuneError) {
+		return err
+	}
+	if slices.ContainsFunc(escapes.FindAllSubmatch(text, -1), func(match [][]byte) bool { return match[1] != nil }) {
+		return errLoneSurrogate
+	}
+	return nil
 }
 
 // ParseID reads a write's ID as a person might type it.

@@ -3,12 +3,10 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -16,9 +14,16 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
+// Writer is what a job needs of a client.Gateway.
+type Writer interface {
+	Write(context.Context, ...*client.Entry) error
+	TryWrite(context.Context, ...*client.Entry) error
+	Stats() client.Stats
+}
+
 // Job is one input to write.
 type Job struct {
-	Gateway     *client.Gateway
+	Gateway     Writer
 	GatewayName string
 	Log         api.LogID
 
@@ -29,7 +34,10 @@ type Job struct {
 
 	// FirstID, if set, is the first write's ID, and no note is kept.
 	FirstID api.ID
-	// Fresh forgets an interrupted run of this input.
+	// Resume names unfinished runs that this job continues, and ApartFrom those
+	// that it has nothing to do with.
+	Resume, ApartFrom []api.ID
+	// Fresh sets the job apart from every unfinished run that was begun without it.
 	Fresh    bool
 	StateDir string
 
@@ -42,10 +50,11 @@ type Job struct {
 	Notes io.Writer
 
 	// report hears of each write that was tried, in the input's order.
-	report func(line int, entry *client.Entry) error
-	total  int    // writes in the input, if known
-	digest string // of their payloads, if known
-	run    *run
+	report  func(line int, entry *client.Entry) error
+	file    io.Seeker // the Input, unless that is a pipe
+	outline outline   // of a file
+	held    *os.File  // what has been read ahead from a pipe
+	run     *run      // nil if the IDs are the caller's
 }
 
 // Summary counts a job's writes.
@@ -58,104 +67,64 @@ type Summary struct {
 	First, Last uint64
 }
 
+// OwnIDs reports whether the caller gives the IDs, so that no note is kept.
+func (j *Job) OwnIDs() bool { return j.Format == JSONLines || j.FirstID != api.ID{} }
+
 // execute calls conclude with the summary before it forgets a finished run, so
 // that being killed before that is said is still an interruption.
-func (j *Job) execute(ctx context.Context, conclude func(Summary) error) error {
-	if err := j.check(ctx); err != nil {
+func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err error) {
+	j.file = seekable(j.Input)
+	defer func() { j.held.Close() }()
+	if j.OwnIDs() {
+		_, err = j.recognize(ctx, nil)
+	} else if j.run, err = j.beginRun(ctx); err != nil {
+		err = errors.Join(err, j.run.end(false))
+	}
+	if err != nil {
 		return err
 	}
 	summary, err := j.pump(ctx)
-	if j.digest == "" {
+	if j.file == nil {
 		// Ctrl-C also kills what writes to a pipe, which looks like the input's end.
 		err = cmp.Or(err, ctx.Err())
 	}
 	if err == nil || summary.Committed > 0 {
 		err = cmp.Or(err, conclude(summary))
 	}
-	untouched := summary.Committed+summary.InDoubt == 0
+	return j.settle(summary, err)
+}
+
+// settle keeps or removes the notes, and tells a failure what to do next.
+func (j *Job) settle(summary Summary, err error) error {
+	resumed := j.run != nil && len(j.run.resumed) > 0
+	if summary.InDoubt > 0 || resumed {
+		err = cli.InDoubt(err)
+	}
+	untouched := summary.Committed+summary.InDoubt == 0 && !resumed
 	switch {
 	case j.run == nil && (err == nil || untouched):
 		return err
 	case j.run == nil:
-		return withNextStep(err, "The same IDs can safely be sent again.")
-	case err == nil, untouched && !j.run.resumed:
-		return errors.Join(err, j.run.forget())
+		return fmt.Errorf("%w\n%s", err, "The same IDs can safely be sent again.")
+	case err == nil:
+		err = j.run.checkWhole()
+	case !untouched && !errors.As(err, new(*unfinishedError)):
+		err = fmt.Errorf("%w\nTo finish, run the same command on the same input; nothing will be written twice.\n"+
+			"To give up instead: weir write --forget %s", err, j.run.own.First)
 	}
-	step := "Run the same command on the same input to finish; nothing will be written twice."
-	if conflict := (*client.WriteError)(nil); errors.As(err, &conflict) && conflict.Reason == api.Conflict {
-		step = "This input differs from the interrupted run's. Give --fresh to write all of it as new."
-	}
-	return errors.Join(withNextStep(err, step), j.run.release())
-}
-
-func withNextStep(err error, step string) error { return fmt.Errorf("%w\n%s", err, step) }
-
-// check reads a seekable input through, so that a bad line stops the job before
-// it has written anything.
-func (j *Job) check(ctx context.Context) error {
-	seeker, ok := j.Input.(io.Seeker)
-	if !ok || cli.IsTerminal(j.Input) {
-		return nil
-	}
-	start, err := seeker.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return nil //nolint:nilerr // a pipe, which is checked as it comes
-	}
-	digest := sha256.New()
-	var length [4]byte
-	for next, err := range j.Format.items(j.Input) {
-		if err != nil {
-			return j.badInput(err)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		j.total++
-		binary.BigEndian.PutUint32(length[:], uint32(len(next.payload)))
-		digest.Write(length[:])
-		digest.Write(next.payload)
-	}
-	j.digest = hex.EncodeToString(digest.Sum(nil))
-	_, err = seeker.Seek(start, io.SeekStart)
-	return err
+	return errors.Join(err, j.run.end(err == nil || untouched))
 }
 
 func (j *Job) badInput(err error) error { return cli.Usagef("%s: %w", j.InputName, err) }
 
-// chooseFirstID resumes the interrupted run that began with this payload, or
-// starts a run.
-func (j *Job) chooseFirstID(firstPayload []byte) (api.ID, error) {
-	key := runKey(j.Log, j.GatewayName, firstPayload)
-	interrupted, err := interruptedRuns(j.StateDir, key)
-	var other *run
-	for _, r := range interrupted {
-		fits := r.Digest == "" || j.digest == "" || r.Digest == j.digest
-		switch {
-		case j.Fresh:
-			err = errors.Join(err, r.forget())
-		case j.run == nil && (r.First == j.FirstID || fits && j.FirstID == api.ID{}):
-			j.run = r
-		default:
-			other, err = r, errors.Join(err, r.release())
-		}
+// entries gives IDs to the input's next lines, which follow so many others.
+func (j *Job) entries(items []item, before uint64) ([]*client.Entry, error) {
+	if j.run != nil {
+		return j.run.entries(items)
 	}
-	switch {
-	case j.run != nil:
-		fmt.Fprintf(j.Notes, "resuming the run begun at %s, which was interrupted\n", j.run.Started.Format(time.DateTime))
-		return j.run.First, nil
-	case j.FirstID != api.ID{}:
-		return j.FirstID, nil
-	case err == nil && other != nil:
-		return api.ID{}, cli.Usagef("%s begins like the input of a run that was interrupted at %s, but is not the same.\n"+
-			"If lines were only added at the end, continue that run with --id %s\n"+
-			"To write every line as new, give --fresh",
-			j.InputName, other.Started.Format(time.DateTime), other.First)
-	case err == nil:
-		j.run, err = startRun(j.StateDir, key, j.digest)
+	entries := make([]*client.Entry, len(items))
+	for i, next := range items {
+		entries[i] = &client.Entry{ID: cmp.Or(next.id, nthID(j.FirstID, before+uint64(i))), Payload: next.payload}
 	}
-	if err != nil {
-		return api.ID{}, fmt.Errorf("cannot keep the note that makes a rerun safe: %w\n"+
-			"Set $WEIR_STATE_DIR to a folder that you can write to, or choose the first ID with --id", err)
-	}
-	return j.run.First, nil
+	return entries, nil
 }

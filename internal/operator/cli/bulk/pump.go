@@ -11,7 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
@@ -126,7 +125,6 @@ func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, lau
 		close(c.done)
 		launched <- c
 	}
-	var first api.ID
 	for sent := uint64(0); ; {
 		var c *chunk
 		select {
@@ -139,18 +137,14 @@ func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, lau
 			return
 		case c == nil:
 			return
-		case c.err == nil && sent == 0 && j.Format != JSONLines:
-			first, c.err = j.chooseFirstID(c.items[0].payload)
+		case c.err == nil:
+			c.entries, c.err = j.entries(c.items, sent)
 		}
 		if c.err != nil {
 			fail(c.err)
 			return
 		}
-		resumed := j.run != nil && j.run.resumed
-		for _, next := range c.items {
-			c.entries = append(c.entries, &client.Entry{ID: cmp.Or(next.id, nthID(first, sent)), Payload: next.payload, InDoubt: resumed})
-			sent++
-		}
+		sent += uint64(len(c.items))
 		c.done = make(chan struct{})
 		launched <- c
 		go func() {
@@ -167,6 +161,12 @@ func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, lau
 }
 
 func (j *Job) write(ctx context.Context, c *chunk) error {
+	if j.run != nil {
+		if err := j.run.sync(); err != nil {
+			c.entries = nil // none was tried
+			return err
+		}
+	}
 	write := j.Gateway.Write
 	if j.Patience == 0 {
 		write = j.Gateway.TryWrite
@@ -202,8 +202,8 @@ func (j *Job) await(c *chunk, giveUp context.CancelCauseFunc) {
 
 func (j *Job) describe(committed int, elapsed time.Duration) string {
 	text := cli.Number(committed)
-	if j.total > 0 {
-		text += " of " + cli.Number(j.total)
+	if j.outline.Lines > 0 {
+		text += " of " + cli.Number(j.outline.Lines)
 	}
 	text += fmt.Sprintf(" committed, %s a second", cli.Number(float64(committed)/elapsed.Seconds()))
 	stats := j.Gateway.Stats()

@@ -1,160 +1,205 @@
 package bulk
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math/bits"
-	"os"
-	"path/filepath"
-	"strings"
-	"syscall"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
-const noteVersion = 1
+// rerunWindow is how long after a run has stopped the same input is taken for its
+// rerun. After that it may as well be a new job with the same text.
+const rerunWindow = time.Hour
 
-// note is what is kept on disk from before a run's first write until its last.
-type note struct {
-	Version int `json:"version"`
-	// First is the first write's ID. Each later write's is one higher.
-	First api.ID `json:"first_id"`
-	// Digest covers every payload. A pipe has none, since it cannot be read ahead.
-	Digest  string    `json:"digest,omitempty"`
-	Started time.Time `json:"started"`
-}
-
-// run is one attempt to write an input. It holds a lock on its note, which is
-// how a run still going is told from one that was interrupted.
+// run gives IDs to the lines of an input that names none. It keeps one rule: a
+// line that an unfinished run may have sent gets that run's ID if this is its
+// rerun, and a new ID only if the user has said that it is not. Otherwise the
+// job stops and asks.
 type run struct {
-	note
-	file    *os.File
-	path    string
-	resumed bool
+	job *Job
+	// resumed is the unfinished runs that this one continues, and others is those
+	// that nobody has ruled out.
+	resumed, others []*pool
+	// own lists the lines that get new IDs. It is the first resumed note, or nil
+	// until there is a line.
+	own *note
 }
 
-// StateDir returns the folder for the notes of unfinished runs.
-func StateDir() string {
-	home, _ := os.UserHomeDir() // without one, the current folder serves
-	base := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(home, ".local", "state"))
-	return cmp.Or(os.Getenv("WEIR_STATE_DIR"), filepath.Join(base, "weir"))
+// unfinishedError stops a job that cannot tell whether it repeats another.
+type unfinishedError struct {
+	where string
+	other *note
+	own   api.ID // this job's run, if that must be resumed as well
 }
 
-// nthID counts up from an ID. A UUIDv7 keeps its time, since its last 62 bits are random.
-func nthID(first api.ID, n uint64) (id api.ID) {
-	low, carry := bits.Add64(binary.BigEndian.Uint64(first[8:]), n, 0)
-	binary.BigEndian.PutUint64(id[:8], binary.BigEndian.Uint64(first[:8])+carry)
-	binary.BigEndian.PutUint64(id[8:], low)
-	return id
-}
-
-// runKey names the runs that could be the same one. It goes by the first payload
-// and not by a path, so that it holds for a pipe and for a file that was moved.
-func runKey(log api.LogID, gateway string, firstPayload []byte) string {
-	sum := sha256.Sum256(api.AppendSigned(nil, log, gateway, api.ID{}, firstPayload))
-	return hex.EncodeToString(sum[:16])
-}
-
-// interruptedRuns locks and returns the runs under a key that no process holds.
-func interruptedRuns(dir, key string) (runs []*run, err error) {
-	files, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+func (e *unfinishedError) Error() string {
+	resume := "--resume " + e.other.First.String()
+	if e.own != (api.ID{}) {
+		resume += "," + e.own.String()
 	}
-	for _, file := range files {
-		if !strings.HasPrefix(file.Name(), key) {
-			continue
-		}
-		r, failure := claim(filepath.Join(dir, file.Name()))
-		if err = errors.Join(err, failure); r != nil {
-			runs = append(runs, r)
+	return fmt.Sprintf("%s may have been written by a run that began at %s and did not finish.\n"+
+		"If this is the same job, even with changed input, run the command again with %s\n"+
+		"If it is another job, whose lines are all new, run it again with --apart-from %s",
+		e.where, e.other.Started.Local().Format(time.DateTime), resume, e.other.First)
+}
+
+// beginRun works out which unfinished runs the job continues. The caller ends
+// the run even if there is an error.
+func (j *Job) beginRun(ctx context.Context) (*run, error) {
+	r, dir := &run{job: j}, j.folder()
+	if err := dir.create(); err != nil {
+		return r, cannotKeepNotes(err)
+	}
+	for _, name := range j.Resume {
+		if err := r.resume(name); err != nil {
+			return r, err
 		}
 	}
-	return runs, err
-}
+	notes, err := dir.unfinished()
+	if err != nil {
+		return r, cannotKeepNotes(err)
+	}
+	// Repeating a command that has Fresh must not start afresh once more.
+	notes = slices.DeleteFunc(notes, func(n *note) bool { return slices.Contains(j.ApartFrom, n.First) || j.Fresh && !n.Fresh })
 
-// claim returns nil if the run is still going, or has just finished.
-func claim(path string) (*run, error) {
-	file, err := os.Open(path)
+	candidates := notes
+	if len(j.Resume) > 0 {
+		candidates = nil
+	}
+	match, err := j.recognize(ctx, candidates)
+	if err != nil {
+		return r, err
+	}
+	if match != nil && time.Since(match.active).Abs() < rerunWindow {
+		if err := r.resume(match.First); err != nil {
+			return r, err
+		}
+		if r.own.next != match.next {
+			return r, fmt.Errorf("another command has just worked on run %s; run this one again", match.First)
+		}
+	}
+	for _, n := range notes {
+		if r.own == nil || n.First != r.own.First {
+			r.others = append(r.others, newPool(n))
+		}
+	}
+	if j.file != nil && len(r.others) > 0 { // a file gets its question before anything is sent
+		err = j.scanFile(ctx, func(next item) error {
+			_, err := r.knownID(next, hashOf(next.payload))
+			return err
+		})
+		for _, p := range r.resumed {
+			p.refill()
+		}
+	}
 	if err == nil {
-		r := &run{file: file, path: path, resumed: true}
-		if err = r.load(); err == nil {
-			return r, nil
+		for _, p := range r.resumed {
+			fmt.Fprintf(j.Notes, "resuming run %s, which began at %s\n", p.First, p.Started.Local().Format(time.DateTime))
 		}
-		file.Close()
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, nil
-	}
-	return nil, fmt.Errorf("%s: %w", path, err)
+	return r, err
 }
 
-func (r *run) load() error {
-	if err := lock(r.file); err != nil {
-		return err
+func (r *run) resume(name api.ID) error {
+	if slices.ContainsFunc(r.resumed, func(p *pool) bool { return p.First == name }) {
+		return nil
 	}
-	// Its owner may have finished, and removed it, between the open and the lock.
-	if _, err := os.Stat(r.path); err != nil {
-		return err
+	n, err := r.job.folder().claim(name)
+	if err != nil {
+		return cannotKeepNotes(err)
 	}
-	if err := json.NewDecoder(r.file).Decode(&r.note); err != nil {
-		return err
-	}
-	if r.Version != noteVersion {
-		return fmt.Errorf("has version %d, and this weir reads version %d", r.Version, noteVersion)
+	if r.resumed = append(r.resumed, newPool(n)); r.own == nil {
+		r.own = n
 	}
 	return nil
 }
 
-// startRun makes a new run's note durable. The note is whole and locked before
-// it has a name that another process looks for.
-func startRun(dir, key, digest string) (*run, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+// knownID returns the ID that a resumed run gave to a line, or zero if it is new.
+func (r *run) knownID(next item, h lineHash) (api.ID, error) {
+	for _, p := range r.resumed {
+		if id, ok := p.take(h); ok {
+			return id, nil
+		}
 	}
-	file, err := os.CreateTemp(dir, "new-")
-	if err != nil {
-		return nil, err
+	for _, p := range r.others {
+		if _, found := p.find(h); found {
+			question := &unfinishedError{where: fmt.Sprintf("%s: line %d", r.job.InputName, next.line), other: p.note}
+			if r.own != nil && len(r.job.Resume) == 0 {
+				question.own = r.own.First
+			}
+			return api.ID{}, cli.Usage(question)
+		}
 	}
-	r := &run{file: file, note: note{Version: noteVersion, First: client.NewID(), Digest: digest, Started: time.Now()}}
-	r.path = filepath.Join(dir, fmt.Sprintf("%s-%s.json", key, r.First))
-	err = errors.Join(lock(file), json.NewEncoder(file).Encode(r.note), file.Sync())
-	if err == nil {
-		err = errors.Join(os.Rename(file.Name(), r.path), syncDir(dir))
-	}
-	if err != nil {
-		os.Remove(file.Name())
-		file.Close()
-		return nil, err
-	}
-	return r, nil
+	return api.ID{}, nil
 }
 
-// forget ends a run for good: the same input will be new writes. A note that
-// came back after a power cut would swallow those, so its removal is synced.
-func (r *run) forget() error {
-	return errors.Join(os.Remove(r.path), syncDir(filepath.Dir(r.path)), r.release())
-}
-
-// release leaves the note for a later attempt.
-func (r *run) release() error { return r.file.Close() }
-
-func lock(file *os.File) error {
-	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
+// entries gives IDs to the input's next lines. They may be sent after a sync.
+func (r *run) entries(items []item) ([]*client.Entry, error) {
+	var (
+		entries, added []*client.Entry
+		hashes         []lineHash
+	)
+	for _, next := range items {
+		h := hashOf(next.payload)
+		id, err := r.knownID(next, h)
+		if err != nil {
+			return nil, err
+		}
+		entry := &client.Entry{ID: id, Payload: next.payload}
+		if entries = append(entries, entry); id == (api.ID{}) {
+			added, hashes = append(added, entry), append(hashes, h)
+		}
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	if j := r.job; r.own == nil {
+		err := j.checkOldNotes(items[0].payload)
+		if err != nil {
+			return nil, err
+		}
+		if r.own, err = createNote(string(j.folder()), heading{Fresh: j.Fresh, outline: j.outline}); err != nil {
+			return nil, cannotKeepNotes(err)
+		}
+	}
+	first, err := r.own.add(hashes)
+	if err != nil {
+		return nil, cannotKeepNotes(err)
+	}
+	for i, entry := range added {
+		entry.ID, entry.NeverSent = nthID(r.own.First, first+uint64(i)), !r.own.full()
+	}
+	return entries, nil
+}
+
+func (r *run) sync() error { return cannotKeepNotes(r.own.file.Sync()) }
+
+// checkWhole fails if the input has ended without some lines that a resumed run
+// may have written. To forget that run would let the right input double them.
+func (r *run) checkWhole() error {
+	for _, p := range r.resumed {
+		if p.left > 0 {
+			return cli.Usagef("every line of %s is written, but it lacks %s that run %s may have written too.\n"+
+				"Resume that run with its whole input, or give it up with: weir write --forget %[3]s",
+				r.job.InputName, cli.Number(p.left), p.First)
+		}
+	}
+	return nil
+}
+
+// end lets go of the run's notes, and removes them if it is over.
+func (r *run) end(over bool) (err error) {
+	end := (*note).release
+	if over {
+		end = (*note).forget
+	}
+	if len(r.resumed) == 0 && r.own != nil {
+		return end(r.own)
+	}
+	for _, p := range r.resumed {
+		err = errors.Join(err, end(p.note))
+	}
+	return err
 }

@@ -1,0 +1,147 @@
+package bulk
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/operator/cli"
+)
+
+// StateDir returns the folder for the notes of unfinished runs.
+func StateDir() string {
+	home, _ := os.UserHomeDir() // without one, the current folder serves
+	base := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(home, ".local", "state"))
+	return cmp.Or(os.Getenv("WEIR_STATE_DIR"), filepath.Join(base, "weir"))
+}
+
+// folder holds the notes of one gateway's runs on one log.
+type folder string
+
+func (j *Job) folder() folder {
+	return folder(filepath.Join(j.StateDir, j.Log.String()+"-"+j.GatewayName))
+}
+
+// create also syncs the folders above, or a power cut could take the notes with it.
+func (f folder) create() error {
+	if _, err := os.Stat(string(f)); err == nil {
+		return nil
+	}
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return err
+	}
+	parent := filepath.Dir(string(f))
+	return errors.Join(syncDir(parent), syncDir(filepath.Dir(parent)))
+}
+
+// alone runs do while no other process is trying the locks of the notes. One that
+// is only looking would otherwise make an unfinished run seem to be still going.
+func (f folder) alone(do func() error) error {
+	dir, err := os.Open(string(f))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	return do()
+}
+
+// unfinished returns the notes that no process is working on.
+func (f folder) unfinished() (notes []*note, err error) {
+	err = f.alone(func() error {
+		files, err := os.ReadDir(string(f))
+		if err != nil {
+			return err
+		}
+		for _, file := range files {
+			if !strings.HasSuffix(file.Name(), noteSuffix) {
+				continue
+			}
+			n, err := lockNote(filepath.Join(string(f), file.Name()))
+			if errors.Is(err, errTaken) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			n.file.Close()
+			n.file, notes = nil, append(notes, n)
+		}
+		return nil
+	})
+	return notes, err
+}
+
+// claim takes up an unfinished run, with whatever has been added to it meanwhile.
+func (f folder) claim(run api.ID) (n *note, err error) {
+	err = f.alone(func() (err error) {
+		n, err = lockNote(filepath.Join(string(f), run.String()+noteSuffix))
+		return err
+	})
+	if errors.Is(err, errTaken) || errors.Is(err, fs.ErrNotExist) {
+		return nil, cli.Usagef("this gateway has no unfinished run %s here: it %w", run, errTaken)
+	}
+	return n, err
+}
+
+var errTaken = errors.New("has finished, or is still going")
+
+func lockNote(path string) (n *note, err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err == nil {
+		// It is read by its name, since its run may have removed it before the lock.
+		if err = tryLock(file); err == nil {
+			n, err = readNote(path)
+		}
+		if err == nil {
+			n.file = file
+			return n, nil
+		}
+		file.Close()
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, errTaken
+	}
+	return nil, err
+}
+
+// Forget drops an unfinished run. What it wrote stays in the log.
+func (j *Job) Forget(run api.ID) error {
+	n, err := j.folder().claim(run)
+	if err != nil {
+		return err
+	}
+	return n.forget()
+}
+
+// checkOldNotes stops an input that begins like that of a run which release 0.1.0
+// left unfinished. Such a note's name is all that says what the run sent.
+func (j *Job) checkOldNotes(firstPayload []byte) error {
+	sum := sha256.Sum256(api.AppendSigned(nil, j.Log, j.GatewayName, api.ID{}, firstPayload))
+	files, err := os.ReadDir(j.StateDir)
+	for _, file := range files {
+		if rest, ok := strings.CutPrefix(file.Name(), hex.EncodeToString(sum[:16])+"-"); ok {
+			return cli.Usagef("%s begins like the input of a run that release 0.1.0 left unfinished.\n"+
+				"If it is the same, finish that run with --id %s\nEither way, then delete %s",
+				j.InputName, strings.TrimSuffix(rest, ".json"), filepath.Join(j.StateDir, file.Name()))
+		}
+	}
+	return err
+}
+
+func cannotKeepNotes(err error) error {
+	if err == nil || errors.Is(err, errTaken) {
+		return err
+	}
+	return fmt.Errorf("cannot keep the note that makes a rerun safe: %w\n"+
+		"Set $WEIR_STATE_DIR to a folder that you can write to, or choose the first ID with --id", err)
+}

@@ -1,0 +1,173 @@
+package bulk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+const (
+	noteVersion = 2
+	noteSuffix  = ".run"
+	hashBytes   = 8
+	// maxNoted bounds a note at 128 MiB. Later lines are known only by their number.
+	maxNoted = 1 << 24
+)
+
+// lineHash stands for a payload. Two that collide cause a question or a conflict,
+// since the cluster compares the payloads themselves.
+type lineHash uint64
+
+func hashOf(payload []byte) lineHash {
+	sum := sha256.Sum256(payload)
+	return lineHash(binary.BigEndian.Uint64(sum[:]))
+}
+
+// heading is a note's first line.
+type heading struct {
+	Version int `json:"version"`
+	// First names the run, and is its first write's ID. Each later write's is one higher.
+	First   api.ID    `json:"first_id"`
+	Started time.Time `json:"started"`
+	// Fresh is whether the run was begun with Job.Fresh.
+	Fresh bool `json:"fresh,omitempty"`
+	outline
+}
+
+// outline describes a whole input. A pipe has none, since it cannot be read ahead.
+type outline struct {
+	Lines  int    `json:"lines,omitempty"`
+	Digest string `json:"digest,omitempty"`
+}
+
+// note is the file that stands for a run from before its first write until after
+// its last: a heading in JSON, and then the hash of each payload that has been
+// given an ID, in the order of the IDs. A hash is synced before its line is sent,
+// so the note lists all that the run may have put in the log.
+type note struct {
+	heading
+	path string
+	// sent is the hashes that earlier runs left.
+	sent []lineHash
+	// active is when a run last worked on it.
+	active time.Time
+
+	// file is set, and locked, while this process works on the run. The lock is how
+	// a run still going is told from an unfinished one.
+	file *os.File
+	size int64
+	next uint64 // the number of the next ID to give
+}
+
+// nthID counts up from an ID. A UUIDv7 keeps its time, since its last 62 bits are random.
+func nthID(first api.ID, n uint64) (id api.ID) {
+	low, carry := bits.Add64(binary.BigEndian.Uint64(first[8:]), n, 0)
+	binary.BigEndian.PutUint64(id[:8], binary.BigEndian.Uint64(first[:8])+carry)
+	binary.BigEndian.PutUint64(id[8:], low)
+	return id
+}
+
+func readNote(path string) (*note, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	n := &note{path: path, active: info.ModTime()}
+	first, hashes, _ := bytes.Cut(text, []byte("\n"))
+	if err := json.Unmarshal(first, &n.heading); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if n.Version != noteVersion {
+		return nil, fmt.Errorf("%s has version %d, and this weir reads version %d", path, n.Version, noteVersion)
+	}
+	n.sent = make([]lineHash, len(hashes)/hashBytes) // part of a hash was never synced, nor its line sent
+	for i := range n.sent {
+		n.sent[i] = lineHash(binary.BigEndian.Uint64(hashes[i*hashBytes:]))
+	}
+	n.next, n.size = uint64(len(n.sent)), int64(len(first)+1+len(n.sent)*hashBytes)
+	return n, nil
+}
+
+// createNote makes a new run's note durable. It is whole and locked before it has
+// a name that another process looks for.
+func createNote(dir string, h heading) (*note, error) {
+	h.Version, h.First, h.Started = noteVersion, client.NewID(), time.Now()
+	text, err := json.Marshal(h)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(dir, "new-")
+	if err != nil {
+		return nil, err
+	}
+	n := &note{heading: h, path: filepath.Join(dir, h.First.String()+noteSuffix), file: file}
+	if err = errors.Join(tryLock(file), n.write(append(text, '\n')), file.Sync()); err == nil {
+		err = errors.Join(os.Rename(file.Name(), n.path), syncDir(dir))
+	}
+	if err != nil {
+		os.Remove(file.Name())
+		file.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+// add gives the next IDs to payloads, and returns the first one's number. They
+// may be sent once the file has been synced.
+func (n *note) add(hashes []lineHash) (number uint64, err error) {
+	number = n.next
+	var text []byte
+	for _, h := range hashes {
+		if n.next++; n.next <= maxNoted {
+			text = binary.BigEndian.AppendUint64(text, uint64(h))
+		}
+	}
+	return number, n.write(text)
+}
+
+func (n *note) write(text []byte) error {
+	written, err := n.file.WriteAt(text, n.size)
+	n.size += int64(written)
+	return err
+}
+
+// full reports whether earlier runs may have sent lines that the note does not list.
+func (n *note) full() bool { return len(n.sent) >= maxNoted }
+
+// forget ends a run for good: the same input will be new writes. A note that
+// came back after a power cut would swallow those, so its removal is synced.
+func (n *note) forget() error {
+	return errors.Join(os.Remove(n.path), syncDir(filepath.Dir(n.path)), n.file.Close())
+}
+
+// release leaves the note for a later run.
+func (n *note) release() error {
+	return errors.Join(os.Chtimes(n.path, time.Time{}, time.Now()), n.file.Close())
+}
+
+func tryLock(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
