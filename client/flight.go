@@ -162,6 +162,8 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 		})
 		if err == nil {
 			err = checkResults(results, len(writes))
+		} else if isStranger(err) {
+			epoch = 0 // that of another log
 		}
 		var risen *EpochError
 		if mismatch := c.checkEpoch(epoch); errors.As(mismatch, &risen) && err == nil && epoch == risen.Now {

@@ -70,6 +70,9 @@ func (c *Client) read(ctx context.Context, from uint64, request func(context.Con
 	}
 	return c.data.ask(ctx, func(ctx context.Context, t Transport) error {
 		epoch, err := request(ctx, t)
+		if isStranger(asStranger(err)) { // whose epoch is none of ours
+			return err
+		}
 		// "Not found" from another epoch is no more to be believed than a record.
 		if mismatch := c.checkEpoch(epoch); mismatch != nil {
 			return mismatch

@@ -23,7 +23,8 @@ func newFoundCommand() *cobra.Command {
 		Short: "Create the log on a new cluster",
 		Long: `Create the log, once, on validators that are running with empty data folders. It waits
 for those that have not started yet, and returns when all can take writes. The profile
-must list the validators themselves, not proxies. Running it again is harmless.`,
+must list the validators themselves, not proxies. It adds the log's ID to the profile,
+so that no command will talk to another cluster. Running it again is harmless.`,
 		Example: `  weir found --profile weir-cluster/profile.yaml
   weir found --max-backlog 50000 --max-backlog-bytes 64MiB
   weir found --lab --signatures synthetic`,
@@ -41,6 +42,9 @@ must list the validators themselves, not proxies. Running it again is harmless.`
 			info, err := cli.Found(ctx, cfg, settings, cmd.ErrOrStderr())
 			if err != nil {
 				return err
+			}
+			if err := a.connection.Pin(info.LogID); err != nil {
+				cmd.PrintErrf("cannot note the log in the profile: %v\nAdd this line to it yourself:\n\n    log_id: %s\n\n", err, info.LogID)
 			}
 			return a.print(cmd, info, fmt.Sprintf("log %s is ready; next, register a gateway with `weir gateway add`", info.LogID))
 		},

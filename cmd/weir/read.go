@@ -16,7 +16,7 @@ import (
 type readerFlags struct {
 	connection  cli.Connection
 	format      cli.RecordFormat
-	from        uint64
+	start       cli.Start
 	last, limit uint64
 }
 
@@ -25,17 +25,23 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	r.connection.Flags(flags)
 	r.connection.GRPCFlag(flags)
 	r.format.Flags(flags)
-	flags.Uint64Var(&r.from, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
+	flags.Uint64Var(&r.start.From, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
+	flags.Uint64Var(&r.start.Epoch, "epoch", 0, "the `epoch` in which the positions before --from were read; --json prints each record's")
+	flags.BoolVar(&r.start.Rewind, "rewind", false, "if a forced recovery has given positions out again since --epoch, go back to the first and do not stop")
 	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")
 	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records; 0 is no limit")
 	cmd.MarkFlagsMutuallyExclusive("from", "last")
+	cmd.MarkFlagsMutuallyExclusive("epoch", "last")
 	cmd.MarkFlagsMutuallyExclusive("json", "raw")
 }
 
 // print runs read with a client and a printer.
 func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.RecordPrinter) error) error {
+	if r.start.Rewind && r.start.From > 1 && r.start.Epoch == 0 {
+		return cli.Usagef("--rewind needs the --epoch of --from, or it would go back at every start")
+	}
 	return r.connection.Use(func(c *client.Client) error {
-		printer := r.format.Printer(cmd.OutOrStdout())
+		printer := r.format.Printer(cmd.OutOrStdout(), c.Epoch)
 		return cmp.Or(read(c, printer), printer.Flush())
 	})
 }
@@ -67,7 +73,7 @@ before the command began is there. The columns are position, gateway, ID and pay
 				if id != "" {
 					return reader.lookUp(cmd.Context(), c, printer, gateway, id)
 				}
-				return reader.readRange(cmd.Context(), c, printer, minPosition)
+				return reader.readRange(cmd, c, printer, minPosition)
 			})
 		},
 	}
@@ -76,7 +82,7 @@ before the command began is there. The columns are position, gateway, ID and pay
 	flags.StringVar(&id, "id", "", "look up the write with this `UUID`")
 	flags.StringVar(&gateway, "gateway", "", "`name` of the gateway that wrote --id (default that of the key that weir write uses)")
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
-	for _, other := range []string{"from", "last", "limit", "min-position"} {
+	for _, other := range []string{"from", "last", "limit", "min-position", "epoch", "rewind"} {
 		cmd.MarkFlagsMutuallyExclusive("id", other)
 	}
 	cmd.MarkFlagsMutuallyExclusive("last", "min-position")
@@ -102,8 +108,12 @@ func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli
 	return printer.Print(&record)
 }
 
-func (r *readerFlags) readRange(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) (err error) {
-	query := client.Query{From: r.from, MinPosition: minPosition}
+func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) (err error) {
+	ctx := cmd.Context()
+	if err := r.start.InPresentEpoch(ctx, c, cmd.ErrOrStderr()); err != nil {
+		return err
+	}
+	query := client.Query{From: r.start.From, MinPosition: minPosition}
 	if r.last > 0 {
 		if query.From, err = cli.BeforeEnd(ctx, c, r.last); err != nil {
 			return err

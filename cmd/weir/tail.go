@@ -18,10 +18,14 @@ func newTailCommand() *cobra.Command {
 		Use:   "tail",
 		Short: "Print records as they commit",
 		Long: `Print records as they commit, until Ctrl-C. When a validator fails, the tail goes on
-at another from the same position, so no record is missed or repeated.`,
+at another from the same position, so no record is missed or repeated.
+
+To resume later, give the next position as --from, and the last record's epoch as
+--epoch. The tail stops if a forced recovery has given out again a position before
+--from.`,
 		Example: `  weir tail
   weir tail --last 10
-  weir tail --from 5000 --json`,
+  weir tail --from 5000 --epoch 1 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx := cmd.Context()
@@ -30,16 +34,13 @@ at another from the same position, so no record is missed or repeated.`,
 				warning.Do(func() { cmd.PrintErrln("trying another validator:", cli.Printable(err.Error())) })
 			}
 			err := reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) (err error) {
-				// A tail outlasts any outage, so a wrong address has to show first.
-				if cmd.Flags().Changed("from") {
-					_, err = c.Identity(ctx)
-				} else {
-					reader.from, err = cli.BeforeEnd(ctx, c, reader.last)
+				if !cmd.Flags().Changed("from") {
+					if reader.start.From, err = cli.BeforeEnd(ctx, c, reader.last); err != nil {
+						return err
+					}
+					reader.start.Epoch = c.Epoch()
 				}
-				if err != nil {
-					return err
-				}
-				return cli.Follow(ctx, c, reader.from, reader.limit, printer.Print)
+				return cli.Follow(ctx, c, reader.start, reader.limit, cmd.ErrOrStderr(), printer.Print)
 			})
 			if errors.Is(err, context.Canceled) {
 				return nil // the usual way for a tail to end

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -18,6 +19,7 @@ func newWriteCommand() *cobra.Command {
 	var (
 		writer writerFlags
 		asJSON bool
+		forget idList
 		job    = bulk.Job{Format: bulk.Lines, StateDir: bulk.StateDir()}
 	)
 	cmd := &cobra.Command{
@@ -26,8 +28,10 @@ func newWriteCommand() *cobra.Command {
 		Long: `Write TEXT, or each line of a file or of standard input, obeying the cluster's hints.
 
 If a run is interrupted, run the same command on the same input: it takes up the
-same IDs, so nothing is written twice. Once a run has finished, the same input is
-new writes. Equal lines are always separate writes.
+same IDs, so nothing is written twice. If that is over an hour later, or the input
+has only some lines in common with the unfinished run, the command stops and asks
+for --resume or --apart-from. Once a run has finished, the same input is new writes.
+Equal lines are always separate writes.
 
 Lines may commit in any order unless you give --ordered.`,
 		Example: `  weir write hello
@@ -40,11 +44,20 @@ Lines may commit in any order unless you give --ordered.`,
 			if job.FirstID, err = writer.parseID(); err != nil {
 				return err
 			}
-			if job.Format == bulk.JSONLines && (writer.id != "" || job.Fresh) {
-				return cli.Usagef("JSON lines carry their own IDs, so --id and --fresh do not apply")
+			if job.OwnIDs() && (job.Fresh || len(job.Resume)+len(job.ApartFrom) > 0) {
+				return cli.Usagef("with IDs of your own a rerun is always harmless, so --resume, --apart-from and --fresh do not apply")
+			}
+			if job.Format == bulk.JSONLines && writer.id != "" {
+				return cli.Usagef("JSON lines carry their own IDs, so --id does not apply")
+			}
+			if len(forget) > 0 && len(args) > 0 {
+				return cli.Usagef("--forget writes nothing, so it takes no TEXT")
 			}
 			if job.Patience < 0 {
 				return cli.Usagef("--wait must not be negative")
+			}
+			if len(forget) > 0 {
+				return writer.connect(cmd, &job, func() error { return forgetRuns(cmd, &job, forget) })
 			}
 			input, name, err := writer.openInput(cmd, args)
 			if err != nil {
@@ -55,21 +68,7 @@ Lines may commit in any order unless you give --ordered.`,
 				job.Format = bulk.Whole
 			}
 			job.Input, job.InputName, job.Notes = input, name, cmd.ErrOrStderr()
-			return writer.connection.Use(func(c *client.Client) error {
-				key, err := writer.signing.Key(&writer.connection)
-				if err != nil {
-					return err
-				}
-				if job.Gateway, err = c.Gateway(key); err != nil {
-					return err
-				}
-				info, err := c.Identity(cmd.Context())
-				if err != nil {
-					return err
-				}
-				job.GatewayName, job.Log = key.Gateway, info.LogID
-				return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON)
-			})
+			return writer.connect(cmd, &job, func() error { return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON) })
 		},
 	}
 	flags := cmd.Flags()
@@ -77,12 +76,66 @@ Lines may commit in any order unless you give --ordered.`,
 	writer.connection.GRPCFlag(flags)
 	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")
 	flags.BoolVar(&job.Ordered, "ordered", false, "keep the input's order, by sending one write at a time")
-	flags.BoolVar(&job.Fresh, "fresh", false, "forget an interrupted run of this input, and write all of it as new")
+	flags.Var((*idList)(&job.Resume), "resume", "continue this unfinished `run`, even if the input has changed")
+	flags.Var((*idList)(&job.ApartFrom), "apart-from", "this is another job than this unfinished `run`, so lines that they share are new")
+	flags.BoolVar(&job.Fresh, "fresh", false, "as --apart-from for every unfinished run that was begun without --fresh")
+	flags.Var(&forget, "forget", "give up this unfinished `run`, and write nothing")
 	flags.DurationVar(&job.Patience, "wait", time.Minute, "give up when nothing commits for this long; 0 tries each write once")
 	flags.BoolVar(&asJSON, "json", false, "print each write's result as a line of JSON")
-	cmd.MarkFlagsMutuallyExclusive("id", "fresh")
+	for _, other := range []string{"file", "id", "resume", "apart-from", "fresh"} {
+		cmd.MarkFlagsMutuallyExclusive("forget", other)
+	}
 	return cmd
 }
+
+// connect gives the job its gateway and its log for as long as use runs.
+func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() error) error {
+	return w.connection.Use(func(c *client.Client) error {
+		key, err := w.signing.Key(&w.connection)
+		if err != nil {
+			return err
+		}
+		if job.Gateway, err = c.Gateway(key); err != nil {
+			return err
+		}
+		job.GatewayName = key.Gateway
+		info, err := c.Identity(cmd.Context())
+		if err != nil && job.MayRepeat() {
+			return cli.InDoubt(err)
+		} else if err != nil {
+			return err
+		}
+		job.Log = info.LogID
+		return use()
+	})
+}
+
+func forgetRuns(cmd *cobra.Command, job *bulk.Job, runs []api.ID) error {
+	for _, run := range runs {
+		if err := job.Forget(run); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "forgot run %s; what it wrote stays in the log\n", run)
+	}
+	return nil
+}
+
+// idList is a flag that takes IDs with commas between, and may be repeated.
+type idList []api.ID
+
+func (l *idList) Set(text string) error {
+	for part := range strings.SplitSeq(text, ",") {
+		id, err := bulk.ParseID(part)
+		if err != nil {
+			return err
+		}
+		*l = append(*l, id)
+	}
+	return nil
+}
+
+func (*idList) String() string { return "" }
+func (*idList) Type() string   { return "runs" }
 
 // writerFlags is what `weir write` and `weir sign` share.
 type writerFlags struct {

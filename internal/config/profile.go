@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
@@ -16,6 +19,14 @@ type Profile struct {
 	// CA is a PEM file that vouches for the endpoints. Empty means the system's.
 	CA    string `yaml:"ca,omitempty"`
 	Token string `yaml:"token,omitempty"`
+	// LogID is the only log that the commands talk to. `weir found` fills it in.
+	LogID string `yaml:"log_id,omitempty"`
+}
+
+// Log returns the LogID of a loaded profile, which is zero if it has none.
+func (p *Profile) Log() api.LogID {
+	log, _ := uuid.Parse(p.LogID)
+	return log
 }
 
 // LoadProfile reads and checks a profile, and makes its CA's path absolute.
@@ -46,6 +57,9 @@ func (p *Profile) check(lines keyLines) error {
 			return lines.errorf("endpoints", "want a URL such as https://host:7401, found %q", text)
 		}
 		p.Endpoints[i] = base
+	}
+	if p.LogID != "" && uuid.Validate(p.LogID) != nil {
+		return lines.errorf("log_id", "want the UUID that `weir status` shows, found %q", p.LogID)
 	}
 	for _, address := range p.GRPC {
 		if err := CheckDialAddress(address); err != nil {

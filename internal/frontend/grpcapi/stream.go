@@ -110,6 +110,9 @@ func (w *writeStream) refuseNow(r request, cause *api.Error) error {
 
 // take queues r for a worker, or says why it cannot.
 func (w *writeStream) take(r request) *api.Error {
+	if cause := w.checkLog(true); cause != nil {
+		return cause
+	}
 	now := time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -27,7 +27,7 @@ func (c *call) receiveWrites(raw *rawMessage) (request, error) {
 }
 
 func (c *call) refuse(r request, cause *api.Error) error {
-	return c.send(encodeRefusal(r.tag, c.svc.Info().Epoch, r.writes, cause))
+	return c.send(encodeRefusal(r.tag, c.epoch(), r.writes, cause))
 }
 
 func (c *call) answer(tag uint64, batch *submit.Batch) error {
@@ -40,6 +40,10 @@ func (c *call) write() error {
 	r, err := c.receiveWrites(new(rawMessage))
 	if err != nil {
 		return err
+	}
+	if cause := c.checkLog(true); cause != nil {
+		limits.PutBuffer(r.message)
+		return c.refuse(r, cause)
 	}
 	lease, size := c.Budget.Bytes.Lease(), cap(*r.message)
 	defer lease.Release()

@@ -108,10 +108,11 @@ func (b *Batch) Release() {
 }
 
 // Failure is the result of a write that a front end turned away by itself: a
-// refusal if it had no room or was stopping, and otherwise invalid.
+// refusal if it had no room, was stopping or lacks the log meant, and otherwise invalid.
 func Failure(cause *api.Error) api.Result {
 	outcome := api.Invalid
-	if cause.Reason == api.OverCapacity || cause.Reason == api.NoLeader {
+	switch cause.Reason {
+	case api.OverCapacity, api.NoLeader, api.CatchingUp, api.WrongLog:
 		outcome = api.Refused
 	}
 	return api.Result{

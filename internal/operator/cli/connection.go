@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/config"
@@ -66,6 +67,9 @@ func (c *Connection) Profile() (*config.Profile, error) {
 	secure := slices.ContainsFunc(slices.Concat(profile.Endpoints, c.endpoints), usesTLS)
 	if len(c.endpoints) > 0 {
 		profile.Endpoints, profile.GRPC = c.endpoints, nil
+		if path == devProfile { // which nobody named, so the endpoints may be any cluster's
+			profile.LogID = ""
+		}
 	}
 	profile.CA = cmp.Or(c.ca, profile.CA)
 	profile.Token = cmp.Or(strings.TrimSpace(os.Getenv("WEIR_TOKEN")), profile.Token)
@@ -92,7 +96,7 @@ func (c *Connection) Config() (client.Config, error) {
 	}
 	cfg := client.Config{
 		Endpoints: profile.Endpoints, Token: profile.Token, TLS: new(tls.Config),
-		Timeout: c.timeout, OnFailure: c.OnFailure,
+		LogID: profile.Log(), Timeout: c.timeout, OnFailure: c.OnFailure,
 	}
 	if profile.CA != "" {
 		if cfg.TLS.RootCAs, err = pki.LoadBundle(profile.CA); err != nil {
@@ -111,6 +115,14 @@ func (c *Connection) Config() (client.Config, error) {
 		cfg.Transports, err = grpctransport.Dial(profile.GRPC, cfg.TLS, profile.Token)
 	}
 	return cfg, Usage(err)
+}
+
+// Pin notes a log in the profile, unless --endpoint has set that aside.
+func (c *Connection) Pin(log api.LogID) error {
+	if len(c.endpoints) > 0 {
+		return nil
+	}
+	return config.PinProfile(c.profilePath(), log)
 }
 
 // Use runs use with a client for the cluster.

@@ -21,6 +21,7 @@ const (
 	ExitRejected    = 5
 	ExitNotFound    = 6
 	ExitDenied      = 7
+	ExitRecovered   = 8
 	ExitInterrupted = 130
 )
 
@@ -34,6 +35,7 @@ const ExitCodes = `Exit codes:
   5    the cluster rejected it; trying again cannot help
   6    not found, or trimmed
   7    the token is missing, wrong or of too low a role
+  8    a forced recovery has changed the log under the command
   130  interrupted`
 
 type codedError struct {
@@ -57,6 +59,15 @@ func Usage(err error) error { return WithCode(ExitUsage, err) }
 // Usagef builds a Usage error.
 func Usagef(format string, args ...any) error { return Usage(fmt.Errorf(format, args...)) }
 
+// InDoubt marks the failure of writes that an earlier attempt may have committed,
+// so that it does not pass for a refusal. It leaves nil alone.
+func InDoubt(err error) error {
+	if exitCode(err) == ExitTryLater {
+		return WithCode(ExitUnknown, err)
+	}
+	return err
+}
+
 // exitCode returns the code for a command's error.
 func exitCode(err error) int {
 	var (
@@ -69,6 +80,8 @@ func exitCode(err error) int {
 		return ExitInterrupted
 	case errors.As(err, &coded):
 		return coded.code
+	case errors.As(err, new(*client.EpochError)):
+		return ExitRecovered
 	case errors.As(err, &write):
 		return map[api.Outcome]int{api.Refused: ExitTryLater, api.Unknown: ExitUnknown, api.Invalid: ExitRejected}[write.Outcome]
 	case errors.As(err, &answer):
@@ -82,10 +95,13 @@ func exitCode(err error) int {
 // worthWaitingFor reports whether a later attempt might end differently.
 func worthWaitingFor(err error) bool {
 	code := exitCode(err)
-	return code == ExitTryLater || code == ExitUnknown || code == ExitFailure
+	return (code == ExitTryLater || code == ExitUnknown || code == ExitFailure) && !errors.Is(err, client.ErrWrongLog)
 }
 
 func reasonCode(reason api.Reason) int {
+	if reason == api.UnknownGateway { // whose 401 is no fault of the token
+		return ExitRejected
+	}
 	switch reason.HTTPStatus() {
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return ExitDenied
@@ -131,12 +147,16 @@ func adviceFor(err error) string {
 		return "That port serves plain text, so its URL starts with http://."
 	case strings.Contains(err.Error(), "malformed HTTP"): // net/http has no type for it
 		return "That port does not speak HTTP. Name the validator's HTTP port, not its gRPC or peer port."
+	case errors.Is(err, client.ErrWrongLog):
+		return "The profile's log_id names the log that it is for. Point it at that cluster, or use the other cluster's profile."
 	case errors.Is(err, client.ErrUnreachable):
 		return "Check that the cluster is running, and that the profile or --endpoint points at its HTTP ports."
 	case errors.As(err, &write):
 		return advice[write.Reason]
 	case !errors.As(err, &answer):
 		return ""
+	case answer.Reason == api.UnknownGateway:
+		return "Check the gateway's name against `weir gateway list`."
 	case answer.Reason == api.Trimmed:
 		return fmt.Sprintf("The oldest record still held is at --from %d.", answer.FirstPosition)
 	}

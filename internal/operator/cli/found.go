@@ -44,6 +44,7 @@ func Found(ctx context.Context, cfg client.Config, settings api.Found, progress 
 	if err := poll(func() error { return sendFound(ctx, cfg, settings) }); err != nil {
 		return api.Info{}, err
 	}
+	cfg.LogID = api.LogID{} // if the profile named one, the founder either held it or was empty
 	var info api.Info
 	err := poll(func() (err error) {
 		info, err = allReady(ctx, cfg)
@@ -87,6 +88,8 @@ func allReady(ctx context.Context, cfg client.Config) (info api.Info, err error)
 			behind = append(behind, answer.Err.Error())
 		case !status.Ready:
 			behind = append(behind, fmt.Sprintf("%s is %s", status.Validator, status.Phase))
+		case info.LogID != api.LogID{} && info.LogID != status.LogID:
+			return info, Usagef("%s holds log %s, but %s holds log %s", info.Validator, info.LogID, answer.Endpoint, status.LogID)
 		default:
 			info = status.Info
 		}

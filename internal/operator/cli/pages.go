@@ -89,17 +89,3 @@ func BeforeEnd(ctx context.Context, c *client.Client, n uint64) (uint64, error) 
 	oldest := page.Next - uint64(len(page.Records))
 	return max(oldest, page.Last+1-min(n, page.Last)), err
 }
-
-// Follow visits records from a position on as they commit, up to a limit unless that is zero.
-func Follow(ctx context.Context, c *client.Client, from, limit uint64, visit func(*api.Record) error) error {
-	visited := uint64(0)
-	for record, err := range c.Tail(ctx, from) {
-		if err == nil {
-			err = visit(&record)
-		}
-		if visited++; err != nil || visited == limit {
-			return err
-		}
-	}
-	return nil
-}

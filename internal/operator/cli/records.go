@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"strconv"
 	"sync"
@@ -64,19 +65,27 @@ func (f *RecordFormat) Flags(flags *pflag.FlagSet) {
 type RecordPrinter struct {
 	*Lines
 	format RecordFormat
+	epoch  func() uint64
 	escape bool
 	line   []byte
 }
 
-// Printer returns a printer to w. The caller flushes it at the end.
-func (f RecordFormat) Printer(w io.Writer) *RecordPrinter {
-	return &RecordPrinter{Lines: NewLines(w), format: f, escape: !f.Raw || IsTerminal(w)}
+// Printer returns a printer to w, which asks epoch for each record's. The caller
+// flushes it at the end.
+func (f RecordFormat) Printer(w io.Writer, epoch func() uint64) *RecordPrinter {
+	return &RecordPrinter{Lines: NewLines(w), format: f, epoch: epoch, escape: !f.Raw || IsTerminal(w)}
 }
 
 // Print prints one record.
 func (p *RecordPrinter) Print(r *api.Record) error {
 	if p.format.JSON {
-		return json.NewEncoder(p.Lines).Encode(r)
+		return json.NewEncoder(p.Lines).Encode(struct {
+			*api.Record
+			Epoch uint64 `json:"epoch"`
+		}{r, p.epoch()})
+	}
+	if p.format.Raw && r.Trimmed {
+		return WithCode(ExitNotFound, fmt.Errorf("the write committed at position %d, but its payload has been trimmed", r.Position))
 	}
 	line := p.line[:0]
 	if !p.format.Raw {

@@ -114,6 +114,14 @@ func lockNote(path string) (n *note, err error) {
 	return nil, err
 }
 
+// MayRepeat reports whether an earlier run may have sent the job's writes. It does
+// not need the job's Log.
+func (j *Job) MayRepeat() bool {
+	anyLog := strings.Repeat("?", len(j.Log.String()))
+	notes, _ := fs.Glob(os.DirFS(j.StateDir), anyLog+"-"+j.GatewayName+"/*"+noteSuffix) // only a bad pattern fails
+	return j.OwnIDs() || len(notes) > 0
+}
+
 // Forget drops an unfinished run. What it wrote stays in the log.
 func (j *Job) Forget(run api.ID) error {
 	n, err := j.folder().claim(run)

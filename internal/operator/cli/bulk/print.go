@@ -27,7 +27,8 @@ func (j *Job) Run(ctx context.Context, w io.Writer, asJSON bool) error {
 			Line int    `json:"line"`
 			ID   api.ID `json:"id"`
 			api.Result
-		}{line, entry.ID, entry.Result})
+			Epoch uint64 `json:"epoch,omitempty"`
+		}{line, entry.ID, entry.Result, entry.Epoch})
 	}
 	defer out.Flush()
 	return j.execute(ctx, func(s Summary) error {

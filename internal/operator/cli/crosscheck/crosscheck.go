@@ -97,7 +97,7 @@ func (c *comparison) meet(ctx context.Context, cfg client.Config) error {
 				status.Validator, status.LogID, status.Epoch, best.Value.Validator, best.Value.LogID, best.Value.Epoch)
 			continue
 		}
-		cfg.Endpoints = []string{answer.Endpoint}
+		cfg.Endpoints, cfg.LogID, cfg.Epoch = []string{answer.Endpoint}, status.LogID, status.Epoch
 		opened, err := client.New(cfg)
 		if err != nil {
 			return err

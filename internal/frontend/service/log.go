@@ -1,0 +1,38 @@
+package service
+
+import (
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
+)
+
+// These are fixed, so that a refusal costs no allocation.
+var (
+	errWrongLog = &api.Error{
+		Reason: api.WrongLog, RetryAfterMS: 100,
+		Message: "this validator holds another log than the one that the request names",
+	}
+	errNoLog    = &api.Error{Reason: api.CatchingUp, RetryAfterMS: 200, Message: "this validator has no log yet"}
+	errBadLogID = &api.Error{Reason: api.Malformed, Field: api.HeaderLog, Message: "must be the log_id from " + api.PathInfo}
+)
+
+// CheckLog takes a request's api.HeaderLog, which may be empty, and turns the
+// request away if this validator holds another log. One that holds none yet can
+// still be founded or asked for its status, but takes no writes that name a log:
+// it could join any while they are on their way in.
+func CheckLog(svc Service, named []byte, writes bool) *api.Error {
+	if len(named) == 0 {
+		return nil
+	}
+	log, err := uuid.ParseBytes(named)
+	if err != nil {
+		return errBadLogID
+	}
+	switch held := svc.Info().LogID; {
+	case held == api.LogID{} && writes:
+		return errNoLog
+	case held != api.LogID{} && held != log:
+		return errWrongLog
+	}
+	return nil
+}
