@@ -98,10 +98,14 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 		return api.Record{}, err
 	}
 	found, ok, err := v.Reader.Lookup(gateway, id)
-	if !ok && err == nil {
-		err = api.Errorf(api.NotFound, "no write with this gateway and ID has been committed")
+	switch {
+	case ok || err != nil:
+		return found, err
+	case v.node.State.Gateways.ByName(gateway) == nil:
+		return found, &api.Error{Reason: api.UnknownGateway, Field: "gateway", Message: "no gateway of this name is registered"}
 	}
-	return found, err
+	return found, api.Errorf(api.NotFound, "no write with this gateway and ID has committed so far; an attempt whose "+
+		"outcome was unknown still may, so send it again under this ID for a final answer")
 }
 
 func (v *validator) Authorize(token string, need api.Role) error {

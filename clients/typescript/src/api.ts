@@ -13,6 +13,29 @@ export interface Info {
   signatures: Scheme;
   validator: string;
   version: string;
+  /** The latest that led to this epoch, oldest first. */
+  recoveries: Recovery[];
+}
+
+/** A restore or a forced recovery, with which an epoch began. */
+export interface Recovery {
+  epoch: number;
+  /** The epoch of the folder or backup that it was made from. */
+  fromEpoch: number;
+  /** The last position that it kept. Later ones were given anew. */
+  keptThrough: number;
+}
+
+/** The last position that holds the same record now as in an earlier epoch: zero if the log cannot tell. */
+export function keptSince(info: Info, epoch: number): number {
+  let at = info.epoch;
+  let position = Infinity;
+  for (const recovery of info.recoveries.toReversed()) {
+    if (at === epoch || recovery.epoch !== at) break;
+    at = recovery.fromEpoch;
+    position = Math.min(position, recovery.keptThrough);
+  }
+  return at === epoch ? position : 0;
 }
 
 /**
@@ -58,7 +81,10 @@ export interface Page {
   last: number;
 }
 
-export type InfoJson = Omit<Info, "logId"> & { log_id: string };
+export type InfoJson = Omit<Info, "logId" | "recoveries"> & {
+  log_id: string;
+  recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];
+};
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
 export type PageJson = Omit<Page, "records"> & { records: RecordJson[] | null };
 
@@ -85,9 +111,13 @@ export interface ErrorJson {
   first_position?: number;
 }
 
-export function toInfo({ log_id, ...rest }: InfoJson): Info {
+export function toInfo({ log_id, recoveries = [], ...rest }: InfoJson): Info {
   if (typeof log_id !== "string") throw new Error("the answer names no log");
-  return { logId: log_id, ...rest };
+  return {
+    logId: log_id,
+    ...rest,
+    recoveries: recoveries.map((r) => ({ epoch: r.epoch, fromEpoch: r.from_epoch, keptThrough: r.kept_through })),
+  };
 }
 
 export function toResult({ retry_after_ms, ...rest }: ResultJson): Result {

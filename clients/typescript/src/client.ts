@@ -21,11 +21,14 @@ export interface Config {
   /** For https endpoints, such as { ca }. The default trusts Node's authorities. */
   tls?: ConnectionOptions;
   /**
-   * The only log that the client will sign for or read. Otherwise it keeps to the first that it meets.
-   * Reads and lookups check this only before their first request; a tail checks each validator that it follows.
+   * The only log that the client will write to or read. A validator of another counts as unreachable.
+   * Without it, the client keeps to the log that most of its endpoints hold at its first call.
    */
   logId?: string;
-  /** The epoch that the caller last saw, so that a recovery forced since then is an EpochError. */
+  /**
+   * The epoch that the caller last saw, so that a recovery forced since then is an EpochError.
+   * Without it, a read that starts past a position that any recovery has given out again gets that error.
+   */
   epoch?: number;
   /**
    * How long one validator gets to answer, how long a read goes on retrying, and
@@ -77,9 +80,19 @@ export class Client {
     return this.#cluster.epoch;
   }
 
-  /** Lets the client go on after an EpochError. */
+  /** Says that the caller's positions belong to this epoch, and so lets the client go on after an EpochError. */
   acceptEpoch(epoch: number): void {
     this.#cluster.acceptEpoch(epoch);
+  }
+
+  /**
+   * Returns the last position that still holds the record that it held in an earlier
+   * epoch, such as an EpochError's known. A reader undoes what it read past that
+   * position, and a gateway sends again what committed past it. It is zero if the
+   * log cannot tell, and Infinity for the present epoch.
+   */
+  keptThrough(epoch: number, { signal }: CallOptions = {}): Promise<number> {
+    return this.#cluster.keptThrough(epoch, signal);
   }
 
   /** Asks a validator who it is. Its logId is all zeros until the log is founded. */
@@ -99,17 +112,21 @@ export class Client {
   async read({ from = 0, limit = 0, minPosition = 0 }: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
     checkWhole({ from, limit, minPosition });
     const query = { from, limit, min_position: minPosition };
-    return this.#read({ path: "/v1/records", query, signal }, (json: PageJson) => {
+    return this.#read(from, { path: "/v1/records", query, signal }, (json: PageJson) => {
       const page = toPage(json);
       page.records.reduce(advance, from);
+      if (from === 0 || page.records.length > 0) this.#cluster.noteRead(page.next - 1);
       return page;
     });
   }
 
-  /** Finds a write by its ID. Undefined means that it has not committed; an attempt in flight still may. */
+  /**
+   * Finds a write by its ID. Undefined means that it has not committed. An attempt in flight still may, so only
+   * writing it again gives a final answer. A name that no gateway has is an ApiError, "unknown_gateway".
+   */
   async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
     try {
-      return await this.#read({ path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, signal }, toRecord);
+      return await this.#read(0, { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, signal }, toRecord);
     } catch (error) {
       if (error instanceof ApiError && error.reason === "not_found") return undefined;
       throw error;
@@ -123,7 +140,7 @@ export class Client {
    * It outlasts any outage by resuming at another validator. It also leaves one
    * that sends no record for the timeout, since a validator that is cut off looks
    * just like an idle one. It throws only what retrying cannot cure: the signal's
-   * reason, an EpochError, a WrongLogError, a GapError from every endpoint, or an
+   * reason, an EpochError, a WrongLogError or a GapError from every endpoint, or an
    * ApiError such as "trimmed".
    */
   tail(from = 0, { signal }: CallOptions = {}): AsyncIterableIterator<LogRecord> {
@@ -131,11 +148,12 @@ export class Client {
     return tail(this.#cluster, from, this.#token, signal);
   }
 
-  async #read<Json, Answer>(request: Request, convert: (json: Json) => Answer): Promise<Answer> {
+  async #read<Json, Answer>(from: number, request: Request, convert: (json: Json) => Answer): Promise<Answer> {
     const { ring, checkEpoch } = this.#cluster;
-    await this.#cluster.identity(request.signal);
+    const info = await this.#cluster.identity(request.signal);
+    this.#cluster.checkStart(info, from);
     // "Not found" from another epoch is no more to be believed than a record.
-    const checked = { ...request, token: this.#token, timeoutMs: ring.timeoutMs, onEpoch: checkEpoch };
+    const checked = { ...request, token: this.#token, logId: info.logId, timeoutMs: ring.timeoutMs, onEpoch: checkEpoch };
     return ring.ask(request.signal, async (endpoint) => convert(await endpoint.call<Json>(checked)));
   }
 }

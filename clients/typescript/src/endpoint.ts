@@ -7,7 +7,7 @@ import http from "node:http";
 import https from "node:https";
 import type { ConnectionOptions } from "node:tls";
 import { type ErrorJson, MAX_PAYLOAD_BYTES } from "./api.js";
-import { ApiError, UnreachableError } from "./errors.js";
+import { ApiError, StrangerError, UnreachableError } from "./errors.js";
 import { onAbort } from "./wait.js";
 
 const DIAL_TIMEOUT_MS = 3000;
@@ -28,10 +28,12 @@ export interface Request {
   /** JSON text, which makes the request a POST. */
   body?: string;
   token?: string;
+  /** The log that is meant. A validator of another turns the request away unread. */
+  logId?: string;
   /** For the whole exchange. */
   timeoutMs?: number;
   signal?: AbortSignal;
-  /** Hears the epoch of any answer that states one, before its body is read. It may throw. */
+  /** Hears the epoch of any answer that states one, before the body of a 200 is read. It may throw. */
   onEpoch?: (epoch: number) => void;
 }
 
@@ -82,9 +84,10 @@ export class Endpoint {
   async #open(request: Request): Promise<http.IncomingMessage> {
     const response = await this.#send(request);
     try {
+      const failure = response.statusCode === 200 ? undefined : await this.#failure(response);
       const epoch = Number(response.headers["weir-epoch"]);
-      if (epoch > 0) request.onEpoch?.(epoch);
-      if (response.statusCode !== 200) throw await this.#failure(response);
+      if (epoch > 0 && !(failure instanceof StrangerError)) request.onEpoch?.(epoch);
+      if (failure) throw failure;
       return response;
     } catch (error) {
       response.destroy();
@@ -92,11 +95,12 @@ export class Endpoint {
     }
   }
 
-  #send({ path, query = {}, body, token, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
+  #send({ path, query = {}, body, token, logId, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
     const url = new URL(this.#base + path);
     for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
     const headers: http.OutgoingHttpHeaders = {};
     if (token) headers["Authorization"] = `Bearer ${token}`;
+    if (logId) headers["Weir-Log"] = logId;
     if (body) headers["Content-Type"] = "application/json";
 
     return new Promise((resolve, reject) => {
@@ -131,20 +135,24 @@ export class Endpoint {
     });
   }
 
-  /** An answer without a reason comes from a proxy, whose 5xx says nothing of whether a validator saw the request. */
+  /**
+   * An answer without a reason comes from a proxy, whose 5xx says nothing of whether a validator saw the
+   * request. Its other statuses mean that none did, and are no verdict on the request.
+   */
   async #failure(response: http.IncomingMessage): Promise<Error> {
     const status = response.statusCode ?? 0;
     const body = await readText(response, MAX_ERROR_BYTES)
       .then((text) => JSON.parse(text) as ErrorJson | null)
       .catch(() => null);
+    if (body?.reason === "wrong_log") return new StrangerError(`${this.#base}: ${body.message}`);
     if (typeof body?.reason === "string") return new ApiError(status, body);
 
     const message = `${this.#base} answered HTTP ${status}`;
-    if (status >= 500 || status === 408 || status === 429) return new Error(message);
+    if (status >= 500 || status < 300 || status === 408 || status === 429) return new Error(message);
     if (status === 413) {
       return new ApiError(status, { reason: "too_large", message: `${message}: a proxy does not take a request of this size` });
     }
-    return new ApiError(status, { reason: "malformed", message: `${message}, and not as Weir does; check the endpoint's URL` });
+    return new UnreachableError(`${message}, and not as Weir does; check the endpoint's URL`);
   }
 }
 

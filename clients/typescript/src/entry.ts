@@ -26,20 +26,27 @@ export class Entry {
   /** Leave its bytes alone until the entry is committed. */
   readonly payload: Buffer;
   #inDoubt: boolean;
+  #epoch = 0;
+  #writer: object | undefined;
   #result: Result = { outcome: "refused", reason: "paused" };
 
   /**
    * A gateway that must survive its own crash chooses the ID first and stores it
-   * with the payload. It sets inDoubt on what an earlier run may have sent.
+   * with the payload. An entry that comes with its ID starts in doubt, unless
+   * inDoubt is false: the caller's promise that no program has sent that ID before.
    * A string payload is sent as UTF-8.
    */
   constructor(payload: Uint8Array | string, options: { id?: string; inDoubt?: boolean } = {}) {
     this.id = options.id === undefined ? newId() : parseUuid(options.id);
+    // Buffer.from would quietly replace half of a surrogate pair.
+    if (typeof payload === "string" && /\p{Surrogate}/u.test(payload)) {
+      throw new TypeError("the payload has a lone surrogate, which UTF-8 cannot hold; mend it, or pass its bytes");
+    }
     this.payload =
       typeof payload === "string"
         ? Buffer.from(payload)
         : Buffer.from(payload.buffer, payload.byteOffset, payload.byteLength);
-    this.#inDoubt = options.inDoubt ?? false;
+    this.#inDoubt = options.inDoubt ?? options.id !== undefined;
     this.record(this.#result);
   }
 
@@ -51,9 +58,14 @@ export class Entry {
     return this.#result;
   }
 
-  /** True from an attempt with an unknown outcome until a commit. */
+  /** True while an attempt, by this program or an earlier one, may have committed unseen. */
   get inDoubt(): boolean {
     return this.#inDoubt;
+  }
+
+  /** The epoch in which the entry committed. Store it with the position. */
+  get epoch(): number {
+    return this.#epoch;
   }
 
   /** Whether the entry is in the log, at result.position. */
@@ -66,10 +78,25 @@ export class Entry {
     return this.committed || this.#result.outcome === "invalid";
   }
 
+  /** @internal Whether this writer has seen the entry commit in this epoch. */
+  committedBy(writer: object, epoch: number): boolean {
+    return this.committed && this.#writer === writer && this.#epoch === epoch;
+  }
+
+  /** @internal Readies the entry for an attempt. An earlier commit may have been undone since. */
+  reopen(writer: object, result: Result): void {
+    this.#inDoubt ||= this.committed;
+    this.#writer = writer;
+    this.#result = result;
+    this.record(result);
+  }
+
   /** @internal */
-  record(result: Result): void {
+  record(result: Result, epoch = 0): void {
     if (this.committed) return; // by another call that was given the same entry
-    if (result.outcome === "committed") this.#inDoubt = false;
+    if (result.outcome === "committed") this.#epoch = epoch;
+    // With a conflict, the ID is another payload's for good.
+    if (result.outcome === "committed" || result.reason === "conflict") this.#inDoubt = false;
     if (result.outcome === "unknown") this.#inDoubt = true;
     this.#result = this.#inDoubt && result.outcome === "refused" ? { ...result, outcome: "unknown" } : result;
   }

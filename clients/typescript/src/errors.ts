@@ -29,9 +29,16 @@ export class UnreachableError extends Error {
   override readonly name = "UnreachableError";
 }
 
-/** An endpoint serves another log than the client's. */
+/** A validator of another log. It has neither stored nor judged anything, so it counts as unreachable. */
+export class StrangerError extends UnreachableError {}
+
+/** Every endpoint serves another log than the client's. */
 export class WrongLogError extends Error {
   override readonly name = "WrongLogError";
+
+  constructor(cause: StrangerError) {
+    super(`every endpoint serves another log: ${cause.message}`, { cause });
+  }
 }
 
 /** A validator skipped a position. */
@@ -42,7 +49,8 @@ export class GapError extends Error {
 /**
  * An operator forced a recovery, which may have lost acknowledged writes and
  * given their positions to others. Writes and reads fail with this until the
- * caller has reconciled its records and calls Client.acceptEpoch.
+ * caller has put its records right, with the help of Client.keptThrough, and
+ * calls Client.acceptEpoch.
  */
 export class EpochError extends Error {
   override readonly name = "EpochError";
@@ -79,7 +87,9 @@ const REFUSALS = new Set(["over_capacity", "over_share", "no_leader", "no_space"
 /** What an error for a whole request means for each write in it. */
 export function outcomeOf(error: unknown): Result {
   const message = messageOf(error);
-  if (error instanceof UnreachableError) return { outcome: "refused", reason: "unreachable", message };
+  if (error instanceof UnreachableError || error instanceof WrongLogError) {
+    return { outcome: "refused", reason: "unreachable", message };
+  }
   if (!(error instanceof ApiError)) return { outcome: "unknown", reason: "no_answer", message };
 
   const { status, reason, field, retryAfterMs } = error;

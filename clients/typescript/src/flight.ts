@@ -115,8 +115,8 @@ export class Flight {
     const writes = group.map((outgoing) => (outgoing.signed ??= this.#sign(outgoing.entry)));
     const { cluster } = this.sender;
     const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
-    const { results, error } = await submit(cluster, ring, writes, this.signal);
-    results.forEach((result, i) => group[i]?.entry.record(result));
+    const { results, epoch, error } = await submit(cluster, ring, writes, this.signal);
+    results.forEach((result, i) => group[i]?.entry.record(result, epoch));
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.
     this.sender.throttle.answer(error && this.signal?.aborted ? results.map(() => undefined) : results);

@@ -28,15 +28,17 @@ export class Gateway {
    * waits out refusals and outages, and retries each entry under its own ID.
    *
    * Entries travel in as few requests as the pace allows, many at a time. They
-   * are not atomic, and may commit in any order. Each has its own result. Those
-   * already committed are skipped, so a call can be repeated with the same entries.
+   * are not atomic, and may commit in any order. Each has its own result. A call
+   * can be repeated with the same entries: it skips those that have committed in the
+   * present epoch, unless all have, since then the caller must be asking whether that
+   * still holds.
    *
    * @throws WriteError for the first entry that is not committed.
    * @throws EpochError or WrongLogError if the log is not the one expected.
    */
   async write(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#sendUntilSettled(prepare(all), signal).catch((error: unknown) => error);
+    const cause = await this.#sendUntilSettled(this.#prepare(all), signal).catch((error: unknown) => error);
     throwFirstFailure(all, cause);
   }
 
@@ -47,12 +49,25 @@ export class Gateway {
    */
   async tryWrite(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#sendOnce(prepare(all), signal).catch((error: unknown) => error);
+    const cause = await this.#sendOnce(this.#prepare(all), signal).catch((error: unknown) => error);
     const delayMs = Math.floor(this.#sender.throttle.delayMs()) + 1;
     for (const entry of all.filter(({ settled }) => !settled)) {
       entry.record({ ...entry.result, retryAfterMs: Math.max(entry.result.retryAfterMs ?? 0, delayMs) });
     }
     throwFirstFailure(all, cause);
+  }
+
+  /** Returns the entries to send, each marked as not sent yet. */
+  #prepare(all: Entry[]): Entry[] {
+    const pending = all.filter((entry) => !entry.committedBy(this, this.#sender.cluster.newestEpoch));
+    const entries = pending.length > 0 ? pending : all;
+    for (const entry of entries) {
+      const size = entry.payload.length;
+      const message = `${size} bytes, and the most is ${MAX_PAYLOAD_BYTES}`;
+      const tooLarge: Result = { outcome: "invalid", reason: "too_large", field: "payload", message };
+      entry.reopen(this, size > MAX_PAYLOAD_BYTES ? tooLarge : PAUSED);
+    }
+    return entries.filter(({ settled }) => !settled);
   }
 
   async #sendUntilSettled(entries: Entry[], signal: AbortSignal | undefined): Promise<void> {
@@ -110,16 +125,6 @@ function listOf(entries: Entry | Iterable<Entry>): Entry[] {
   const list = entries instanceof Entry ? [entries] : [...entries];
   if (!list.every((entry) => entry instanceof Entry)) throw new TypeError("wrap each payload in an Entry");
   return list;
-}
-
-/** Returns the entries to send, each marked as not sent yet. */
-function prepare(entries: Entry[]): Entry[] {
-  for (const entry of entries) {
-    const size = entry.payload.length;
-    const message = `${size} bytes, and the most is ${MAX_PAYLOAD_BYTES}`;
-    entry.record(size > MAX_PAYLOAD_BYTES ? { outcome: "invalid", reason: "too_large", field: "payload", message } : PAUSED);
-  }
-  return entries.filter(({ settled }) => !settled);
 }
 
 function throwFirstFailure(entries: Entry[], cause: unknown): void {

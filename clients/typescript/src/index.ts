@@ -1,4 +1,4 @@
-export { type Info, type LogRecord, type Outcome, type Page, type Result, MAX_PAYLOAD_BYTES } from "./api.js";
+export { type Info, type LogRecord, type Outcome, type Page, type Recovery, type Result, MAX_PAYLOAD_BYTES } from "./api.js";
 export { Client, type Config, type Query } from "./client.js";
 export { Entry, newId } from "./entry.js";
 export { ApiError, EpochError, GapError, UnreachableError, WriteError, WrongLogError } from "./errors.js";

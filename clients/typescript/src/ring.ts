@@ -1,6 +1,12 @@
 import { randomInt } from "node:crypto";
-import { permanent, UnreachableError } from "./errors.js";
+import { permanent, StrangerError, UnreachableError, WrongLogError } from "./errors.js";
 import { pauseAfterRound } from "./wait.js";
+
+/**
+ * How often an endpoint must answer for another log before that is believed of
+ * it. It may be a proxy with one stranger behind it.
+ */
+export const STRANGER_ROUNDS = 5;
 
 /** Each client shuffles its endpoints, so that those who leave a validator spread over the rest. */
 export function shuffled<T>(items: T[]): T[] {
@@ -51,7 +57,8 @@ export class Ring<T> {
    */
   async ask<R>(signal: AbortSignal | undefined, request: (endpoint: T) => Promise<R>): Promise<R> {
     const deadline = performance.now() + this.timeoutMs;
-    for (;;) {
+    let strangers = 0;
+    for (let round = 1; ; round++) {
       const failures: unknown[] = [];
       for (const { endpoint, turn } of this.round()) {
         try {
@@ -64,7 +71,12 @@ export class Ring<T> {
         }
       }
       const answer = failures.findLast((error) => !(error instanceof UnreachableError));
-      if (!answer || performance.now() >= deadline) throw answer ?? failures.at(-1);
+      const last = failures.at(-1);
+      strangers += failures.filter((error) => error instanceof StrangerError).length;
+      if (last instanceof StrangerError && round === STRANGER_ROUNDS && strangers === round * this.endpoints.length) {
+        throw new WrongLogError(last);
+      }
+      if (answer ? performance.now() >= deadline : strangers === 0 || round >= STRANGER_ROUNDS) throw answer ?? last;
       await pauseAfterRound(signal);
     }
   }

@@ -9,6 +9,8 @@ import type { Ring } from "./ring.js";
 export interface Attempt {
   /** One for each write, whatever went wrong. */
   results: Result[];
+  /** The epoch that the answer stated. */
+  epoch?: number;
   error?: unknown;
 }
 
@@ -52,6 +54,7 @@ async function submitTo(
     const { results } = await endpoint.call<{ results: ResultJson[] }>({
       path: "/v1/writes",
       body: `{"writes":[${writes.join(",")}]}`,
+      logId: cluster.logId,
       timeoutMs: cluster.ring.timeoutMs,
       signal,
       onEpoch: (stated) => (epoch = stated),
@@ -59,7 +62,7 @@ async function submitTo(
     if (results.length !== writes.length) {
       throw new Error(`the answer has ${results.length} results for ${writes.length} writes`);
     }
-    attempt = { results: results.map(toResult) };
+    attempt = { results: results.map(toResult), epoch };
   } catch (error) {
     attempt = failed(error);
   }

@@ -1,7 +1,8 @@
 import { type LogRecord, type RecordJson, toRecord } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
-import { GapError, permanent } from "./errors.js";
+import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
+import { STRANGER_ROUNDS } from "./ring.js";
 import { onAbort, pauseAfterRound } from "./wait.js";
 
 /** Returns the position after a record, which must be the one due unless that is zero. */
@@ -21,17 +22,22 @@ export async function* tail(
   let next = from;
   let failures = 0;
   let gaps = 0;
+  let strangers = 0;
   for (;;) {
     for (const { endpoint } of round) {
       try {
         for await (const record of follow(cluster, endpoint, next, token, signal)) {
           next = advance(next, record);
-          failures = gaps = 0;
+          failures = gaps = strangers = 0;
+          cluster.noteRead(record.position);
           yield record;
         }
+        strangers = 0;
       } catch (error) {
         signal?.throwIfAborted();
         if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw error;
+        if (!(error instanceof StrangerError)) strangers = 0;
+        else if (++strangers === STRANGER_ROUNDS * round.length) throw new WrongLogError(error);
         cluster.ring.onFailure(error);
         if (++failures % round.length === 0) await pauseAfterRound(signal);
       }
@@ -48,7 +54,8 @@ async function* follow(
   caller: AbortSignal | undefined,
 ): AsyncGenerator<LogRecord, void> {
   // Positions mean nothing in another log, such as one founded at the same address.
-  await cluster.identify(endpoint, caller);
+  const info = await cluster.identify(endpoint, caller);
+  cluster.checkStart(info, from);
   caller?.throwIfAborted();
 
   const stream = new AbortController();
@@ -58,7 +65,8 @@ async function* follow(
   let epoch = 0;
   const onEpoch = (stated: number) => cluster.checkEpoch((epoch = stated));
   try {
-    for await (const line of endpoint.lines({ path: "/v1/tail", query: { from }, token, signal: stream.signal, onEpoch })) {
+    const request = { path: "/v1/tail", query: { from }, token, logId: info.logId, signal: stream.signal, onEpoch };
+    for await (const line of endpoint.lines(request)) {
       clearTimeout(quiet); // a slow reader is not a quiet validator
       caller?.throwIfAborted();
       cluster.checkEpoch(epoch); // another call may have seen a newer one
