@@ -18,6 +18,7 @@ security:
 
 paths:
   /v1/write:
+    parameters: [{$ref: "#/components/parameters/log"}]
     post:
       operationId: write
       summary: Submit one signed write
@@ -35,6 +36,7 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/writes:
+    parameters: [{$ref: "#/components/parameters/log"}]
     post:
       operationId: writeBatch
       summary: Submit many signed writes
@@ -52,6 +54,7 @@ paths:
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
   /v1/records:
+    parameters: [{$ref: "#/components/parameters/log"}]
     get:
       operationId: read
       summary: Read a stretch of the log (read token)
@@ -70,9 +73,13 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/lookup:
+    parameters: [{$ref: "#/components/parameters/log"}]
     get:
       operationId: lookup
       summary: Find a write by its ID (read token)
+      description: |
+        A name that no gateway has gives 401 with the reason unknown_gateway. not_found is not final while an
+        attempt with an unknown outcome can still commit. To get a final answer, send the write again.
       parameters:
         - {name: gateway, in: query, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/UUID"}}
@@ -82,11 +89,12 @@ paths:
           description: The record.
           content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
         "400": {$ref: "#/components/responses/Malformed"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
+        "401": {$ref: "#/components/responses/Failed"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/tail:
+    parameters: [{$ref: "#/components/parameters/log"}]
     get:
       operationId: tail
       summary: Follow the log (read token)
@@ -113,6 +121,7 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/status:
+    parameters: [{$ref: "#/components/parameters/log"}]
     get:
       operationId: status
       summary: This validator's view of itself and the cluster (read token)
@@ -156,6 +165,7 @@ paths:
         "200": {$ref: "#/components/responses/Text"}
         "503": {$ref: "#/components/responses/Text"}
   /v1/admin:
+    parameters: [{$ref: "#/components/parameters/log"}]
     post:
       operationId: admin
       summary: Run one command (admin token)
@@ -183,6 +193,7 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/admin/gateways:
+    parameters: [{$ref: "#/components/parameters/log"}]
     get:
       operationId: gateways
       summary: List gateways in the order of their registration (admin token)
@@ -201,6 +212,7 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/admin/fetch:
+    parameters: [{$ref: "#/components/parameters/log"}]
     post:
       operationId: fetch
       summary: One step of a backup (admin token)
@@ -234,6 +246,11 @@ components:
     token: {type: http, scheme: bearer, description: An admin token may also read.}
 
   parameters:
+    log:
+      name: Weir-Log
+      in: header
+      description: The log_id of the log that is meant. A validator of another log answers 503 with the reason wrong_log.
+      schema: {$ref: "#/components/schemas/UUID"}
     from:
       name: from
       in: query
@@ -323,7 +340,7 @@ components:
         duplicate: {type: boolean, description: An earlier attempt had committed.}
         reason:
           type: string
-          enum: [over_capacity, over_share, no_leader, no_space, catching_up, leader_lost, timed_out,
+          enum: [over_capacity, over_share, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
             malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
         retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
         pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}

@@ -89,7 +89,7 @@ func (r Reason) HTTPStatus() int {
 	switch r {
 	case OverCapacity, OverShare, LookupsBusy:
 		return http.StatusTooManyRequests
-	case NoLeader, NoSpace, CatchingUp, Repairing:
+	case NoLeader, NoSpace, CatchingUp, WrongLog, Repairing:
 		return http.StatusServiceUnavailable
 	case LeaderLost, TimedOut:
 		return http.StatusGatewayTimeout

@@ -44,14 +44,13 @@ func (c *Client) Info(ctx context.Context) (info api.Info, err error) {
 }
 
 // Identity returns the log's ID, epoch and signature scheme. Unlike Info, it
-// needs a validator that has the log, and asks only once in each epoch.
+// needs a validator that has the log, and asks only the first time.
 func (c *Client) Identity(ctx context.Context) (api.Info, error) {
-	if info, current := c.learned(); current {
+	if info := c.learned(); info.LogID != (api.LogID{}) {
 		return info, c.checkEpoch(0)
 	}
 	err := c.data.ask(ctx, c.identify)
-	info, _ := c.learned()
-	return info, err
+	return c.learned(), err
 }
 
 // identify checks that a validator serves the log that the client expects.
@@ -66,11 +65,10 @@ func (c *Client) identify(ctx context.Context, t Transport) error {
 	return c.learn(ctx, info)
 }
 
-// learned also reports whether info will do for the epoch that the caller knows.
-func (c *Client) learned() (info api.Info, current bool) {
+func (c *Client) learned() api.Info {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.info, c.info.LogID != (api.LogID{}) && c.info.Epoch >= c.accepted
+	return c.info
 }
 
 func (c *Client) learn(ctx context.Context, info api.Info) error {

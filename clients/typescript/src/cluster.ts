@@ -91,11 +91,9 @@ export class Cluster {
     });
   }
 
-  /** Returns what is known of the log, asking only once in each epoch. */
+  /** Returns what is known of the log, asking only the first time. */
   async identity(signal: AbortSignal | undefined): Promise<Info> {
-    if (!this.#info || this.#info.epoch < this.#accepted) {
-      return this.ring.ask(signal, (endpoint) => this.identify(endpoint, signal));
-    }
+    if (!this.#info) return this.ring.ask(signal, (endpoint) => this.identify(endpoint, signal));
     this.checkEpoch(0);
     return this.#info;
   }

@@ -19,7 +19,7 @@ const failures: Record<string, [Script, outcome: string, reason: string | undefi
   "a proxy's 503 in JSON": [status(503, '{"reason":"connection reset"}'), "unknown", "connection reset"],
   "a proxy's 429 in JSON": [status(429, '{"reason":"slow down"}'), "unknown", "slow down"],
   "a proxy's 413": [status(413, ""), "invalid", "too_large"],
-  "a redirect": [status(307, ""), "invalid", "malformed"],
+  "a redirect": [status(307, ""), "refused", "unreachable"],
   "a validator's 503": [status(503, '{"reason":"no_leader"}'), "refused", "no_leader"],
   "too few results": [() => ({ results: [] }), "unknown", "no_answer"],
   "an outcome from a later version": [() => ({ results: [{ outcome: "deferred" }] }), "unknown", undefined],

@@ -27,6 +27,7 @@ type call struct {
 	*Server
 	stream grpc.ServerStream
 	link   *link
+	log    []byte // the one that the caller names, if any
 
 	sendMu sync.Mutex
 	// sends is raised before and after each send, so it is odd during one.
@@ -35,8 +36,9 @@ type call struct {
 
 func (s *Server) handler(method func(*call) error) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
-		err := method(&call{Server: s, stream: stream, link: linkOf(stream.Context())})
-		if epoch := s.svc.Info().Epoch; epoch != 0 {
+		c := &call{Server: s, stream: stream, link: linkOf(stream.Context()), log: namedLog(stream.Context())}
+		err := method(c)
+		if epoch := c.epoch(); epoch != 0 {
 			// Neither a record nor an error has a field for it.
 			stream.SetTrailer(metadata.Pairs(api.HeaderEpoch, strconv.FormatUint(epoch, 10)))
 		}
@@ -68,8 +70,11 @@ func (c *call) authorization() string {
 	return ""
 }
 
-// receiveRead checks the token of a read, and only then takes in its request.
+// receiveRead checks the log and the token of a read, and only then takes in its request.
 func (c *call) receiveRead(request any) error {
+	if cause := c.checkLog(false); cause != nil {
+		return cause
+	}
 	if err := bearer.Authorize(c.svc, c.authorization(), api.RoleRead); err != nil {
 		return err
 	}

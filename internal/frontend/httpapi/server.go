@@ -168,7 +168,7 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		ctx.Response.Header.Set("Allow", r.method)
 		ctx.SetStatusCode(http.StatusMethodNotAllowed)
 	default:
-		err := s.authorize(ctx, r.role)
+		err := s.admit(ctx, r)
 		if err == nil {
 			err = r.handle(ctx)
 		}
@@ -179,9 +179,10 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 }
 
 // stateEpoch comes last, since a validator may get its log while a request waits.
-// It keeps that epoch for as long as it runs.
+// It keeps that epoch for as long as it runs. To a client that means another log,
+// it would look like a recovery.
 func (s *Server) stateEpoch(ctx *fasthttp.RequestCtx) {
-	if epoch := s.svc.Info().Epoch; epoch != 0 {
+	if epoch := s.svc.Info().Epoch; epoch != 0 && s.checkLog(ctx, false) == nil {
 		setNumber(ctx, api.HeaderEpoch, epoch)
 	}
 }
@@ -203,11 +204,22 @@ func (r *route) allows(ctx *fasthttp.RequestCtx) bool {
 	return string(ctx.Method()) == r.method || ctx.IsHead() && r.method == http.MethodGet && r.role == ""
 }
 
-func (s *Server) authorize(ctx *fasthttp.RequestCtx, need api.Role) error {
-	if need == "" {
+// admit checks the log before the token, so that a stranger passes no judgment on
+// that. The other public routes are how a client finds out whom it has reached.
+func (s *Server) admit(ctx *fasthttp.RequestCtx, r *route) error {
+	if r.writes || r.role != "" {
+		if cause := s.checkLog(ctx, r.writes); cause != nil {
+			return cause
+		}
+	}
+	if r.role == "" {
 		return nil
 	}
-	return bearer.Authorize(s.svc, authorization(ctx), need)
+	return bearer.Authorize(s.svc, authorization(ctx), r.role)
+}
+
+func (s *Server) checkLog(ctx *fasthttp.RequestCtx, writes bool) *api.Error {
+	return service.CheckLog(s.svc, ctx.Request.Header.Peek(api.HeaderLog), writes)
 }
 
 func authorization(ctx *fasthttp.RequestCtx) string {

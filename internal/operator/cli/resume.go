@@ -23,22 +23,23 @@ type Start struct {
 
 // InPresentEpoch moves the start into the log's present epoch, and tells the client.
 func (s *Start) InPresentEpoch(ctx context.Context, c *client.Client, notes io.Writer) error {
-	info, err := c.Identity(ctx)
+	kept, err := c.KeptThrough(ctx, max(s.Epoch, 1))
 	if err != nil {
 		return err
 	}
-	if s.Epoch > info.Epoch {
-		return Usagef("--epoch is %d, but validator %s is in epoch %d", s.Epoch, info.Validator, info.Epoch)
+	now := c.Epoch()
+	if s.Epoch > now {
+		return Usagef("--epoch is %d, but the log is in epoch %d", s.Epoch, now)
 	}
-	if kept, _ := info.KeptSince(max(s.Epoch, 1)); s.From > 0 && s.From-1 > kept {
+	if s.From > 0 && s.From-1 > kept {
 		if !s.Rewind {
-			return WithCode(ExitRecovered, s.lost(kept, info.Epoch))
+			return WithCode(ExitRecovered, s.lost(kept, now))
 		}
-		fmt.Fprintf(notes, "a forced recovery began epoch %d; going back from position %d to %d\n", info.Epoch, s.From, kept+1)
+		fmt.Fprintf(notes, "a forced recovery began epoch %d; going back from position %d to %d\n", now, s.From, kept+1)
 		s.From = kept + 1
 	}
-	s.Epoch = info.Epoch
-	c.AcceptEpoch(info.Epoch)
+	s.Epoch = now
+	c.AcceptEpoch(now)
 	return nil
 }
 
