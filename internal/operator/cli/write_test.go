@@ -72,7 +72,7 @@ func TestAnInterruptedFileIsFinishedByRunningItAgain(t *testing.T) {
 		t.Errorf("Ctrl-C gave exit code %d", code)
 	}
 
-	u.fails(cli.ExitUsage, "is not the same", "write", "--file", u.save("edited.txt", "transfer 0\ninserted\n"+text))
+	u.fails(cli.ExitUsage, "line 1 may have been written by a run", "write", "--file", u.save("edited.txt", "transfer 0\ninserted\n"+text))
 
 	stdout, stderr := u.expect(0, "", "write", "--file", u.save("moved.txt", text))
 	wantText(t, stderr, "resuming")
@@ -91,8 +91,8 @@ func TestAnInterruptedPipeIsFinishedByRunningItAgain(t *testing.T) {
 	u.wantLogToHold(text)
 
 	u.interrupt(syscall.SIGKILL, "header\nold\n")
-	_, stderr := u.expect(cli.ExitRejected, "header\nnew\n", "write")
-	wantText(t, stderr, "--fresh")
+	_, stderr := u.expect(cli.ExitUsage, "header\nnew\n", "write")
+	wantText(t, stderr, "--apart-from")
 	u.expect(0, "header\nnew\n", "write", "--fresh")
 	u.wantLogToHold(text + "header\nold\nheader\nnew\n")
 }
