@@ -47,7 +47,9 @@ func (l *ledger) newEntries(count int) (entries []*client.Entry) {
 	defer l.mu.Unlock()
 	for range count {
 		l.made++
-		entries = append(entries, entryFor(l.made))
+		e := entryFor(l.made)
+		e.NeverSent = true
+		entries = append(entries, e)
 	}
 	return entries
 }
