@@ -84,8 +84,8 @@ type cluster struct {
 // newIndex stands for an ID index that is only ever asked about new IDs.
 type newIndex struct{}
 
-func (newIndex) IsNew(record.Key) bool                      { return true }
-func (newIndex) Find(record.Key, []byte) (ids.Match, error) { return ids.Match{}, nil }
+func (newIndex) IsNew(record.Key) bool                        { return true }
+func (newIndex) FindSigned(*record.Record) (ids.Match, error) { return ids.Match{}, nil }
 
 func name(validator int) string { return string(rune('a' + validator)) }
 
