@@ -154,11 +154,11 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 	var wait time.Duration
 	switch {
 	case session == nil || in.draining:
-		reason, wait = in.closedReason, in.gate.Jitter(outageWait)
+		reason, wait = in.closedReason, in.gate.Jitter(in.outage.wait(now, number))
 	case session.grant.Stop == string(api.NoSpace):
 		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
 	case session.grant.Stop != "":
-		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(outageWait)
+		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(in.outage.wait(now, number))
 	case !in.gate.WithinShare(number, passed.own, session.free(passed.all)):
 		reason, wait = api.OverShare, in.gate.Wait(number)
 	case !in.hasCredit(c, passed):

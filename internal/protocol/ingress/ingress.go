@@ -41,6 +41,7 @@ type Ingress struct {
 	session *session // nil while there is none
 	// closedReason is why writes are refused while there is no session.
 	closedReason api.Reason
+	outage       outage
 	// behind is set while the local log is too old to charge gateways from.
 	behind   bool
 	draining bool

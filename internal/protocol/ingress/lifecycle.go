@@ -129,6 +129,9 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	}
 	s.forget()
 	s.grant, s.heard = grant, now
+	if grant.Stop == "" {
+		in.outage = outage{}
+	}
 	in.lastGrant, in.lastGrantAt = grant, now
 }
 
