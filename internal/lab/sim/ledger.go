@@ -208,8 +208,12 @@ func (p *process) committedEntries(from uint64) (entries []*raftpb.Entry) {
 func (l *ledger) append(e *raftpb.Entry) {
 	mark := record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: l.applied().Position}
 	before := l.state.Cluster()
-	if _, err := l.state.Apply(e); err != nil {
+	applied, err := l.state.Apply(e)
+	if err != nil {
 		l.w.failf("entry %d: %v", mark.Index, err)
+	}
+	if applied.Ran != nil {
+		l.w.checkRun(e)
 	}
 	if l.state.Cluster() != before {
 		l.checkAge(before, l.state.Cluster())
