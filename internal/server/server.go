@@ -42,6 +42,10 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	if err := folder.CheckServable(dir); err != nil {
 		return err
 	}
+	watched, err := disk.Watch(dir, holdsData)
+	if err != nil {
+		return err
+	}
 
 	checks, err := cpu.NewChecks()
 	if err != nil {
@@ -60,11 +64,12 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	}
 	defer l.links.Close()
 	defer l.stop()
+	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
 	v := &validator{loop: l, foundingToken: foundingToken}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
-		Disk: dir, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
+		Disk: watched, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, Refresh: l.refresh, RunChecks: checks.Run,
 	}
 	if cfg.Lab != nil {
@@ -76,6 +81,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	v.Reader = l.node.Reader
+	go l.watchFolder(watched)
 	return v.serve(ctx, cfg, log)
 }
 

@@ -170,6 +170,9 @@ func (n *Node) Close() error {
 // Err is set once the validator must stop.
 func (n *Node) Err() error { return cmp.Or(n.err, n.writer.Err()) }
 
+// Abort stops the validator, for a failure that only its host can see.
+func (n *Node) Abort(err error) { n.fail(err) }
+
 func (n *Node) fail(err error) { n.err = cmp.Or(n.err, err) }
 
 // Current reports whether the validator has a leader and is keeping up with it.
