@@ -26,6 +26,8 @@ type Command struct {
 
 	SetBound     *Bound     `json:"set_bound,omitempty"`
 	SetRetention *Retention `json:"set_retention,omitempty"`
+	// PreviewRetention changes nothing. It counts the records that SetRetention would delete at once.
+	PreviewRetention *Retention `json:"preview_retention,omitempty"`
 	// Trim lets go of the records up to a position, rounded down to a batch.
 	Trim *Through `json:"trim,omitempty"`
 	// BackedUp records how far a backup reaches.
@@ -37,6 +39,8 @@ type CommandResult struct {
 	Message string `json:"message"`
 	// KeyVersion is the new key's version, after a rotation.
 	KeyVersion uint32 `json:"key_version,omitempty"`
+	// Deletes answers PreviewRetention.
+	Deletes uint64 `json:"deletes,omitempty"`
 }
 
 // Found creates the log. It goes to the validator whose name sorts first,
@@ -93,11 +97,12 @@ type AddToken struct {
 	SHA256 []byte `json:"sha256"` // of the token's text
 }
 
-// AddValidator lists a validator. A replica never votes.
+// AddValidator lists a validator.
 type AddValidator struct {
 	Name    string `json:"name"`
 	Address string `json:"address"` // of its peer port
-	Replica bool   `json:"replica,omitempty"`
+	// Replica is true for one that never votes. If nil, a listed one stays as it is, and a new one votes.
+	Replica *bool `json:"replica,omitempty"`
 }
 
 // Bound is the most accepted and uncommitted work in the whole cluster.
@@ -113,12 +118,13 @@ const (
 	DefaultMaxBacklogBytes = 128 << 20
 )
 
-// Retention trims the log by itself. The zero value keeps everything.
+// Retention trims the log by itself. A limit of zero is no limit, so the zero value keeps everything.
 type Retention struct {
 	MaxBytes   int64 `json:"max_bytes,omitempty"`
 	MaxSeconds int64 `json:"max_seconds,omitempty"`
-	// OnlyBackedUp stops every trim at the last backup.
-	OnlyBackedUp bool `json:"only_backed_up,omitempty"`
+	// OnlyBackedUp stops every trim at the last backup. In a command, nil leaves it as
+	// it is. Until it is set, it is nil in a log with no backup, and true from the first.
+	OnlyBackedUp *bool `json:"only_backed_up,omitempty"`
 }
 
 // Gateway is a registered gateway.

@@ -340,7 +340,7 @@ components:
         duplicate: {type: boolean, description: An earlier attempt had committed.}
         reason:
           type: string
-          enum: [over_capacity, over_share, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
+          enum: [over_capacity, over_share, lookups_busy, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
             malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
         retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
         pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}
@@ -519,21 +519,30 @@ components:
         add_validator:
           type: object
           required: [name, address]
-          properties: {name: *name, address: {type: string}, replica: {type: boolean}}
+          properties: {name: *name, address: {type: string}, replica: {type: boolean, description: "If left out, a listed validator stays as it is."}}
         remove_validator: {$ref: "#/components/schemas/Named"}
         move_leader: {$ref: "#/components/schemas/Named"}
         set_bound: {$ref: "#/components/schemas/Bound"}
         set_retention: {$ref: "#/components/schemas/Retention"}
+        preview_retention: {$ref: "#/components/schemas/Retention"}
         trim: {$ref: "#/components/schemas/Through"}
         backed_up: {$ref: "#/components/schemas/Through"}
     CommandResult:
       type: object
       required: [message]
-      properties: {message: {type: string}, key_version: {$ref: "#/components/schemas/Uint32"}}
+      properties:
+        message: {type: string}
+        key_version: {$ref: "#/components/schemas/Uint32"}
+        deletes: {$ref: "#/components/schemas/Count", description: The most records that a previewed retention would delete at once.}
     Named: {type: object, properties: {name: {type: string}}}
     Through: {type: object, required: [position], properties: {position: {$ref: "#/components/schemas/Count"}}}
     Bound: {type: object, properties: {max_backlog: *integer, max_backlog_bytes: *integer}}
-    Retention: {type: object, properties: {max_bytes: *integer, max_seconds: *integer, only_backed_up: {type: boolean}}}
+    Retention:
+      description: >-
+        A limit that is zero or left out deletes nothing. If a command leaves out only_backed_up, it stays as it is.
+        Until it is set, it is absent in a log with no backup, and true from the first backup.
+      type: object
+      properties: {max_bytes: *integer, max_seconds: *integer, only_backed_up: {type: boolean}}
     GatewayPage:
       type: object
       required: [gateways]

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
@@ -26,8 +24,14 @@ down to a batch. Their IDs are still remembered, so a late retry is not written 
 			if through.Position == 0 {
 				return cli.Usagef("--through must name the last position to delete")
 			}
-			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), fmt.Sprintf("This deletes every record through position %d for good.", through.Position)); err != nil {
-				return err
+			if !confirm.Given() { // with it, the answer says how many went
+				var gone uint64
+				if overview, err := a.settings(cmd); err == nil { // otherwise the command itself will say what is wrong
+					gone = min(overview.FirstPosition-1, through.Position)
+				}
+				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), cli.DeletionWarning(through.Position-gone)); err != nil {
+					return err
+				}
 			}
 			return a.do(cmd, api.Command{Trim: &through})
 		},

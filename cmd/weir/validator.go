@@ -31,10 +31,14 @@ that lost its disk needs no command: start it again.`,
 			if err := config.CheckDialAddress(args[1]); err != nil {
 				return cli.Usagef("the peer address: %w", err)
 			}
-			return a.do(cmd, api.Command{AddValidator: &api.AddValidator{Name: args[0], Address: args[1], Replica: replica}})
+			listing := &api.AddValidator{Name: args[0], Address: args[1]}
+			if cmd.Flags().Changed("replica") {
+				listing.Replica = &replica
+			}
+			return a.do(cmd, api.Command{AddValidator: listing})
 		},
 	})
-	cmd.Flags().BoolVar(&replica, "replica", false, "keep a copy for readers, and never vote")
+	cmd.Flags().BoolVar(&replica, "replica", false, "keep a copy for readers, and never vote; --replica=false makes a listed replica a voter")
 	return cmd
 }
 

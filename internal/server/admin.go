@@ -36,12 +36,26 @@ func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Co
 		return nil, err
 	}
 	if command.Trim == nil {
+		if err := v.keepSafeguards(ctx, command); err != nil {
+			return nil, err
+		}
 		return state.Encode(command)
 	}
 	if err := v.Await(ctx, 0); err != nil {
 		return nil, err
 	}
 	return v.node.TrimOrder(command.Trim.Position)
+}
+
+func (v *validator) keepSafeguards(ctx context.Context, command *api.Command) error {
+	if v.node.State.Level() >= record.Level2 || command.SetRetention == nil && command.AddValidator == nil {
+		return nil
+	}
+	if err := v.Await(ctx, 0); err != nil {
+		return err
+	}
+	state.KeepSafeguards(command, v.node.State.Cluster())
+	return nil
 }
 
 // carryOut sends a command under the caller's ticket. For a caller that uses none,

@@ -97,6 +97,7 @@ func TestABackupThatTheClusterHasTrimmedPastIsKept(t *testing.T) {
 	s.write(200)
 	before := s.backUp(dir)
 	s.write(1000)
+	s.weir("retention", "--only-backed-up=false")
 	s.trim(1000, 0, 1, 2)
 	s.refused("ends at position 200, and cannot go on without a gap", "backup", dir)
 	if after := weirJSON[folder.Verdict](s, "verify", dir); after.First != 1 || after.Last != before.Last {

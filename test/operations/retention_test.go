@@ -49,7 +49,7 @@ func TestRetentionByAge(t *testing.T) {
 		t.Fatalf("new records were trimmed, through position %d", first-1)
 	}
 	// The last records expire too, though no write follows them.
-	s.weir("retention", "--max-age", "1s")
+	s.weir("retention", "--max-age", "1s", "--yes")
 	for i := range 3 {
 		s.await(i, "every record to expire", func(status api.Status) bool {
 			return status.FirstPosition == s.last()+1 && status.Storage.LogBytes < 64<<10

@@ -205,7 +205,7 @@ func (c *Cluster) AddValidator(ctx context.Context, replica bool) (int, error) {
 	if err := c.tellAll(ctx); err != nil { // an isolation covers it too
 		return 0, err
 	}
-	if _, err := c.Admin(ctx, api.Command{AddValidator: &api.AddValidator{Name: m.Name, Address: m.PeerAddress(), Replica: replica}}); err != nil {
+	if _, err := c.Admin(ctx, api.Command{AddValidator: &api.AddValidator{Name: m.Name, Address: m.PeerAddress(), Replica: &replica}}); err != nil {
 		return 0, err
 	}
 	return i, c.Restart(i)

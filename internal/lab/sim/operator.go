@@ -147,7 +147,7 @@ func (w *world) addValidator() {
 	m, replica := w.addMachine(), w.chance(0.3)
 	w.operator.adding[m.number] = !replica
 	m.keepDown(w.between(w.now, min(w.now+time.Second, w.faultsEnd)))
-	w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: replica}})
+	w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: &replica}})
 }
 
 // removeValidator leaves the machine running, as a forgetful operator would.

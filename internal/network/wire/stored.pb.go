@@ -519,6 +519,7 @@ type Cluster struct {
 	RetainBytes         int64          `protobuf:"varint,12,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
 	RetainSeconds       int64          `protobuf:"varint,13,opt,name=retain_seconds,json=retainSeconds,proto3" json:"retain_seconds,omitempty"`
 	RetainUntilBackedUp bool           `protobuf:"varint,14,opt,name=retain_until_backed_up,json=retainUntilBackedUp,proto3" json:"retain_until_backed_up,omitempty"`
+	TrimPastBackup      bool           `protobuf:"varint,60,opt,name=trim_past_backup,json=trimPastBackup,proto3" json:"trim_past_backup,omitempty"` // the operator has turned off the wait that a backup begins
 	BackedUp            uint64         `protobuf:"varint,15,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	Trim                *Mark          `protobuf:"bytes,16,opt,name=trim,proto3" json:"trim,omitempty"`
 	PastCommands        []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"` // the latest that had tickets, oldest first
@@ -654,6 +655,13 @@ func (x *Cluster) GetRetainSeconds() int64 {
 func (x *Cluster) GetRetainUntilBackedUp() bool {
 	if x != nil {
 		return x.RetainUntilBackedUp
+	}
+	return false
+}
+
+func (x *Cluster) GetTrimPastBackup() bool {
+	if x != nil {
+		return x.TrimPastBackup
 	}
 	return false
 }
@@ -1325,7 +1333,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xc2\x05\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xec\x05\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1344,7 +1352,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x11max_backlog_bytes\x18\v \x01(\x03R\x0fmaxBacklogBytes\x12!\n" +
 	"\fretain_bytes\x18\f \x01(\x03R\vretainBytes\x12%\n" +
 	"\x0eretain_seconds\x18\r \x01(\x03R\rretainSeconds\x123\n" +
-	"\x16retain_until_backed_up\x18\x0e \x01(\bR\x13retainUntilBackedUp\x12\x1b\n" +
+	"\x16retain_until_backed_up\x18\x0e \x01(\bR\x13retainUntilBackedUp\x12(\n" +
+	"\x10trim_past_backup\x18< \x01(\bR\x0etrimPastBackup\x12\x1b\n" +
 	"\tbacked_up\x18\x0f \x01(\x04R\bbackedUp\x12#\n" +
 	"\x04trim\x18\x10 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12;\n" +
 	"\rpast_commands\x182 \x03(\v2\x16.weir.wire.PastCommandR\fpastCommands\x12!\n" +

@@ -217,8 +217,12 @@ func DescribeRetention(r api.Retention) string {
 	if len(limits) > 0 {
 		text = "records beyond " + strings.Join(limits, " or ") + " are trimmed"
 	}
-	if r.OnlyBackedUp {
+	switch {
+	case r.OnlyBackedUp == nil:
+	case *r.OnlyBackedUp:
 		text += "; no trim passes the last backup"
+	default:
+		text += "; trims do not wait for a backup"
 	}
 	return text
 }

@@ -11,7 +11,7 @@ import (
 
 func TestTheLevelRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 	r := newRigWith(t, Options{Reads: record.Level1})
-	stored, err := state.Encode(&api.Command{AddValidator: &api.AddValidator{Name: "b", Address: "b:1", Replica: true}})
+	stored, err := state.Encode(&api.Command{AddValidator: &api.AddValidator{Name: "b", Address: "b:1", Replica: new(true)}})
 	r.must(err)
 	r.Order(stored, func(_ api.CommandResult, err error) { r.must(err) })
 	r.await("a replica is listed", func() bool { return r.State.Cluster().Roster.Member("b") != nil })

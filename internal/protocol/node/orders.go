@@ -64,7 +64,7 @@ func (o *orders) finish(answer *wire.OrderDone) {
 		case sent.request != answer.Request:
 			return false
 		case answer.Reason == "":
-			sent.done(api.CommandResult{Message: answer.Message, KeyVersion: answer.KeyVersion}, nil)
+			sent.done(api.CommandResult{Message: answer.Message, KeyVersion: answer.KeyVersion, Deletes: answer.Deletes}, nil)
 		default:
 			sent.done(api.CommandResult{}, &api.Error{Reason: api.Reason(answer.Reason), Message: answer.Message, Ticket: answer.Ticket})
 		}
@@ -90,6 +90,8 @@ func (n *Node) onOrder(from string, m *wire.Order) {
 		n.answer(o, api.CommandResult{}, err)
 	case n.reign == nil || n.State.Cluster().Roster.Member(from) == nil:
 		n.answer(o, api.CommandResult{}, unavailable(api.NoLeader, "the leader has changed"))
+	case o.command != nil && o.command.PreviewRetention != nil:
+		n.answer(o, n.previewRetention(o.command.PreviewRetention), nil)
 	case guard != nil && guard.Ticket == nil:
 		n.answer(o, api.CommandResult{}, n.issueTicket())
 	case guard.GetTicket().GetTerm() == n.reign.term && guard.Ticket.Compare(n.lastTicket()) > 0:
@@ -168,7 +170,7 @@ func (n *Node) abandonOrders(r *reign) {
 }
 
 func (n *Node) answer(o order, result api.CommandResult, err error) {
-	answer := &wire.OrderDone{Request: o.request, Message: result.Message, KeyVersion: result.KeyVersion}
+	answer := &wire.OrderDone{Request: o.request, Message: result.Message, KeyVersion: result.KeyVersion, Deletes: result.Deletes}
 	if failure, ok := errors.AsType[*api.Error](err); ok {
 		answer.Reason, answer.Message, answer.Ticket = string(failure.Reason), failure.Message, failure.Ticket
 	} else if err != nil {

@@ -1,11 +1,15 @@
 package node
 
 import (
-	"math"
+	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -62,10 +66,7 @@ func (n *Node) retain(now time.Time) {
 		return
 	}
 	r.retainedAt = now
-	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: n.expired(now), Needed: math.MaxUint64}
-	if cluster.RetainUntilBackedUp {
-		limits.Needed = cluster.BackedUp
-	}
+	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: n.expired(now), Needed: state.BackupLimit(cluster)}
 	if through := limits.TrimPoint(n.log.Segments(), n.applied); through.Position > cluster.Trim.GetPosition() {
 		why := "the log is larger than max_bytes"
 		if through.Position <= limits.Expired {
@@ -87,6 +88,28 @@ func (n *Node) expired(now time.Time) uint64 {
 		votes = append(votes, p.Pulse.Expired)
 	}
 	return min(own.Position, upkeep.ExpiredByMajority(votes, n.peers.Roster().Majority(), seconds))
+}
+
+// previewRetention counts the records that a retention would let go now, and the
+// present one would not. No trim passes the leader's own view, so that is the most.
+func (n *Node) previewRetention(r *api.Retention) api.CommandResult {
+	span, agreed := n.agreedTime(n.options.Now())
+	if own := n.options.TimeOfDay(); !agreed {
+		span = peers.Span{Earliest: own, Latest: own} // they would go once the clocks agree
+	}
+	ages, segments := n.expiry.ages, n.log.Segments()
+	trimPoint := func(c *wire.Cluster) uint64 {
+		limits := upkeep.Limits{MaxBytes: c.RetainBytes, Needed: state.BackupLimit(c)}
+		if c.RetainSeconds > 0 {
+			limits.Expired = ages.Expired(segments, span, c.RetainSeconds)
+		}
+		return max(limits.TrimPoint(segments, n.applied).Position, c.Trim.GetPosition())
+	}
+	draft := proto.CloneOf(n.State.Cluster())
+	present := trimPoint(draft)
+	state.SetRetention(draft, r)
+	deletes := max(trimPoint(draft), present) - present
+	return api.CommandResult{Deletes: deletes, Message: fmt.Sprintf("records that this retention would delete at once: %d", deletes)}
 }
 
 // rotateForAge closes the active segment now and then, since only a closed one

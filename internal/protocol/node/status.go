@@ -11,6 +11,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // Info may be called from any goroutine.
@@ -33,11 +34,9 @@ func (n *Node) Status() api.Status {
 		RaftID: fmt.Sprintf("%016x", n.peers.Self.RaftID), Term: n.writer.State().Term, Leader: n.knownLeader().Name,
 		FirstPosition: n.Reader.First(), LastPosition: n.applied.Position,
 		BackedUp: cluster.GetBackedUp(), Gateways: n.State.Gateways.Count(),
-		Bound: api.Bound{MaxBacklog: cluster.GetMaxBacklog(), MaxBacklogBytes: cluster.GetMaxBacklogBytes()},
-		Retention: api.Retention{
-			MaxBytes: cluster.GetRetainBytes(), MaxSeconds: cluster.GetRetainSeconds(), OnlyBackedUp: cluster.GetRetainUntilBackedUp(),
-		},
-		Tokens: map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
+		Bound:     api.Bound{MaxBacklog: cluster.GetMaxBacklog(), MaxBacklogBytes: cluster.GetMaxBacklogBytes()},
+		Retention: state.Retention(cluster),
+		Tokens:    map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
 	}
 	status.Ingress, status.Flow = n.Ingress.Status()
 	for _, token := range cluster.GetTokens() {

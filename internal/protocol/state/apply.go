@@ -153,26 +153,13 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 		}
 		return done("the bound is %d writes and %d bytes", draft.MaxBacklog, draft.MaxBacklogBytes)
 	case c.SetRetention != nil:
-		draft.RetainBytes, draft.RetainSeconds = c.SetRetention.MaxBytes, c.SetRetention.MaxSeconds
-		draft.RetainUntilBackedUp = c.SetRetention.OnlyBackedUp
+		SetRetention(draft, c.SetRetention)
 		return done("retention is set")
 	case c.BackedUp != nil:
 		draft.BackedUp = max(draft.BackedUp, c.BackedUp.Position)
 		return done("the log is backed up through position %d", draft.BackedUp)
 	}
 	return reject("this command does not go through the log")
-}
-
-func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
-	draft := s.draft()
-	if draft.RetainUntilBackedUp && through.Position > draft.BackedUp {
-		return reject("the backup reaches only position %d, and retention may not pass it", draft.BackedUp)
-	}
-	if through.Index > draft.Trim.GetIndex() {
-		draft.Trim = through
-		s.cluster.Store(draft)
-	}
-	return done("the log starts at position %d", draft.Trim.GetPosition()+1)
 }
 
 func addToken(draft *wire.Cluster, r *api.AddToken) (api.CommandResult, error) {

@@ -64,18 +64,21 @@ func checkBound(c *wire.Cluster) error {
 }
 
 func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, error) {
-	roster := draft.Roster
+	roster, replica := draft.Roster, isTrue(r.Replica)
 	if m := roster.Member(r.Name); m != nil {
-		if m.Voter != 0 && r.Replica {
+		if r.Replica == nil && draft.Level() >= record.Level2 { // see KeepSafeguards
+			replica = m.Replica
+		}
+		if m.Voter != 0 && replica {
 			return reject("%s votes; remove it before adding it as a replica", r.Name)
 		}
-		m.Address, m.Replica, m.Leaving = r.Address, r.Replica, false
+		m.Address, m.Replica, m.Leaving = r.Address, replica, false
 		return done("%s is listed at %s", r.Name, r.Address)
 	}
 	if len(roster.Members) == maxMembers {
 		return reject("there are %d validators and replicas, which is the limit", maxMembers)
 	}
-	roster.Members = append(roster.Members, &wire.Member{Name: r.Name, Address: r.Address, Replica: r.Replica})
+	roster.Members = append(roster.Members, &wire.Member{Name: r.Name, Address: r.Address, Replica: replica})
 	slices.SortFunc(roster.Members, byName)
 	if err := checkBound(draft); err != nil {
 		return api.CommandResult{}, err

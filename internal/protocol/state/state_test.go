@@ -72,7 +72,7 @@ func TestARejectedCommandChangesNothing(t *testing.T) {
 		"no gateway":         {RevokeGateway: &api.Named{Name: "nobody"}},
 		"last admin token":   {RemoveToken: &api.Named{Name: "founder"}},
 		"one largest write":  {SetBound: &api.Bound{MaxBacklogBytes: 500_000}},
-		"remove it before":   {AddValidator: &api.AddValidator{Name: "a", Address: "h:1", Replica: true}},
+		"remove it before":   {AddValidator: &api.AddValidator{Name: "a", Address: "h:1", Replica: new(true)}},
 		"no validator is na": {RemoveValidator: &api.Named{Name: "z"}},
 	} {
 		s := founded(t)

@@ -82,7 +82,7 @@ func (s *State) undoesSafeguard(this *wire.PastCommand, c *api.Command) bool {
 		return false
 	}
 	lowers := func(next, now int64) bool { return next != 0 && (now == 0 || next < now) }
-	return len(next.Tokens) > len(now.Tokens) || now.RetainUntilBackedUp && !next.RetainUntilBackedUp ||
+	return len(next.Tokens) > len(now.Tokens) || BackupLimit(next) > BackupLimit(now) && next.BackedUp == now.BackedUp ||
 		lowers(next.RetainBytes, now.RetainBytes) || lowers(next.RetainSeconds, now.RetainSeconds)
 }
 

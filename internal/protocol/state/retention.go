@@ -1,0 +1,57 @@
+package state
+
+import (
+	"math"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// waitsForBackup is true if the operator has asked for that, or the log has a
+// backup and the operator has not declined. Release 0.1.0 knew only the first.
+func waitsForBackup(c *wire.Cluster) bool {
+	return c.GetRetainUntilBackedUp() || c.Level() >= record.Level2 && c.GetBackedUp() > 0 && !c.GetTrimPastBackup()
+}
+
+// BackupLimit is the position that no trim may pass.
+func BackupLimit(c *wire.Cluster) uint64 {
+	if waitsForBackup(c) {
+		return c.BackedUp
+	}
+	return math.MaxUint64
+}
+
+// Retention returns the settings in force.
+func Retention(c *wire.Cluster) api.Retention {
+	r := api.Retention{MaxBytes: c.GetRetainBytes(), MaxSeconds: c.GetRetainSeconds()}
+	if waits := waitsForBackup(c); waits || c.GetTrimPastBackup() {
+		r.OnlyBackedUp = &waits
+	}
+	return r
+}
+
+// SetRetention changes a draft of the cluster.
+func SetRetention(draft *wire.Cluster, r *api.Retention) {
+	draft.RetainBytes, draft.RetainSeconds = r.MaxBytes, r.MaxSeconds
+	switch {
+	case draft.Level() < record.Level2:
+		draft.RetainUntilBackedUp = isTrue(r.OnlyBackedUp) // see KeepSafeguards
+	case r.OnlyBackedUp != nil:
+		draft.RetainUntilBackedUp, draft.TrimPastBackup = *r.OnlyBackedUp, !*r.OnlyBackedUp
+	}
+}
+
+func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
+	draft := s.draft()
+	if through.Position > BackupLimit(draft) {
+		return reject("the backup reaches only position %d, and retention may not pass it: "+
+			"back up again, or give up those records with `weir retention --only-backed-up=false`", draft.BackedUp)
+	}
+	before := draft.Trim.GetPosition()
+	if through.Index > draft.Trim.GetIndex() {
+		draft.Trim = through
+		s.cluster.Store(draft)
+	}
+	return done("records deleted: %d; the log starts at position %d", draft.Trim.GetPosition()-before, draft.Trim.GetPosition()+1)
+}
