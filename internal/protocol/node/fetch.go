@@ -8,56 +8,40 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/protocol/transfer"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const (
-	fetchTimeout = 3 * time.Second
-	// repairPatience is how long peers that have trimmed less than the leader get
-	// to mend an entry that it no longer holds.
-	repairPatience = 5 * time.Second
-	fetchPause     = 100 * time.Millisecond // after a failure, and between looks for work
-)
+// repairPatience is how long peers that have trimmed less than the leader get
+// to mend an entry that it no longer holds.
+const repairPatience = 5 * time.Second
 
-// fetcher gets from peers what Raft cannot bring: the state, sealed IDs, and
-// good copies of damaged entries. It asks for one piece at a time, and works out
-// the next from what the folder holds, so a transfer resumes after any failure
-// and from any peer.
-type fetcher struct {
-	asked    *wire.Fetch // nil while no answer is awaited
-	source   string
-	askedAt  time.Time
-	working  bool // storing a piece
-	notUntil time.Time
-	failures int // each moves on to another peer
-	trouble  error
-
+// transfers is what a validator fetches from its peers, and gives to them.
+type transfers struct {
+	fetcher  transfer.Fetcher
+	server   transfer.Server
 	assembly state.Assembly
-
-	serving            int
-	repairs, transfers uint64
+	// repairs counts mended entries, and resets the times that the log was replaced.
+	repairs, resets uint64
 }
 
-func (f *fetcher) onLinkDown(peer string) {
-	if f.asked != nil && f.source == peer {
-		f.asked = nil
+func (n *Node) newTransfers() transfers {
+	o := &n.options
+	return transfers{
+		fetcher: transfer.Fetcher{Now: o.Now, Random: o.Random, Send: n.send, Go: o.Host.Go},
+		server:  transfer.Server{Go: o.Host.Go},
 	}
 }
 
 // fetch asks for the next thing that this validator lacks, if there is any.
 func (n *Node) fetch(now time.Time) {
-	f := &n.fetcher
-	if f.asked != nil && now.Sub(f.askedAt) > fetchTimeout+4*n.peers.RoundTrip() {
-		f.asked = nil
-		n.fetchDone(errors.New("no answer"))
-	}
-	if f.asked != nil || f.working || n.recovery.held || now.Before(f.notUntil) || n.peers.Self.RaftID == 0 {
+	f := &n.transfers.fetcher
+	f.Expire(now, n.peers.RoundTrip())
+	if n.recovery.held || n.peers.Self.RaftID == 0 || !f.TakeTurn(now) {
 		return
 	}
-	f.notUntil = now.Add(fetchPause)
 	base, mustReset := n.baseToReach(now)
 	switch {
 	case n.index == nil || n.State.Index() < n.log.Base().Index:
@@ -71,19 +55,19 @@ func (n *Node) fetch(now time.Time) {
 			// It has acknowledged entries past the damage, which no peer can mend.
 			n.retireKeeping("its log is damaged below the others' trim point", n.applied.Index)
 		}
-		f.transfers++
+		n.transfers.resets++
 		n.replaceLog(base)
 	default:
 		if damaged := n.log.Damaged(); len(damaged) > 0 {
 			// Damage that cannot be mended yet must not hold up the rest.
-			n.ask(now, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: damaged[n.options.Random.IntN(len(damaged))].Index})
+			n.ask(now, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: damaged[n.options.Random.IntN(len(damaged))].Index}, n.repair)
 		}
 	}
 }
 
 // repairsTurn keeps IDs that no peer can give yet from holding up the repair of entries.
 func (n *Node) repairsTurn() bool {
-	return n.fetcher.trouble != nil && len(n.log.Damaged()) > 0 && n.options.Random.IntN(2) == 0
+	return n.transfers.fetcher.Trouble() != nil && len(n.log.Damaged()) > 0 && n.options.Random.IntN(2) == 0
 }
 
 // baseToReach is where the log must start: its own base, or the leader's if the
@@ -109,65 +93,45 @@ func (n *Node) leadingPeer(now time.Time) (leader *peers.Peer) {
 	return leader
 }
 
-// ask sends a request to the leader, or after failures to each peer in turn.
-func (n *Node) ask(now time.Time, request *wire.Fetch) {
-	f := &n.fetcher
-	sources := slices.DeleteFunc(n.peers.Members(now), func(p *peers.Peer) bool { return p.In(api.PhaseEmpty) })
-	if len(sources) == 0 || n.peers.Roster().Member(n.options.Name) == nil {
+// ask prefers the leader as a source.
+func (n *Node) ask(now time.Time, request *wire.Fetch, take func(*wire.Fetched)) {
+	if n.peers.Roster().Member(n.options.Name) == nil {
 		return
 	}
-	first := max(slices.Index(sources, n.leadingPeer(now)), 0)
-	request.Request = n.options.Random.Uint64()
-	f.asked, f.askedAt, f.source = request, now, sources[(first+f.failures)%len(sources)].Name
-	n.send(f.source, wire.Control, &wire.Message{Fetch: request})
+	holders := slices.DeleteFunc(n.peers.Members(now), func(p *peers.Peer) bool { return p.In(api.PhaseEmpty) })
+	first := max(slices.Index(holders, n.leadingPeer(now)), 0)
+	want := transfer.Want{Request: request, Take: take}
+	for _, p := range slices.Concat(holders[first:], holders[:first]) {
+		want.Sources = append(want.Sources, p.Name)
+	}
+	n.transfers.fetcher.Ask(now, want)
 }
 
 func (n *Node) askForState(now time.Time) {
-	f := &n.fetcher
-	if request := f.assembly.Next(); request != nil {
-		n.ask(now, request)
-	} else if snapshot := f.assembly.Take(); n.index == nil || snapshot.Checkpoint.Index > n.State.Index() {
-		n.replaceState(snapshot, n.fetchDone)
+	t := &n.transfers
+	if request := t.assembly.Next(); request != nil {
+		n.ask(now, request, func(answer *wire.Fetched) {
+			if request.Piece == wire.Fetch_CHECKPOINT {
+				t.fetcher.Done(n.onCheckpoint(answer.Checkpoint))
+			} else {
+				t.fetcher.Done(t.assembly.OnPage(int(request.At), answer.Page))
+			}
+		})
+	} else if snapshot := t.assembly.Take(); n.index == nil || snapshot.Checkpoint.Index > n.State.Index() {
+		n.replaceState(snapshot, t.fetcher.Done)
 	}
 }
 
 func (n *Node) askForIDs(through uint64) {
+	f := &n.transfers.fetcher
 	var request []byte
-	n.storePiece(func() error { request = n.index.Want(through); return nil }, func(error) {
+	f.Store(func() error { request = n.index.Want(through); return nil }, func(error) {
 		if request != nil {
-			n.ask(n.options.Now(), &wire.Fetch{Piece: wire.Fetch_IDS, Ids: request})
+			n.ask(n.options.Now(), &wire.Fetch{Piece: wire.Fetch_IDS, Ids: request}, func(answer *wire.Fetched) {
+				f.Store(func() error { return n.index.Accept(answer.Ids) }, f.Done)
+			})
 		}
 	})
-}
-
-func (n *Node) storePiece(work func() error, done func(error)) {
-	var err error
-	n.fetcher.working = true
-	n.options.Host.Go(host.Upkeep, func() { err = work() }, func() {
-		n.fetcher.working = false
-		done(err)
-	})
-}
-
-func (n *Node) onFetched(peer string, answer *wire.Fetched) {
-	f := &n.fetcher
-	asked := f.asked
-	if asked == nil || peer != f.source || answer.Request != asked.Request {
-		return
-	}
-	f.asked = nil
-	switch {
-	case answer.Error != "":
-		n.fetchDone(errors.New(answer.Error))
-	case asked.Piece == wire.Fetch_CHECKPOINT:
-		n.fetchDone(n.onCheckpoint(answer.Checkpoint))
-	case asked.Piece == wire.Fetch_GATEWAY_PAGE:
-		n.fetchDone(f.assembly.OnPage(int(asked.At), answer.Page))
-	case asked.Piece == wire.Fetch_IDS:
-		n.storePiece(func() error { return n.index.Accept(answer.Ids) }, n.fetchDone)
-	default:
-		n.repair(answer)
-	}
 }
 
 func (n *Node) onCheckpoint(checkpoint *wire.Checkpoint) error {
@@ -180,13 +144,13 @@ func (n *Node) onCheckpoint(checkpoint *wire.Checkpoint) error {
 	case mine != nil && checkpoint.Index <= n.State.Index() || checkpoint.Index < n.log.Base().Index:
 		return errors.New("its checkpoint is too old")
 	}
-	n.fetcher.assembly.OnCheckpoint(checkpoint, n.State.Snapshot().Pages)
+	n.transfers.assembly.OnCheckpoint(checkpoint, n.State.Snapshot().Pages)
 	return nil
 }
 
 func (n *Node) repair(answer *wire.Fetched) {
-	damaged, mended := n.log.Damaged(), uint64(0)
-	n.storePiece(func() error {
+	f, damaged, mended := &n.transfers.fetcher, n.log.Damaged(), uint64(0)
+	f.Store(func() error {
 		for _, e := range answer.Entries {
 			if slices.ContainsFunc(damaged, func(m record.Mark) bool { return m.Index == e.GetIndex() && m.Term == e.GetTerm() }) {
 				if err := n.log.Repair(e); err != nil {
@@ -200,20 +164,9 @@ func (n *Node) repair(answer *wire.Fetched) {
 		}
 		return nil
 	}, func(err error) {
-		if n.fetcher.repairs += mended; mended > 0 {
-			n.options.Log.Warn("repaired damaged entries from a peer", "entries", mended, "peer", n.fetcher.source)
+		if n.transfers.repairs += mended; mended > 0 {
+			n.options.Log.Warn("repaired damaged entries from a peer", "entries", mended, "peer", f.Source())
 		}
-		n.fetchDone(err)
+		f.Done(err)
 	})
-}
-
-// fetchDone goes straight on after a success, and to another peer after a failure.
-func (n *Node) fetchDone(err error) {
-	f := &n.fetcher
-	if f.trouble = err; err != nil {
-		f.failures++
-		f.notUntil = n.options.Now().Add(fetchPause)
-		return
-	}
-	f.notUntil = time.Time{}
 }

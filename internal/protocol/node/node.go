@@ -98,15 +98,15 @@ type Node struct {
 	applied record.Mark
 	err     error
 
-	identity identity
-	recovery recovery
-	reign    *reign // nil unless it leads
-	orders   orders
-	fetcher  fetcher
-	upkeep   chores
-	space    space
-	expiry   expiry
-	progress progress
+	identity  identity
+	recovery  recovery
+	reign     *reign // nil unless it leads
+	orders    orders
+	transfers transfers
+	upkeep    chores
+	space     space
+	expiry    expiry
+	progress  progress
 
 	// loopback holds messages between the leader's own ingress and its sequencer.
 	loopback []*wire.Message
@@ -141,6 +141,7 @@ func Open(o Options) (*Node, error) {
 	now := o.Now()
 	n := &Node{options: o, clock: clock, reserve: reserved, log: log, State: &state.State{}, tickedAt: now}
 	n.Reader = reader.New(log, n.State)
+	n.transfers = n.newTransfers()
 	n.writer = replica.NewWriter(log, found.State, o.Host, o.Now)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
@@ -206,7 +207,7 @@ func (n *Node) OnLinkDown(peer string) {
 	if n.reign != nil {
 		n.reign.onLinkDown(peer)
 	}
-	n.fetcher.onLinkDown(peer)
+	n.transfers.fetcher.OnLinkDown(peer)
 }
 
 // OnMessage takes a message from a peer.
@@ -223,7 +224,7 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:
-		n.onFetched(peer, m.Fetched)
+		n.transfers.fetcher.OnFetched(peer, m.Fetched)
 	case m.Open != nil && !n.State.Cluster().GetRoster().Member(peer).Has(from.Pulse.RaftId):
 		// Only a member has a ceiling, so only a member gets a session.
 	default:

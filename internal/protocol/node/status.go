@@ -66,7 +66,7 @@ func (n *Node) listed() []*wire.Member {
 func (n *Node) storageStatus() api.StorageStatus {
 	status := api.StorageStatus{
 		LogBytes: n.log.Bytes(), FreeBytes: n.freeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
-		Damaged: len(n.log.Damaged()), Repairs: n.fetcher.repairs, Transfers: n.fetcher.transfers,
+		Damaged: len(n.log.Damaged()), Repairs: n.transfers.repairs, Transfers: n.transfers.resets,
 	}
 	if n.raft != nil {
 		status.UncommittedWrites = n.raft.UncommittedWrites()
@@ -136,8 +136,8 @@ func (n *Node) waiting(now time.Time) string {
 		return "the cluster does not list it: run `weir validator add`, or shut it down"
 	case n.raft == nil && n.recovery.blockedAt != 0:
 		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.recovery.blockedAt)
-	case n.raft == nil && !n.reachesBase() && n.fetcher.trouble != nil:
-		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.fetcher.source, n.fetcher.trouble)
+	case n.raft == nil && !n.reachesBase() && n.transfers.fetcher.Trouble() != nil:
+		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.fetcher.Source(), n.transfers.fetcher.Trouble())
 	case n.raft == nil && !n.reachesBase():
 		return "it is fetching a checkpoint or IDs from a peer"
 	case n.raft == nil && !n.recovery.replayed:
