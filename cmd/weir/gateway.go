@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
@@ -18,6 +20,7 @@ func newGatewayCommand() *cobra.Command {
 func newGatewayAddCommand() *cobra.Command {
 	var (
 		a               admin
+		confirm         cli.Confirmation
 		keyFile, weight string
 	)
 	cmd := a.with(&cobra.Command{
@@ -34,6 +37,16 @@ func newGatewayAddCommand() *cobra.Command {
 			if gateway.Weight, err = roster.ParseWeight(weight); err != nil {
 				return cli.Usage(err)
 			}
+			if err := roster.CheckName(gateway.Name); err != nil {
+				return cli.Usage(err)
+			}
+			err = a.connection.Use(func(c *client.Client) error {
+				_, err := planRegistration(cmd, c, &roster.Roster{Rows: []roster.Row{{NewGateway: gateway}}}, &confirm)
+				return err
+			})
+			if err != nil {
+				return err
+			}
 			result, err := a.send(cmd, api.Command{AddGateways: []api.NewGateway{gateway}})
 			if err != nil {
 				return err
@@ -43,13 +56,27 @@ func newGatewayAddCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this key `file`")
 	cmd.Flags().StringVar(&weight, "weight", "1", "`number` that scales its fair share")
+	confirm.Flags(cmd.Flags())
 	return cmd
+}
+
+// planRegistration checks gateways against the cluster, and asks if a key would be shared.
+func planRegistration(cmd *cobra.Command, c *client.Client, list *roster.Roster, confirm *cli.Confirmation) (*roster.Plan, error) {
+	plan, err := list.Compare(cmd.Context(), c, cmd.ErrOrStderr())
+	if err != nil {
+		return nil, fmt.Errorf("nothing was registered:\n%w", err)
+	}
+	if warning := plan.Warning(); warning != "" {
+		err = confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning)
+	}
+	return plan, err
 }
 
 func newGatewayImportCommand() *cobra.Command {
 	var (
-		a     admin
-		check bool
+		a       admin
+		confirm cli.Confirmation
+		check   bool
 	)
 	cmd := a.with(&cobra.Command{
 		Use:   "import FILE",
@@ -73,15 +100,19 @@ file again is harmless.`,
 				return cli.PrintGateways(cmd.OutOrStdout(), list.Gateways, a.json)
 			}
 			return a.connection.Use(func(c *client.Client) error {
-				outcome, err := list.Register(cmd.Context(), c, cmd.ErrOrStderr())
+				plan, err := planRegistration(cmd, c, list, &confirm)
 				if err != nil {
 					return err
 				}
-				return a.print(cmd, outcome, outcome.String())
+				if err := plan.Apply(cmd.Context(), c, cmd.ErrOrStderr()); err != nil {
+					return err
+				}
+				return a.print(cmd, plan.Outcome, plan.Outcome.String())
 			})
 		},
 	})
 	cmd.Flags().BoolVar(&check, "check", false, "only read the file, and print its gateways as they were understood")
+	confirm.Flags(cmd.Flags())
 	return cmd
 }
 

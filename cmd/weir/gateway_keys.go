@@ -76,6 +76,7 @@ func publicKeyOf(args []string, keyFile string) (public []byte, key client.Key, 
 func newGatewayRotateCommand() *cobra.Command {
 	var (
 		a       admin
+		confirm cli.Confirmation
 		keyFile string
 		keepOld bool
 	)
@@ -90,6 +91,16 @@ A write names its key's version; with --key, that is noted in the key file.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			public, key, err := publicKeyOf(args, keyFile)
+			if err != nil {
+				return err
+			}
+			err = a.connection.Use(func(c *client.Client) error {
+				warning, err := roster.RotationWarning(cmd.Context(), c, args[0], public)
+				if err != nil || warning == "" {
+					return err
+				}
+				return confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning)
+			})
 			if err != nil {
 				return err
 			}
@@ -110,6 +121,7 @@ A write names its key's version; with --key, that is noted in the key file.`,
 	})
 	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this key `file`")
 	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "let the older keys go on signing")
+	confirm.Flags(cmd.Flags())
 	return cmd
 }
 

@@ -89,11 +89,11 @@ func (s *site) upkeep(ctx context.Context, records, payloadBytes int) []row {
 
 func (s *site) register(gateways int, remark string) row {
 	r, run := row{operation: "Import " + cli.Count(gateways, "gateway") + remark}, 0
-	key := base64.StdEncoding.EncodeToString(client.GenerateKey().PublicKey())
 	r.cells[commandLine] = func() (job, error) {
 		run++
 		text := []byte("name,public_key\n")
 		for i := range gateways {
+			key := base64.StdEncoding.EncodeToString(client.GenerateKey().PublicKey())
 			text = fmt.Appendf(text, "shop-%d-%d-%d,%s\n", gateways, run, i, key)
 		}
 		return s.weir(1, "gateway", "import", s.path("gateways.csv")), os.WriteFile(s.path("gateways.csv"), text, 0o600)

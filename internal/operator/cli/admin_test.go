@@ -121,7 +121,7 @@ func TestImportIsCheckedWholeAndCanBeRepeated(t *testing.T) {
 	var text strings.Builder
 	fmt.Fprintln(&text, "name,public_key")
 	row := func(name string, n int) string {
-		key := client.Key{Secret: [api.KeyBytes]byte{byte(n)}}
+		key := client.Key{Secret: [api.KeyBytes]byte{byte(n), byte(n >> 8)}}
 		return name + "," + base64.StdEncoding.EncodeToString(key.PublicKey()) + "\n"
 	}
 	for i := range rows {
@@ -141,8 +141,7 @@ func TestImportIsCheckedWholeAndCanBeRepeated(t *testing.T) {
 	u.prints("registered 0 gateways; 12,000 had been", "gateway", "import", "good.csv")
 	wantGateways(rows + 1)
 
-	// A short file is compared name by name.
-	short := "name,public_key\n" + row("g7", 7) + row("late", 1)
+	short := "name,public_key\n" + row("g7", 7) + row("late", rows)
 	u.fails(cli.ExitRejected, "line 4: g9 is registered with another key", "gateway", "import", u.save("short.csv", short+row("g9", 1)))
 	u.prints("registered 1 gateway; 1 had been", "gateway", "import", u.save("short.csv", short))
 }

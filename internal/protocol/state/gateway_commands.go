@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const maxKeyVersions = 256
@@ -16,6 +17,10 @@ func (s *State) addGateways(requested []api.NewGateway) (api.CommandResult, erro
 	for _, r := range requested {
 		key, known := keys[r.Name]
 		if g := s.Gateways.ByName(r.Name); g != nil {
+			// At level 1 it was skipped, and the rest of the command took effect.
+			if g.Retired > 0 && bytes.Equal(g.Key(1)[:], r.PublicKey) && s.Level() >= record.Level2 {
+				return reject("gateway %q has been revoked, or has retired its first key; rotate it instead", r.Name)
+			}
 			key, known = g.Key(1)[:], true
 		}
 		if known && !bytes.Equal(key, r.PublicKey) {

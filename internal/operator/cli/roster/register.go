@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,8 +19,6 @@ import (
 const (
 	// perCommand keeps a command under the 1 MiB that proxies commonly allow.
 	perCommand = api.MaxNewGateways / 2
-	// listedPerLookup is about how many gateways are listed in the time of one request.
-	listedPerLookup = 300
 )
 
 // Outcome is what became of a roster's rows.
@@ -44,23 +41,16 @@ func (o Outcome) String() string {
 	return text
 }
 
-// Register adds the gateways that the cluster lacks. It adds none if a key does
-// not suit the log's scheme, or a name is taken by another key.
-func (r *Roster) Register(ctx context.Context, c *client.Client, progress io.Writer) (Outcome, error) {
-	p, err := r.compare(ctx, c, progress)
-	if err != nil {
-		return Outcome{}, fmt.Errorf("nothing was imported:\n%w", err)
-	}
-	return p.outcome, p.apply(ctx, c, progress)
-}
-
-// plan is what registering a roster would do.
-type plan struct {
+// Plan is what registering a roster would do.
+type Plan struct {
+	Outcome Outcome
 	missing []api.NewGateway
-	outcome Outcome
+	shared  problems
 }
 
-func (r *Roster) compare(ctx context.Context, c *client.Client, progress io.Writer) (*plan, error) {
+// Compare works out which gateways the cluster lacks. It fails if a key does not
+// suit the log's scheme, or a registered name cannot sign with its row's key.
+func (r *Roster) Compare(ctx context.Context, c *client.Client, progress io.Writer) (*Plan, error) {
 	var checked, compared atomic.Int64
 	defer cli.Progress(progress, func() string {
 		return fmt.Sprintf("checked %s; compared with %s", cli.Count(checked.Load(), "key"), cli.Count(compared.Load(), "registered gateway"))
@@ -73,53 +63,60 @@ func (r *Roster) compare(ctx context.Context, c *client.Client, progress io.Writ
 		return nil, cli.Usage(err)
 	}
 	unregistered := make(map[string]*Row, len(r.Rows))
-	for i := range r.Rows {
-		unregistered[r.Rows[i].Name] = &r.Rows[i]
+	holders := make(holders, len(r.Rows))
+	for i, row := range r.Rows {
+		unregistered[row.Name] = &r.Rows[i]
+		holders.watch(row.PublicKey)
 	}
-	p := new(plan)
+	p := new(Plan)
 	var clashes problems
-	for gateway, err := range r.candidates(ctx, c) {
+	for gateway, err := range c.Gateways(ctx) {
 		if err != nil {
 			return nil, err
 		}
 		compared.Add(1)
+		holders.note(gateway)
 		row := unregistered[gateway.Name]
 		if row == nil {
 			continue
 		}
 		delete(unregistered, row.Name)
-		if !slices.ContainsFunc(gateway.Keys, func(key []byte) bool { return bytes.Equal(key, row.PublicKey) }) {
-			clashes.add(row.Line, fmt.Errorf("%s is registered with another key; `weir gateway rotate` changes one", row.Name))
+		if err := signsWith(gateway, row.PublicKey); err != nil {
+			clashes.add(row.Line, err)
 		}
-		p.outcome.Known++
+		p.Outcome.Known++
 		if float32(gateway.Weight) != float32(row.Weight) {
-			p.outcome.OtherWeight++
+			p.Outcome.OtherWeight++
 		}
 	}
 	for _, row := range r.Rows {
-		if unregistered[row.Name] != nil {
-			p.missing = append(p.missing, row.NewGateway)
+		if unregistered[row.Name] == nil {
+			continue
+		}
+		p.missing = append(p.missing, row.NewGateway)
+		if err := holders.take(row.Name, row.PublicKey); err != nil {
+			p.shared.add(row.Line, err)
 		}
 	}
-	p.outcome.Registered = len(p.missing)
+	p.Outcome.Registered = len(p.missing)
 	return p, cli.WithCode(cli.ExitRejected, clashes.err())
 }
 
-// candidates yields the registered gateways that the roster may name: all of
-// them, unless it is so short that asking for each of its names is quicker.
-func (r *Roster) candidates(ctx context.Context, c *client.Client) iter.Seq2[api.Gateway, error] {
-	if status, err := c.Status(ctx); err != nil || len(r.Rows)*listedPerLookup >= status.Gateways {
-		return c.Gateways(ctx)
+// signsWith says why a registered gateway cannot sign with a key, if it cannot.
+func signsWith(g api.Gateway, key []byte) error {
+	switch version := 1 + slices.IndexFunc(g.Keys, func(k []byte) bool { return bytes.Equal(k, key) }); {
+	case int(g.Retired) == len(g.Keys):
+		return fmt.Errorf("%s is revoked; `weir gateway rotate` with a new key lets it back in", g.Name)
+	case version == 0:
+		return fmt.Errorf("%s is registered with another key; `weir gateway rotate` changes one", g.Name)
+	case version <= int(g.Retired):
+		return fmt.Errorf("%s has retired this key; `weir gateway list %[1]s` shows its newest", g.Name)
 	}
-	return func(yield func(api.Gateway, error) bool) {
-		for _, row := range r.Rows {
-			gateway, err := c.FindGateway(ctx, row.Name)
-			if !client.HasReason(err, api.NotFound) && !yield(gateway, err) {
-				return
-			}
-		}
-	}
+	return nil
 }
+
+// Warning says what the operator must agree to before Apply, if anything.
+func (p *Plan) Warning() string { return sharedKeyWarning(p.shared.err()) }
 
 // checkKeys uses every core, since each key costs some curve arithmetic.
 func (r *Roster) checkKeys(scheme api.Scheme, checked *atomic.Int64) error {
@@ -144,7 +141,8 @@ func (r *Roster) checkKeys(scheme api.Scheme, checked *atomic.Int64) error {
 	return unusable.err()
 }
 
-func (p *plan) apply(ctx context.Context, c *client.Client, progress io.Writer) error {
+// Apply registers the gateways that the cluster lacks.
+func (p *Plan) Apply(ctx context.Context, c *client.Client, progress io.Writer) error {
 	var added atomic.Int64
 	describe := func() string {
 		return fmt.Sprintf("registered %s of %s", cli.Number(added.Load()), cli.Count(len(p.missing), "gateway"))

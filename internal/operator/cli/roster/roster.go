@@ -35,7 +35,7 @@ const (
 // Row is one gateway of a file.
 type Row struct {
 	api.NewGateway
-	Line int
+	Line int // zero for a gateway from the command line
 }
 
 // Roster is a whole file, checked.
@@ -240,9 +240,13 @@ type problems struct {
 }
 
 func (p *problems) add(line int, err error) {
-	if p.count++; p.count <= maxProblemsShown {
-		p.shown = append(p.shown, fmt.Sprintf("line %d: %v", line, err))
+	if p.count++; p.count > maxProblemsShown {
+		return
 	}
+	if line > 0 {
+		err = fmt.Errorf("line %d: %w", line, err)
+	}
+	p.shown = append(p.shown, err.Error())
 }
 
 func (p *problems) err() error {
