@@ -18,6 +18,9 @@ type Status struct {
 	LastPosition  uint64 `json:"last_position"`  // the newest that it has applied
 	BackedUp      uint64 `json:"backed_up"`
 	Gateways      int    `json:"gateways"`
+	// Voters is how many votes the cluster has, counting those of validators that
+	// are down or rejoining. A commit needs more than half.
+	Voters int `json:"voters"`
 
 	Bound      Bound           `json:"bound"`
 	Retention  Retention       `json:"retention"`

@@ -38,8 +38,12 @@ groups:
         annotations:
           summary: "{{ $labels.job }} gets more than one invalid write for every hundred that it accepts."
 
+      # A recovery follows an outage, in which there are no samples or only the 0 of
+      # an empty validator. So this looks far back, and failing that assumes epoch 1.
       - alert: WeirEpochRaised
-        expr: max by (job) (weir_epoch) > min by (job) (weir_epoch offset 1h > 0)
+        expr: |
+          max by (job) (weir_epoch)
+          > (max by (job) (max_over_time(weir_epoch[2w] offset 1h)) > 0 or group by (job) (weir_epoch))
         labels: {severity: critical}
         annotations:
           summary: "A recovery was forced in {{ $labels.job }}; acknowledged writes may be lost."
@@ -105,7 +109,7 @@ groups:
         expr: |
           max by (job) (
             sum by (job, instance) (weir_peer_voter * weir_peer_current)
-            <= floor(sum by (job, instance) (weir_peer_voter) / 2) + 1
+            <= on (job, instance) floor(weir_voters / 2) + 1
             and on (job, instance) weir_is_leader == 1
           )
         for: 5m
@@ -118,6 +122,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} has held more than three elections in 15 minutes."
+
+      - alert: WeirCertificateExpiring
+        expr: weir_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days, or cannot be used."
 
   - name: weir-disks
     rules:
@@ -139,3 +150,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged entries on its disk."
+
+      # It suits a daily backup. A log that has never had one stays quiet, and so does an idle one.
+      - alert: WeirBackupStopped
+        expr: |
+          (max by (job) (weir_backed_up_position) > 0)
+          < max by (job) (weir_last_position)
+          < max by (job) (weir_last_position offset 26h)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has records over 26 hours old that its backup lacks."

@@ -1,6 +1,7 @@
 # promtool test rules alerts_test.yaml
 #
 # Each case shows an alert firing, and the nearest harmless state not firing it.
+# These series are made up, to test thresholds and text. states_test.go uses real ones.
 rule_files: [alerts.yaml]
 evaluation_interval: 1m
 
@@ -173,6 +174,7 @@ tests:
     input_series:
       - {series: 'weir_is_leader{job="weir", instance="v1"}', values: 1x50}
       - {series: 'weir_is_leader{job="weir", instance="v2"}', values: 0x50}
+      - {series: 'weir_voters{job="weir", instance="v1"}', values: 3x50}
       - {series: 'weir_peer_voter{job="weir", instance="v1", peer="v1"}', values: 1x50}
       - {series: 'weir_peer_voter{job="weir", instance="v1", peer="v2"}', values: 1x50}
       - {series: 'weir_peer_voter{job="weir", instance="v1", peer="v3"}', values: 1x50}
@@ -230,3 +232,32 @@ tests:
         exp_alerts:
           - exp_labels: {job: weir, instance: v1, severity: warning}
             exp_annotations: {summary: "v1 found damaged entries on its disk."}
+
+  - name: a certificate enters its last 30 days
+    interval: 1m
+    input_series:
+      - {series: 'weir_certificate_expiry_timestamp_seconds{job="weir", instance="v1", certificate="peer"}', values: 2593200x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: WeirCertificateExpiring, exp_alerts: []}
+      - eval_time: 35m
+        alertname: WeirCertificateExpiring
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, certificate: peer, severity: warning}
+            exp_annotations: {summary: "The peer certificate of v1 expires within 30 days, or cannot be used."}
+
+  - name: one backup stops, one log is idle, and one has no backup
+    interval: 1m
+    input_series:
+      - {series: 'weir_last_position{job="weir", instance="v1"}', values: 100+1x1600}
+      - {series: 'weir_backed_up_position{job="weir", instance="v1"}', values: 100x1600}
+      - {series: 'weir_last_position{job="weir-idle", instance="v1"}', values: 100x1600}
+      - {series: 'weir_backed_up_position{job="weir-idle", instance="v1"}', values: 100x1600}
+      - {series: 'weir_last_position{job="weir-none", instance="v1"}', values: 100+1x1600}
+      - {series: 'weir_backed_up_position{job="weir-none", instance="v1"}', values: 0x1600}
+    alert_rule_test:
+      - {eval_time: 25h, alertname: WeirBackupStopped, exp_alerts: []}
+      - eval_time: 26h30m
+        alertname: WeirBackupStopped
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}

@@ -56,7 +56,7 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 	if len(alerts) == 0 {
 		t.Fatal("found no alerts")
 	}
-	for _, file := range []string{"alerts_test.yaml", "../docs/monitoring.md"} {
+	for _, file := range []string{"alerts_test.yaml", "states_test.go", "../docs/monitoring.md"} {
 		text := read(t, file)
 		for _, a := range alerts {
 			if !regexp.MustCompile(a[1] + `\b`).MatchString(text) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,7 @@ func openClientPorts(cfg *config.Validator, core service.Service, log *slog.Logg
 		}
 	}
 	budget, measures := limits.New(cfg.Limits), metrics.New(core)
+	measures.Certificates = func() map[string]time.Time { return pki.Expiries(cfg) }
 	ports := &clientPorts{}
 	start := func(f frontEnd, listener net.Listener) {
 		ports.frontEnds = append(ports.frontEnds, f)

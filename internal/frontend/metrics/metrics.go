@@ -4,6 +4,7 @@ package metrics
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -20,6 +21,8 @@ const maxScrapes = 4
 type Metrics struct {
 	// Acks is the time from a write's submission to its acknowledgement.
 	Acks Histogram
+	// Certificates, if set, says when each of the validator's certificates expires.
+	Certificates func() map[string]time.Time
 
 	svc service.Service
 }
@@ -57,6 +60,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.peer(&status.Validators[i])
 	}
 	s.budget(c.budget)
+	if c.Certificates != nil {
+		for name, expires := range c.Certificates() {
+			s.gauge("certificate_expiry_timestamp_seconds", "When the certificate on disk expires; 0 if its files cannot be used.",
+				float64(max(expires.Unix(), 0)), "certificate", name)
+		}
+	}
 	out <- c.Acks.metric(describe("ack_seconds", "Time from a write's submission to its acknowledgement.", nil))
 }
 

@@ -35,6 +35,7 @@ func (s sink) validator(v *api.Status) {
 	s.gauge("first_position", "The oldest record that can be read here.", float64(v.FirstPosition))
 	s.gauge("last_position", "The newest record applied here.", float64(v.LastPosition))
 	s.gauge("backed_up_position", "How far the last backup reaches.", float64(v.BackedUp))
+	s.gauge("voters", "Votes in the cluster, counting those of validators that are down or rejoining.", float64(v.Voters))
 	s.gauge("gateways", "Registered gateways.", float64(v.Gateways))
 	s.gauge("max_backlog_writes", "The cluster's bound on accepted, uncommitted writes.", float64(v.Bound.MaxBacklog))
 	s.gauge("max_backlog_bytes", "The cluster's bound on accepted, uncommitted bytes.", float64(v.Bound.MaxBacklogBytes))
