@@ -27,6 +27,7 @@ func newGatewayAddCommand() *cobra.Command {
 		Use:   "add NAME [PUBLIC_KEY]",
 		Short: "Register a gateway",
 		Example: `  weir gateway add shop-17 --key shop-17.key
+  weir gateway add shop-19 --key shop-19.pub.pem
   weir gateway add shop-18 O2onvM62pC1io6jQKm8Nc2UyFXcd4kOmOsBIoYtZ2ik= --weight 4`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -54,7 +55,7 @@ func newGatewayAddCommand() *cobra.Command {
 			return a.print(cmd, result, "gateway "+gateway.Name+" is registered")
 		},
 	})
-	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this key `file`")
+	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this `file`: a PUBLIC KEY in PEM, or the gateway's own key file")
 	cmd.Flags().StringVar(&weight, "weight", "1", "`number` that scales its fair share")
 	confirm.Flags(cmd.Flags())
 	return cmd

@@ -53,8 +53,9 @@ It needs no cluster, so a gateway can make its own and hand over only the public
 	return cmd
 }
 
-// publicKeyOf takes the key from NAME PUBLIC_KEY, or from a key file, which it also returns.
-func publicKeyOf(args []string, keyFile string) (public []byte, key client.Key, err error) {
+// publicKeyOf takes the key from NAME PUBLIC_KEY, or from a file. It also
+// returns the secret key, if the file holds that.
+func publicKeyOf(args []string, keyFile string) (public []byte, key *client.Key, err error) {
 	if (len(args) == 2) == (keyFile != "") {
 		return nil, key, cli.Usagef("give either PUBLIC_KEY or --key; `weir gateway keygen NAME` makes both")
 	}
@@ -64,13 +65,13 @@ func publicKeyOf(args []string, keyFile string) (public []byte, key client.Key, 
 		}
 		return public, key, nil
 	}
-	if key, err = client.LoadKey(keyFile); err != nil {
+	if public, key, err = roster.ReadKeyFile(keyFile); err != nil {
 		return nil, key, cli.Usage(err)
 	}
-	if key.Gateway != "" && key.Gateway != args[0] {
+	if key != nil && key.Gateway != "" && key.Gateway != args[0] {
 		return nil, key, cli.Usagef("%s is the key of gateway %q, not of %q", keyFile, key.Gateway, args[0])
 	}
-	return key.PublicKey(), key, nil
+	return public, key, nil
 }
 
 func newGatewayRotateCommand() *cobra.Command {
@@ -85,7 +86,7 @@ func newGatewayRotateCommand() *cobra.Command {
 		Short: "Give a gateway a new key",
 		Long: `Give a gateway a new key, and retire its older ones. To rotate with no outage, give
 --keep-old, move the gateway to the new key, and then run "weir gateway retire".
-A write names its key's version; with --key, that is noted in the key file.`,
+A write names its key's version; if --key names the secret key's file, that is noted in it.`,
 		Example: `  weir gateway keygen shop-17 --out shop-17.next.key
   weir gateway rotate shop-17 --key shop-17.next.key --keep-old`,
 		Args: cobra.RangeArgs(1, 2),
@@ -109,17 +110,17 @@ A write names its key's version; with --key, that is noted in the key file.`,
 				return err
 			}
 			line := fmt.Sprintf("the line \"Key-Version: %d\" at the top", result.KeyVersion)
-			if keyFile == "" {
+			if key == nil {
 				return a.print(cmd, result, result.Message+"; its key file needs "+line)
 			}
 			key.Gateway, key.Version = args[0], result.KeyVersion
-			if err := cli.ReplaceKey(keyFile, key); err != nil {
+			if err := cli.ReplaceKey(keyFile, *key); err != nil {
 				return fmt.Errorf("the key is rotated, but %s still needs %s: %w", keyFile, line, err)
 			}
 			return a.print(cmd, result, result.Message+", as "+keyFile+" now says")
 		},
 	})
-	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this key `file`")
+	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this `file`: a PUBLIC KEY in PEM, or the gateway's own key file")
 	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "let the older keys go on signing")
 	confirm.Flags(cmd.Flags())
 	return cmd

@@ -74,6 +74,10 @@ func explainFlag(cmd *cobra.Command, err error) error {
 		flag := invalid.GetFlag()
 		return fmt.Errorf("--%s wants %s, found %q", flag.Name, describeType(flag.Value.Type()), invalid.GetValue())
 	}
+	if bad, ok := errors.AsType[*pflag.InvalidSyntaxError](err); ok && strings.HasPrefix(bad.GetSpecifiedFlag(), "-----BEGIN") {
+		// It is not repeated, as it may be a secret key.
+		return errors.New("PEM text starts with a dash, so put -- before it, or name its file with --key")
+	}
 	unknown, ok := errors.AsType[*pflag.NotExistError](err)
 	if !ok {
 		return err

@@ -3,9 +3,8 @@ package roster
 
 import (
 	"bytes"
-	"encoding/base64"
+	"cmp"
 	"encoding/csv"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -25,8 +24,9 @@ import (
 
 // Limits on one file.
 const (
-	maxGateways  = 1_000_000
-	maxFileBytes = 512 << 20
+	maxGateways     = 1_000_000
+	maxFileBytes    = 512 << 20
+	maxKeyFileBytes = 1 << 20
 	// headerWithin is how many rows may stand above the header, such as a title.
 	headerWithin     = 20
 	maxProblemsShown = 10
@@ -51,23 +51,20 @@ type columns struct{ name, key, weight, count int }
 // Read reads a file with a header row that has the columns name and public_key,
 // and perhaps weight. Its error lists the first few bad rows.
 func Read(r io.Reader) (*Roster, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
+	text, err := readText(r, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("over %d MiB; split it", maxFileBytes>>20)
-	}
-	if !bytes.Contains(text, []byte("\n")) { // "CSV (Macintosh)"
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
+	// "CSV (Macintosh)" ends its rows with a bare carriage return.
+	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	// The separator is whichever one makes a header appear.
+	var nearest halfHeader
 	for _, separator := range ",;\t|" {
 		rows := csv.NewReader(bytes.NewReader(text))
 		rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
 		rows.TrimLeadingSpace = separator != '\t'
 		roster := new(Roster)
-		at, err := roster.findHeader(rows)
+		at, err := roster.findHeader(rows, &nearest)
 		if errors.Is(err, errNoHeader) {
 			continue
 		}
@@ -79,12 +76,40 @@ func Read(r io.Reader) (*Roster, error) {
 		}
 		return roster, nil
 	}
-	return nil, errNoHeader
+	return nil, cmp.Or(nearest.err, errNoHeader)
 }
 
-var errNoHeader = errors.New("no header row; the file must begin with one such as name,public_key,weight")
+func readText(r io.Reader, maxBytes int) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), int64(maxBytes)+1))
+	if len(text) > maxBytes {
+		return nil, fmt.Errorf("the file is over the limit of %d MiB", maxBytes>>20)
+	}
+	return text, err
+}
 
-func (r *Roster) findHeader(rows *csv.Reader) (columns, error) {
+// halfHeader is the widest row seen that has only one of the two needed columns.
+type halfHeader struct {
+	cells int
+	err   error
+}
+
+func (h *halfHeader) consider(line int, at columns, others []string) {
+	if at.name < 0 && at.key < 0 || at.count <= h.cells {
+		return
+	}
+	missing := "name"
+	if at.key < 0 {
+		missing = "public_key"
+	}
+	h.cells, h.err = at.count, fmt.Errorf("line %d: the header has no column %q", line, missing)
+	if len(others) > 0 {
+		h.err = fmt.Errorf("%w; if it is one of %.60q, rename that", h.err, others[:min(len(others), maxProblemsShown)])
+	}
+}
+
+var errNoHeader = errors.New("no header row with the columns \"name\" and \"public_key\"; the file must begin with one such as name,public_key,weight")
+
+func (r *Roster) findHeader(rows *csv.Reader, nearest *halfHeader) (columns, error) {
 	for range headerWithin {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {
@@ -103,10 +128,15 @@ func (r *Roster) findHeader(rows *csv.Reader) (columns, error) {
 				*place = i
 			}
 		}
-		if err != nil || at.name < 0 || at.key < 0 {
+		if err != nil {
 			continue
 		}
-		if line, _ := rows.FieldPos(0); twice != "" {
+		line, _ := rows.FieldPos(0)
+		if at.name < 0 || at.key < 0 {
+			nearest.consider(line, at, ignored)
+			continue
+		}
+		if twice != "" {
 			return at, fmt.Errorf("line %d: the column %q repeats an earlier one", line, twice)
 		}
 		r.Ignored = ignored
@@ -197,20 +227,6 @@ func CheckName(name string) error {
 		return fmt.Errorf("the name %.80q is not %s", name, api.NameRule)
 	}
 	return nil
-}
-
-// ParsePublicKey reads a key in base64 or in hex. Its error never repeats the
-// text, which may be a secret pasted by mistake.
-func ParsePublicKey(text string) ([]byte, error) {
-	text = strings.TrimRight(text, "=")
-	for _, decode := range []func(string) ([]byte, error){
-		base64.RawStdEncoding.DecodeString, base64.RawURLEncoding.DecodeString, hex.DecodeString,
-	} {
-		if key, err := decode(text); err == nil && len(key) == api.KeyBytes {
-			return key, nil
-		}
-	}
-	return nil, fmt.Errorf("the public key is not %d bytes in base64 or hex, as `weir gateway keygen` prints it", api.KeyBytes)
 }
 
 var (

@@ -49,6 +49,8 @@ func TestBadFilesNameTheLineAndTheCause(t *testing.T) {
 	const header = "name,public_key,weight\n"
 	for text, want := range map[string]string{
 		"ann,KEY_A\n":                         "no header row",
+		"Merchant ID,Public Key\nann,KEY_A\n": `line 1: the header has no column "name"; if it is one of ["Merchant ID"]`,
+		"Gateway\n\nName;Key\nann;KEY_A\n":    `line 3: the header has no column "public_key"`,
 		header:                                "no gateways",
 		"name,gateway,public_key\n":           `line 1: the column "gateway" repeats`,
 		header + "ann smith,KEY_A\n":          `line 2: the name "ann smith"`,
