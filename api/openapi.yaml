@@ -340,7 +340,9 @@ components:
         duplicate: {type: boolean, description: An earlier attempt had committed.}
         reason:
           type: string
-          enum: [over_capacity, over_share, lookups_busy, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
+          description: >-
+            An open list, to which later releases add. Act on the outcome if the reason is new to you.
+          x-extensible-enum: [over_capacity, over_share, lookups_busy, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
             malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
         retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
         pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}
@@ -416,6 +418,7 @@ components:
             last_position: {$ref: "#/components/schemas/Count"}
             backed_up: {$ref: "#/components/schemas/Count"}
             gateways: {$ref: "#/components/schemas/Count"}
+            voters: {type: integer, description: "Votes in the cluster, counting those of validators that are down or rejoining."}
             bound: {$ref: "#/components/schemas/Bound"}
             retention: {$ref: "#/components/schemas/Retention"}
             tokens: {type: object, additionalProperties: {$ref: "#/components/schemas/Role"}}
