@@ -29,8 +29,9 @@ type Command struct {
 	// PreviewRetention changes nothing. It counts the records that SetRetention would delete at once.
 	PreviewRetention *Retention `json:"preview_retention,omitempty"`
 	// Trim lets go of the records up to a position, rounded down to a batch.
-	Trim *Through `json:"trim,omitempty"`
-	// BackedUp records how far a backup reaches.
+	Trim         *Through      `json:"trim,omitempty"`
+	ReportBackup *BackupReport `json:"report_backup,omitempty"`
+	// BackedUp is a report from a backup with no name. It can only lower the position of a named one.
 	BackedUp *Through `json:"backed_up,omitempty"`
 }
 

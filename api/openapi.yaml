@@ -529,6 +529,15 @@ components:
         set_retention: {$ref: "#/components/schemas/Retention"}
         preview_retention: {$ref: "#/components/schemas/Retention"}
         trim: {$ref: "#/components/schemas/Through"}
+        report_backup:
+          type: object
+          description: Says how far one backup reaches. Retention follows one backup, which id and folder name together, and a report from another is rejected.
+          required: [id, folder, position]
+          properties:
+            id: {$ref: "#/components/schemas/UUID"}
+            folder: {type: string, minLength: 1, maxLength: 4096}
+            position: {type: integer, format: int64, description: "It may be lower than the last time, and may not pass the log's end."}
+            rely: {type: boolean, description: Makes this the backup that retention follows. The first of an epoch needs none.}
         backed_up: {$ref: "#/components/schemas/Through"}
     CommandResult:
       type: object

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,10 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy a running cluster into a folder, or bring that copy up to date",
 		Long: `Copy every write acknowledged so far into a folder, with the IDs, gateways and settings.
 Each run copies only what is new, and goes on from where an interrupted one stopped.
-The folder keeps its records when the cluster trims them, unless you give --prune.`,
+The folder keeps its records when the cluster trims them, unless you give --prune.
+Each run also reads back the next part of the folder, and mends what is damaged.
+
+Retention follows one backup: the log's first, or the last that was given --rely.`,
 		Example: `  weir backup /mnt/backup/weir
   weir backup /mnt/backup/weir --prune`,
 		Args: cobra.ExactArgs(1),
@@ -32,6 +36,9 @@ The folder keeps its records when the cluster trims them, unless you give --prun
 			}
 			cfg, err := a.connection.Config()
 			if err != nil {
+				return err
+			}
+			if options.Path, err = filepath.Abs(args[0]); err != nil {
 				return err
 			}
 			dir, err := disk.OpenDir(args[0])
@@ -47,15 +54,19 @@ The folder keeps its records when the cluster trims them, unless you give --prun
 			}
 			text := fmt.Sprintf("copied %s; the backup holds %s through position %d, in %s",
 				cli.Count(result.Copied, "record"), cli.Count(result.Last+1-result.First, "record"), result.Last, cli.Bytes(result.LogBytes))
-			if options.Repair {
+			if options.Repair || result.Repaired > 0 {
 				text += fmt.Sprintf("; entries repaired: %d", result.Repaired)
+			}
+			if !result.Relied {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Retention follows %s, and not this one. If this one replaces it, run again with --rely.\n", cli.Printable(result.Follows))
 			}
 			return a.print(cmd, result, text)
 		},
 	})
 	flags := cmd.Flags()
 	flags.BoolVar(&options.Prune, "prune", false, "delete the records that the cluster has trimmed, and keep their IDs")
-	flags.BoolVar(&options.Repair, "repair", false, "read the whole backup, and fetch again whatever is damaged")
+	flags.BoolVar(&options.Repair, "repair", false, "check the whole backup, and not just the next part")
+	flags.BoolVar(&options.Rely, "rely", false, "have retention follow this backup, in place of any other")
 	flags.Var((*cli.Size)(&options.SegmentBytes), "file-size", "start a new file of records after about this much")
 	return cmd
 }

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/internal/operator/cli"
@@ -46,6 +49,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags := cmd.Flags()
 	flags.BoolVar(&o.newMembers, "new-members", false, "replace the backup's members by the configuration's peers")
 	flags.BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
+	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup, restore all that is intact and name what is lost")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
 	for _, other := range []string{"config", "new-members", "new-addresses", "admit-token"} {
 		cmd.MarkFlagsMutuallyExclusive("drill", other)
@@ -67,8 +71,10 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 		return folder.Restore(cmd.Context(), backup, dir, options, progress)
 	})
-	if err != nil {
+	if errors.Is(err, folder.ErrDamaged) {
+		return nil, fmt.Errorf("%w; use another backup, or give --salvage to restore all that is intact", err)
+	} else if err != nil {
 		return nil, err
 	}
-	return recovery, recovery.Before.Print(cmd.OutOrStdout())
+	return recovery, errors.Join(recovery.Before.Print(cmd.OutOrStdout()), cli.PrintLosses(cmd.OutOrStdout(), recovery))
 }

@@ -36,6 +36,9 @@ func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Co
 		return nil, err
 	}
 	if command.Trim == nil {
+		if err := v.checkBackup(ctx, command); err != nil {
+			return nil, err
+		}
 		if err := v.keepSafeguards(ctx, command); err != nil {
 			return nil, err
 		}
@@ -45,6 +48,17 @@ func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Co
 		return nil, err
 	}
 	return v.node.TrimOrder(command.Trim.Position)
+}
+
+func (v *validator) checkBackup(ctx context.Context, command *api.Command) error {
+	if command.BackedUp == nil && command.ReportBackup == nil {
+		return nil
+	}
+	if err := v.Await(ctx, 0); err != nil {
+		return err
+	}
+	last, _ := v.Applied()
+	return state.CheckBackup(command, v.node.State.Level(), last)
 }
 
 func (v *validator) keepSafeguards(ctx context.Context, command *api.Command) error {

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -36,8 +38,9 @@ func TestVerifyFindsWhatWasPlantedInABackup(t *testing.T) {
 	shortened := s.copyOf(dir)
 	s.must(os.Remove(s.files(shortened, "log-segment-*")[1]))
 	s.refused("the backup once reached entry", "verify", shortened)
-	s.refused("may have lost something", "backup", shortened)
 	s.refused("may have lost something", "restore", shortened, "--config", start(t, cluster.Options{Validators: 1}).wiped())
+	s.backUp(shortened)
+	s.weir("verify", shortened)
 
 	rotten := s.copyOf(dir)
 	_, positions := s.damage(rotten, 810)
@@ -51,6 +54,25 @@ func TestVerifyFindsWhatWasPlantedInABackup(t *testing.T) {
 	s.restore(rotten, s.ledger)
 	s.checkRetries(s.last())
 	s.checkLog(0)
+}
+
+func TestABackupThatCannotBeMendedIsLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	for range 4 {
+		s.write(200)
+		s.backUp(dir)
+	}
+	s.trim(700, 0)
+	s.must(os.Remove(s.files(dir, "log-segment-*")[1]))
+	before := s.files(dir, "*")
+	s.refused("may have lost something", "backup", dir)
+	if after := s.files(dir, "*"); !slices.Equal(before, after) {
+		t.Fatalf("the files went from %v to %v", before, after)
+	}
+	if output := s.weir("restore", dir, "--config", s.wiped(), "--salvage"); !strings.Contains(output, "begins after position 800") {
+		t.Fatalf("the salvage did not reach the backup's end:\n%s", output)
+	}
 }
 
 // wiped stops and empties the first validator, and returns its configuration.

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14, 0}
+	return file_stored_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Mark is a record.Mark.
@@ -527,6 +527,7 @@ type Cluster struct {
 	// Oldest first. Only a forced recovery changes them, so a release that does
 	// not know the field carries it along unread.
 	Recoveries    []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Backup        *Backup     `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +702,67 @@ func (x *Cluster) GetRecoveries() []*Recovery {
 	return nil
 }
 
+func (x *Cluster) GetBackup() *Backup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+// Backup is the one that retention follows. It is empty if the log has had a
+// backup, but the next to report may take its place.
+type Backup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Folder        string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_stored_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Backup) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Backup) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 // Recovery is an api.Recovery.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +775,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +787,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +800,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{7}
+	return file_stored_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -775,7 +837,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +849,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +862,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{8}
+	return file_stored_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -842,7 +904,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +916,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +929,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{9}
+	return file_stored_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -897,7 +959,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +971,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +984,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{10}
+	return file_stored_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetJson() []byte {
@@ -965,7 +1027,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1039,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1052,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -1026,7 +1088,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1100,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1113,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{12}
+	return file_stored_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -1090,7 +1152,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1164,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1177,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -1173,7 +1235,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1247,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1260,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -1241,7 +1303,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1315,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1328,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{9, 0}
+	return file_stored_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -1333,7 +1395,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xec\x05\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x97\x06\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1360,7 +1422,11 @@ const file_stored_proto_rawDesc = "" +
 	"\fraised_level\x18( \x01(\rR\vraisedLevel\x123\n" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
-	"recoveries\"b\n" +
+	"recoveries\x12)\n" +
+	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\"0\n" +
+	"\x06Backup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"b\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1429,7 +1495,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -1439,38 +1505,40 @@ var file_stored_proto_goTypes = []any{
 	(*Roster)(nil),              // 5: weir.wire.Roster
 	(*Token)(nil),               // 6: weir.wire.Token
 	(*Cluster)(nil),             // 7: weir.wire.Cluster
-	(*Recovery)(nil),            // 8: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 9: weir.wire.Checkpoint
-	(*GatewayPage)(nil),         // 10: weir.wire.GatewayPage
-	(*Command)(nil),             // 11: weir.wire.Command
-	(*Guard)(nil),               // 12: weir.wire.Guard
-	(*Ticket)(nil),              // 13: weir.wire.Ticket
-	(*PastCommand)(nil),         // 14: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 15: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 16: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 17: raftpb.ConfState
+	(*Backup)(nil),              // 8: weir.wire.Backup
+	(*Recovery)(nil),            // 9: weir.wire.Recovery
+	(*Checkpoint)(nil),          // 10: weir.wire.Checkpoint
+	(*GatewayPage)(nil),         // 11: weir.wire.GatewayPage
+	(*Command)(nil),             // 12: weir.wire.Command
+	(*Guard)(nil),               // 13: weir.wire.Guard
+	(*Ticket)(nil),              // 14: weir.wire.Ticket
+	(*PastCommand)(nil),         // 15: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 16: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 17: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 18: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.notes:type_name -> weir.wire.Note
 	4,  // 1: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 2: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	17, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	18, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 4: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 5: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
-	14, // 6: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	8,  // 7: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	7,  // 8: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	16, // 9: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 10: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	12, // 11: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	13, // 12: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	13, // 13: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 14: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 6: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	9,  // 7: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	8,  // 8: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	7,  // 9: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	17, // 10: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 11: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	13, // 12: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	14, // 13: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	14, // 14: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 15: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -1484,7 +1552,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,31 +6,46 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
+	"strings"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // maxFreshStarts is how often a first backup begins again when retention overtakes it.
 const maxFreshStarts = 10
 
+// A run reads back checkFactor times what it copied, and at least leastCheckBytes.
+// So the check laps what the cluster retains some four times before that is trimmed.
+const (
+	checkFactor     = 4
+	leastCheckBytes = 256 << 20
+)
+
 // Options says what a run does besides catching up.
 type Options struct {
 	// Prune deletes the records that the cluster has trimmed.
 	Prune bool
-	// Repair reads the whole backup, and fetches again whatever is damaged.
+	// Repair checks the whole backup, and not just the next part.
 	Repair bool
-	// SegmentBytes is zero for the default.
-	SegmentBytes int64
+	// Path is where the folder is. A copy of a backup elsewhere counts as another.
+	Path string
+	// Rely makes this the backup that retention follows, in place of any other.
+	Rely bool
+	// SegmentBytes and LeastCheckBytes are zero for the defaults.
+	SegmentBytes, LeastCheckBytes int64
 }
 
 // Result is the backup after a run.
@@ -39,6 +54,9 @@ type Result struct {
 	// Copied counts the records that this run added, and Repaired the entries that it mended.
 	Copied   uint64 `json:"copied"`
 	Repaired int    `json:"repaired"`
+	// Relied is set if retention follows this backup. If not, Follows describes the one that it does.
+	Relied  bool   `json:"relied"`
+	Follows string `json:"follows,omitempty"`
 }
 
 // gapError reports that no validator in reach holds what the backup needs next.
@@ -48,29 +66,26 @@ type gapError struct {
 	Oldest *wire.Mark
 }
 
+func (e *gapError) Unwrap() error { return folder.ErrGone }
+
 func (e *gapError) Error() string {
 	return fmt.Sprintf("the cluster has trimmed entry %d, and the validators in reach hold records only from position %d", e.Next, e.Oldest.Position+1)
 }
 
 // Run brings the backup in dir up to every write acknowledged before the call.
 func Run(ctx context.Context, dir disk.FS, cfg client.Config, o Options, progress *folder.Progress) (Result, error) {
-	label, err := examine(dir)
+	found, err := examine(dir)
 	if err != nil {
 		return Result{}, err
 	}
 	progress.Set("reaching the cluster", 0, 0)
-	cluster, err := newCluster(cfg, label)
+	cluster, err := newCluster(cfg, found.label)
 	if err != nil {
 		return Result{}, err
 	}
 	defer cluster.close()
-	if _, err := cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT}); err != nil {
+	if err := prepare(ctx, dir, found, cluster); err != nil {
 		return Result{}, err
-	}
-	if label.Kind != folder.Backup {
-		if err := (folder.Label{Kind: folder.Backup, LogID: cluster.logID, Epoch: cluster.epoch}).Write(dir); err != nil {
-			return Result{}, err
-		}
 	}
 	f, err := folder.Open(dir, o.SegmentBytes)
 	if err != nil {
@@ -78,34 +93,69 @@ func Run(ctx context.Context, dir disk.FS, cfg client.Config, o Options, progres
 	}
 	r := &run{Options: o, dir: dir, folder: f, cluster: cluster, progress: progress}
 	if err := errors.Join(r.catchUp(ctx), f.Close()); err != nil {
-		return Result{}, err
+		return r.result, err
 	}
-	if err := report(ctx, cfg, r.result.Summary); err != nil {
+	if err := r.report(ctx, cfg); err != nil {
 		return r.result, fmt.Errorf("the backup is whole through position %d, but the cluster has not been told so: %w", r.result.Last, err)
 	}
 	return r.result, nil
 }
 
-// examine returns the label of a sound backup, or the zero one of an empty folder.
-func examine(dir disk.FS) (folder.Label, error) {
+// condition is what a run finds in its folder. An empty folder has the zero one.
+type condition struct {
+	label folder.Label
+	last  record.Mark
+	// broken says why the log ends too early, if it does.
+	broken error
+}
+
+const startAnew = "Keep this backup, whose intact part `weir restore --salvage` can save, and back up into a new folder with --rely"
+
+func examine(dir disk.FS) (condition, error) {
 	if empty, err := folder.IsEmpty(dir); empty || err != nil {
-		return folder.Label{}, err
+		return condition{}, err
 	}
 	f, err := folder.Inspect(dir)
 	if err != nil {
-		return folder.Label{}, err
+		return condition{}, err
 	}
-	switch err := f.Close(); {
+	found := condition{label: f.Label, last: f.Log.Last(), broken: f.Broken()}
+	if err := f.Close(); err != nil {
+		return found, err
+	}
+	if f.Label.Kind != folder.Backup {
+		return found, errors.New("the folder is neither empty nor a backup")
+	}
+	if found.broken == nil {
+		return found, nil
+	}
+	lostStart, err := logstore.LostStart(dir)
+	if lostStart {
+		err = fmt.Errorf("%w. %s", found.broken, startAnew)
+	}
+	return found, err
+}
+
+// prepare readies the folder for writing, once the cluster has shown that it can fill it.
+func prepare(ctx context.Context, dir disk.FS, found condition, cluster *cluster) error {
+	answer, err := cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
+	switch {
 	case err != nil:
-		return folder.Label{}, err
-	case f.Label.Kind != folder.Backup:
-		return folder.Label{}, errors.New("the folder is neither empty nor a backup")
-	case f.Lost() != nil:
-		return folder.Label{}, fmt.Errorf("%w; keep this backup as it is, and back up into a new folder", f.Lost())
-	case f.Log.Last().Index == 0:
-		return f.Label, nil
+		return err
+	case found.label.Kind != folder.Backup:
+		label := folder.Label{Kind: folder.Backup, LogID: cluster.logID, Epoch: cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0}
+		_, _ = rand.Read(label.ID[:]) // it never fails
+		return label.Write(dir)
+	case found.broken == nil && found.last.Index > 0:
+		return logstore.Vouch(dir, logstore.Options{}) // a backup may be moved at will
+	case found.broken == nil || found.label.Finished.IsZero() || found.last.Index >= answer.Applied.Index:
+		return nil
 	}
-	return f.Label, logstore.Vouch(dir, logstore.Options{}) // a backup may be moved at will
+	// Opening a broken log cuts it at the break, which only a fresh copy of the rest makes good.
+	if _, err = cluster.Entries(ctx, found.last.Index+1); errors.Is(err, folder.ErrGone) {
+		return fmt.Errorf("%w, and %w. %s", found.broken, err, startAnew)
+	}
+	return err
 }
 
 type run struct {
@@ -117,15 +167,21 @@ type run struct {
 	result   Result
 }
 
-func (r *run) catchUp(ctx context.Context) (err error) {
+func (r *run) catchUp(ctx context.Context) error {
 	f := r.folder
-	if r.Repair {
-		if r.result.Repaired, err = f.Repair(ctx, r.cluster, r.progress); err != nil {
-			return err
-		}
-	}
+	before := f.Log.Bytes()
 	snapshot, err := r.copyLog(ctx)
 	if err != nil {
+		return err
+	}
+	budget := max(checkFactor*(f.Log.Bytes()-before), cmp.Or(r.LeastCheckBytes, leastCheckBytes))
+	if r.Repair {
+		budget = math.MaxInt64
+	}
+	if err := f.ClearBroken(); err != nil {
+		return err
+	}
+	if err := f.CheckIDs(budget, r.progress); err != nil {
 		return err
 	}
 	if err := f.FillIDs(ctx, r.cluster, snapshot.Checkpoint.Cluster, r.progress); err != nil {
@@ -143,8 +199,22 @@ func (r *run) catchUp(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.result.Summary, err = f.Summary()
-	return err
+	if r.result.Summary, err = f.Summary(); err != nil {
+		return err
+	}
+	return r.check(ctx, budget)
+}
+
+func (r *run) check(ctx context.Context, budgetBytes int64) error {
+	findings, err := r.folder.CheckLog(ctx, r.cluster, budgetBytes, r.progress)
+	if r.result.Repaired = findings.Repaired; err != nil {
+		return err
+	}
+	if err := r.folder.Label.Write(r.dir); err != nil || len(findings.Unmended) == 0 {
+		return err
+	}
+	return fmt.Errorf("the backup now reaches position %d, but it has damage that the cluster can no longer mend, so retention will not follow it further: %s. %s",
+		r.result.Last, strings.Join(findings.Unmended, ", "), startAnew)
 }
 
 // copyLog returns the cluster's present state, once the log reaches it.
@@ -168,7 +238,7 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 			return snapshot, err
 		case !f.Label.Finished.IsZero():
 			return snapshot, fmt.Errorf("this backup ends at position %d, and cannot go on without a gap: %w. It can still be restored. "+
-				"Back up into a new folder, and let `weir retention --only-backed-up` prevent this", f.Log.Last().Position, err)
+				"Back up into a new folder with --rely, so that retention waits for that", f.Log.Last().Position, err)
 		case starts == maxFreshStarts:
 			return snapshot, fmt.Errorf("retention keeps overtaking the backup: %w; `weir retention --only-backed-up` makes it wait", err)
 		}
@@ -196,19 +266,4 @@ func (r *run) fetchSnapshot(ctx context.Context) (snapshot state.Snapshot, end *
 		}
 	}
 	return assembly.Take(), end, nil
-}
-
-// report lets retention pass what is now backed up.
-func report(ctx context.Context, cfg client.Config, backup folder.Summary) error {
-	cfg.LogID, cfg.Epoch = backup.LogID, backup.Epoch
-	c, err := client.New(cfg)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	if _, err := c.Identity(ctx); err != nil {
-		return err
-	}
-	_, err = c.Admin(ctx, api.Command{BackedUp: &api.Through{Position: backup.Last}})
-	return err
 }

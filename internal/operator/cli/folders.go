@@ -30,6 +30,33 @@ func WithProgress[T any](w io.Writer, job func(*folder.Progress) (T, error)) (T,
 	return job(&progress)
 }
 
+// PrintLosses names what a salvage could not save.
+func PrintLosses(w io.Writer, r *folder.Recovery) error {
+	s := r.Salvaged
+	if s == nil {
+		return nil
+	}
+	var text strings.Builder
+	for _, loss := range s.Losses {
+		if loss.Through.Position > loss.After.Position {
+			fmt.Fprintf(&text, "Lost        positions %d to %d, which now hold empty records of the gateway %s\n", loss.After.Position+1, loss.Through.Position, s.StandIn)
+		}
+		if loss.Through.Index > s.StateAt {
+			fmt.Fprintf(&text, "Lost        any administrative command in entries %d to %d\n", max(loss.After.Index, s.StateAt)+1, loss.Through.Index)
+		}
+	}
+	if s.LostEnd > 0 {
+		fmt.Fprintf(&text, "Lost        the last %d entries, with any records after position %d\n", s.LostEnd, r.End.Position)
+	}
+	if text.Len() == 0 {
+		text.WriteString("Lost        nothing\n")
+	} else {
+		text.WriteString("The IDs of lost records are forgotten, so a write that is sent again commits at a new position.\n")
+	}
+	_, err := io.WriteString(w, text.String())
+	return err
+}
+
 // PrintEpoch lists who and what is let in when the new epoch begins.
 func PrintEpoch(w io.Writer, r *folder.Recovery) error {
 	var text strings.Builder

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 )
 
@@ -94,15 +93,6 @@ func (f *Folder) mergeIDs(ctx context.Context, progress *Progress) error {
 	return ctx.Err()
 }
 
-// SaveSnapshot durably replaces the folder's state.
-func (f *Folder) SaveSnapshot(snapshot state.Snapshot) error {
-	if err := snapshot.Save(f.dir, f.Snapshot); err != nil {
-		return err
-	}
-	f.Snapshot = snapshot
-	return nil
-}
-
 // Prune deletes the segments that the cluster has trimmed, as far as their IDs are here.
 func (f *Folder) Prune() error {
 	through, err := f.dispensable()
@@ -110,28 +100,6 @@ func (f *Folder) Prune() error {
 		return err
 	}
 	return f.Log.TrimThrough(through.Index)
-}
-
-// Repair reads the whole folder, and replaces damaged entries by the source's.
-// It leaves damaged IDs marked, for the next FillIDs.
-func (f *Folder) Repair(ctx context.Context, source Source, progress *Progress) (repaired int, err error) {
-	if f.index != nil {
-		if err := f.findDamagedIDs(progress); err != nil {
-			return 0, err
-		}
-	}
-	err = f.walk(ctx, f.Log.Base().Index+1, f.reporter("checking records", progress), func(index uint64) error {
-		entries, err := source.Entries(ctx, index)
-		if err == nil {
-			err = f.Log.Repair(entries[0])
-		}
-		if err != nil {
-			return fmt.Errorf("%s is damaged, and cannot be repaired: %w", f.describeEntry(index), err)
-		}
-		repaired++
-		return nil
-	})
-	return repaired, err
 }
 
 // reporter returns a visitor for walk that only reports how far it has come.
@@ -149,7 +117,7 @@ type asSource struct{ *Folder }
 func (s asSource) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.Log.Entries(from, math.MaxUint64, readBytes)
 	if err != nil {
-		return nil, fmt.Errorf("reading %s of the backup: %w", s.describeEntry(from), err)
+		return nil, fmt.Errorf("%w: reading %s: %w", ErrDamaged, s.describeEntry(from), err)
 	}
 	return entries, ctx.Err()
 }
@@ -157,7 +125,7 @@ func (s asSource) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, er
 func (s asSource) IDs(ctx context.Context, request []byte) ([]byte, error) {
 	reply, err := s.index.Serve(request)
 	if err != nil {
-		return nil, fmt.Errorf("reading the backup's IDs: %w", err)
+		return nil, fmt.Errorf("%w: reading its IDs: %w", ErrDamaged, err)
 	}
 	return reply, ctx.Err()
 }

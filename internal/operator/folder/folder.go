@@ -35,7 +35,8 @@ type Folder struct {
 	dir          disk.FS
 	segmentBytes int64
 	found        logstore.Recovery
-	noState      error // why there is no Checkpoint
+	noState      error            // why the first copy of the state is unusable
+	saved        []state.Snapshot // what each copy holds
 	reader       *reader.Reader
 	index        *ids.Index // nil until the index's key is known
 }
@@ -63,11 +64,7 @@ func open(dir disk.FS, openLog logOpener, segmentBytes int64) (f *Folder, err er
 	f.reader = reader.New(f.Log, &state.State{})
 	f.reader.Publish(f.Log.Last())
 
-	if f.Snapshot, err = state.Load(dir); errors.Is(err, state.ErrNoCheckpoint) {
-		f.noState = err
-		return f, nil
-	}
-	if err == nil {
+	if err = f.loadState(); err == nil && f.Snapshot.Checkpoint != nil {
 		err = f.openIndex(f.cluster())
 	}
 	if err != nil {
@@ -112,8 +109,6 @@ func (f *Folder) checkState() error {
 		return f.noState
 	case checkpoint.Index < f.Log.Base().Index:
 		return fmt.Errorf("the checkpoint is at entry %d, but the log starts after entry %d", checkpoint.Index, f.Log.Base().Index)
-	case f.Label.Kind == Backup && checkpoint.Index > f.Log.Last().Index:
-		return fmt.Errorf("the backup once reached entry %d, but now ends at entry %d", checkpoint.Index, f.Log.Last().Index)
 	}
 	return nil
 }
@@ -129,7 +124,11 @@ func (f *Folder) checkSealed() error {
 // walk reads the log from an index on. It passes over each entry that fails its
 // checksum, unless damaged returns an error.
 func (f *Folder) walk(ctx context.Context, from uint64, visit func([]*raftpb.Entry) error, damaged func(index uint64) error) error {
-	for next, last := from, f.Log.Last().Index; next <= last; {
+	return f.walkThrough(ctx, from, f.Log.Last().Index, visit, damaged)
+}
+
+func (f *Folder) walkThrough(ctx context.Context, from, last uint64, visit func([]*raftpb.Entry) error, damaged func(index uint64) error) error {
+	for next := from; next <= last; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -37,11 +37,23 @@ type Label struct {
 	Finished time.Time `json:"finished,omitzero"`
 	// Through is the last entry of the backup that is being restored.
 	Through uint64 `json:"through,omitempty"`
+
+	// ID tells a backup from any other of the same log. Release 0.1.0 gave none.
+	ID api.ID `json:"id,omitzero"`
+	// Extra marks a backup that was begun when its log already had one, and that
+	// has never been the one relied on.
+	Extra  bool   `json:"extra,omitempty"`
+	Checks Checks `json:"checks,omitzero"`
 }
 
 // readLabel returns the zero Label for a folder that has none.
 func readLabel(dir disk.FS) (label Label, err error) {
 	data, err := disk.ReadChecked(dir, labelFile)
+	if err != nil {
+		if second, spareErr := disk.ReadChecked(spare{dir}, labelFile); spareErr == nil {
+			data, err = second, nil
+		}
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return label, nil
 	}
@@ -64,7 +76,12 @@ func (l Label) Write(dir disk.FS) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteChecked(dir, labelFile, data)
+	for _, place := range l.Kind.copiesIn(dir) {
+		if err := disk.WriteChecked(place, labelFile, data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func removeLabel(dir disk.FS) error {

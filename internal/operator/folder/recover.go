@@ -53,6 +53,10 @@ type Recovery struct {
 	Before Summary
 	// End is the last entry that the recovery keeps.
 	End record.Mark
+	// KeptThrough is the position through which it keeps every record.
+	KeptThrough uint64
+	// Salvaged is nil unless a restore was told to save what it can.
+	Salvaged *Salvaged
 	// Cluster is what the new epoch begins with.
 	Cluster *wire.Cluster
 	// AddsToken is set if the Founder's token was not an admin token.
@@ -101,6 +105,7 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	if err != nil {
 		return nil, err
 	}
+	r.KeptThrough = r.End.Position
 	r.staleIDs = f.index.Covered() > r.End.Position
 	if r.staleIDs && (f.index.Sealed() > r.End.Position || f.index.Damaged()) {
 		return nil, fmt.Errorf("the log ends at position %d, but later IDs are sealed in with the earlier ones; "+
@@ -150,7 +155,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	r.old = old
 	r.AddsToken = len(founder.TokenSHA256) > 0 && !state.Administers(old, founder.TokenSHA256)
 	r.snapshot, err = current.Force(state.Forcing{
-		Index: r.End.Index + 1, KeptThrough: r.End.Position,
+		Index: r.End.Index + 1, KeptThrough: r.KeptThrough,
 		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
 		Members: founder.members(old.Roster), TokenSHA256: founder.TokenSHA256,
 	})

@@ -1,10 +1,13 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -15,6 +18,17 @@ type RestoreOptions struct {
 	// AllHistory also brings back the records that the cluster had trimmed, and
 	// turns retention off so that they stay.
 	AllHistory bool
+	// Salvage restores all that is intact in a damaged backup, instead of failing.
+	Salvage bool
+}
+
+// ErrDamaged fails a restore that is no salvage.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// restoring is what a restore copies: the entries after start, and the IDs through it.
+type restoring struct {
+	Source
+	start record.Mark
 }
 
 // Restore copies a backup into an empty folder, and forces a recovery there.
@@ -25,17 +39,10 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 		return nil, err
 	}
 	defer backup.Close()
-	r, err := backup.planRestore(ctx, o, progress)
+	r, what, err := backup.planRestore(ctx, o, progress)
 	if err != nil {
 		return nil, err
 	}
-	start := backup.Log.Base()
-	if !o.AllHistory {
-		if start, err = backup.dispensable(); err != nil {
-			return nil, err
-		}
-	}
-
 	r.dir = dir
 	if err := claim(dir, r.label); err != nil {
 		return nil, err
@@ -44,43 +51,65 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(f.copyFrom(ctx, backup, start, progress), f.Close()); err != nil {
+	if err := errors.Join(f.copyFrom(ctx, what, r, progress), f.Close()); err != nil {
 		return nil, err
 	}
 	return r, r.Carry(ctx)
 }
 
-func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Progress) (*Recovery, error) {
+func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Progress) (r *Recovery, what restoring, err error) {
 	if f.Label.Kind != Backup {
-		return nil, errors.New("that folder is not a backup; for a validator's own folder there is `weir recover`")
+		return nil, what, errors.New("that folder is not a backup; for a validator's own folder there is `weir recover`")
 	}
-	if err := f.Lost(); err != nil {
-		return nil, err
+	if r, err = f.newRecovery(o.Founder); err != nil {
+		return nil, what, err
 	}
-	r, err := f.newRecovery(o.Founder)
+	plan := f.planWhole
+	if o.Salvage {
+		plan = f.planSalvage
+	}
+	what, current, err := plan(ctx, r, o.AllHistory, progress)
 	if err != nil {
-		return nil, err
-	}
-	if err := f.checkSealed(); err != nil {
-		return nil, err
+		return nil, what, err
 	}
 	r.label = Label{Format: labelFormat, Kind: Restoring, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Through: r.End.Index}
-
-	// An interrupted backup leaves committed entries after its checkpoint.
-	current, err := f.replay(ctx, f.Snapshot.Checkpoint.Index+1, progress)
-	if err != nil {
-		return nil, err
-	}
 	if err := r.force(ctx, current); err != nil {
-		return nil, err
-	}
-	if err := o.checkListed(r.old.Roster); err != nil {
-		return nil, err
+		return nil, what, err
 	}
 	if c := r.Cluster; o.AllHistory {
 		c.Trim, c.RetainBytes, c.RetainSeconds = nil, 0, 0
 	}
-	return r, nil
+	return r, what, o.checkListed(r.old.Roster)
+}
+
+// planWhole also returns the state at the backup's end.
+func (f *Folder) planWhole(ctx context.Context, r *Recovery, allHistory bool, _ *Progress) (what restoring, current state.Snapshot, err error) {
+	if err := cmp.Or(f.Broken(), f.checkSealed()); err != nil {
+		return what, current, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	what, r.KeptThrough = restoring{asSource{f}, f.Log.Base()}, r.End.Position
+	if !allHistory {
+		if what.start, err = f.dispensable(); err != nil {
+			return what, current, err
+		}
+	}
+	current, err = f.stateAt(ctx, what, r.End)
+	return what, current, err
+}
+
+// stateAt applies the committed entries that an interrupted backup leaves after its checkpoint.
+func (f *Folder) stateAt(ctx context.Context, source Source, end record.Mark) (state.Snapshot, error) {
+	var s state.State
+	for s.Restore(f.Snapshot); s.Index() < end.Index; {
+		entries, err := source.Entries(ctx, s.Index()+1)
+		if err == nil {
+			err = applyAll(&s, entries)
+		}
+		if err != nil {
+			return state.Snapshot{}, err
+		}
+	}
+	return s.Snapshot(), nil
 }
 
 // claim labels a folder that holds no log, or finds the same restore in it.
@@ -102,14 +131,15 @@ func claim(dir disk.FS, label Label) error {
 	return label.Write(dir)
 }
 
-func (f *Folder) copyFrom(ctx context.Context, backup *Folder, start record.Mark, progress *Progress) error {
-	if f.Log.Base() != start {
-		if err := f.Log.Reset(start); err != nil {
+func (f *Folder) copyFrom(ctx context.Context, what restoring, r *Recovery, progress *Progress) error {
+	// A salvage does not go on from an earlier attempt, which may have seen other damage.
+	if f.Log.Base() != what.start || r.Salvaged != nil {
+		if err := f.Log.Reset(what.start); err != nil {
 			return err
 		}
 	}
-	if err := f.FillLog(ctx, asSource{backup}, wire.MarkOf(backup.Log.Last()), progress); err != nil {
+	if err := f.FillLog(ctx, what, wire.MarkOf(r.End), progress); err != nil {
 		return err
 	}
-	return f.FillIDs(ctx, asSource{backup}, backup.cluster(), progress)
+	return f.FillIDs(ctx, what, r.old, progress)
 }

@@ -61,7 +61,11 @@ func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, erro
 	if v.verdict.Summary, err = f.Summary(); err != nil {
 		return Verdict{}, err
 	}
-	v.note(f.Lost())
+	if v.note(f.noState); f.Label.Kind == Backup {
+		v.note(f.Broken())
+	} else {
+		v.note(f.Lost())
+	}
 
 	progress.Set("checking IDs", 0, 0)
 	v.note(f.index.Verify())

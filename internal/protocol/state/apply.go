@@ -156,8 +156,9 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 		SetRetention(draft, c.SetRetention)
 		return done("retention is set")
 	case c.BackedUp != nil:
-		draft.BackedUp = max(draft.BackedUp, c.BackedUp.Position)
-		return done("the log is backed up through position %d", draft.BackedUp)
+		return setBackedUp(draft, c.BackedUp.Position)
+	case c.ReportBackup != nil:
+		return reportBackup(draft, c.ReportBackup)
 	}
 	return reject("this command does not go through the log")
 }

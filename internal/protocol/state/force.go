@@ -40,7 +40,10 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		}
 	}
 	cluster.Regrowing = !regrown(cluster.Roster)
-	cluster.BackedUp = 0 // no backup of the old epoch can be continued
+	if hasBackup(cluster) {
+		// No backup of the old epoch can be continued, so retention waits for a new one.
+		cluster.Backup, cluster.BackedUp = &wire.Backup{}, 0
+	}
 	if len(f.TokenSHA256) > 0 && !Administers(cluster, f.TokenSHA256) {
 		cluster.Tokens = slices.DeleteFunc(cluster.Tokens, func(t *wire.Token) bool {
 			return t.Name == recoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)
@@ -60,6 +63,19 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		forced.Checkpoint.PageVersions = append(forced.Checkpoint.PageVersions, page.Version)
 	}
 	return forced, checkBound(cluster)
+}
+
+// WithRevokedGateway registers a gateway that can never write, and returns its number.
+// The result shares no Cluster with s, and is good only for a Force.
+func (s Snapshot) WithRevokedGateway(name string, publicKey []byte) (Snapshot, uint32, error) {
+	var next State
+	next.Restore(s)
+	next.cluster.Store(next.draft())
+	if _, err := next.addGateways([]api.NewGateway{{Name: name, PublicKey: publicKey}}); err != nil {
+		return Snapshot{}, 0, err
+	}
+	_, err := next.changeGateway(name, (*Gateway).revoke)
+	return next.Snapshot(), next.Gateways.ByName(name).Number, err
 }
 
 // Administers reports whether the token with a hash has the admin role.

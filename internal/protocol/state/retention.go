@@ -11,7 +11,7 @@ import (
 // waitsForBackup is true if the operator has asked for that, or the log has a
 // backup and the operator has not declined. Release 0.1.0 knew only the first.
 func waitsForBackup(c *wire.Cluster) bool {
-	return c.GetRetainUntilBackedUp() || c.Level() >= record.Level2 && c.GetBackedUp() > 0 && !c.GetTrimPastBackup()
+	return c.GetRetainUntilBackedUp() || c.Level() >= record.Level2 && hasBackup(c) && !c.GetTrimPastBackup()
 }
 
 // BackupLimit is the position that no trim may pass.

@@ -109,6 +109,8 @@ func subject(c *api.Command) string {
 		return "the leader"
 	case c.SetBound != nil:
 		return "the bound"
+	case c.ReportBackup != nil, c.BackedUp != nil:
+		return "the backup"
 	case c.SetRetention != nil, c.Trim != nil:
 		return "retention"
 	}

@@ -39,6 +39,8 @@ func Validate(c *api.Command) error {
 		return malformed("set_retention", "must not be negative")
 	case c.PreviewRetention != nil && min(c.PreviewRetention.MaxBytes, c.PreviewRetention.MaxSeconds) < 0:
 		return malformed("preview_retention", "must not be negative")
+	case c.ReportBackup != nil && (c.ReportBackup.Folder == "" || len(c.ReportBackup.Folder) > maxFolderBytes):
+		return malformed("report_backup.folder", "must be 1 to %d bytes", maxFolderBytes)
 	case c.Found != nil && c.Found.Signatures != "" && c.Found.Signatures != api.Ed25519 && c.Found.Signatures != api.Synthetic:
 		return malformed("found.signatures", "must be %s or %s", api.Ed25519, api.Synthetic)
 	case c.Found != nil && c.Found.Signatures == api.Synthetic && !c.Found.Lab:

@@ -68,6 +68,9 @@ func (h *header) encode() []byte {
 	return slices.Repeat(binary.LittleEndian.AppendUint32(p, uint32(h.seed)), 2)
 }
 
+// anySequence stands for a file whose name no longer gives its number. Segments count from 1.
+const anySequence = 0
+
 // readHeader reads the header of the segment that is named for sequence.
 func readHeader(f disk.File, size int64, sequence uint64) (header, error) {
 	copies, err := readAt(f, 0, framesOffset)
@@ -94,9 +97,9 @@ func readHeader(f disk.File, size int64, sequence uint64) (header, error) {
 			return header{}, fmt.Errorf("%s has the flags %#x: %w", segmentName(sequence), flags, ErrNewerFormat)
 		}
 		number := func(i int) uint64 { return binary.LittleEndian.Uint64(p[16+8*i:]) }
-		if number(0) == sequence {
+		if number(0) == sequence || sequence == anySequence {
 			return header{
-				sequence: sequence, salt: number(1), born: int64(number(2)), created: int64(number(3)),
+				sequence: number(0), salt: number(1), born: int64(number(2)), created: int64(number(3)),
 				previous: record.Mark{Index: number(4), Term: number(5), Position: number(6)},
 				restarts: flags&flagRestarts != 0,
 				seed:     seed(sum),

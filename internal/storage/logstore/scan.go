@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -15,21 +16,31 @@ type evidence struct {
 	stated bool
 }
 
-// gatherEvidence visits every frame whose header is good. After a bad one it
+// goodFrames yields every frame whose header is good. After a bad one it
 // tries each offset; the seed keeps it from taking a payload for a frame.
+func goodFrames(data []byte, s seed) iter.Seq[*frame] {
+	return func(yield func(*frame) bool) {
+		var f frame
+		var ok bool
+		for offset := int64(framesOffset); offset < int64(len(data)); {
+			if f, ok = parseFrame(data[offset:], s, offset); !ok {
+				offset++
+				continue
+			}
+			if offset = f.end; !yield(&f) {
+				return
+			}
+		}
+	}
+}
+
 func gatherEvidence(data []byte, s seed) evidence {
 	var found evidence
-	for offset := int64(framesOffset); offset < int64(len(data)); {
-		f, ok := parseFrame(data[offset:], s, offset)
-		if !ok {
-			offset++
-			continue
-		}
+	for f := range goodFrames(data, s) {
 		found.proven = max(found.proven, f.synced)
 		if f.kind.isState() && f.intact(s) {
 			found.newest, found.stated = f.stateAfter(found.newest), true
 		}
-		offset = f.end
 	}
 	return found
 }

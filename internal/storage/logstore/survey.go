@@ -131,16 +131,7 @@ func (s *survey) readCandidate(sequence uint64) (c candidate, err error) {
 }
 
 func (s *survey) withFile(sequence uint64, use func(f disk.File, size int64) error) error {
-	f, err := s.fs.Open(segmentName(sequence))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	return use(f, size)
+	return withFile(s.fs, segmentName(sequence), use)
 }
 
 // countLinked returns how many candidates, from the first, form a chain: each

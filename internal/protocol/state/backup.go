@@ -1,0 +1,69 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const maxFolderBytes = 4096
+
+// hasBackup reports whether the log has been backed up, in this epoch or an earlier one.
+func hasBackup(c *wire.Cluster) bool { return c.GetBackedUp() > 0 || c.GetBackup() != nil }
+
+// Follows reports whether retention goes by the backup that a report is of: the
+// first of its epoch, or the last that the operator chose to rely on.
+func Follows(c *wire.Cluster, r *api.BackupReport) bool {
+	if c.Backup.GetFolder() == "" {
+		return r.Rely || c.BackedUp == 0
+	}
+	return r.Rely || c.Backup.Folder == r.Folder && bytes.Equal(c.Backup.Id, r.ID[:])
+}
+
+// NameBackup describes the backup that retention follows.
+func NameBackup(c *wire.Cluster) string {
+	if c.Backup.GetFolder() == "" {
+		return "an earlier backup"
+	}
+	return fmt.Sprintf("the backup that was made in %q", c.Backup.Folder)
+}
+
+func reportBackup(draft *wire.Cluster, r *api.BackupReport) (api.CommandResult, error) {
+	if !Follows(draft, r) {
+		return reject("retention follows %s; set rely to replace that by this one", NameBackup(draft))
+	}
+	draft.Backup, draft.BackedUp = &wire.Backup{Id: r.ID[:], Folder: r.Folder}, r.Position
+	return backedUp(draft)
+}
+
+// setBackedUp takes a position from a backup that does not say which it is.
+func setBackedUp(draft *wire.Cluster, position uint64) (api.CommandResult, error) {
+	switch {
+	case draft.Level() < record.Level2:
+		position = max(draft.BackedUp, position)
+	case position > draft.BackedUp && draft.Backup.GetFolder() != "":
+		return reject("retention follows %s, and only that may raise the position; use report_backup with rely to replace it", NameBackup(draft))
+	case draft.Backup == nil && draft.BackedUp > 0:
+		draft.Backup = &wire.Backup{} // so that retention still waits at position zero
+	}
+	draft.BackedUp = position
+	return backedUp(draft)
+}
+
+func backedUp(c *wire.Cluster) (api.CommandResult, error) {
+	return done("the log is backed up through position %d", c.BackedUp)
+}
+
+// CheckBackup holds a command about a backup to the log as it stands, which ends at last.
+func CheckBackup(c *api.Command, level record.Level, last uint64) error {
+	switch {
+	case c.ReportBackup != nil && level < record.Level2:
+		return api.Errorf(api.Rejected, "report_backup needs every validator on release 0.2.0; until then use backed_up")
+	case c.ReportBackup != nil && c.ReportBackup.Position > last, c.BackedUp != nil && c.BackedUp.Position > last:
+		return api.Errorf(api.Rejected, "no backup can reach that far: the log ends at position %d", last)
+	}
+	return nil
+}

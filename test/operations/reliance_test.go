@@ -1,0 +1,80 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+func (s *site) checkBackedUp(want uint64) {
+	s.t.Helper()
+	if got := s.status(0).BackedUp; got != want {
+		s.t.Fatalf("the cluster takes itself for backed up through %d, not %d", got, want)
+	}
+}
+
+func TestRetentionFollowsOneBackup(t *testing.T) {
+	t.Parallel()
+	s, archive, scratch := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "scratch")
+	s.weir("retention", "--only-backed-up")
+	s.write(200)
+	s.backUp(archive)
+	s.write(400)
+	for _, other := range []string{scratch, scratch, s.copyOf(archive)} {
+		if result := s.backUp(other); result.Relied || result.Last != 600 {
+			t.Fatalf("a backup beside the archive gave %+v", result)
+		}
+		s.checkBackedUp(200)
+	}
+	s.refused("reaches only position 200", "trim", "--through", "600", "--yes")
+	s.backUp(archive)
+	s.checkBackedUp(600)
+
+	s.write(100)
+	s.backUp(scratch, "--rely")
+	s.write(100)
+	s.backUp(archive)
+	s.checkBackedUp(700)
+
+	// Another backup in the same place holds nothing of the one that was there.
+	s.must(os.RemoveAll(scratch))
+	s.backUp(scratch)
+	s.checkBackedUp(700)
+}
+
+func TestTheBackedUpPositionStaysInTheLogAndCanComeDown(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(200)
+	report := func(position uint64, accepted bool, want uint64) {
+		t.Helper()
+		_, err := s.client().Admin(s.context(), api.Command{BackedUp: &api.Through{Position: position}})
+		if accepted && err != nil || !accepted && !client.HasReason(err, api.Rejected) {
+			t.Fatalf("a report of position %d got %v", position, err)
+		}
+		s.checkBackedUp(want)
+	}
+	report(1e15, false, 0)
+	report(201, false, 0)
+	report(200, true, 200)
+	report(100, true, 100)
+
+	// Whoever reported those keeps the place, until a backup is told to take it.
+	s.backUp(dir)
+	s.checkBackedUp(100)
+	s.backUp(dir, "--rely")
+	report(0, true, 0)
+	report(100, false, 0)
+	s.refused("reaches only position 0", "trim", "--through", "200", "--yes")
+
+	// A restored log has no backup, and waits for one.
+	s.restore(dir, s.ledger)
+	s.refused("reaches only position 0", "trim", "--through", fmt.Sprint(s.last()), "--yes")
+	s.backUp(filepath.Join(t.TempDir(), "next"))
+	s.checkBackedUp(200)
+}

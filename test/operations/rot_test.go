@@ -1,0 +1,243 @@
+package operations
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+)
+
+func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(600)
+	s.backUp(dir)
+	s.damage(dir, 3)
+	if mended := s.backUp(dir); mended.Repaired != 1 {
+		t.Fatalf("an ordinary run gave %+v", mended)
+	}
+	s.weir("verify", dir)
+
+	s.trim(500, 0)
+	intact, positions := s.damage(dir, 50)
+	s.write(100)
+	for range 2 {
+		s.refused(positions, "backup", dir)
+	}
+	s.checkBackedUp(600)
+
+	configPath := s.wiped()
+	s.refused("--salvage", "restore", dir, "--config", configPath, "--all-history")
+	output := s.weir("restore", dir, "--config", configPath, "--all-history", "--salvage")
+	if !strings.Contains(output, "Lost        "+strings.Trim(positions, "()")+", ") {
+		t.Fatalf("the salvage does not name %s:\n%s", positions, output)
+	}
+	s.weir("verify", s.DataDir(0))
+	s.must(s.Restart(0))
+	s.awaitVoters(0)
+	page, err := s.client().Read(s.context(), client.Query{Limit: api.MaxPageRecords})
+	s.must(err)
+	var lost []uint64
+	for _, r := range page.Records {
+		if r.Gateway == "weir-lost-1" && len(r.Payload) == 0 {
+			lost = append(lost, r.Position)
+		} else {
+			s.checkRecord(t, r)
+		}
+	}
+	if len(page.Records) != 700 || len(lost) == 0 || fmt.Sprintf("(positions %d to %d)", lost[0], lost[0]+uint64(len(lost))-1) != positions {
+		t.Fatalf("%s were damaged, and of %d records these are stand-ins: %v", positions, len(page.Records), lost)
+	}
+	if kept, known := s.status(0).KeptSince(1); kept != intact || !known {
+		t.Fatalf("clients are told that all through %d is kept, not %d", kept, intact)
+	}
+	again, kept := s.at(50), s.at(600)
+	s.must(s.gateway(s.key).Write(s.context(), again, kept))
+	if again.Result.Position != 701 || kept.Result.Position != 600 {
+		t.Fatalf("a lost write got %+v, and a kept one %+v", again.Result, kept.Result)
+	}
+}
+
+// inMemory backs up into a disk in memory.
+func (s *site) inMemory(d disk.FS, o backup.Options) (backup.Result, error) {
+	o.Path, o.SegmentBytes = "memory", 8<<10
+	return backup.Run(s.t.Context(), d, s.config(), o, new(folder.Progress))
+}
+
+func TestALargeBackupIsCheckedAPartAtATime(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(1200)
+	s.backUp(dir)
+	s.trim(1000, 0)
+	s.backUp(dir)
+	s.damage(dir, 1100)
+	_, positions := s.damage(dir, 400)
+	opened, err := disk.OpenDir(dir)
+	s.must(err)
+	defer opened.Close()
+
+	// Each run reads about 100 records of each lap. The long history must not hold up the mending.
+	mendedAt, foundAt := 0, 0
+	for run := 1; run <= 14; run++ {
+		result, err := s.inMemory(opened, backup.Options{LeastCheckBytes: 100 * recordBytes})
+		if result.Repaired > 0 {
+			mendedAt = run
+		}
+		if found := err != nil && strings.Contains(err.Error(), positions); found && foundAt == 0 {
+			foundAt = run
+		} else if !found && (err != nil || foundAt != 0) {
+			t.Fatalf("run %d gave %v, and the damage was found by run %d", run, err, foundAt)
+		}
+	}
+	if mendedAt == 0 || mendedAt > 2 || foundAt < 3 {
+		t.Fatalf("run %d mended a retained record, and run %d found the damaged history", mendedAt, foundAt)
+	}
+}
+
+// A spoiler does one harm to a backup.
+type spoiler struct {
+	file   string
+	offset int64 // of a flipped bit, or negative if the file is removed
+}
+
+func (p spoiler) spoil(whole *memdisk.Disk) (*memdisk.Disk, error) {
+	d := whole.Clone()
+	if p.offset < 0 {
+		return d, d.Remove(p.file)
+	}
+	file, err := d.Open(p.file)
+	if err != nil {
+		return nil, err
+	}
+	var b [1]byte
+	if _, err = file.ReadAt(b[:], p.offset); err == nil {
+		b[0] ^= 4
+		_, err = file.WriteAt(b[:], p.offset)
+	}
+	return d, errors.Join(err, file.Close())
+}
+
+// spoilers remove each file, and flip bits in it: most near its ends, where its structure is.
+func (s *site) spoilers(d *memdisk.Disk) (all []spoiler) {
+	random := rand.New(rand.NewPCG(1, 2))
+	names, err := d.List()
+	s.must(err)
+	for _, name := range names {
+		file, err := d.Open(name)
+		s.must(err)
+		size, err := file.Size()
+		s.must(errors.Join(err, file.Close()))
+		all = append(all, spoiler{name, -1})
+		for range min(size, 3) {
+			head, tail := min(size, 220), min(size, 40)
+			all = append(all, spoiler{name, random.Int64N(size)}, spoiler{name, head - 1 - random.Int64N(min(head, 70))}, spoiler{name, size - 1 - random.Int64N(tail)})
+		}
+	}
+	return all
+}
+
+func TestAnyOneHarmToABackupIsMendedOrSalvaged(t *testing.T) {
+	t.Parallel()
+	s, whole := start(t, cluster.Options{Validators: 1}), memdisk.New()
+	for _, count := range []int{60, 60, 20} {
+		s.write(count)
+		_, err := s.inMemory(whole, backup.Options{})
+		s.must(err)
+	}
+	for _, harm := range s.spoilers(whole) {
+		d, err := harm.spoil(whole)
+		s.must(err)
+		if err := s.checkSalvage(d); err != nil {
+			t.Errorf("salvaging after %+v: %v", harm, err)
+		}
+		_, err = s.inMemory(d, backup.Options{})
+		if harm == (spoiler{"log-segment-0000000000000001", -1}) && err != nil && strings.Contains(err.Error(), "new folder") {
+			continue // a backup grows only at its end
+		}
+		verdict, verifyErr := folder.Verify(t.Context(), d, new(folder.Progress))
+		if err := errors.Join(err, verifyErr); err != nil || verdict.ProblemCount > 0 || verdict.First != 1 || verdict.Last != s.last() {
+			t.Errorf("mending after %+v: %v, %+v", harm, err, verdict)
+		}
+	}
+}
+
+func TestASalvageOfAPrunedBackupThatHasLostIDs(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(1000)
+	s.trim(600, 0)
+	first := s.backUp(dir).First
+	s.must(os.Remove(s.files(dir, "ids-sealed-*")[0]))
+	configPath := s.wiped()
+	s.refused("--salvage", "restore", dir, "--config", configPath)
+	if output := s.weir("restore", dir, "--config", configPath, "--salvage"); !strings.Contains(output, fmt.Sprintf("positions 1 to %d,", first-1)) {
+		t.Fatalf("the IDs before position %d are gone:\n%s", first, output)
+	}
+	s.must(s.Restart(0))
+	s.awaitVoters(0)
+	s.write(100)
+	s.checkLog(0)
+}
+
+// checkSalvage requires each record to be restored or named, and all that is still in the files to be restored.
+func (s *site) checkSalvage(d *memdisk.Disk) error {
+	restored, progress := memdisk.New(), new(folder.Progress)
+	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
+	r, err := folder.Restore(s.t.Context(), d, restored, folder.RestoreOptions{Founder: founder, Salvage: true}, progress)
+	if err != nil {
+		return err
+	}
+	if verdict, err := folder.Verify(s.t.Context(), restored, progress); err != nil || verdict.ProblemCount > 0 {
+		return errors.Join(err, fmt.Errorf("the restored folder has the problems %q", verdict.Problems))
+	}
+	held, saved, givenUp := s.contents(d), s.contents(restored), 0
+	for position := uint64(1); position <= s.last(); position++ {
+		named := position > r.End.Position && r.Salvaged.LostEnd > 0
+		for _, loss := range r.Salvaged.Losses {
+			named = named || loss.After.Position < position && position <= loss.Through.Position
+		}
+		payload := s.at(position).Payload
+		if bytes.Contains(saved, payload) == named || named && position <= r.KeptThrough {
+			return fmt.Errorf("position %d is named as lost: %t, in %+v", position, named, r.Salvaged)
+		}
+		if named && bytes.Contains(held, payload) {
+			givenUp++
+		}
+	}
+	if givenUp > batchWrites { // one entry has one checksum
+		return fmt.Errorf("%d records were given up that the files still hold", givenUp)
+	}
+	return nil
+}
+
+// contents joins all the files of a disk.
+func (s *site) contents(d *memdisk.Disk) (all []byte) {
+	names, err := d.List()
+	s.must(err)
+	for _, name := range names {
+		file, err := d.Open(name)
+		s.must(err)
+		size, err := file.Size()
+		s.must(err)
+		data := make([]byte, size)
+		if size > 0 {
+			_, err = file.ReadAt(data, 0)
+		}
+		s.must(errors.Join(err, file.Close()))
+		all = append(all, data...)
+	}
+	return all
+}
