@@ -74,16 +74,22 @@ func (e *gapError) Error() string {
 
 // Run brings the backup in dir up to every write acknowledged before the call.
 func Run(ctx context.Context, dir disk.FS, cfg client.Config, o Options, progress *folder.Progress) (Result, error) {
+	validators, err := dial(cfg)
+	if err != nil {
+		return Result{}, err
+	}
+	defer validators.close()
+	return RunOn(ctx, dir, validators, o, progress)
+}
+
+// RunOn is Run for a cluster that is reached in any way.
+func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, progress *folder.Progress) (Result, error) {
 	found, err := examine(dir)
 	if err != nil {
 		return Result{}, err
 	}
 	progress.Set("reaching the cluster", 0, 0)
-	cluster, err := newCluster(cfg, found.label)
-	if err != nil {
-		return Result{}, err
-	}
-	defer cluster.close()
+	cluster := &cluster{Validators: validators, logID: found.label.LogID, epoch: found.label.Epoch}
 	if err := prepare(ctx, dir, found, cluster); err != nil {
 		return Result{}, err
 	}
@@ -95,7 +101,7 @@ func Run(ctx context.Context, dir disk.FS, cfg client.Config, o Options, progres
 	if err := errors.Join(r.catchUp(ctx), f.Close()); err != nil {
 		return r.result, err
 	}
-	if err := r.report(ctx, cfg); err != nil {
+	if err := r.report(ctx); err != nil {
 		return r.result, fmt.Errorf("the backup is whole through position %d, but the cluster has not been told so: %w", r.result.Last, err)
 	}
 	return r.result, nil
@@ -190,7 +196,7 @@ func (r *run) catchUp(ctx context.Context) error {
 	if err := f.SaveSnapshot(snapshot); err != nil {
 		return err
 	}
-	f.Label.Finished = time.Now().UTC().Truncate(time.Second)
+	f.Label.Finished = r.cluster.Now().UTC().Truncate(time.Second)
 	if err := f.Label.Write(r.dir); err != nil {
 		return err
 	}

@@ -1,29 +1,20 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
-const (
-	// maxAnswerBytes holds a page of gateways that have each had all their keys.
-	maxAnswerBytes = 64 << 20
-	roundPause     = 200 * time.Millisecond
-)
+const roundPause = 200 * time.Millisecond
 
 // errOtherLog reports a cluster that the backup is not of.
 var errOtherLog = errors.New("the folder is a backup of another log or epoch")
@@ -38,8 +29,7 @@ func isSilence(err error) bool { return errors.As(err, new(silence)) }
 // cluster fetches pieces of one epoch of one log. It stays with a validator
 // until that fails, and then moves to the next.
 type cluster struct {
-	endpoints []endpoint.Endpoint
-	timeout   time.Duration
+	Validators
 
 	// logID is zero until the first answer, for a new backup.
 	logID api.LogID
@@ -49,18 +39,6 @@ type cluster struct {
 	// base is where the current validator's log started. It is nil until that
 	// validator has shown which log it holds.
 	base *wire.Mark
-}
-
-func newCluster(cfg client.Config, label folder.Label) (c *cluster, err error) {
-	c = &cluster{timeout: cmp.Or(cfg.Timeout, client.DefaultTimeout), logID: label.LogID, epoch: label.Epoch}
-	c.endpoints, err = endpoint.New(cfg.Endpoints, endpoint.Options{Token: cfg.Token, TLS: cfg.TLS, HandshakeTimeout: c.timeout})
-	return c, err
-}
-
-func (c *cluster) close() {
-	for _, e := range c.endpoints {
-		e.Close()
-	}
 }
 
 func (c *cluster) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
@@ -78,29 +56,27 @@ func (c *cluster) SealedThrough() uint64 { return c.base.GetPosition() }
 // fetch tries every validator, and goes on doing so for as long as one gets to
 // answer, unless waiting cannot help.
 func (c *cluster) fetch(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {
-	for deadline := time.Now().Add(c.timeout); ; {
+	for deadline := c.Now().Add(c.Timeout()); ; {
 		var failures []error
-		for range c.endpoints {
+		for range c.Names() {
 			answer, err := c.ask(ctx, request)
 			if err == nil || ctx.Err() != nil {
 				return answer, ctx.Err()
 			}
 			if !isSilence(err) {
-				err = fmt.Errorf("%s: %w", c.endpoints[c.current].URL, err)
+				err = fmt.Errorf("%s: %w", c.Names()[c.current], err)
 			}
 			failures = append(failures, err)
-			c.current, c.base = (c.current+1)%len(c.endpoints), nil
+			c.current, c.base = (c.current+1)%len(c.Names()), nil
 		}
 		if err := final(failures); err != nil {
 			return nil, err
 		}
-		if time.Now().After(deadline) {
+		if c.Now().After(deadline) {
 			return nil, errors.Join(failures...)
 		}
-		select {
-		case <-time.After(roundPause):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := c.Sleep(ctx, roundPause); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -187,31 +163,17 @@ func (c *cluster) checkEpoch(epoch uint64) error {
 
 // post returns the answer even with an error, if the validator gave that in it.
 func (c *cluster) post(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	body, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
-	stream, epoch, err := c.endpoints[c.current].Open(ctx, api.PathFetch, &endpoint.Post{ContentType: "application/octet-stream", Body: body})
-	if answer, answered := errors.AsType[*api.Error](err); answered {
-		return nil, answer
+	answer, epoch, err := c.Fetch(ctx, c.current, request)
+	if failure, answered := errors.AsType[*api.Error](err); answered {
+		return nil, failure
 	} else if err != nil {
 		return nil, silence{err}
-	}
-	defer stream.Close()
-	if body, err = io.ReadAll(io.LimitReader(stream, maxAnswerBytes)); err != nil {
-		return nil, err
 	}
 	// Behind a proxy, each answer may be another validator's.
 	if epoch != 0 && request.Piece != wire.Fetch_CHECKPOINT {
 		if err := c.checkEpoch(epoch); err != nil {
 			return nil, err
 		}
-	}
-	answer := &wire.Fetched{}
-	if err := proto.Unmarshal(body, answer); err != nil {
-		return nil, err
 	}
 	if answer.Error != "" {
 		return answer, errors.New(answer.Error)

@@ -5,14 +5,13 @@ import (
 	"fmt"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // report lets retention pass what is now backed up, if this is the backup that it follows.
-func (r *run) report(ctx context.Context, cfg client.Config) error {
+func (r *run) report(ctx context.Context) error {
 	answer, err := r.cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
 	if err != nil {
 		return err
@@ -35,16 +34,5 @@ func (r *run) report(ctx context.Context, cfg client.Config) error {
 	if cluster.Level() < record.Level2 {
 		command = api.Command{BackedUp: &api.Through{Position: report.Position}}
 	}
-
-	cfg.LogID, cfg.Epoch = label.LogID, label.Epoch
-	c, err := client.New(cfg)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	if _, err := c.Identity(ctx); err != nil {
-		return err
-	}
-	_, err = c.Admin(ctx, command)
-	return err
+	return r.cluster.Admin(ctx, label.LogID, label.Epoch, command)
 }
