@@ -1081,7 +1081,8 @@ const file_weir_proto_rawDesc = "" +
 	"\vWriteStream\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse(\x010\x01\x12+\n" +
 	"\x04Read\x12\x14.weir.v1.ReadRequest\x1a\r.weir.v1.Page\x121\n" +
 	"\x06Lookup\x12\x16.weir.v1.LookupRequest\x1a\x0f.weir.v1.Record\x12-\n" +
-	"\x04Tail\x12\x14.weir.v1.TailRequest\x1a\r.weir.v1.Page0\x01B$Z\"github.com/weirlog/weir/api/weirpbb\x06proto3"
+	"\x04Tail\x12\x14.weir.v1.TailRequest\x1a\r.weir.v1.Page0\x01BL\n" +
+	"\x19io.github.weirlog.weir.v1B\tWeirProtoP\x01Z\"github.com/weirlog/weir/api/weirpbb\x06proto3"
 
 var (
 	file_weir_proto_rawDescOnce sync.Once
