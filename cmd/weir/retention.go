@@ -53,7 +53,7 @@ at once says how many, and asks.`,
 					return err
 				}
 			}
-			return a.print(cmd, retention, cli.DescribeRetention(retention))
+			return a.print(cmd, retention, cli.DescribeRetention(retention, overview.FirstPosition))
 		},
 	})
 	flags := cmd.Flags()

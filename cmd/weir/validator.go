@@ -46,7 +46,7 @@ func newValidatorListCommand() *cobra.Command {
 	var a admin
 	return a.with(&cobra.Command{
 		Use:     "list",
-		Short:   "List the validators, and why any is behind",
+		Short:   "List the validators, their versions, and why any is behind",
 		Example: `  weir validator list`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -55,7 +55,7 @@ func newValidatorListCommand() *cobra.Command {
 				return err
 			}
 			if a.json {
-				return cli.PrintJSON(cmd.OutOrStdout(), overview.Validators)
+				return cli.PrintJSON(cmd.OutOrStdout(), overview.List())
 			}
 			return overview.PrintValidators(cmd.OutOrStdout())
 		},

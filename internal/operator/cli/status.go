@@ -25,6 +25,8 @@ type Overview struct {
 	Unresolved int64 `json:"unresolved"`
 	// Waits says, by name, what keeps validators from serving.
 	Waits map[string]string `json:"waits"`
+	// Versions says, by name, which release each validator that answered runs.
+	Versions map[string]string `json:"versions"`
 	// Silent says, by endpoint, why some gave no status.
 	Silent map[string]string `json:"silent"`
 }
@@ -35,7 +37,7 @@ func GatherOverview(ctx context.Context, cfg client.Config) (*Overview, error) {
 }
 
 func newOverview(answers []Answer[api.Status]) (*Overview, error) {
-	o := &Overview{MostRefused: []api.RefusedGateway{}, Waits: map[string]string{}, Silent: map[string]string{}}
+	o := &Overview{MostRefused: []api.RefusedGateway{}, Waits: map[string]string{}, Versions: map[string]string{}, Silent: map[string]string{}}
 	views := map[string]api.Status{} // by name, since proxies may lead to one validator twice
 	var failure error
 	for _, answer := range answers {
@@ -54,6 +56,7 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 	o.Status = slices.MaxFunc(slices.Collect(maps.Values(views)), byKnowledge)
 	refused := map[string]float64{}
 	for name, view := range views {
+		o.Versions[name] = view.Version
 		o.Unresolved += view.Ingress.Unresolved
 		if view.Waiting != "" {
 			o.Waits[name] = view.Waiting
@@ -99,7 +102,7 @@ func (o *Overview) Print(w io.Writer) error {
 	}
 	if o.LogID != (api.LogID{}) {
 		row("Records", o.records())
-		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), DescribeRetention(o.Retention)))
+		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), DescribeRetention(o.Retention, o.FirstPosition)))
 		row("Log", o.log())
 	}
 	row("Seen from", fmt.Sprintf("%s, running %s", o.Validator, o.Version))
@@ -179,11 +182,26 @@ func (o *Overview) log() string {
 	return text
 }
 
+// Validator is a listed validator, with the release that it runs if it answered.
+type Validator struct {
+	api.PeerStatus
+	Version string `json:"version,omitempty"`
+}
+
+// List returns the listed validators.
+func (o *Overview) List() []Validator {
+	list := make([]Validator, len(o.Validators))
+	for i, v := range o.Validators {
+		list[i] = Validator{v, o.Versions[v.Name]}
+	}
+	return list
+}
+
 // PrintValidators writes a table of the validators.
 func (o *Overview) PrintValidators(w io.Writer) error {
 	table := NewTable(w)
-	fmt.Fprintln(table, "VALIDATOR\tADDRESS\tROLE\tBEHIND\tSYNC\tROUND TRIP\tHEALTH")
-	for _, v := range o.Validators {
+	fmt.Fprintln(table, "VALIDATOR\tADDRESS\tROLE\tBEHIND\tSYNC\tROUND TRIP\tVERSION\tHEALTH")
+	for _, v := range o.List() {
 		role, behind, sync, trip := "unreachable", "-", "-", "-"
 		if v.Reachable {
 			role, behind = string(v.Phase), Number(v.Lag)
@@ -193,8 +211,8 @@ func (o *Overview) PrintValidators(w io.Writer) error {
 		if !v.Current {
 			health = cmp.Or(v.Why, o.Waits[v.Name], "not current")
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-			Printable(v.Name), Printable(v.Address), Printable(role), behind, sync, trip, Printable(health))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			Printable(v.Name), Printable(v.Address), Printable(role), behind, sync, trip, Printable(cmp.Or(v.Version, "-")), Printable(health))
 	}
 	return table.Flush()
 }
@@ -204,8 +222,8 @@ func DescribeBound(b api.Bound) string {
 	return fmt.Sprintf("at most %s and %s accepted and not yet committed", Count(b.MaxBacklog, "write"), Bytes(b.MaxBacklogBytes))
 }
 
-// DescribeRetention puts a retention into words.
-func DescribeRetention(r api.Retention) string {
+// DescribeRetention puts into words the retention of a log that starts at first.
+func DescribeRetention(r api.Retention, first uint64) string {
 	var limits []string
 	if r.MaxBytes > 0 {
 		limits = append(limits, Bytes(r.MaxBytes))
@@ -216,6 +234,8 @@ func DescribeRetention(r api.Retention) string {
 	text := "every record is kept"
 	if len(limits) > 0 {
 		text = "records beyond " + strings.Join(limits, " or ") + " are trimmed"
+	} else if first > 1 {
+		text = fmt.Sprintf("records before position %d have been trimmed, and later ones are kept", first)
 	}
 	switch {
 	case r.OnlyBackedUp == nil:

@@ -28,6 +28,7 @@ func TestStatusInARush(t *testing.T) {
 		}}
 	}
 	follower := view("v1", api.PhaseFollower, api.RefusedGateway{Name: "small", PerSecond: 50}, api.RefusedGateway{Name: "big", PerSecond: 40})
+	follower.Value.Version = "v0.9.0"
 	overview, err := newOverview([]Answer[api.Status]{
 		follower, follower, // as through two proxies
 		view("v2", api.PhaseLeader, api.RefusedGateway{Name: "big", PerSecond: 1200}),
@@ -48,12 +49,20 @@ Log        01000000-0000-0000-0000-000000000000, epoch 1, term 4, ed25519 signat
 Seen from  v2, running v1.0.0
 No answer  cannot connect to http://c:7401
 
-VALIDATOR  ADDRESS  ROLE         BEHIND  SYNC      ROUND TRIP  HEALTH
-v1         a:7403   follower     52,000  310.0 ms  0.3 ms      its disk is slow
-v2         b:7403   leader       0       20.0 ms   0.0 ms      current
-v3         c:7403   unreachable  -       -         -           no link\x1b[2J
+VALIDATOR  ADDRESS  ROLE         BEHIND  SYNC      ROUND TRIP  VERSION  HEALTH
+v1         a:7403   follower     52,000  310.0 ms  0.3 ms      v0.9.0   its disk is slow
+v2         b:7403   leader       0       20.0 ms   0.0 ms      v1.0.0   current
+v3         c:7403   unreachable  -       -         -           -        no link\x1b[2J
 `
 	if got.String() != want {
 		t.Errorf("got\n%s\nwant\n%s", &got, want)
+	}
+}
+
+func TestStatusAfterAManualTrim(t *testing.T) {
+	overview := Overview{Status: api.Status{Info: api.Info{LogID: api.LogID{1}}, FirstPosition: 601, LastPosition: 1000}}
+	var got strings.Builder
+	if err := overview.Print(&got); err != nil || !strings.Contains(got.String(), "free; records before position 601 have been trimmed") {
+		t.Errorf("got %v and\n%s", err, &got)
 	}
 }
