@@ -67,10 +67,10 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 	if len(r.endpoints) == 0 {
 		return errors.New("status and administration need HTTP endpoints, and the client has none")
 	}
-	began, strangers := time.Now(), 0
+	began, onlyStrangers := time.Now(), 0 // rounds in a row
 	for round := 1; ; round++ {
 		var answer, failure error
-		first := r.turn.Load()
+		first, strangers := r.turn.Load(), 0
 		for i := range uint64(len(r.endpoints)) {
 			failure = r.attempt(ctx, first+i, request)
 			if failure == nil || permanent(failure) || ctx.Err() != nil {
@@ -83,10 +83,13 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 				answer = failure
 			}
 		}
+		if onlyStrangers++; strangers < len(r.endpoints) {
+			onlyStrangers = 0
+		}
 		switch {
-		case strangers == strangerRounds*len(r.endpoints) && round == strangerRounds:
+		case onlyStrangers == strangerRounds:
 			return fmt.Errorf("%w: %w", ErrWrongLog, failure)
-		case answer == nil && (strangers == 0 || round >= strangerRounds):
+		case answer == nil && onlyStrangers == 0 && (strangers == 0 || round >= strangerRounds):
 			return failure
 		case answer != nil && time.Since(began) >= r.timeout:
 			return answer

@@ -48,6 +48,10 @@ var cases = []struct {
 	{name: "a tail resumes", run: tailResumes},
 	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
 	{name: "a new epoch stops the client", run: newEpoch},
+	{name: "a write sent again after a recovery is really sent", cluster: single, run: resendAfterRecovery},
+	{name: "a reader that resumes after a recovery is stopped", cluster: single, run: readerAfterRecovery},
+	{name: "an ID from the caller may have been sent", cluster: single, run: suppliedID},
+	{name: "an address passes to a stranger", cluster: single, run: addressPasses},
 	{name: "it talks only to whom it expects", run: strangers},
 }
 
@@ -87,6 +91,8 @@ func reads(f *fixture) {
 		f.Fatalf("looked up %+v, want %+v", r, e)
 	}
 	s.want(failure(api.NotFound), request{Op: opLookup, ID: uuid.New()})
+	mistyped := f.open(request{KeyFile: f.save(client.Key{Gateway: "shop-71", Secret: f.key.Secret})})
+	mistyped.want(failure(api.UnknownGateway), request{Op: opLookup, ID: e.ID})
 }
 
 func duplicates(f *fixture) {

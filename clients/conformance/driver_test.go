@@ -3,7 +3,8 @@ package conformance
 import "github.com/weirlog/weir/api"
 
 // A driver holds one client. It answers one request at a time, the first of
-// which is opOpen. Outside Go, both travel as one line of JSON each.
+// which is opOpen. Outside Go, both travel as one line of JSON each. An entry with
+// the ID and payload of one that it has had before is that same object.
 type driver func(request) response
 
 type op string
@@ -16,6 +17,7 @@ const (
 	opLookup      op = "lookup"
 	opTail        op = "tail" // until it has Limit records
 	opAcceptEpoch op = "accept_epoch"
+	opKeptThrough op = "kept_through" // answered in Last
 )
 
 type request struct {
@@ -23,6 +25,7 @@ type request struct {
 	DeadlineMS int64 `json:"deadline_ms"`
 
 	Endpoints []string  `json:"endpoints,omitempty"`
+	GRPC      []string  `json:"-"` // for the Go client only
 	Token     string    `json:"token,omitempty"`
 	CAFile    string    `json:"ca_file,omitempty"`
 	KeyFile   string    `json:"key_file,omitempty"`
@@ -38,16 +41,20 @@ type request struct {
 }
 
 type entry struct {
-	ID      api.ID     `json:"id,omitzero"`
-	Payload []byte     `json:"payload"`
-	InDoubt bool       `json:"in_doubt,omitempty"`
-	Result  api.Result `json:"result,omitzero"`
+	ID        api.ID     `json:"id,omitzero"`
+	Payload   []byte     `json:"payload"`
+	InDoubt   bool       `json:"in_doubt,omitempty"`
+	NeverSent bool       `json:"never_sent,omitempty"`
+	Epoch     uint64     `json:"epoch,omitempty"`
+	Result    api.Result `json:"result,omitzero"`
 }
 
 type response struct {
 	// Failure is empty, one of the constants below, or the reason of an api.Error.
 	Failure failure `json:"failure"`
 	Message string  `json:"message"`
+	// Epoch comes with epochRose, and is the new one.
+	Epoch uint64 `json:"epoch"`
 
 	Entries []entry      `json:"entries"`
 	Records []api.Record `json:"records"`

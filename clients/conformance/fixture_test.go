@@ -27,12 +27,16 @@ func runCases(t *testing.T, newDriver func(*testing.T) driver) {
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			f := &fixture{T: t, newDriver: newDriver, cluster: clustertest.Start(t, c.cluster), key: client.GenerateKey()}
-			f.key.Gateway = gatewayName
-			must(t, f.cluster.AddGateways(t.Context(), []api.NewGateway{{Name: gatewayName, PublicKey: f.key.PublicKey()}}))
-			c.run(f)
+			c.run(newFixture(t, newDriver, c.cluster, client.GenerateKey()))
 		})
 	}
+}
+
+func newFixture(t *testing.T, newDriver func(*testing.T) driver, options cluster.Options, key client.Key) *fixture {
+	key.Gateway = gatewayName
+	f := &fixture{T: t, newDriver: newDriver, cluster: clustertest.Start(t, options), key: key}
+	must(t, f.cluster.AddGateways(t.Context(), []api.NewGateway{{Name: gatewayName, PublicKey: key.PublicKey()}}))
+	return f
 }
 
 // fixture is a cluster with one gateway registered, and a way to make clients.

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,20 +12,25 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/grpctransport"
 )
 
-func TestGoClient(t *testing.T) {
-	runCases(t, func(t *testing.T) driver {
-		d := &goDriver{t: t}
-		return func(r request) (answer response) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(r.DeadlineMS)*time.Millisecond)
-			defer cancel()
-			if err := d.call(ctx, r, &answer); err != nil {
-				answer.Failure, answer.Message = classify(err), err.Error()
-			}
-			return answer
+func TestGoClient(t *testing.T) { runCases(t, newGoDriver) }
+
+func newGoDriver(t *testing.T) driver {
+	d := &goDriver{t: t, entries: map[api.ID]*client.Entry{}}
+	return func(r request) (answer response) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(r.DeadlineMS)*time.Millisecond)
+		defer cancel()
+		err := d.call(ctx, r, &answer)
+		if err != nil {
+			answer.Failure, answer.Message = classify(err), err.Error()
 		}
-	})
+		if risen, ok := errors.AsType[*client.EpochError](err); ok {
+			answer.Epoch = risen.Now
+		}
+		return answer
+	}
 }
 
 type goDriver struct {
@@ -32,6 +38,7 @@ type goDriver struct {
 	name    string
 	client  *client.Client
 	gateway *client.Gateway
+	entries map[api.ID]*client.Entry
 }
 
 func (d *goDriver) call(ctx context.Context, r request, answer *response) error {
@@ -39,9 +46,9 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 	case opOpen:
 		return d.open(r)
 	case opWrite:
-		return write(ctx, d.gateway.Write, r, answer)
+		return d.write(ctx, d.gateway.Write, r, answer)
 	case opTryWrite:
-		return write(ctx, d.gateway.TryWrite, r, answer)
+		return d.write(ctx, d.gateway.TryWrite, r, answer)
 	case opRead:
 		page, err := d.client.Read(ctx, client.Query{From: r.From, Limit: r.Limit, MinPosition: r.MinPosition})
 		answer.Records, answer.Next, answer.Last = page.Records, page.Next, page.Last
@@ -59,6 +66,10 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 				break
 			}
 		}
+	case opKeptThrough:
+		var err error
+		answer.Last, err = d.client.KeptThrough(ctx, r.Epoch)
+		return err
 	case opAcceptEpoch:
 		d.client.AcceptEpoch(r.Epoch)
 	}
@@ -82,6 +93,9 @@ func (d *goDriver) open(r request) error {
 	if err != nil {
 		return err
 	}
+	if config.Transports, err = grpctransport.DialPlain(r.GRPC, r.Token); err != nil {
+		return err
+	}
 	if d.client, err = client.New(config); err != nil {
 		return err
 	}
@@ -91,14 +105,19 @@ func (d *goDriver) open(r request) error {
 	return err
 }
 
-func write(ctx context.Context, call func(context.Context, ...*client.Entry) error, r request, answer *response) error {
+func (d *goDriver) write(ctx context.Context, call func(context.Context, ...*client.Entry) error, r request, answer *response) error {
 	var entries []*client.Entry
 	for _, e := range r.Entries {
-		entries = append(entries, &client.Entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt})
+		known := d.entries[e.ID]
+		if known == nil || !bytes.Equal(known.Payload, e.Payload) {
+			known = &client.Entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, NeverSent: e.NeverSent}
+		}
+		entries = append(entries, known)
 	}
 	err := call(ctx, entries...)
 	for _, e := range entries {
-		answer.Entries = append(answer.Entries, entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, Result: e.Result})
+		d.entries[e.ID] = e
+		answer.Entries = append(answer.Entries, entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, Epoch: e.Epoch, Result: e.Result})
 	}
 	return err
 }

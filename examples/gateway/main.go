@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
 
@@ -26,11 +27,13 @@ func main() {
 		endpoints = flag.String("endpoints", "http://127.0.0.1:7401", "the cluster's URLs, with commas between")
 		keyFile   = flag.String("key", "gateway.key", "the gateway's key file")
 		epoch     = flag.Uint64("epoch", 1, "the log's epoch when the outbox was last reconciled with it")
+		logID     api.LogID
 		dir       = flag.String("outbox", "outbox", "the outbox's folder")
 		listen    = flag.String("listen", "127.0.0.1:8400", "where tills connect")
 	)
+	flag.TextVar(&logID, "log-id", logID, "the only log to write to; by default, the one that most endpoints hold")
 	flag.Parse()
-	log.Fatal(run(client.Config{Endpoints: strings.Split(*endpoints, ","), Epoch: *epoch}, *keyFile, *dir, *listen))
+	log.Fatal(run(client.Config{Endpoints: strings.Split(*endpoints, ","), LogID: logID, Epoch: *epoch}, *keyFile, *dir, *listen))
 }
 
 // run has no orderly shutdown, because being killed at any moment is safe.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math/big"
 	"os"
 
 	"github.com/weirlog/weir/api"
@@ -16,12 +17,13 @@ type books struct {
 	Position uint64    `json:"position"`
 	// Skipped counts the records that were not transfers. Weir checks who signed
 	// a payload, and not what it says.
-	Skipped  uint64           `json:"skipped"`
-	Balances map[string]int64 `json:"balances"`
+	Skipped uint64 `json:"skipped"`
+	// Balances have no limit, since any fixed width would wrap at some sum.
+	Balances map[string]*big.Int `json:"balances"`
 }
 
 func loadBooks(path string) (*books, error) {
-	b := &books{Balances: map[string]int64{}}
+	b := &books{Balances: map[string]*big.Int{}}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return b, nil
@@ -41,8 +43,16 @@ func (b *books) apply(record api.Record) {
 		b.Skipped++
 		return
 	}
-	b.Balances[transfer.From] -= transfer.Cents
-	b.Balances[transfer.To] += transfer.Cents
+	b.add(transfer.From, -transfer.Cents)
+	b.add(transfer.To, transfer.Cents)
+}
+
+func (b *books) add(account string, cents int64) {
+	sum := big.NewInt(cents)
+	if balance := b.Balances[account]; balance != nil {
+		sum.Add(sum, balance)
+	}
+	b.Balances[account] = sum
 }
 
 // save replaces the file in one step. If a power cut undoes the rename, the

@@ -57,7 +57,7 @@ export class Ring<T> {
    */
   async ask<R>(signal: AbortSignal | undefined, request: (endpoint: T) => Promise<R>): Promise<R> {
     const deadline = performance.now() + this.timeoutMs;
-    let strangers = 0;
+    let onlyStrangers = 0; // rounds in a row
     for (let round = 1; ; round++) {
       const failures: unknown[] = [];
       for (const { endpoint, turn } of this.round()) {
@@ -72,11 +72,11 @@ export class Ring<T> {
       }
       const answer = failures.findLast((error) => !(error instanceof UnreachableError));
       const last = failures.at(-1);
-      strangers += failures.filter((error) => error instanceof StrangerError).length;
-      if (last instanceof StrangerError && round === STRANGER_ROUNDS && strangers === round * this.endpoints.length) {
-        throw new WrongLogError(last);
-      }
-      if (answer ? performance.now() >= deadline : strangers === 0 || round >= STRANGER_ROUNDS) throw answer ?? last;
+      const strangers = failures.filter((error) => error instanceof StrangerError).length;
+      onlyStrangers = strangers === failures.length ? onlyStrangers + 1 : 0;
+      if (last instanceof StrangerError && onlyStrangers === STRANGER_ROUNDS) throw new WrongLogError(last);
+      if (!answer && onlyStrangers === 0 && (strangers === 0 || round >= STRANGER_ROUNDS)) throw last;
+      if (answer && performance.now() >= deadline) throw answer;
       await pauseAfterRound(signal);
     }
   }

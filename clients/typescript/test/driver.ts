@@ -4,6 +4,13 @@ import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import * as weir from "../src/index.js";
 
+interface EntryJson {
+  id?: string;
+  payload: string | null;
+  in_doubt?: boolean;
+  never_sent?: boolean;
+}
+
 interface Request {
   op: string;
   deadline_ms: number;
@@ -14,7 +21,7 @@ interface Request {
   log_id?: string;
   epoch: number;
   timeout_ms?: number;
-  entries: { id?: string; payload: string | null; in_doubt?: boolean }[];
+  entries: EntryJson[];
   from?: number;
   limit?: number;
   min_position?: number;
@@ -24,6 +31,7 @@ interface Request {
 interface Response {
   failure?: string;
   message?: string;
+  epoch?: number;
   entries?: object[];
   records: object[];
   next?: number;
@@ -33,6 +41,15 @@ interface Response {
 let key: weir.Key;
 let client: weir.Client;
 let gateway: weir.Gateway;
+const known = new Map<string | undefined, weir.Entry>();
+
+function toEntry({ id, payload, in_doubt, never_sent }: EntryJson): weir.Entry {
+  const bytes = Buffer.from(payload ?? "", "base64");
+  let entry = known.get(id);
+  if (!entry?.payload.equals(bytes)) entry = new weir.Entry(bytes, { id, inDoubt: never_sent ? false : in_doubt });
+  known.set(entry.id, entry);
+  return entry;
+}
 
 async function call(request: Request, response: Response): Promise<void> {
   const { op, from, limit } = request;
@@ -48,9 +65,7 @@ async function call(request: Request, response: Response): Promise<void> {
     }
     case "write":
     case "try_write": {
-      const entries = request.entries.map(
-        ({ id, payload, in_doubt }) => new weir.Entry(Buffer.from(payload ?? "", "base64"), { id, inDoubt: in_doubt }),
-      );
+      const entries = request.entries.map(toEntry);
       return gateway[op === "write" ? "write" : "tryWrite"](entries, options).finally(() => {
         response.entries = entries.map(entryJson);
       });
@@ -71,13 +86,17 @@ async function call(request: Request, response: Response): Promise<void> {
         if (response.records.push(recordJson(record)) === limit) break;
       }
       return;
+    case "kept_through":
+      response.last = await client.keptThrough(request.epoch, options);
+      return;
     case "accept_epoch":
       client.acceptEpoch(request.epoch);
   }
 }
 
-const entryJson = ({ id, payload, inDoubt, result }: weir.Entry) => ({
+const entryJson = ({ id, payload, inDoubt, epoch, result }: weir.Entry) => ({
   id,
+  epoch,
   payload: payload.toString("base64"),
   in_doubt: inDoubt,
   result: { ...result, retry_after_ms: result.retryAfterMs },
@@ -102,6 +121,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   const response: Response = { records: [] };
   await call(JSON.parse(line) as Request, response).catch((error: unknown) => {
     Object.assign(response, { failure: classify(error), message: String(error) });
+    if (error instanceof weir.EpochError) response.epoch = error.now;
   });
   console.log(JSON.stringify(response));
 }

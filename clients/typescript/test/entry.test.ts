@@ -30,3 +30,8 @@ test("an entry takes an upper-case ID, and refuses what is no UUID", () => {
 test("a payload is only the bytes of its view", () => {
   assert.deepEqual([...new Entry(Uint8Array.of(1, 2, 3, 4).subarray(1, 3)).payload], [2, 3]);
 });
+
+test("a text that UTF-8 cannot hold is not changed to fit", () => {
+  assert.throws(() => new Entry("a\ud83db"), /lone surrogate/);
+  assert.equal(new Entry("\ud83d\ude00").payload.length, 4);
+});

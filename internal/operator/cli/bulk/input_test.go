@@ -38,6 +38,7 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		{Lines, "a\nb\rc\r", "1:a | line 2: " + errCarriageReturn.Error()},
 		{Whole, "\ufeffa\r\n\r\n", "1:\ufeffa\r\n\r\n"},
 		{JSONLines, "\ufeff{" + id + `, "text": ""}` + "\r\n\r\n{" + id + `, "payload": "aGk=", "position": 7}`, "1: | 3:hi"},
+		{JSONLines, "{" + id + `, "text": "\uD83D\ude00 \ufffd \\ud800"}`, "1:😀 \ufffd \\ud800"},
 	} {
 		if got := describe(test.format, strings.NewReader(test.input)); got != test.want {
 			t.Errorf("%s %q reads as %q, want %q", test.format, test.input, got, test.want)
@@ -48,6 +49,9 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		"{" + id + `, "text": "a", "payload": "aGk="}`: "line 1: want",
 		"\n{" + id + `, "payload": "not base64"}`:      "base64",
 		"{" + id + ", \"text\": \"caf\xe9\"}":          "not UTF-8",
+		"{" + id + `, "text": "a\ud83db"}`:             "line 1: the text has an escape",
+		"{" + id + `, "text": "\\\uDE00\ud83d\ude00"}`: "line 1: the text has an escape",
+		"{" + id + `, "payload": "", "trimmed": true}`: "was trimmed",
 		`{"id": "17", "text": "a"}`:                    `"17" is not a UUID`,
 		strings.Repeat("x", maxJSONLine+1):             "line 1: over 262144 bytes",
 	} {

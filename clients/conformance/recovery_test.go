@@ -1,0 +1,90 @@
+package conformance
+
+import (
+	"os/exec"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+)
+
+// single is enough to recover, and quick at it.
+var single = cluster.Options{Validators: 1}
+
+// saveLog returns what forces a recovery to the log as it is now.
+func (f *fixture) saveLog() (recover func()) {
+	restart := func() {
+		must(f.T, f.cluster.Restart(0))
+		must(f.T, f.cluster.WaitReady(f.Context()))
+	}
+	must(f.T, f.cluster.Stop(f.Context(), 0))
+	saved, err := f.cluster.CopyDisk(0)
+	must(f.T, err)
+	restart()
+	return func() {
+		must(f.T, f.cluster.RestoreDisk(saved, false))
+		if out, err := exec.Command(clustertest.Binary(f.T), "recover", "--config", f.cluster.ConfigPath(0), "--yes").CombinedOutput(); err != nil {
+			f.Fatalf("%v: %s", err, out)
+		}
+		restart()
+	}
+}
+
+func resendAfterRecovery(f *fixture) {
+	kept := f.open(request{}).write(transfers(2)...)
+	forceRecovery := f.saveLog()
+	s := f.open(request{})
+	lost := s.write(transfers(2)...)
+	forceRecovery()
+	others := f.open(request{}).write(transfers(3)...)
+
+	// Nothing has told this client of the recovery, so it has to ask.
+	rise := s.want(epochRose, request{Op: opWrite, Entries: lost[:1]})
+	if through := s.want(none, request{Op: opKeptThrough, Epoch: lost[1].Epoch}).Last; through != 2 || lost[1].Epoch != 1 {
+		f.Fatalf("epoch %d is said to be kept through position %d", lost[1].Epoch, through)
+	}
+	s.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
+	again := s.write(append(lost, transfers(1)...)...)
+	if again[1].Epoch != rise.Epoch {
+		f.Fatalf("the lost write is said to be of epoch %d, not %d", again[1].Epoch, rise.Epoch)
+	}
+	f.wantLog(append(append(kept, others...), again...))
+}
+
+func readerAfterRecovery(f *fixture) {
+	entries := f.open(request{}).write(transfers(5)...)
+	forceRecovery := f.saveLog()
+	f.open(request{}).write(transfers(13)...)
+	forceRecovery()
+	entries = append(entries, f.open(request{}).write(transfers(20)...)...)
+
+	for _, op := range []op{opRead, opTail} {
+		for _, epoch := range []uint64{0, 1} {
+			s := f.open(request{Epoch: epoch})
+			s.want(epochRose, request{Op: op, From: 7, Limit: 1})
+			rise := s.want(epochRose, request{Op: op, From: 19, Limit: 1})
+			kept := s.want(none, request{Op: opKeptThrough, Epoch: 1}).Last
+			s.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
+			if r := s.want(none, request{Op: op, From: kept + 1, Limit: 1}).Records[0]; r.Position != 6 {
+				f.Fatalf("%s went back to position %d", op, r.Position)
+			}
+			f.open(request{Epoch: rise.Epoch}).want(none, request{Op: op, From: 19, Limit: 1})
+		}
+		// A reader that starts in what was kept has missed nothing.
+		s := f.open(request{})
+		s.want(none, request{Op: op, From: 6, Limit: 3})
+		s.want(none, request{Op: op, From: 9, Limit: 3})
+		s.want(epochRose, request{Op: op, From: 19, Limit: 1})
+	}
+	f.wantLog(entries)
+}
+
+func suppliedID(f *fixture) {
+	committed := f.open(request{}).write(transfers(1)...)[0]
+	must(f.T, f.cluster.Kill(0))
+	unsent := entry{ID: api.ID{1}, NeverSent: true}
+	got := f.open(request{}).want(uncommitted, request{Op: opTryWrite, Entries: append(transfers(1), unsent, committed)}).Entries
+	for i, want := range []api.Outcome{api.Refused, api.Refused, api.Unknown} {
+		f.wantResult(got[i], want, "unreachable")
+	}
+}
