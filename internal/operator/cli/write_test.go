@@ -2,15 +2,19 @@ package cli_test
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -95,6 +99,89 @@ func TestAnInterruptedPipeIsFinishedByRunningItAgain(t *testing.T) {
 	wantText(t, stderr, "--apart-from")
 	u.expect(0, "header\nnew\n", "write", "--fresh")
 	u.wantLogToHold(text + "header\nold\nheader\nnew\n")
+}
+
+// answer returns the flags that a question offers, by the first of them.
+func answer(t *testing.T, question, flag string) []string {
+	t.Helper()
+	found := regexp.MustCompile(flag + ` \S+`).FindString(question)
+	if found == "" {
+		t.Fatalf("no %s in:\n%s", flag, question)
+	}
+	return append([]string{"write"}, strings.Fields(found)...)
+}
+
+func export(day string, lines int) string {
+	return "date,amount\n" + strings.ReplaceAll(repeating(lines), "transfer", day)
+}
+
+func TestOtherExportsBetweenAnInterruptionAndItsRerun(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	monday, tuesday, wednesday, empty := export("monday", 1000), export("tuesday", 1000), export("wednesday", 10), export("", 0)
+	u.interrupt(syscall.SIGKILL, export("monday", 400))
+	before := len(u.records())
+	for _, other := range []string{tuesday, empty} {
+		_, question := u.expect(cli.ExitUsage, other, "write")
+		if slices.ContainsFunc(u.records()[before:], func(r api.Record) bool { return !strings.HasPrefix(string(r.Payload), "monday") }) {
+			t.Fatal("it wrote before it asked")
+		}
+		u.expect(0, other, answer(t, question, "--apart-from")...)
+		before = len(u.records())
+	}
+	u.prints("nothing to write", "write")
+
+	// A command that starts afresh is as safe to repeat as any.
+	u.interrupt(syscall.SIGKILL, wednesday, "--fresh")
+	u.expect(0, wednesday, "write", "--fresh")
+
+	u.expect(0, monday, "write")
+	u.wantLogToHold(monday + tuesday + wednesday + empty)
+}
+
+func TestTheSameTextLongAfterAnInterruptionIsAskedAbout(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	u.interrupt(syscall.SIGKILL, "pay\nrent\n")
+	notes, _ := filepath.Glob(filepath.Join(u.dir, ".local/state/weir/*/*"))
+	if len(notes) != 1 || os.Chtimes(notes[0], time.Time{}, time.Now().AddDate(0, 0, -21)) != nil {
+		t.Fatalf("the notes are %q", notes)
+	}
+	_, question := u.expect(cli.ExitUsage, "pay\nrent\n", "write")
+	u.expect(0, "pay\nrent\n", answer(t, question, "--apart-from")...)
+
+	// Part of the input does not end the run, and its order does not matter.
+	resume := answer(t, question, "--resume")
+	_, stderr := u.expect(cli.ExitUsage, "pay\n", resume...)
+	wantText(t, stderr, "lines are missing")
+	u.expect(0, "new\nrent\npay\n", resume...)
+	u.expect(cli.ExitUsage, "new\nrent\npay\n", resume...)
+	u.wantLogToHold("pay\nrent\npay\nrent\nnew\n")
+
+	u.interrupt(syscall.SIGKILL, "header\nold\n")
+	_, question = u.expect(cli.ExitUsage, "header\n", "write")
+	u.prints("forgot run", "write", "--forget", answer(t, question, "--resume")[2])
+	u.expect(0, "header\n", "write")
+}
+
+func TestARunThatTheLastReleaseLeftUnfinishedIsNotDoubled(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	sum := sha256.Sum256(api.AppendSigned(nil, u.cluster.LogID(), "shop", api.ID{}, []byte("pay")))
+	u.save(fmt.Sprintf("%x-%s.json", sum[:16], someID), `{"version": 1}`)
+	u.with("WEIR_STATE_DIR=.").fails(cli.ExitUsage, "--id "+someID+"\n", "write", "pay")
+	u.wantLogToHold("")
+}
+
+func TestAWriteWithItsOwnIDIsNeverCalledRefused(t *testing.T) {
+	u := newOperator(t, cluster.Options{})
+	u.ok("write", "--id", someID, "pay")
+	for _, down := range [][]int{{0, 1}, {2}} {
+		if err := u.cluster.Kill(down...); err != nil {
+			t.Fatal(err)
+		}
+		if _, stderr := u.expect(cli.ExitUnknown, "", "write", "--id", someID, "--wait", "0", "pay"); strings.Contains(stderr, ": refused") {
+			t.Error(stderr)
+		}
+	}
+	u.expect(cli.ExitTryLater, "", "write", "--wait", "0", "new")
 }
 
 func TestARunStillGoingIsNotTakenForAnInterruptedOne(t *testing.T) {

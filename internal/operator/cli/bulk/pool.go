@@ -18,16 +18,13 @@ type pool struct {
 }
 
 func newPool(n *note) *pool {
-	p := &pool{note: n, byHash: make([]uint32, len(n.sent))}
+	p := &pool{note: n, byHash: make([]uint32, len(n.sent)), taken: make([]uint32, len(n.sent)), left: len(n.sent)}
 	for i := range p.byHash {
 		p.byHash[i] = uint32(i)
 	}
 	slices.SortFunc(p.byHash, func(a, b uint32) int { return cmp.Or(cmp.Compare(n.sent[a], n.sent[b]), cmp.Compare(a, b)) })
-	p.refill()
 	return p
 }
-
-func (p *pool) refill() { p.taken, p.left = make([]uint32, len(p.sent)), len(p.sent) }
 
 func (p *pool) find(h lineHash) (first int, found bool) {
 	return slices.BinarySearchFunc(p.byHash, h, func(line uint32, h lineHash) int { return cmp.Compare(p.sent[line], h) })

@@ -28,6 +28,8 @@ type run struct {
 	// own lists the lines that get new IDs. It is the first resumed note, or nil
 	// until there is a line.
 	own *note
+	// begun is whether any line has been given its ID.
+	begun bool
 }
 
 // unfinishedError stops a job that cannot tell whether it repeats another.
@@ -43,8 +45,8 @@ func (e *unfinishedError) Error() string {
 		resume += "," + e.own.String()
 	}
 	return fmt.Sprintf("%s may have been written by a run that began at %s and did not finish.\n"+
-		"If this is the same job, even with changed input, run the command again with %s\n"+
-		"If it is another job, whose lines are all new, run it again with --apart-from %s",
+		"If this is the same job, even with changed input, add to the command: %s\n"+
+		"If it is another job, whose lines are all new, add: --apart-from %s",
 		e.where, e.other.Started.Local().Format(time.DateTime), resume, e.other.First)
 }
 
@@ -89,13 +91,7 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		}
 	}
 	if j.file != nil && len(r.others) > 0 { // a file gets its question before anything is sent
-		err = j.scanFile(ctx, func(next item) error {
-			_, err := r.knownID(next, hashOf(next.payload))
-			return err
-		})
-		for _, p := range r.resumed {
-			p.refill()
-		}
+		err = j.scanFile(ctx, func(next item) error { return r.checkOthers(next, hashOf(next.payload)) })
 	}
 	if err == nil {
 		for _, p := range r.resumed {
@@ -119,23 +115,29 @@ func (r *run) resume(name api.ID) error {
 	return nil
 }
 
-// knownID returns the ID that a resumed run gave to a line, or zero if it is new.
-func (r *run) knownID(next item, h lineHash) (api.ID, error) {
-	for _, p := range r.resumed {
-		if id, ok := p.take(h); ok {
-			return id, nil
-		}
-	}
+// checkOthers stops at a line that some run which nobody has ruled out may have
+// sent. A resumed run that has the line too is no help: it may be another job's.
+func (r *run) checkOthers(next item, h lineHash) error {
 	for _, p := range r.others {
 		if _, found := p.find(h); found {
 			question := &unfinishedError{where: fmt.Sprintf("%s: line %d", r.job.InputName, next.line), other: p.note}
-			if r.own != nil && len(r.job.Resume) == 0 {
+			if r.begun && len(r.job.Resume) == 0 {
 				question.own = r.own.First
 			}
-			return api.ID{}, cli.Usage(question)
+			return cli.Usage(question)
 		}
 	}
-	return api.ID{}, nil
+	return nil
+}
+
+// knownID returns the ID that a resumed run gave to a line, or zero if it is new.
+func (r *run) knownID(h lineHash) api.ID {
+	for _, p := range r.resumed {
+		if id, ok := p.take(h); ok {
+			return id
+		}
+	}
+	return api.ID{}
 }
 
 // entries gives IDs to the input's next lines. They may be sent after a sync.
@@ -146,12 +148,11 @@ func (r *run) entries(items []item) ([]*client.Entry, error) {
 	)
 	for _, next := range items {
 		h := hashOf(next.payload)
-		id, err := r.knownID(next, h)
-		if err != nil {
+		if err := r.checkOthers(next, h); err != nil {
 			return nil, err
 		}
-		entry := &client.Entry{ID: id, Payload: next.payload}
-		if entries = append(entries, entry); id == (api.ID{}) {
+		entry := &client.Entry{ID: r.knownID(h), Payload: next.payload}
+		if entries = append(entries, entry); entry.ID == (api.ID{}) {
 			added, hashes = append(added, entry), append(hashes, h)
 		}
 	}
@@ -171,19 +172,22 @@ func (r *run) entries(items []item) ([]*client.Entry, error) {
 	for i, entry := range added {
 		entry.ID, entry.NeverSent = nthID(r.own.First, first+uint64(i)), !r.own.full()
 	}
+	r.begun = true
 	return entries, nil
 }
 
 func (r *run) sync() error { return cannotKeepNotes(r.own.file.Sync()) }
+
+var errLinesMissing = errors.New("lines are missing")
 
 // checkWhole fails if the input has ended without some lines that a resumed run
 // may have written. To forget that run would let the right input double them.
 func (r *run) checkWhole() error {
 	for _, p := range r.resumed {
 		if p.left > 0 {
-			return cli.Usagef("every line of %s is written, but it lacks %s that run %s may have written too.\n"+
+			return cli.Usagef("%w: every line of %s is written, but run %s may have written %s more.\n"+
 				"Resume that run with its whole input, or give it up with: weir write --forget %[3]s",
-				r.job.InputName, cli.Number(p.left), p.First)
+				errLinesMissing, r.job.InputName, p.First, cli.Number(p.left))
 		}
 	}
 	return nil
