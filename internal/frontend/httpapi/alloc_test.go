@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -17,6 +18,12 @@ func TestWritesAndRefusalsAllocateAndLogNothing(t *testing.T) {
 		// The one is fasthttp's: 24 bytes, to check that the body was read to its end.
 		if n := testing.AllocsPerRun(1000, d.exchanger(api.PathWrite, goodWrite, result.HTTPStatus())); n > 1 {
 			t.Errorf("a write that is %s makes %v allocations", result.Outcome, n)
+		}
+	}
+	d.fake.Answer.Store(&committed)
+	for log, status := range map[api.LogID]int{d.fake.Info().LogID: http.StatusOK, {9}: http.StatusServiceUnavailable} {
+		if n := testing.AllocsPerRun(1000, d.exchanger(api.PathWrite, goodWrite, status, api.HeaderLog+": "+log.String()+"\r\n")); n > 1 {
+			t.Errorf("a write that names a log and gets status %d makes %v allocations", status, n)
 		}
 	}
 	d.log.Lock()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/valyala/fasthttp"
@@ -25,9 +26,10 @@ var (
 
 // exchanger returns a function that sends one request and reads its answer, over
 // a real socket and without allocating.
-func (d *door) exchanger(path, body string, wantStatus int) func() {
+func (d *door) exchanger(path, body string, wantStatus int, headers ...string) func() {
 	c := d.dial("")
-	request := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: weir\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+	request := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: weir\r\n%sContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+		path, strings.Join(headers, ""), len(body), body)
 	reader := bufio.NewReader(c)
 	var response fasthttp.Response
 	return func() {

@@ -71,7 +71,7 @@ func TestALookupNamesAMistypedGatewayAndATrimmedPayload(t *testing.T) {
 	u.fails(cli.ExitRejected, "unknown_gateway", "read", "--gateway", "shpo", "--id", someID)
 
 	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--ordered")
-	u.ok("trim", "40", "--yes")
+	u.ok("trim", "--through", "40", "--yes")
 	u.eventually("(trimmed)", "read", "--id", someID)
 	if stdout, stderr := u.expect(cli.ExitNotFound, "", "read", "--id", someID, "--raw"); stdout != "" || !strings.Contains(stderr, "committed at position 1") {
 		t.Errorf("it printed %q and %q", stdout, stderr)
@@ -86,9 +86,11 @@ func TestAFoundedProfileTalksOnlyToItsLog(t *testing.T) {
 	wantText(t, string(profile), "log_id: "+u.cluster.LogID().String())
 	wantText(t, string(profile), "# Read by")
 
-	other.ok("gateway", "add", "twin", "--key", filepath.Join(u.dir, "shop.key"))
+	key, err := os.ReadFile(filepath.Join(u.dir, "shop.key"))
+	u.must(err)
+	other.ok("gateway", "rotate", "shop", "--key", other.save("same.key", string(key)))
 	stranger := []string{"--endpoint", other.cluster.URL(0)}
-	for _, args := range [][]string{{"write", "--gateway", "twin", "pay"}, {"read"}, {"token", "add", "x"}} {
+	for _, args := range [][]string{{"write", "--key-version", "2", "pay"}, {"read"}, {"token", "add", "x"}} {
 		u.fails(cli.ExitTryLater, "every endpoint serves another log", append(args, stranger...)...)
 	}
 	for range 5 {
