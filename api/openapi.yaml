@@ -148,6 +148,7 @@ paths:
       security: []
       responses:
         "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Later"}
   /readyz:
     get:
       operationId: ready

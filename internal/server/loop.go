@@ -37,6 +37,9 @@ type loop struct {
 	stop    func()
 	// removed is the node's Removed, for other goroutines.
 	removed atomic.Bool
+	// turnedAfter is the time from started to the latest turn.
+	started     time.Time
+	turnedAfter atomic.Int64
 
 	jobs    [host.Workers]chan func()
 	workers sync.WaitGroup
@@ -47,6 +50,7 @@ func newLoop() *loop {
 		events: make(chan linkEvent, queuedEvents), calls: make(chan func(), queuedEvents),
 		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
+	l.started = time.Now()
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
 	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1} {
 		l.jobs[worker] = make(chan func(), queuedJobs)
@@ -138,6 +142,7 @@ func (l *loop) run(ctx context.Context) error {
 			due = next
 			timer.Reset(time.Until(next))
 		}
+		l.turnedAfter.Store(int64(time.Since(l.started)))
 		l.removed.Store(l.node.Removed())
 	}
 	return l.node.Err()
@@ -165,4 +170,12 @@ func (l *loop) handle(event linkEvent) {
 	case transport.Received:
 		l.node.OnMessage(event.Peer, event.Lane, event.Message)
 	}
+}
+
+// stuckAfter is far longer than any turn of the loop, which also turns when idle.
+const stuckAfter = 5 * time.Second
+
+// Healthy reports whether the loop is turning.
+func (l *loop) Healthy() bool {
+	return time.Since(l.started)-time.Duration(l.turnedAfter.Load()) < stuckAfter
 }

@@ -32,7 +32,7 @@ type clientPorts struct {
 }
 
 // openClientPorts calls stopped if a front end stops serving.
-func openClientPorts(cfg *config.Validator, core service.Service, log *slog.Logger, stopped func()) (*clientPorts, error) {
+func openClientPorts(cfg *config.Validator, room descriptors, core service.Service, log *slog.Logger, stopped func()) (*clientPorts, error) {
 	var secure *tls.Config
 	var err error
 	if cfg.ClientTLS.Cert != "" {
@@ -42,6 +42,7 @@ func openClientPorts(cfg *config.Validator, core service.Service, log *slog.Logg
 	}
 	budget, measures := limits.New(cfg.Limits), metrics.New(core)
 	measures.Certificates = func() map[string]time.Time { return pki.Expiries(cfg) }
+	budget.CapConnections(room.clients, room.visitors)
 	ports := &clientPorts{}
 	start := func(f frontEnd, listener net.Listener) {
 		ports.frontEnds = append(ports.frontEnds, f)

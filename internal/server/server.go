@@ -46,6 +46,10 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	room, err := fitDescriptors(cfg, log)
+	if err != nil {
+		return err
+	}
 
 	checks, err := cpu.NewChecks()
 	if err != nil {
@@ -55,7 +59,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
-		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log,
+		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log, MaxHandshakes: room.visitors,
 		New: func() *wire.Message { return new(wire.Message) }, Deliver: l.deliver, Standing: l.standing,
 	})
 	if err != nil {
@@ -82,14 +86,14 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	}
 	v.Reader = l.node.Reader
 	go l.watchFolder(watched)
-	return v.serve(ctx, cfg, log)
+	return v.serve(ctx, cfg, room, log)
 }
 
-func (v *validator) serve(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
+func (v *validator) serve(ctx context.Context, cfg *config.Validator, room descriptors, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go v.confirmTokens(ctx)
-	ports, err := openClientPorts(cfg, v, log, cancel)
+	ports, err := openClientPorts(cfg, room, v, log, cancel)
 	if err == nil {
 		log.Info("serving", "validator", cfg.Name, "http", cfg.Listen.HTTP, "grpc", cfg.Listen.GRPC, "peer", cfg.Listen.Peer)
 		err = v.run(ctx)

@@ -31,7 +31,7 @@ type validator struct {
 var errStopping = &api.Error{Reason: api.CatchingUp, Message: "the validator is stopping, or the request was cancelled", RetryAfterMS: 200}
 
 func (v *validator) Info() api.Info { return v.node.Info() }
-func (v *validator) Ready() bool    { return v.node.Ingress.Ready() }
+func (v *validator) Ready() bool    { return v.node.Ingress.Ready() && v.Healthy() }
 
 func (v *validator) Status() api.Status {
 	status, ok := ask(context.Background(), v.loop, func(answer func(api.Status)) { answer(v.node.Status()) })

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -147,5 +149,28 @@ func TestACloneCannotTakeALiveValidatorsPlace(t *testing.T) {
 	}
 	if after := s.currentStatus(follower).RaftID; after != before {
 		t.Errorf("the validator's Raft ID went from %s to %s", before, after)
+	}
+}
+
+func TestIdleConnectionsLeaveAValidatorItsFiles(t *testing.T) {
+	t.Parallel()
+	const openFiles = 256
+	s := start(t, cluster.Options{Validators: 1})
+	v, g := s.takeOver(0, fmt.Sprint("ulimit -n ", openFiles), nil), s.gateway(s.key)
+	s.must(s.writeOnce(g, 10))
+	cfg, err := config.Load(s.ConfigPath(0))
+	s.must(err)
+	for _, address := range []string{cfg.Listen.HTTP, cfg.Listen.Peer} {
+		for range openFiles {
+			idle, err := net.Dial("tcp", address)
+			s.must(err)
+			defer idle.Close()
+		}
+	}
+	for range 10 { // each fills a segment
+		s.must(g.Write(s.context(), &client.Entry{ID: client.NewID(), Payload: randomBytes(40 << 10)}))
+	}
+	if v.said("too many open files") {
+		t.Error("it ran out of descriptors")
 	}
 }

@@ -90,7 +90,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: get, path: api.PathTail, handle: s.tail, role: api.RoleRead},
 		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead},
 		{method: get, path: api.PathInfo, handle: s.info},
-		{method: get, path: api.PathHealth, handle: health, probe: true},
+		{method: get, path: api.PathHealth, handle: s.health, probe: true},
 		{method: get, path: api.PathReady, handle: s.ready, probe: true},
 		{method: get, path: api.PathMetrics, handle: infallible(scrape), probe: true},
 		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleAdmin},

@@ -81,6 +81,10 @@ func TestAdministration(t *testing.T) {
 	if ready, alive := d.get(api.PathReady, ""), d.get(api.PathHealth, ""); ready.status != 503 || alive.status != 200 {
 		t.Errorf("with no leader, ready is %d and health is %d", ready.status, alive.status)
 	}
+	d.fake.Stuck.Store(true)
+	if a := d.get(api.PathHealth, ""); a.status != http.StatusServiceUnavailable {
+		t.Errorf("a stuck validator's health is %d", a.status)
+	}
 }
 
 func TestUnknownRoutesAndMethods(t *testing.T) {

@@ -10,7 +10,10 @@ func (s *Server) status(ctx *fasthttp.RequestCtx) error { return answerJSON(ctx,
 
 func (s *Server) info(ctx *fasthttp.RequestCtx) error { return answerJSON(ctx, s.svc.Info()) }
 
-func health(ctx *fasthttp.RequestCtx) error {
+func (s *Server) health(ctx *fasthttp.RequestCtx) error {
+	if !s.svc.Healthy() {
+		return api.Errorf(api.CatchingUp, "this validator is stuck; restart it")
+	}
 	ctx.SetBodyString("ok\n")
 	return nil
 }
@@ -20,5 +23,5 @@ func (s *Server) ready(ctx *fasthttp.RequestCtx) error {
 		// The details name hosts and paths, so they stay behind the token.
 		return api.Errorf(api.NoLeader, "this validator cannot take writes now; %s says why", api.PathStatus)
 	}
-	return health(ctx)
+	return s.health(ctx)
 }

@@ -3,6 +3,7 @@
 package limits
 
 import (
+	"math"
 	"runtime"
 	"sync/atomic"
 
@@ -26,6 +27,8 @@ type Budget struct {
 	// Live paces the readers near the end of the log and History the rest, so
 	// that a tail never waits behind a replay, and neither takes every core.
 	Live, History *Lane
+
+	maxSurplus int
 }
 
 // historyShare gives competing replays a sixteenth of the cores while writes come
@@ -44,12 +47,19 @@ func New(l config.Limits) *Budget {
 		Readers:     Quota{limit: int64(l.Readers)},
 		Live:        newLane(slots, 0),
 		History:     newLane(slots, historyShare*slots/cores-1),
+		maxSurplus:  math.MaxInt,
 	}
+}
+
+// CapConnections lowers the limit on connections, and on those past it that a
+// Listener takes only to turn them away. It must come before Listen.
+func (b *Budget) CapConnections(admitted, surplus int) {
+	b.Connections.limit, b.maxSurplus = min(b.Connections.limit, int64(admitted)), surplus
 }
 
 // What a client is told when a quota is spent.
 var (
-	ErrConnections = overCapacity(1000, "this validator has all the connections that limits.connections allows")
+	ErrConnections = overCapacity(1000, "this validator has all the connections that limits.connections and its limit on open files allow")
 	ErrCalls       = overCapacity(1000, "this validator has all the calls in progress that limits.connections allows")
 	ErrBytes       = overCapacity(100, "this validator holds all the request bytes that limits.buffered_bytes allows")
 	ErrReaders     = overCapacity(1000, "this validator has all the readers that limits.readers allows")

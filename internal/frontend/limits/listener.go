@@ -49,7 +49,7 @@ type Listener struct {
 func (b *Budget) Listen(l net.Listener, surplus int) *Listener {
 	return &Listener{
 		Listener: l, admitted: &b.Connections,
-		surplus: Quota{limit: int64(surplus)}, close: sync.OnceValue(l.Close),
+		surplus: Quota{limit: int64(min(surplus, b.maxSurplus))}, close: sync.OnceValue(l.Close),
 	}
 }
 

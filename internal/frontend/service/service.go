@@ -13,6 +13,8 @@ type Service interface {
 	// Info returns a zero LogID until the validator has a log.
 	Info() api.Info
 	Status() api.Status
+	// Healthy is false while the validator is stuck, and should be restarted.
+	Healthy() bool
 	Ready() bool
 
 	// Submit checks every field of the writes, verifies their signatures on the

@@ -34,6 +34,8 @@ type Fake struct {
 	Failure atomic.Pointer[api.Error]
 	// Revoked makes every token unknown.
 	Revoked atomic.Bool
+	// Stuck makes Healthy false.
+	Stuck atomic.Bool
 	// OnSubmit, if set before serving begins, runs at the start of Submit.
 	OnSubmit func()
 
@@ -155,6 +157,9 @@ func (f *Fake) Status() api.Status {
 		Validators: []api.PeerStatus{{Name: "v1", Voter: true, Reachable: true}, {Name: "v2", Lag: 12}},
 	}
 }
+
+// Healthy implements service.Service.
+func (f *Fake) Healthy() bool { return !f.Stuck.Load() }
 
 // Ready implements service.Service.
 func (f *Fake) Ready() bool { return f.failure() == nil }
