@@ -147,11 +147,13 @@ type GatewayPage struct {
 
 // Faults replaces the whole set of faults on one validator of a lab.
 type Faults struct {
-	SyncMicros     int64   `json:"sync_micros,omitempty"` // with the next two zero too, the bare disk
-	MiBPerSecond   float64 `json:"mib_per_s,omitempty"`
-	SyncsPerSecond float64 `json:"syncs_per_s,omitempty"`
-	DiskFull       bool    `json:"disk_full,omitempty"`
-	FailSyncs      bool    `json:"fail_syncs,omitempty"`
+	SyncMicros      int64   `json:"sync_micros,omitempty"` // with the three rates zero too, the bare disk
+	MiBPerSecond    float64 `json:"mib_per_s,omitempty"`
+	SyncsPerSecond  float64 `json:"syncs_per_s,omitempty"`
+	CapMiBPerSecond float64 `json:"cap_mib_per_s,omitempty"`
+	SyncBytes       int64   `json:"sync_bytes,omitempty"`
+	DiskFull        bool    `json:"disk_full,omitempty"`
+	FailSyncs       bool    `json:"fail_syncs,omitempty"`
 	// DelayMicros holds back all that the validator sends to its peers.
 	DelayMicros int64 `json:"delay_micros,omitempty"`
 	// PeerDelayMicros replaces DelayMicros for the peers that it names.

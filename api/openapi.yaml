@@ -584,6 +584,8 @@ components:
         sync_micros: *integer
         mib_per_s: {type: number}
         syncs_per_s: {type: number}
+        cap_mib_per_s: {type: number, description: Rations the bytes written as syncs_per_s does syncs.}
+        sync_bytes: {type: integer, format: int64, description: "Written by each sync, besides its file's bytes."}
         disk_full: {type: boolean}
         fail_syncs: {type: boolean}
         delay_micros: *integer

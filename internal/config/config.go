@@ -67,12 +67,14 @@ type Limits struct {
 
 // Lab is the state of the fault hooks at start-up.
 type Lab struct {
-	Sync           time.Duration `yaml:"sync,omitempty"`
-	MiBPerSecond   float64       `yaml:"mib_per_s,omitempty"`
-	SyncsPerSecond float64       `yaml:"syncs_per_s,omitempty"`
-	DiskFull       bool          `yaml:"disk_full,omitempty"`
-	FailSyncs      bool          `yaml:"fail_syncs,omitempty"`
-	Delay          time.Duration `yaml:"delay,omitempty"`
+	Sync            time.Duration `yaml:"sync,omitempty"`
+	MiBPerSecond    float64       `yaml:"mib_per_s,omitempty"`
+	SyncsPerSecond  float64       `yaml:"syncs_per_s,omitempty"`
+	CapMiBPerSecond float64       `yaml:"cap_mib_per_s,omitempty"`
+	SyncBytes       int64         `yaml:"sync_bytes,omitempty"`
+	DiskFull        bool          `yaml:"disk_full,omitempty"`
+	FailSyncs       bool          `yaml:"fail_syncs,omitempty"`
+	Delay           time.Duration `yaml:"delay,omitempty"`
 	// PeerDelays replaces Delay for the peers that it names.
 	PeerDelays map[string]time.Duration `yaml:"peer_delays,omitempty"`
 	// MbitPerSecond caps the links to all peers together, each way.
@@ -99,6 +101,7 @@ func (l *Lab) Faults() api.Faults {
 	return api.Faults{
 		SyncMicros: l.Sync.Microseconds(), MiBPerSecond: l.MiBPerSecond, DiskFull: l.DiskFull, FailSyncs: l.FailSyncs,
 		DelayMicros: l.Delay.Microseconds(), Mute: l.Mute, MuteBulk: l.MuteBulk,
+		CapMiBPerSecond: l.CapMiBPerSecond, SyncBytes: l.SyncBytes,
 		SyncsPerSecond: l.SyncsPerSecond, PeerDelayMicros: peerDelays, MbitPerSecond: l.MbitPerSecond,
 	}
 }

@@ -185,6 +185,8 @@ func (v *Validator) checkTuning(lines keyLines) error {
 		{"lab.sync", lab.Sync >= 0},
 		{"lab.mib_per_s", lab.MiBPerSecond >= 0},
 		{"lab.syncs_per_s", lab.SyncsPerSecond >= 0},
+		{"lab.cap_mib_per_s", lab.CapMiBPerSecond >= 0},
+		{"lab.sync_bytes", lab.SyncBytes >= 0},
 		{"lab.delay", lab.Delay >= 0},
 		{"lab.peer_delays", slices.Min(slices.AppendSeq([]time.Duration{0}, maps.Values(lab.PeerDelays))) >= 0},
 		{"lab.mbit_per_s", lab.MbitPerSecond >= 0},

@@ -26,7 +26,7 @@ func (c *labClock) now() time.Time { return time.Now().Add(time.Duration(c.offse
 func diskCondition(f api.Faults) labdisk.Condition {
 	return labdisk.Condition{
 		Sync: micros(f.SyncMicros), MiBPerSecond: f.MiBPerSecond, SyncsPerSecond: f.SyncsPerSecond,
-		Full: f.DiskFull, FailSyncs: f.FailSyncs,
+		CapMiBPerSecond: f.CapMiBPerSecond, SyncBytes: f.SyncBytes, Full: f.DiskFull, FailSyncs: f.FailSyncs,
 	}
 }
 

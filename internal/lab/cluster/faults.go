@@ -127,6 +127,7 @@ func (c *Cluster) labConfig(n *node) *config.Lab {
 	lab := &config.Lab{
 		Sync: n.disk.Sync, MiBPerSecond: n.disk.MiBPerSecond, DiskFull: n.diskFull, FailSyncs: n.failSyncs,
 		Delay: c.options.RoundTrip / 2, MuteBulk: n.muteBulk,
+		CapMiBPerSecond: n.disk.CapMiBPerSecond, SyncBytes: n.disk.SyncBytes,
 		SyncsPerSecond: n.disk.SyncsPerSecond, PeerDelays: map[string]time.Duration{}, MbitPerSecond: n.mbitPerSecond,
 		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan,
 	}

@@ -53,12 +53,14 @@ type Options struct {
 	Env []string
 }
 
-// Disk is a modelled disk: a sync takes Sync, plus the unsynced bytes over the
-// rate. SyncsPerSecond rations syncs. The zero value is the bare disk.
+// Disk is a modelled disk, with the meanings of labdisk.Condition. The zero
+// value is the bare disk.
 type Disk struct {
-	Sync           time.Duration
-	MiBPerSecond   float64
-	SyncsPerSecond float64
+	Sync            time.Duration
+	MiBPerSecond    float64
+	SyncsPerSecond  float64
+	CapMiBPerSecond float64
+	SyncBytes       int64
 }
 
 var errNotLab = errors.New("the fault hooks exist only in a cluster started as a lab")

@@ -99,6 +99,6 @@ func (n *Node) UnmarshalYAML(node *yaml.Node) error {
 func (f *Fault) Disk(usual Disk) Disk {
 	return Disk{
 		Sync: cmp.Or(f.Sync, usual.Sync), MiBPerSecond: cmp.Or(f.MiBPerSecond, usual.MiBPerSecond),
-		SyncsPerSecond: cmp.Or(f.SyncsPerSecond, usual.SyncsPerSecond),
+		SyncsPerSecond: cmp.Or(f.SyncsPerSecond, usual.SyncsPerSecond), CapMiBPerSecond: usual.CapMiBPerSecond, SyncBytes: usual.SyncBytes,
 	}
 }

@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -52,13 +53,17 @@ type Cluster struct {
 
 // Disk is the model of a slow disk. The zero value is the bare disk.
 type Disk struct {
-	Sync           time.Duration `yaml:"sync"`
-	MiBPerSecond   float64       `yaml:"mib_per_s"`
-	SyncsPerSecond float64       `yaml:"syncs_per_s"`
+	Sync            time.Duration `yaml:"sync"`
+	MiBPerSecond    float64       `yaml:"mib_per_s"`
+	SyncsPerSecond  float64       `yaml:"syncs_per_s"`
+	CapMiBPerSecond float64       `yaml:"cap_mib_per_s"`
+	SyncBytes       int64         `yaml:"sync_bytes"`
 }
 
 // BytesPerSecond is zero for a disk with no set rate.
-func (d Disk) BytesPerSecond() float64 { return d.MiBPerSecond * (1 << 20) }
+func (d Disk) BytesPerSecond() float64 {
+	return cmp.Or(min(d.MiBPerSecond, d.CapMiBPerSecond), d.MiBPerSecond, d.CapMiBPerSecond) * (1 << 20)
+}
 
 // Group is a set of like gateways. Pointers mark the keys whose default is not
 // zero; after Load, only PayloadBytes may be nil.
@@ -183,6 +188,8 @@ func (s *Scenario) Scaled(factor float64) *Scenario {
 	c := *s
 	c.Gateways, c.Phases, c.Faults = slices.Clone(s.Gateways), slices.Clone(s.Phases), slices.Clone(s.Faults)
 	c.Cluster.Disk.MiBPerSecond *= factor
+	c.Cluster.Disk.CapMiBPerSecond *= factor
+	c.Cluster.Disk.SyncBytes = int64(float64(c.Cluster.Disk.SyncBytes) * factor)
 	for i := range c.Gateways {
 		c.Gateways[i].Count = new(max(1, int(math.Round(float64(*c.Gateways[i].Count)*factor))))
 	}

@@ -105,6 +105,8 @@ func (c *Cluster) validate(p place) {
 	notNegative(p.key("disk").key("sync"), c.Disk.Sync)
 	notNegative(p.key("disk").key("mib_per_s"), c.Disk.MiBPerSecond)
 	notNegative(p.key("disk").key("syncs_per_s"), c.Disk.SyncsPerSecond)
+	notNegative(p.key("disk").key("cap_mib_per_s"), c.Disk.CapMiBPerSecond)
+	notNegative(p.key("disk").key("sync_bytes"), c.Disk.SyncBytes)
 	notNegative(p.key("round_trip"), c.RoundTrip)
 	notNegative(p.key("retain_mib"), c.RetainMiB)
 }

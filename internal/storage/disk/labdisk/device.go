@@ -30,6 +30,10 @@ type Condition struct {
 	MiBPerSecond float64
 	// SyncsPerSecond rations syncs, as an IOPS cap does.
 	SyncsPerSecond float64
+	// CapMiBPerSecond rations the bytes written in the same way.
+	CapMiBPerSecond float64
+	// SyncBytes is what the file system writes for each sync, such as its journal.
+	SyncBytes int64
 	// Full leaves only the space of the files removed since the disk became so.
 	Full      bool
 	FailSyncs bool
@@ -40,9 +44,17 @@ type condition struct {
 	since time.Time
 }
 
-func (c *condition) slowed() bool { return c.Sync > 0 || c.MiBPerSecond > 0 || c.SyncsPerSecond > 0 }
+func (c *condition) slowed() bool {
+	return c.Sync > 0 || c.MiBPerSecond > 0 || c.SyncsPerSecond > 0 || c.CapMiBPerSecond > 0
+}
 
-func (c *condition) timeFor(syncs int, bytes int64) time.Duration {
+// request is work for the device.
+type request struct {
+	syncs         int64
+	written, read int64
+}
+
+func (c *condition) timeFor(syncs, bytes int64) time.Duration {
 	total := float64(syncs) * float64(max(0, c.Sync))
 	if c.MiBPerSecond > 0 {
 		total += float64(bytes) / (c.MiBPerSecond * (1 << 20)) * float64(time.Second)
@@ -57,13 +69,13 @@ type device struct {
 	// received it is to have the device.
 	turn chan time.Time
 	// headStart follows the median time by which the kernel wakes a sleeper late.
-	// It belongs to whoever has the turn, as does ration.
-	headStart time.Duration
-	ration    ration
+	// It belongs to whoever has the turn, as do the rations.
+	headStart    time.Duration
+	syncs, bytes ration
 }
 
 func newDevice() *device {
-	d := &device{turn: make(chan time.Time, 1), ration: ration{slice: time.Now()}}
+	d := &device{turn: make(chan time.Time, 1), syncs: ration{slice: time.Now()}, bytes: ration{slice: time.Now()}}
 	d.condition.Store(&condition{})
 	d.turn <- time.Time{}
 	return d
@@ -73,7 +85,7 @@ func newDevice() *device {
 func (d *device) sync(bytes int64, realSync func() error) error {
 	slowed := d.condition.Load().slowed()
 	if slowed {
-		d.serve(1, bytes)
+		d.serve(request{syncs: 1, written: bytes})
 	}
 	switch {
 	case d.condition.Load().FailSyncs:
@@ -84,28 +96,27 @@ func (d *device) sync(bytes int64, realSync func() error) error {
 	return realSync()
 }
 
-// transfer takes the time to write so many bytes, with no sync.
-func (d *device) transfer(bytes int64) {
-	if d.condition.Load().timeFor(0, bytes) > 0 {
-		d.serve(0, bytes)
+// transfer takes the time for a request with no sync.
+func (d *device) transfer(r request) {
+	if c := d.condition.Load(); c.timeFor(0, r.written+r.read) > 0 || c.CapMiBPerSecond > 0 && r.written > 0 {
+		d.serve(r)
 	}
 }
 
-func (d *device) serve(syncs int, bytes int64) {
+func (d *device) serve(r request) {
 	// A queued request starts when the last was due to end, not when that one's
 	// goroutine woke. So a busy host delays answers but takes none of the rate.
 	arrival := time.Now()
 	start := later(arrival, <-d.turn)
 	for {
 		c := d.condition.Load()
-		begin, ration := start, d.ration
-		for range syncs {
-			begin, ration = ration.take(begin, c.SyncsPerSecond)
-		}
-		end := begin.Add(c.timeFor(syncs, bytes))
+		written := r.written + r.syncs*c.SyncBytes
+		begin, syncs := d.syncs.take(start, float64(r.syncs), c.SyncsPerSecond)
+		begin, bytes := d.bytes.take(begin, float64(written), c.CapMiBPerSecond*(1<<20))
+		end := begin.Add(c.timeFor(r.syncs, written+r.read))
 		left := time.Until(end)
 		if left <= 0 {
-			d.ration = ration
+			d.syncs, d.bytes = syncs, bytes
 			d.turn <- later(end, c.since)
 			return
 		}

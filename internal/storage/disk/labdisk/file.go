@@ -131,6 +131,6 @@ func (f *file) Close() error {
 		}
 	}
 	d.mu.Unlock()
-	d.device.transfer(uncharged)
+	d.device.transfer(request{written: uncharged})
 	return nil
 }

@@ -154,7 +154,7 @@ func (d *Disk) unlink(name string) {
 		d.untrack(state)
 	}
 	d.mu.Unlock()
-	d.device.transfer(uncharged)
+	d.device.transfer(request{written: uncharged})
 }
 
 // untrack leaves a file's handles working, but out of the journal. The caller holds mu.

@@ -48,7 +48,7 @@ func (c *mappedCache) close() error {
 // ReadAt takes the device's time for the blocks that are not in the page cache.
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	f.disk.device.transfer(f.cache(offset, n))
+	f.disk.device.transfer(request{read: f.cache(offset, n)})
 	return n, err
 }
 
