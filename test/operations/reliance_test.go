@@ -4,11 +4,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 func (s *site) checkBackedUp(want uint64) {
@@ -76,5 +81,30 @@ func TestTheBackedUpPositionStaysInTheLogAndCanComeDown(t *testing.T) {
 	s.restore(dir, s.ledger)
 	s.refused("reaches only position 0", "trim", "--through", fmt.Sprint(s.last()), "--yes")
 	s.backUp(filepath.Join(t.TempDir(), "next"))
+	s.checkBackedUp(200)
+}
+
+// slowDisk runs something in the middle of a backup, when it has copied the records.
+type slowDisk struct {
+	disk.FS
+	meanwhile func()
+}
+
+func (d slowDisk) Create(name string) (disk.File, error) {
+	if strings.HasPrefix(name, "state-") {
+		d.meanwhile()
+	}
+	return d.FS.Create(name)
+}
+
+func TestRetentionWaitsForAFirstBackupFromItsStart(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), memdisk.New()
+	s.write(200)
+	_, err := s.inMemory(slowDisk{dir, sync.OnceFunc(func() {
+		s.write(200)
+		s.refused("reaches only position 0", "trim", "--through", "400", "--yes")
+	})}, backup.Options{})
+	s.must(err)
 	s.checkBackedUp(200)
 }

@@ -175,6 +175,9 @@ type run struct {
 
 func (r *run) catchUp(ctx context.Context) error {
 	f := r.folder
+	if err := r.holdRetention(ctx); err != nil {
+		return err
+	}
 	before := f.Log.Bytes()
 	snapshot, err := r.copyLog(ctx)
 	if err != nil {

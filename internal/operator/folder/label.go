@@ -40,8 +40,8 @@ type Label struct {
 
 	// ID tells a backup from any other of the same log. Release 0.1.0 gave none.
 	ID api.ID `json:"id,omitzero"`
-	// Extra marks a backup that was begun when its log already had one, and that
-	// has never been the one relied on.
+	// Extra marks a backup that was begun when its log already had one. It
+	// matters only while the log does not name the backup that retention follows.
 	Extra  bool   `json:"extra,omitempty"`
 	Checks Checks `json:"checks,omitzero"`
 }

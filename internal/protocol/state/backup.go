@@ -17,10 +17,12 @@ func hasBackup(c *wire.Cluster) bool { return c.GetBackedUp() > 0 || c.GetBackup
 // Follows reports whether retention goes by the backup that a report is of: the
 // first of its epoch, or the last that the operator chose to rely on.
 func Follows(c *wire.Cluster, r *api.BackupReport) bool {
-	if c.Backup.GetFolder() == "" {
-		return r.Rely || c.BackedUp == 0
-	}
-	return r.Rely || c.Backup.Folder == r.Folder && bytes.Equal(c.Backup.Id, r.ID[:])
+	return r.Rely || Names(c, r) || c.Backup.GetFolder() == "" && c.BackedUp == 0
+}
+
+// Names reports whether the log already names the backup that a report is of.
+func Names(c *wire.Cluster, r *api.BackupReport) bool {
+	return c.Backup.GetFolder() == r.Folder && bytes.Equal(c.Backup.GetId(), r.ID[:])
 }
 
 // NameBackup describes the backup that retention follows.
