@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os/exec"
@@ -48,6 +49,16 @@ func healthy(t *testing.T, o cluster.Options) site {
 func (s site) allCurrent(now, _ sample) bool {
 	size := float64(s.Size())
 	return now.sum("weir_peer_current") == size*size && now.sum("weir_ready") == size && now.sum("weir_backlog_writes") == 0
+}
+
+// leaderIn returns the label of the leader, whose view the rules use.
+func (s site) leaderIn(now sample) string {
+	for i := range s.Size() {
+		if label := fmt.Sprintf("instance=%q", s.Name(i)); now.sum("weir_is_leader", label) == 1 {
+			return label
+		}
+	}
+	return "no leader"
 }
 
 func ready(validators float64) func(now, _ sample) bool {
@@ -123,7 +134,7 @@ func TestAlertsForValidatorsCutOffAndDown(t *testing.T) {
 	s := healthy(t, cluster.Options{})
 	check(t, s.Isolate(s.ctx, []int{2}, false))
 	s.hold(20*time.Minute, func(now, _ sample) bool {
-		return now.sum("weir_ready") == 2 && now.sum("weir_peer_current", `peer="v3"`) <= 1
+		return now.sum("weir_ready") == 2 && now.sum("weir_peer_current", s.leaderIn(now)) == 2
 	})
 	s.fires("WeirValidatorNotReady", "WeirValidatorBehind", "WeirNoValidatorToSpare")
 	s.silent("WeirNotTakingWrites|WeirValidatorDown")
@@ -144,8 +155,9 @@ func TestAlertsForFourOfNineRejoining(t *testing.T) {
 	}
 	rejoining := func(count float64) func(now, _ sample) bool {
 		return func(now, _ sample) bool {
-			const first = `instance="v1"`
-			return now.sum("weir_ready") >= 9-count && now.sum("weir_peer_reachable", first) == 9 && now.sum("weir_peer_voter", first) == 9-count
+			leader := s.leaderIn(now)
+			return now.sum("weir_peer_reachable", leader) == 9 &&
+				now.sum("weir_peer_voter", leader) == 9-count && now.sum("weir_peer_current", leader) == 9-count
 		}
 	}
 	for range 4 {
