@@ -1,16 +1,13 @@
 package operations
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"testing"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
 
@@ -146,55 +143,5 @@ func (s *site) awaitWrites(count uint64) {
 		if s.must(s.Err()); time.Now().After(deadline) {
 			s.t.Fatalf("the load has stalled at position %d", s.last())
 		}
-	}
-}
-
-// checkLog reads all that each validator holds, which must be exactly what was
-// acknowledged. No write may be under way.
-func (s *site) checkLog(nodes ...int) {
-	s.t.Helper()
-	for _, i := range nodes {
-		c, ctx := s.client(i), s.context()
-		for from := uint64(0); from <= s.last(); {
-			page, err := c.Read(ctx, client.Query{From: from, Limit: api.MaxPageRecords})
-			if client.HasReason(err, api.Trimmed) && from != 0 {
-				from = 0 // retention overtook the reader
-				continue
-			}
-			if s.must(err); page.Last != s.last() {
-				s.t.Fatalf("%s ends at position %d, but the last acknowledged is %d", s.Name(i), page.Last, s.last())
-			}
-			for _, r := range page.Records {
-				s.checkRecord(s.t, r)
-			}
-			from = page.Next
-		}
-	}
-}
-
-func (s *site) checkRecord(t *testing.T, r api.Record) {
-	t.Helper()
-	if want := s.at(r.Position); r.ID != want.ID || r.Gateway != s.key.Gateway || !bytes.Equal(r.Payload, want.Payload) {
-		t.Fatalf("position %d holds %s of %s, but was given to %s", r.Position, r.ID, r.Gateway, want.ID)
-	}
-}
-
-// checkRetries sends the writes at positions 1 through last again. Each must get its first answer.
-func (s *site) checkRetries(last uint64, nodes ...int) {
-	s.t.Helper()
-	var entries []*client.Entry
-	for position := uint64(1); position <= last; position++ {
-		entries = append(entries, s.at(position))
-	}
-	g := s.gateway(s.key, nodes...)
-	s.must(g.Write(s.context(), entries...))
-	for i, e := range entries {
-		if e.Result.Position != uint64(i+1) || !e.Result.Duplicate {
-			s.t.Fatalf("the retry of position %d got %+v", i+1, e.Result)
-		}
-	}
-	changed := &client.Entry{ID: s.at(1).ID, Payload: []byte("another payload")}
-	if err := g.Write(s.context(), changed); changed.Result.Reason != api.Conflict || changed.Result.Position != 1 {
-		s.t.Fatalf("the first ID with another payload got %+v, %v", changed.Result, err)
 	}
 }
