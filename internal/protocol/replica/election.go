@@ -108,6 +108,16 @@ func (r *Replica) belowBar(now time.Time, term, index uint64) bool {
 	return false
 }
 
+// regretsVote reports whether a vote should not leave after all, because a better log
+// has come in reach since it was asked for.
+func (r *Replica) regretsVote(to *peers.Peer, m *raftpb.Message) bool {
+	if kind := m.GetType(); kind != raftpb.MsgVoteResp && kind != raftpb.MsgPreVoteResp || m.GetReject() {
+		return false
+	}
+	log := r.candidates[to.Name]
+	return r.belowBar(r.Writer.now(), log.Term, log.Index)
+}
+
 func (r *Replica) countChances(now time.Time) {
 	e := &r.election
 	if r.leader != raft.None || r.reads.caughtUp {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // readContextBytes is the length of the context in Raft's own heartbeats.
@@ -34,6 +35,7 @@ func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 		if r.belowBar(now, m.GetLogTerm(), m.GetIndex()) {
 			return
 		}
+		r.candidates[from.Name] = record.Mark{Index: m.GetIndex(), Term: m.GetLogTerm()}
 		r.hearCandidate(now, m)
 	case raftpb.MsgAppResp:
 		if r.Leading() && !m.GetReject() {

@@ -74,6 +74,9 @@ type Replica struct {
 	// Ailing makes it the last to campaign. Abstaining stops it altogether.
 	Ailing, Abstaining bool
 
+	// candidates holds the end of the log with which each peer last asked for a vote.
+	candidates map[string]record.Mark
+
 	election election
 	reads    reads
 }
@@ -83,6 +86,7 @@ func Start(o Options) (*Replica, error) {
 	w, now := o.Writer, o.Writer.now()
 	hard := w.State()
 	r := &Replica{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
+	r.candidates = map[string]record.Mark{}
 	r.storage = &storage{
 		log: w.log, host: w.host, now: w.now, conf: o.Conf,
 		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
@@ -309,7 +313,7 @@ func (r *Replica) deliver(m *raftpb.Message) {
 		return
 	}
 	switch peer := r.Peers.WithID(m.GetTo()); {
-	case peer == nil:
+	case peer == nil || r.regretsVote(peer, m):
 	case m.GetType() == raftpb.MsgApp:
 		r.spread.Send(r.Writer.now(), peer.Name, m)
 	default:
