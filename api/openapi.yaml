@@ -484,6 +484,8 @@ components:
         reachable: {type: boolean}
         phase: {$ref: "#/components/schemas/Phase"}
         lag: {type: integer, format: int64, description: Writes behind the most advanced validator.}
+        catch_up_per_second: {type: number, description: How many writes a second it takes in. Present only while it is behind and advancing.}
+        catch_up_seconds: {type: number, description: How long it needs to be current. Present only while it gains on the others.}
         current: {type: boolean}
         sync_delay_ms: {type: number}
         round_trip_ms: {type: number}

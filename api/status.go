@@ -118,6 +118,10 @@ type PeerStatus struct {
 	Current     bool    `json:"current"`
 	SyncDelayMS float64 `json:"sync_delay_ms"`
 	RoundTripMS float64 `json:"round_trip_ms"`
+	// CatchUpPerSecond is how many writes a second it takes in while it is behind.
+	CatchUpPerSecond float64 `json:"catch_up_per_second,omitempty"`
+	// CatchUpSeconds is how long it needs to be current. It is zero unless it gains.
+	CatchUpSeconds float64 `json:"catch_up_seconds,omitempty"`
 	// Why says in words why it is not current.
 	Why string `json:"why,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -209,7 +210,7 @@ func (o *Overview) PrintValidators(w io.Writer) error {
 		}
 		health := "current"
 		if !v.Current {
-			health = cmp.Or(v.Why, o.Waits[v.Name], "not current")
+			health = cmp.Or(v.Why, o.Waits[v.Name], "not current") + describeCatchUp(&v.PeerStatus)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			Printable(v.Name), Printable(v.Address), Printable(role), behind, sync, trip, Printable(cmp.Or(v.Version, "-")), Printable(health))
@@ -245,4 +246,14 @@ func DescribeRetention(r api.Retention, first uint64) string {
 		text += "; trims do not wait for a backup"
 	}
 	return text
+}
+
+func describeCatchUp(v *api.PeerStatus) string {
+	switch rate := Number(v.CatchUpPerSecond); {
+	case v.CatchUpSeconds > 0:
+		return fmt.Sprintf("; %s writes a second, about %v left", rate, time.Duration(v.CatchUpSeconds)*time.Second)
+	case v.CatchUpPerSecond > 0:
+		return fmt.Sprintf("; %s writes a second, and not gaining", rate)
+	}
+	return ""
 }

@@ -21,7 +21,7 @@ func TestStatusInARush(t *testing.T) {
 			Ingress: api.IngressStatus{MostRefused: refused},
 			Storage: api.StorageStatus{LogBytes: 3 << 30, FreeBytes: 200 << 30},
 			Validators: []api.PeerStatus{
-				{Name: "v1", Address: "a:7403", Reachable: true, Phase: api.PhaseFollower, Lag: 52_000, SyncDelayMS: 310, RoundTripMS: 0.3, Why: "its disk is slow"},
+				{Name: "v1", Address: "a:7403", Reachable: true, Phase: api.PhaseFollower, Lag: 52_000, SyncDelayMS: 310, RoundTripMS: 0.3, Why: "its disk is slow", CatchUpPerSecond: 40_700, CatchUpSeconds: 90},
 				{Name: "v2", Address: "b:7403", Reachable: true, Phase: api.PhaseLeader, Current: true, SyncDelayMS: 20},
 				{Name: "v3", Address: "c:7403", Why: "no link\x1b[2J"},
 			},
@@ -50,7 +50,7 @@ Seen from  v2, running v1.0.0
 No answer  cannot connect to http://c:7401
 
 VALIDATOR  ADDRESS  ROLE         BEHIND  SYNC      ROUND TRIP  VERSION  HEALTH
-v1         a:7403   follower     52,000  310.0 ms  0.3 ms      v0.9.0   its disk is slow
+v1         a:7403   follower     52,000  310.0 ms  0.3 ms      v0.9.0   its disk is slow; 40,700 writes a second, about 1m30s left
 v2         b:7403   leader       0       20.0 ms   0.0 ms      v1.0.0   current
 v3         c:7403   unreachable  -       -         -           -        no link\x1b[2J
 `

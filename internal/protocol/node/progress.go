@@ -1,9 +1,11 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -12,11 +14,6 @@ const (
 	sampleEvery = 100 * time.Millisecond
 	// A validator is current if it has applied what the front had a second ago.
 	currentSamples = 10
-	// rateMemory smooths the rates that decide whether slack would help.
-	rateMemory = 2 * time.Second
-	// worthSlack is the part of the cluster's full rate that a lagging validator
-	// must manage, to gain on it once the cluster holds back.
-	worthSlack = 0.85
 )
 
 // progress follows how far each validator has applied, from their pulses.
@@ -27,24 +24,10 @@ type progress struct {
 	// bestLinkedAt is when no peer last had more.
 	bestLinkedAt time.Time
 
-	rates      map[string]*rate
-	front      rate
-	fullRate   float64 // the front's, when slack began
+	// chases holds the validators that are behind, this one included, by name.
+	chases     map[string]*chase
+	slack      slack
 	wantsSlack bool
-}
-
-// rate is positions a second.
-type rate struct {
-	position  uint64
-	perSecond float64
-}
-
-func (r *rate) update(position uint64, step time.Duration) {
-	if r.position != 0 && position >= r.position {
-		sample := float64(position-r.position) / step.Seconds()
-		r.perSecond += (sample - r.perSecond) * min(1, float64(step)/float64(rateMemory))
-	}
-	r.position = position
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
@@ -53,12 +36,14 @@ func (p *progress) betterLinked(peer *peers.Peer) bool {
 	return peer.Pulse.CanLead && int(peer.Pulse.Links) > p.links
 }
 
-func (p *progress) frontPosition() uint64 { return p.fronts[currentSamples-1].Position }
+// lag is how many writes a validator is behind the most advanced one.
+func (p *progress) lag(applied record.Mark) uint64 {
+	return max(p.fronts[currentSamples-1].Position, applied.Position) - applied.Position
+}
 
 func (n *Node) measureProgress(now time.Time) {
 	p := &n.progress
-	step := now.Sub(p.sampledAt)
-	if step < sampleEvery {
+	if now.Sub(p.sampledAt) < sampleEvery {
 		return
 	}
 	p.sampledAt = now
@@ -71,35 +56,57 @@ func (n *Node) measureProgress(now time.Time) {
 	}
 	copy(p.fronts[:], p.fronts[1:])
 	p.fronts[currentSamples-1] = front
-	p.front.update(front.Position, step)
-	if !p.wantsSlack {
-		p.fullRate = p.front.perSecond
-	}
 	p.links = n.peers.SteadyLinks(now)
 	if !slices.ContainsFunc(members, p.betterLinked) {
 		p.bestLinkedAt = now
 	}
+	n.followChases(now, members)
+}
 
-	// Slack is due when no current voter is to spare, and one that is behind would gain by it.
-	current, wouldGain := 0, false
-	if n.votes() && !p.behind(n.applied.Index) {
+// followChases measures those that are behind, and wants slack for them while no
+// current voter is to spare.
+func (n *Node) followChases(now time.Time, members []*peers.Peer) {
+	p := &n.progress
+	earlier, current := p.chases, 0
+	p.chases = map[string]*chase{}
+	follow := func(name string, run uint64, applied record.Mark) *chase {
+		c := earlier[name]
+		if c == nil || c.run != run {
+			c = &chase{run: run, latest: step{position: applied.Position}}
+		}
+		c.observe(step{now, applied.Position, p.lag(applied)})
+		p.chases[name] = c
+		return c
+	}
+	if p.behind(n.applied.Index) {
+		follow(n.options.Name, n.peers.Self.Run, n.applied)
+	} else if n.votes() {
 		current++
 	}
-	rates := make(map[string]*rate, len(members))
+	var needed []*chase
 	for _, peer := range members {
-		r := p.rates[peer.Name]
-		if r == nil {
-			r = &rate{}
-		}
-		rates[peer.Name] = r
-		r.update(peer.Pulse.Applied.GetPosition(), step)
-		switch {
-		case p.behind(peer.Pulse.Applied.GetIndex()):
-			wouldGain = wouldGain || r.perSecond > worthSlack*p.fullRate && !n.peers.Roster().Member(peer.Name).Replica
+		switch applied := peer.Pulse.Applied.Value(); {
+		case p.behind(applied.Index):
+			if c := follow(peer.Name, peer.Pulse.Run, applied); !n.peers.Roster().Member(peer.Name).Replica {
+				needed = append(needed, c)
+			}
 		case n.peers.Votes(peer.Name, peer.Pulse.RaftId):
 			current++
 		}
 	}
-	p.rates = rates
-	p.wantsSlack = wouldGain && current <= n.peers.Roster().Majority()
+	if current > n.peers.Roster().Majority() {
+		needed = nil
+	}
+	p.slack.decide(now, needed)
+	p.wantsSlack = p.slack.helped != nil
+}
+
+// describeChase fills in how a validator that is behind is doing.
+func (p *progress) describeChase(now time.Time, status *api.PeerStatus) {
+	if c := p.chases[status.Name]; c != nil {
+		intake, gain := c.rates(now)
+		if status.CatchUpPerSecond = math.Round(intake); gain > 0 {
+			status.CatchUpSeconds = math.Ceil(float64(status.Lag) / gain)
+		}
+	}
 }

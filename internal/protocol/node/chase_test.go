@@ -1,0 +1,72 @@
+package node
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// race plays a rush of 1,000 writes a second, of which slack gives up a fifth, and
+// a validator that starts 50,000 behind and syncs once in a period.
+type race struct {
+	chase
+	slack
+	now             time.Time
+	front, position float64
+	changes         int // of the slack
+}
+
+func runRace(span, period time.Duration, intake func(elapsed time.Duration) float64) *race {
+	r := &race{now: time.Unix(1e9, 0), front: 50_000}
+	var synced float64
+	for elapsed := sampleEvery; elapsed <= span && r.position < r.front; elapsed += sampleEvery {
+		slackened, rate := r.helped != nil, 1000.0
+		if slackened {
+			rate = 800
+		}
+		r.now, r.front = r.now.Add(sampleEvery), r.front+rate*sampleEvery.Seconds()
+		if r.position += intake(elapsed) * sampleEvery.Seconds(); elapsed%period == 0 {
+			synced = min(r.position, r.front)
+		}
+		r.observe(step{r.now, uint64(synced), uint64(r.front - synced)})
+		if r.decide(r.now, []*chase{&r.chase}); (r.helped != nil) != slackened {
+			r.changes++
+		}
+	}
+	return r
+}
+
+func steady(rate float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return rate }
+}
+
+func TestSlackHoldsHoweverRarelyTheValidatorSyncs(t *testing.T) {
+	for _, period := range []time.Duration{sampleEvery, 3 * time.Second, 13 * time.Second, 40 * time.Second} {
+		r := runRace(200*time.Second, period, steady(1000))
+		if intake, gain := r.rates(r.now); r.changes != 1 || math.Abs(intake-1000) > 10 || math.Abs(gain-200) > 10 {
+			t.Errorf("with a sync each %v, slack changed %d times, and it takes in %.0f a second and gains %.0f", period, r.changes, intake, gain)
+		}
+	}
+}
+
+func TestThereIsNoSlackForAValidatorThatWouldNotGain(t *testing.T) {
+	for _, rate := range []float64{0, 500, 800} {
+		if r := runRace(time.Minute, time.Second, steady(rate)); r.changes != 0 {
+			t.Errorf("it was given to one that takes in %v a second", rate)
+		}
+	}
+}
+
+func TestSlackEndsWhenTheValidatorStopsGaining(t *testing.T) {
+	for _, laterRate := range []float64{0, 750} {
+		r := runRace(3*time.Minute, time.Second, func(elapsed time.Duration) float64 {
+			if elapsed < 20*time.Second {
+				return 1000
+			}
+			return laterRate
+		})
+		if r.changes != 2 {
+			t.Errorf("after a fall to %v a second, slack changed %d times", laterRate, r.changes)
+		}
+	}
+}
