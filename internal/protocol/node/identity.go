@@ -31,8 +31,6 @@ type identity struct {
 	checked    bool
 	majorityAt time.Time
 	savedAt    time.Time
-	// asideKept is set while files that the log store set aside may exist.
-	asideKept bool
 	// movedID was retired only because the folder had moved.
 	movedID uint64
 	// forked is set if the folder has gone back to when it held the only vote.
@@ -55,7 +53,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 		return ErrForked
 	}
 	n.peers.Notes.Restore(local.Notes)
-	n.peers.Self.RaftID, n.identity.asideKept = local.RaftId, true
+	n.peers.Self.RaftID = local.RaftId
 	if found.OnlyMoved {
 		n.identity.movedID = cmp.Or(local.MovedId, local.RaftId)
 	} else if found.Suspect == "" {
@@ -107,7 +105,7 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.stopRaft()
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.identity = identity{minted: true, asideKept: n.identity.asideKept, movedID: n.identity.movedID, forked: n.identity.forked}
+	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked}
 
 	id := wire.RaftID(n.options.Random.Uint64())
 	hard := n.writer.State()

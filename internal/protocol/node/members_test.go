@@ -43,8 +43,12 @@ func TestReplayAppliesAChangeOfMembersThatALaterOneProves(t *testing.T) {
 
 	r.Node, err = Open(r.options)
 	r.must(err)
-	r.upkeep.restUntil = r.now.Add(time.Second) // so that the index stays full for a while
+	r.upkeepStuck = true // so that the index stays full for a while
 	r.await("the index is full", r.index.Full)
+	for until := r.now.Add(time.Second); r.now.Before(until); {
+		r.turn()
+	}
+	r.upkeepStuck, r.jobs = false, append(r.jobs, r.stuckUpkeep...)
 	r.await("Raft starts", func() bool { return r.raft != nil })
 	if commit := r.raft.Commit(); commit < proven {
 		t.Fatalf("Raft starts from entry %d, and entry %d must have committed", commit, proven)

@@ -88,7 +88,6 @@ type Node struct {
 	State   *state.State
 
 	options Options
-	reserve *reserve.Reserve
 	log     *logstore.Log
 	writer  *replica.Writer
 	peers   *peers.Table
@@ -103,8 +102,7 @@ type Node struct {
 	reign     *reign // nil unless it leads
 	orders    orders
 	transfers transfers
-	upkeep    chores
-	space     space
+	upkeep    *upkeep.Upkeep
 	expiry    expiry
 	progress  progress
 
@@ -139,7 +137,8 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	now := o.Now()
-	n := &Node{options: o, clock: clock, reserve: reserved, log: log, State: &state.State{}, tickedAt: now}
+	n := &Node{options: o, clock: clock, log: log, State: &state.State{}, tickedAt: now}
+	n.upkeep = n.newUpkeep(reserved)
 	n.Reader = reader.New(log, n.State)
 	n.transfers = n.newTransfers()
 	n.writer = replica.NewWriter(log, found.State, o.Host, o.Now)

@@ -33,6 +33,7 @@ type rig struct {
 	readsToFail  int // with EIO
 	readersStuck bool
 	upkeepStuck  bool
+	stuckUpkeep  []func()
 	free         int64
 	bytesRead    int
 }
@@ -42,7 +43,10 @@ func (r *rig) Drop(string)                           {}
 func (r *rig) SetPeers(map[string]string)            {}
 
 func (r *rig) Go(worker host.Worker, work, done func()) {
-	if stuck := worker == host.Readers && r.readersStuck || worker == host.Upkeep && r.upkeepStuck; !stuck {
+	switch {
+	case worker == host.Upkeep && r.upkeepStuck:
+		r.stuckUpkeep = append(r.stuckUpkeep, work, done)
+	case worker != host.Readers || !r.readersStuck:
 		r.jobs = append(r.jobs, work, done)
 	}
 }
@@ -179,14 +183,14 @@ func TestASoleVoterThatWasRolledBackStopsForGood(t *testing.T) {
 
 func TestInspectionsStarveNoOtherUpkeep(t *testing.T) {
 	for name, inspection := range map[string]func(*rig) error{
-		"slow":    func(r *rig) error { r.now = r.now.Add(inspectEvery); return nil },
+		"slow":    func(r *rig) error { r.now = r.now.Add(time.Second); return nil },
 		"failing": func(*rig) error { return syscall.EIO },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.onFree = func() error { return inspection(r) }
 			r.await("the command is carried out", r.command())
-			r.await("a checkpoint holds it", func() bool { return r.upkeep.saved.Checkpoint.Index >= r.State.Changed() })
+			r.await("a checkpoint holds it", func() bool { return r.upkeep.Checkpointed() >= r.State.Changed() })
 		})
 	}
 }

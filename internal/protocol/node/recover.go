@@ -78,7 +78,8 @@ func (n *Node) stagger(cluster *wire.Cluster) float64 {
 // install adopts a snapshot that the folder holds.
 func (n *Node) install(snapshot state.Snapshot, index *ids.Index) {
 	n.State.Restore(snapshot)
-	n.upkeep.saved, n.index = snapshot, index
+	n.index = index
+	n.upkeep.Install(snapshot, index)
 	n.Reader.SetIndex(index)
 	n.peers.SetLog(n.State.Cluster())
 }
@@ -86,7 +87,8 @@ func (n *Node) install(snapshot state.Snapshot, index *ids.Index) {
 // replaceState saves and adopts a snapshot that did not come from the local log.
 func (n *Node) replaceState(snapshot state.Snapshot, done func(error)) {
 	n.stopRaft()
-	n.recovery.held, n.upkeep.saving = true, nil
+	n.recovery.held = true
+	n.upkeep.AbandonCheckpoint()
 	index := n.index
 	var err error
 	n.options.Host.Go(host.Upkeep, func() {

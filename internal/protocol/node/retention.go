@@ -18,9 +18,6 @@ const (
 	retainEvery = 250 * time.Millisecond
 	// clockPatience outlasts the wait for a jump of the clocks to be believed.
 	clockPatience = 2 * time.Minute
-	// leastHold is how much trimmed log a validator keeps for a peer that is
-	// catching up, unless the retention is larger.
-	leastHold = 1 << 30
 )
 
 // expiry is what this validator makes of its records' age.
@@ -110,62 +107,6 @@ func (n *Node) previewRetention(r *api.Retention) api.CommandResult {
 	state.SetRetention(draft, r)
 	deletes := max(trimPoint(draft), present) - present
 	return api.CommandResult{Deletes: deletes, Message: fmt.Sprintf("records that this retention would delete at once: %d", deletes)}
-}
-
-// rotateForAge closes the active segment now and then, since only a closed one
-// can expire.
-func (n *Node) rotateForAge(now time.Time) {
-	u, seconds := &n.upkeep, n.State.Cluster().GetRetainSeconds()
-	if seconds == 0 || now.Sub(u.rotatedAt).Seconds() < max(float64(seconds)/8, 1) || n.applied.Position == u.rotatedPosition {
-		return
-	}
-	if n.raft != nil && n.writer.Stalled() < slowDisk && !n.shortOfSpace() {
-		u.rotatedAt, u.rotatedPosition = now, n.applied.Position
-		n.writer.Alone(n.log.Rotate, nil)
-	}
-}
-
-// trimmable returns the index through which the local log may go now, or zero.
-// Segments go only once the IDs in them are sealed and a checkpoint is past them.
-func (n *Node) trimmable(now time.Time) (through uint64) {
-	u := &n.upkeep
-	limit := min(n.trimPoint().Index, n.applied.Index)
-	if u.wantsTrim = 0; n.raft == nil || limit <= n.log.Base().Index {
-		return 0
-	}
-	// A peer whose segments end elsewhere may have trimmed this far, and need the IDs.
-	n.index.Seal(min(n.trimPoint().Position, n.applied.Position))
-	heldFor, sealed := n.neededByPeers(now), n.index.Sealed()
-	segments := n.log.Segments()
-	var past int64 // bytes below the trim point
-	for i, segment := range segments {
-		if segment.Closed.IsZero() || segment.Last.Index > limit {
-			segments = segments[:i]
-			break
-		}
-		past += segment.Bytes
-	}
-	for _, segment := range segments {
-		last := segment.Last
-		held := last.Index > heldFor && past <= max(n.State.Cluster().RetainBytes, leastHold) && !n.shortOfSpace()
-		past -= segment.Bytes
-		if last.Position > sealed || last.Index > u.saved.Checkpoint.Index {
-			u.wantsTrim = last.Index
-		} else if !held {
-			through = last.Index
-		}
-	}
-	return through
-}
-
-// neededByPeers is the index after which some reachable peer still needs the
-// log. Keeping that lets a peer behind the trim point catch up in one transfer.
-func (n *Node) neededByPeers(now time.Time) uint64 {
-	needed := n.applied.Index
-	for _, p := range n.peers.Members(now) {
-		needed = min(needed, p.Pulse.Applied.GetIndex())
-	}
-	return needed
 }
 
 // TrimOrder returns the command that trims through a position, rounded down to

@@ -65,7 +65,7 @@ func (n *Node) listed() []*wire.Member {
 
 func (n *Node) storageStatus() api.StorageStatus {
 	status := api.StorageStatus{
-		LogBytes: n.log.Bytes(), FreeBytes: n.freeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
+		LogBytes: n.log.Bytes(), FreeBytes: n.upkeep.FreeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
 		Damaged: len(n.log.Damaged()), Repairs: n.transfers.repairs, Transfers: n.transfers.resets,
 	}
 	if n.raft != nil {
@@ -153,8 +153,8 @@ func (n *Node) waiting(now time.Time) string {
 		return "there is no leader yet"
 	case n.State.Cluster().Regrowing:
 		return "after a recovery, it takes no writes until a majority of the validators have rejoined"
-	case n.upkeep.trouble != nil:
-		return n.upkeep.trouble.Error()
+	case n.upkeep.Trouble() != nil:
+		return n.upkeep.Trouble().Error()
 	}
 	return ""
 }

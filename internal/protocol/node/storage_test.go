@@ -60,7 +60,7 @@ func TestAFullDiskIsNoticedWhileUpkeepWaitsForIt(t *testing.T) {
 	r := newRig(t)
 	r.addGateway()
 	r.upkeepStuck = true
-	r.await("upkeep is waiting", func() bool { return r.upkeep.working })
+	r.await("upkeep is waiting", func() bool { return len(r.stuckUpkeep) > 0 })
 	r.free = 1 << 20
 	for until := r.now.Add(time.Second / 2); r.now.Before(until); {
 		r.turn()
@@ -87,7 +87,7 @@ func TestARestartReadsLittleOfTheLog(t *testing.T) {
 	r.PowerLoss(rand.New(rand.NewPCG(1, 2)))
 	r.bytesRead, r.jobs = 0, nil
 	r.start(settings)
-	r.upkeep.inspectedAt = r.now.Add(time.Hour) // What an inspection scrubs is no part of starting.
+	r.upkeepStuck = true // What is scrubbed is no part of starting.
 	r.await("it takes writes", r.Ingress.Ready)
 	if limit := 4 * settings.ReplayBytes; r.bytesRead > limit {
 		t.Errorf("a restart read %d bytes, over the limit of %d", r.bytesRead, limit)
@@ -107,7 +107,7 @@ func TestNothingElseIsReadWhileTheReplayWaitsForTheDisk(t *testing.T) {
 	r.start(Options{})
 	r.await("the replay has begun", func() bool { return r.recovery.reading })
 	before, since := r.bytesRead, r.now
-	r.await("inspections have been due", func() bool { return r.now.Sub(since) > 4*inspectEvery })
+	r.await("inspections have been due", func() bool { return r.now.Sub(since) > time.Second })
 	if r.bytesRead != before {
 		t.Fatalf("%d bytes were read", r.bytesRead-before)
 	}

@@ -80,7 +80,7 @@ func (n *Node) ownFaults(now time.Time) (faults []fault) {
 			return slowerBy*p.SyncDelay() < stalled && matches[p.Pulse.RaftId] > n.raft.Durable()
 		})
 	}
-	if n.index.Damaged() || n.index.Full() && now.Sub(n.upkeep.indexRoomAt) > sessionsDue {
+	if n.index.Damaged() || n.upkeep.IndexFullFor(now) > sessionsDue {
 		add("its ID index is damaged or behind", anyone)
 	}
 	if r.sequencer == nil && n.raft.Established() && now.Sub(r.began) > sessionsDue && stalled <= slowDisk {
@@ -157,5 +157,5 @@ func (n *Node) ailing(now time.Time) bool {
 	nearlyFull := n.shortOfSpace() && n.votersWithRoom(now) > 0
 	indexUnfit := n.index != nil && (n.index.Damaged() || n.index.Full())
 	deaf := len(n.peers.Voters(now))+1 < n.peers.Roster().Majority()
-	return slow || nearlyFull || indexUnfit || deaf || n.upkeep.damaged > 0
+	return slow || nearlyFull || indexUnfit || deaf || n.upkeep.LogDamaged()
 }

@@ -1,5 +1,3 @@
-// Package upkeep is the disk work that no write waits for, and the rules by
-// which old records are deleted.
 package upkeep
 
 import (

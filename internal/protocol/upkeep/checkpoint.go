@@ -1,0 +1,93 @@
+package upkeep
+
+import (
+	"math"
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+const (
+	// After a command each validator waits its turn, so that a majority's disks stay free.
+	checkpointQuiet, checkpointSpread = time.Second, 4 * time.Second
+
+	// One page of gateways would hold a slow disk for longer than the window lasts.
+	// So a step is a small part of what the log took since the last, and is followed
+	// by a rest of so many times its length, while writes arrive.
+	leastCheckpointStep = 8 << 10
+	checkpointShare     = 16
+	checkpointRest      = 7
+	leastCheckpointRest = 10 * time.Millisecond
+)
+
+// checkpoints is the job that saves the state.
+type checkpoints struct {
+	saved        state.Snapshot
+	unsavedBytes int    // applied since the saved one was taken
+	changed      uint64 // the index of the last command seen
+	changedAt    time.Time
+
+	saving *state.Saving // nil unless one is under way
+	// These are unsavedBytes as it was when that began, and at its last step.
+	bytesAtStart, bytesAtStep int
+	nextStepAt                time.Time
+}
+
+// Checkpointed is the index of the checkpoint on disk.
+func (u *Upkeep) Checkpointed() uint64 { return u.checkpoints.saved.Checkpoint.Index }
+
+// AbandonCheckpoint gives up one that is under way, as the state is being replaced.
+func (u *Upkeep) AbandonCheckpoint() { u.checkpoints.saving = nil }
+
+func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
+	if !u.mayWork(now, s) {
+		return false
+	}
+	c := &u.checkpoints
+	if c.saving != nil {
+		return u.trimWaits() || !now.Before(c.nextStepAt)
+	}
+	if u.options.State.Index() <= c.saved.Checkpoint.Index {
+		return false
+	}
+	commanded := u.options.State.Changed() > c.saved.Checkpoint.Index
+	if c.changed != u.options.State.Changed() {
+		c.changed, c.changedAt = u.options.State.Changed(), now
+	}
+	return c.unsavedBytes >= u.options.ReplayBytes || u.trimWaits() ||
+		commanded && now.Sub(c.changedAt) >= checkpointQuiet+time.Duration(s.Stagger*float64(checkpointSpread))
+}
+
+// trimWaits ends all pacing, since the disk may be filling.
+func (u *Upkeep) trimWaits() bool { return u.Checkpointed() < u.inspections.wantsTrim }
+
+func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
+	c := &u.checkpoints
+	if c.saving == nil {
+		c.saving = u.options.State.Snapshot().BeginSave(c.saved)
+		c.bytesAtStart, c.bytesAtStep = c.unsavedBytes, c.unsavedBytes
+	}
+	saving, applied := c.saving, c.unsavedBytes-c.bytesAtStep
+	c.bytesAtStep = c.unsavedBytes
+	step := max(leastCheckpointStep, applied/checkpointShare)
+	if u.trimWaits() {
+		step = math.MaxInt
+	}
+	var done bool
+	u.run("saving a checkpoint", func() (err error) {
+		done, err = saving.Step(u.options.Disk, step)
+		return err
+	}, func(ok bool) {
+		switch ended := u.options.Now(); {
+		case !ok:
+			c.saving, u.restUntil = nil, ended.Add(troublePause)
+		case done:
+			c.saving, c.saved = nil, saving.Snapshot
+			c.unsavedBytes -= c.bytesAtStart
+		case applied > 0:
+			c.nextStepAt = ended.Add(leastCheckpointRest + min(checkpointRest*ended.Sub(now), slowestStep))
+		default:
+			c.nextStepAt = ended.Add(leastCheckpointRest) // the writes may be waiting for the index
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package upkeep
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	inspectEvery = 250 * time.Millisecond
+	scrubBytes   = 1 << 20 // at each inspection
+	// leastHold is how much trimmed log a validator keeps for a peer that is
+	// catching up, unless the retention is larger.
+	leastHold = 1 << 30
+)
+
+// inspections is the job that removes what the disk need no longer hold.
+type inspections struct {
+	endedAt time.Time
+	damaged int
+	// asideDropped is set once the files that the log store set aside are gone.
+	asideDropped bool
+	// wantsTrim is an index that waits for a checkpoint and sealed IDs, or zero.
+	wantsTrim       uint64
+	rotatedAt       time.Time
+	rotatedPosition uint64
+}
+
+// LogDamaged reports whether the last inspection left entries that await repair.
+func (u *Upkeep) LogDamaged() bool { return u.inspections.damaged > 0 }
+
+func (u *Upkeep) inspectionDue(now time.Time, _ *Situation) bool {
+	return now.Sub(u.inspections.endedAt) >= inspectEvery
+}
+
+// inspect trims what it may, refills the reserve and looks for damage.
+// It goes ahead of all other upkeep, so the wait for the next starts at its end,
+// and its failure delays nothing else.
+func (u *Upkeep) inspect(now time.Time, s *Situation) {
+	i, log := &u.inspections, u.options.Log
+	dropAside := s.MayDropAside && !i.asideDropped
+	trimThrough := u.trimmable(s)
+	if u.index != nil {
+		u.indexing.share = max(leastShare, float64(u.index.Stats().BytesOwed)/payoffBytes)
+	}
+	u.run("inspecting the log", func() (err error) {
+		if trimThrough != 0 {
+			err = log.TrimThrough(trimThrough)
+		}
+		if err == nil && dropAside {
+			err = log.DropAside()
+		}
+		return errors.Join(err, u.options.Reserve.Refill(), log.Scrub(scrubBytes))
+	}, func(ok bool) {
+		i.endedAt, i.damaged = u.options.Now(), len(log.Damaged())
+		i.asideDropped = i.asideDropped || ok && dropAside
+		u.options.Trimmed()
+	})
+	u.rotateForAge(now, s)
+}
+
+// rotateForAge closes the active segment now and then, since only a closed one
+// can expire.
+func (u *Upkeep) rotateForAge(now time.Time, s *Situation) {
+	i, seconds := &u.inspections, u.options.State.Cluster().GetRetainSeconds()
+	if seconds == 0 || now.Sub(i.rotatedAt).Seconds() < max(float64(seconds)/8, 1) || s.Applied.Position == i.rotatedPosition {
+		return
+	}
+	if s.Running && !s.Stalled && !s.ShortOfSpace {
+		i.rotatedAt, i.rotatedPosition = now, s.Applied.Position
+		u.options.Rotate()
+	}
+}
+
+// trimmable returns the index through which the local log may go now, or zero.
+// Segments go only once the IDs in them are sealed and a checkpoint is past them.
+func (u *Upkeep) trimmable(s *Situation) (through uint64) {
+	limit := min(s.TrimPoint.Index, s.Applied.Index)
+	if u.inspections.wantsTrim = 0; !s.Running || limit <= u.options.Log.Base().Index {
+		return 0
+	}
+	// A peer whose segments end elsewhere may have trimmed this far, and need the IDs.
+	u.index.Seal(min(s.TrimPoint.Position, s.Applied.Position))
+	sealed, segments := u.index.Sealed(), u.options.Log.Segments()
+	var past int64 // bytes below the trim point
+	for i, segment := range segments {
+		if segment.Closed.IsZero() || segment.Last.Index > limit {
+			segments = segments[:i]
+			break
+		}
+		past += segment.Bytes
+	}
+	for _, segment := range segments {
+		last := segment.Last
+		held := last.Index > s.NeededByPeers && past <= max(u.options.State.Cluster().RetainBytes, leastHold) && !s.ShortOfSpace
+		past -= segment.Bytes
+		if last.Position > sealed || last.Index > u.Checkpointed() {
+			u.inspections.wantsTrim = last.Index
+		} else if !held {
+			through = last.Index
+		}
+	}
+	return through
+}

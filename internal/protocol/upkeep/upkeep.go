@@ -1,0 +1,152 @@
+// Package upkeep is the disk work that no write waits for: trimming, checkpoints,
+// the ID index and the scrub. It also holds the rules by which records expire.
+//
+// The jobs share one worker and one budget of the disk's time. Like the rest of
+// the protocol, the package has no goroutines or clock of its own.
+package upkeep
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/reserve"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const troublePause = time.Second
+
+// Options is what upkeep works on, and how it reaches its validator.
+type Options struct {
+	Disk    disk.FS
+	Reserve *reserve.Reserve
+	Log     *logstore.Log
+	State   *state.State
+	// ReplayBytes is how much log is applied between checkpoints.
+	ReplayBytes int
+
+	Go     func(worker host.Worker, work, done func())
+	Now    func() time.Time
+	Logger *slog.Logger
+	// Fail stops the validator.
+	Fail func(error)
+	// Trimmed is called after anything that may have moved the log's base.
+	Trimmed func()
+	// Rotate has the log's writer close the active segment.
+	Rotate func()
+}
+
+// Situation is what the validator knows at one tick.
+type Situation struct {
+	// Rush is true while the cluster refuses writes for lack of capacity.
+	Rush bool
+	// Replaying is true while a replay waits for the disk, and Replacing while the
+	// state or the log is being replaced by a peer's.
+	Replaying, Replacing bool
+	// Running is true while Raft runs. MayDropAside is true once the validator votes and
+	// has caught up, so that files set aside at its start are of no more use.
+	Running, MayDropAside bool
+	// Stalled is true while the log's writer is held up by the disk.
+	Stalled, ShortOfSpace bool
+
+	Applied, TrimPoint record.Mark
+	// NeededByPeers is the index after which some reachable peer still needs the log.
+	NeededByPeers uint64
+	// Stagger is this validator's place, from 0 to 1, in work that they take in turns.
+	Stagger float64
+}
+
+// A job is one kind of work, which is done in steps.
+type job struct {
+	due  func(*Upkeep, time.Time, *Situation) bool
+	step func(*Upkeep, time.Time, *Situation)
+}
+
+// jobs lists the work, the most urgent first.
+var jobs = []job{
+	{(*Upkeep).inspectionDue, (*Upkeep).inspect},
+	{(*Upkeep).checkpointDue, (*Upkeep).stepCheckpoint},
+	{(*Upkeep).indexDue, (*Upkeep).stepIndex},
+}
+
+// Upkeep is driven by the validator's loop. One step runs at a time.
+type Upkeep struct {
+	options Options
+	index   *ids.Index // nil until there is a log
+
+	working   bool
+	restUntil time.Time
+
+	inspections inspections
+	checkpoints checkpoints
+	indexing    indexing
+	space       space
+
+	// trouble is the failure of the job named troubledJob, until that succeeds.
+	trouble     error
+	troubledJob string
+}
+
+// New returns an Upkeep that only inspects until Install is called.
+func New(o Options) *Upkeep { return &Upkeep{options: o} }
+
+// Install takes the snapshot that the folder now holds, and the index.
+func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
+	u.checkpoints.saved, u.index = saved, index
+}
+
+// OnApplied takes the stored size of an entry that has been applied.
+func (u *Upkeep) OnApplied(bytes int) {
+	u.checkpoints.unsavedBytes += bytes
+	u.indexing.earned += u.indexing.share * float64(bytes)
+}
+
+// Trouble is the failure of a job that has not succeeded since, or nil.
+func (u *Upkeep) Trouble() error { return u.trouble }
+
+// Advance starts a step of the most urgent job that is due, unless one is under way.
+func (u *Upkeep) Advance(now time.Time, s Situation) {
+	if u.index != nil && !u.index.Full() {
+		u.indexing.roomAt = now
+	}
+	if u.working || s.Replaying { // scrubbing and loading filters would compete with it for the disk
+		return
+	}
+	for _, j := range jobs {
+		if j.due(u, now, &s) {
+			j.step(u, now, &s)
+			return
+		}
+	}
+}
+
+// mayWork reports whether the budget allows any step but an inspection.
+func (u *Upkeep) mayWork(now time.Time, s *Situation) bool {
+	return u.index != nil && !s.Replacing && !now.Before(u.restUntil)
+}
+
+func (u *Upkeep) run(what string, work func() error, done func(ok bool)) {
+	u.working = true
+	var err error
+	u.options.Go(host.Upkeep, func() { err = work() }, func() {
+		u.working = false
+		switch {
+		case errors.Is(err, logstore.ErrUnrepairable):
+			u.options.Fail(fmt.Errorf("%s: %w; once started again, the validator will rejoin by itself", what, err))
+		case errors.Is(err, disk.ErrFolderSync):
+			u.options.Fail(fmt.Errorf("%s: %w", what, err))
+		case err != nil && u.trouble == nil:
+			u.options.Logger.Warn("disk work failed, and will be tried again", "work", what, "error", err)
+			u.trouble, u.troubledJob = fmt.Errorf("%s: %w", what, err), what
+		case err == nil && u.troubledJob == what:
+			u.trouble = nil
+		}
+		done(err == nil)
+	})
+}
