@@ -87,7 +87,7 @@ func (w *world) canSpare(victim *machine) bool {
 			continue
 		}
 		seats++
-		if m == victim || member.GetVoter() == 0 || w.operator.removing[m.number] {
+		if m == victim || member.GetVoter() == 0 || w.operator.removing[m.number] || m.contested() {
 			continue
 		}
 		if id, commit := m.identity(); id == member.Voter && commit >= roster.Index {

@@ -88,6 +88,10 @@ var faults = []fault{
 		})
 	}},
 
+	{"twin", func(w *world, victims []*machine, until time.Duration) {
+		victims[0].startTwin(min(until+w.around(time.Second), w.faultsEnd))
+	}},
+
 	{"key change", administer((*world).changeKeys)},
 	{"new bound", administer(func(w *world) { w.order(&api.Command{SetBound: new(drawBound(w.random, w.plan.validators))}, nil) })},
 	{"new retention", administer(func(w *world) { w.order(&api.Command{SetRetention: new(drawRetention(w.random))}, nil) })},
@@ -201,7 +205,7 @@ func (w *world) storm() {
 // ambush may aim a fault at a validator in the middle of a change, such as an
 // election or a swap of voters. Such moments are too short to be hit by chance.
 func (w *world) ambush(m *machine) {
-	if when := w.now + w.around(2*w.plan.syncDelay+w.plan.latency); when < w.faultsEnd && w.chance(w.plan.ambushes) {
+	if when := w.now + w.around(2*w.plan.syncDelay+w.plan.latency); when < w.faultsEnd && !m.isTwin && w.chance(w.plan.ambushes) {
 		w.at(when, func() { w.strike([]*machine{m}) })
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
@@ -32,6 +33,9 @@ type machine struct {
 	// downUntil keeps the supervisor from starting it.
 	downUntil time.Duration
 	past      past
+	// twin is the latest clone to have run under its name, which has isTwin set.
+	twin   *machine
+	isTwin bool
 	// badClock is set for good once clockOffset has been moved by a fault.
 	clockOffset time.Duration
 	badClock    bool
@@ -69,7 +73,9 @@ type process struct {
 	pausedUntil time.Duration
 	backlog     []func() // what came during a pause
 
-	dials [maxMachines]bool
+	run        uint64 // as the transport tells processes apart
+	dials      [maxMachines]bool
+	incumbents [maxMachines]transport.Incumbent
 	// sockets is the links as the transport has them, and links as the node has
 	// been told of them.
 	sockets, links [maxMachines]*socket
@@ -104,7 +110,8 @@ func (m *machine) start() {
 		seeds[other.name] = other.address()
 	}
 	origin := time.Unix(1_800_000_000, 0).Add(m.between(0, time.Second))
-	m.process = p
+	m.runs++
+	m.process, p.run = p, m.runs
 	var err error
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, Lab: true, Disk: folder{m.drive.disk, p}, Host: p,

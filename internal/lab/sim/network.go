@@ -49,7 +49,7 @@ func (p *process) reaches(other *machine) bool {
 // SetPeers implements host.Host.
 func (p *process) SetPeers(addresses map[string]string) {
 	for _, m := range p.machines {
-		p.dials[m.number] = m != p.machine && addresses[m.name] != ""
+		p.dials[m.number] = m.number != p.number && addresses[m.name] != ""
 	}
 }
 
@@ -59,20 +59,31 @@ func (p *process) Drop(peer string) { p.links[p.named(peer).number].close() }
 // dial makes the links that are missing, from now on.
 func (w *world) dial() {
 	w.after(w.between(5*ms, 40*ms), w.dial)
-	for _, from := range w.machines {
+	for _, from := range w.diallers() {
 		for _, to := range w.machines {
-			a, b := from.process, to.process
-			if a == nil || b == nil || !a.dials[to.number] || a.sockets[to.number] != nil {
-				continue
-			}
-			if !a.paused() && !b.paused() && a.reaches(to) && b.reaches(from) && w.chance(0.5) {
-				b.sockets[from.number].close()
-				near, far := &socket{owner: a}, &socket{owner: b}
-				near.far, far.far = far, near
-				near.open()
-				far.open()
+			if from.process != nil {
+				from.process.dialOnce(to)
 			}
 		}
+	}
+}
+
+func (p *process) dialOnce(to *machine) {
+	incumbent, linked, peer := &p.incumbents[to.number], p.sockets[to.number], to.process
+	if p.paused() || linked != nil && !linked.far.owner.isTwin {
+		return
+	}
+	if !p.dials[to.number] || peer == nil || peer.paused() || !p.reaches(to) || !peer.reaches(p.machine) {
+		incumbent.Answered(0)
+		return
+	}
+	if incumbent.Answered(peer.run); p.chance(0.5) && peer.admits(p) {
+		linked.close()
+		peer.sockets[p.number].close()
+		near, far := &socket{owner: p}, &socket{owner: peer}
+		near.far, far.far = far, near
+		near.open()
+		far.open()
 	}
 }
 

@@ -46,6 +46,7 @@ type world struct {
 	story  io.Writer
 
 	machines []*machine
+	runs     uint64 // processes started
 	network  network
 	ledger   ledger
 	load     load

@@ -31,7 +31,7 @@ var mustReach = []string{
 	"committed", "duplicate", "conflict", "retired_key", "unknown_key", "bad_signature",
 	"over_capacity", "over_share", "no_leader", "no_space", "leader_lost", "backlog over half the bound",
 	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed",
-	"late command refused",
+	"late command answered as before", "late command refused", "twin kept out", "twin let in",
 	"trim by age beside a wrong clock", "trimmed the log",
 	"data destroyed", "rollback with no local trace", "exit on a disk failure", "graceful stop",
 	"retiring this validator's Raft ID: a peer has seen it hold more than its folder does",
