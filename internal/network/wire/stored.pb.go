@@ -148,7 +148,10 @@ type Local struct {
 	// vouch brings it back.
 	MovedId uint64 `protobuf:"varint,5,opt,name=moved_id,json=movedId,proto3" json:"moved_id,omitempty"`
 	// Set if the folder may hold entries that it committed alone, after a rollback.
-	Forked        bool `protobuf:"varint,6,opt,name=forked,proto3" json:"forked,omitempty"`
+	Forked bool `protobuf:"varint,6,opt,name=forked,proto3" json:"forked,omitempty"`
+	// What its entries belong to, in case the checkpoint is lost.
+	LogId         []byte `protobuf:"bytes,20,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Epoch         uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +226,20 @@ func (x *Local) GetForked() bool {
 		return x.Forked
 	}
 	return false
+}
+
+func (x *Local) GetLogId() []byte {
+	if x != nil {
+		return x.LogId
+	}
+	return nil
+}
+
+func (x *Local) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Note is the highest counter that a peer has announced under one Raft ID.
@@ -1368,14 +1385,16 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xa6\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd3\x01\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12%\n" +
 	"\x05notes\x18\x04 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x19\n" +
 	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\x12\x16\n" +
-	"\x06forked\x18\x06 \x01(\bR\x06forked\"y\n" +
+	"\x06forked\x18\x06 \x01(\bR\x06forked\x12\x15\n" +
+	"\x06log_id\x18\x14 \x01(\fR\x05logId\x12\x14\n" +
+	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\"y\n" +
 	"\x04Note\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +

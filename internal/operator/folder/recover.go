@@ -207,7 +207,7 @@ func (r *Recovery) Carry(ctx context.Context) error {
 // state at that entry, so that no validator applies an older change of members to it.
 func (r *Recovery) beginEpoch(f *Folder) error {
 	id, index := r.Cluster.Roster.Member(r.founder.Name).Voter, r.snapshot.Checkpoint.Index
-	local, err := (&wire.Local{Name: r.founder.Name, RaftId: id}).Encode()
+	local, err := (&wire.Local{Name: r.founder.Name, RaftId: id, LogId: r.Cluster.LogId, Epoch: r.Cluster.Epoch}).Encode()
 	if err != nil {
 		return err
 	}

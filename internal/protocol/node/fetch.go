@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -135,13 +134,17 @@ func (n *Node) askForIDs(through uint64) {
 }
 
 func (n *Node) onCheckpoint(checkpoint *wire.Checkpoint) error {
-	mine := n.State.Cluster()
-	switch err := state.CheckFormat(checkpoint); {
+	err := state.CheckFormat(checkpoint)
+	if err == nil {
+		err = n.lineage.admits(checkpoint.Cluster)
+	}
+	switch {
+	case errors.Is(err, ErrSuperseded):
+		n.fail(err)
+		return err
 	case err != nil:
 		return err
-	case mine != nil && !bytes.Equal(mine.LogId, checkpoint.Cluster.LogId):
-		return errors.New("it holds another log")
-	case mine != nil && checkpoint.Index <= n.State.Index() || checkpoint.Index < n.log.Base().Index:
+	case n.State.Cluster() != nil && checkpoint.Index <= n.State.Index() || checkpoint.Index < n.log.Base().Index:
 		return errors.New("its checkpoint is too old")
 	}
 	n.transfers.assembly.OnCheckpoint(checkpoint, n.State.Snapshot().Pages)

@@ -52,6 +52,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 	if local.Forked {
 		return ErrForked
 	}
+	n.lineage = lineage{local.LogId, local.Epoch}
 	n.peers.Notes.Restore(local.Notes)
 	n.peers.Self.RaftID = local.RaftId
 	if found.OnlyMoved {
@@ -72,6 +73,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 func (n *Node) local(id uint64) []byte {
 	local, err := (&wire.Local{
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Notes: n.peers.Notes.All(),
+		LogId: n.lineage.logID, Epoch: n.lineage.epoch,
 	}).Encode()
 	if err != nil {
 		n.fail(err)

@@ -98,6 +98,7 @@ type Node struct {
 	err     error
 
 	identity  identity
+	lineage   lineage
 	recovery  recovery
 	reign     *reign // nil unless it leads
 	orders    orders
@@ -296,9 +297,7 @@ func (n *Node) tick(now time.Time) {
 	n.tickedAt = now
 	n.peers.Tend(now)
 	if n.peers.Superseded {
-		n.fail(errors.New("the cluster has been recovered by force since this folder was in use, so it may hold " +
-			"writes that the log has lost: move the folder aside, and start the validator with an empty one. " +
-			"If no recovery was meant, stop the validator that was restored, and start this one again as it is"))
+		n.fail(ErrSuperseded)
 	}
 	n.compareClocks(now)
 	n.tendRetention(now)

@@ -82,6 +82,7 @@ func (n *Node) install(snapshot state.Snapshot, index *ids.Index) {
 	n.upkeep.Install(snapshot, index)
 	n.Reader.SetIndex(index)
 	n.peers.SetLog(n.State.Cluster())
+	n.lineage = lineage{n.State.Cluster().LogId, n.State.Cluster().Epoch}
 }
 
 // replaceState saves and adopts a snapshot that did not come from the local log.
@@ -252,6 +253,7 @@ func (n *Node) spendVote(now time.Time) {
 		hard.Vote = n.peers.Self.RaftID
 	}
 	n.recovery.voteSpent = true
+	n.writer.SetLocal(n.local(n.peers.Self.RaftID)) // the lineage goes before any entry
 	n.writer.Save(term, hard.Vote, n.applied.Index, nil)
 }
 
