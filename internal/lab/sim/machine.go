@@ -230,8 +230,12 @@ func (p *process) turn() {
 		p.leaveOut()
 		return
 	}
-	p.ledger.observe(p)
+	if !p.stale() {
+		p.ledger.observe(p)
+	}
 	switch err := p.node.Err(); {
+	case errors.Is(err, node.ErrSuperseded):
+		p.emptySuperseded(err)
 	case errors.Is(err, node.ErrForked):
 		p.emptyForked(err)
 	case err != nil && !p.diskFailed && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):

@@ -65,8 +65,13 @@ func (w *world) staying(machines []*machine) []*machine {
 	return slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return w.operator.removing[m.number] })
 }
 
-// anyRunning returns a process, or nil if the machine drawn is down.
-func (w *world) anyRunning() *process { return pick(w.random, w.machines...).process }
+// anyRunning returns a process, or nil if the machine drawn is down or in an earlier epoch.
+func (w *world) anyRunning() *process {
+	if p := pick(w.random, w.machines...).process; p != nil && !p.stale() {
+		return p
+	}
+	return nil
+}
 
 // order sends a command once. done may be nil, and may never be called.
 func (w *world) order(command *api.Command, done func(api.CommandResult, error)) {

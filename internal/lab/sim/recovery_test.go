@@ -13,9 +13,19 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// afterAStorm has the operator act on folders as a random storm left them. Those
-// commands draw on the process's one source of randomness, so the seeds take turns.
+// afterAStorm has the operator act on folders as a random storm left them.
 func afterAStorm(t *testing.T, leftOut []string, act func(*world), mustReach ...string) {
+	t.Helper()
+	eachSeed(t, leftOut, func(w *world) {
+		w.storm()
+		act(w)
+		w.healAll()
+	}, mustReach...)
+}
+
+// eachSeed plays a script on newly founded clusters. The operator's commands
+// draw on the process's one source of randomness, so the seeds take turns.
+func eachSeed(t *testing.T, leftOut []string, script func(*world), mustReach ...string) {
 	t.Helper()
 	const share = 10 // of the seeds of TestSeeds
 	reached := map[string]int{}
@@ -28,9 +38,7 @@ func afterAStorm(t *testing.T, leftOut []string, act func(*world), mustReach ...
 		w := newWorld(random, p, storyWriter())
 		report, err := w.play(func() {
 			w.found()
-			w.storm()
-			act(w)
-			w.healAll()
+			script(w)
 		})
 		if err != nil {
 			t.Errorf("seed %d: %v", seed, err)

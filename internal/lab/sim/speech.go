@@ -12,6 +12,8 @@ import (
 // for a message of the one case that the simulation leaves out.
 func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 	switch {
+	case p.stale():
+		return true
 	case m.Outline != nil:
 		p.reach("append with relayed entries")
 		m = &wire.Message{Counter: m.Counter, Raft: m.Outline.Append}
