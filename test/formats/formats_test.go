@@ -15,6 +15,9 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
 
@@ -47,6 +50,7 @@ func TestSamplesStillOpen(t *testing.T) {
 			weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
 			check(t, c)
 		})
+		t.Run(filepath.Base(set)+"/backup continued", func(t *testing.T) { continueBackup(t, set) })
 		t.Run(filepath.Base(set)+"/backup", func(t *testing.T) {
 			c, backup := start(t), t.TempDir()
 			must(t, c.Wipe(0))
@@ -56,6 +60,35 @@ func TestSamplesStillOpen(t *testing.T) {
 			check(t, c)
 		})
 	}
+}
+
+// continueBackup requires the sample's backup to go on, and retention to follow that and no newer one.
+func continueBackup(t *testing.T, set string) {
+	c, backup := start(t), t.TempDir()
+	must(t, c.Wipe(0))
+	must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
+	must(t, os.CopyFS(backup, os.DirFS(filepath.Join(set, "backup"))))
+	admit(t, c.DataDir(0), c.Token())
+	weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
+	check(t, c)
+
+	weir(t, "backup", t.TempDir(), "--profile", c.ProfilePath())
+	awaitStatus(t, connect(t, c), func(status api.Status) bool { return status.BackedUp == records })
+	weir(t, "backup", backup, "--profile", c.ProfilePath())
+	awaitStatus(t, connect(t, c), func(status api.Status) bool { return status.BackedUp == records+1 })
+	weir(t, "verify", backup)
+}
+
+// admit plants an admin token in a folder, since the samples' own was never kept.
+func admit(t *testing.T, path, token string) {
+	dir, err := disk.OpenDir(path)
+	must(t, err)
+	defer dir.Close()
+	snapshot, err := state.Load(dir)
+	must(t, err)
+	hash, held := sha256.Sum256([]byte(token)), snapshot.Checkpoint.Cluster
+	held.Tokens = append(held.Tokens, &wire.Token{Name: "planted", Role: string(api.RoleAdmin), Sha256: hash[:]})
+	must(t, snapshot.Save(dir, snapshot))
 }
 
 // check starts the validator, which must read as it did and know every ID.
