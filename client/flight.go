@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client/pace"
 )
 
 // What one call may have in flight, and one request may hold. A request stays
@@ -23,12 +25,17 @@ const (
 	maxRequestBytes     = 1_000_000
 	// envelopeBytes is the most JSON around one payload.
 	envelopeBytes = 300
+	// recallEvery spaces out the searches for writes whose own wait is over.
+	recallEvery = 20 * time.Millisecond
 )
 
 // outgoing is an entry within one call, which signs it only once.
 type outgoing struct {
 	*Entry
-	signed *api.Write
+	signed   *api.Write
+	attempts int
+	// due, if set, ends a wait that holds back this write alone.
+	due time.Time
 }
 
 func (o outgoing) size() int { return base64.StdEncoding.EncodedLen(len(o.Payload)) + envelopeBytes }
@@ -51,7 +58,11 @@ type flight struct {
 	log     api.LogID
 	landed  chan landing
 	// again holds the entries that came back unsettled.
-	again                   []outgoing
+	again []outgoing
+	// aside holds those that must wait by themselves first. None is due before recall.
+	aside  []outgoing
+	recall time.Time
+
 	requests, writes, bytes int
 }
 
@@ -85,6 +96,36 @@ func (f *flight) launch(ctx context.Context, group []outgoing) {
 // land waits for one request.
 func (f *flight) land() error { return f.collect(<-f.landed) }
 
+// await waits for one request, or until writes that were set aside may be due.
+func (f *flight) await(ctx context.Context) error {
+	if len(f.aside) == 0 {
+		return f.land()
+	}
+	select {
+	case l := <-f.landed:
+		return f.collect(l)
+	case <-time.After(time.Until(f.recall)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// recallDue brings back the writes whose own wait is over.
+func (f *flight) recallDue() {
+	if len(f.aside) == 0 || time.Now().Before(f.recall) {
+		return
+	}
+	now := time.Now()
+	f.recall = now.Add(recallEvery)
+	f.aside = slices.DeleteFunc(f.aside, func(o outgoing) bool {
+		if !o.due.After(now) {
+			f.again = append(f.again, o)
+		}
+		return !o.due.After(now)
+	})
+}
+
 // landReady takes the requests that are already answered.
 func (f *flight) landReady() (err error) {
 	for {
@@ -108,7 +149,11 @@ func (f *flight) landAll() (err error) {
 func (f *flight) collect(l landing) error {
 	f.count(l.group, -1)
 	for _, o := range l.group {
-		if !o.settled() {
+		switch {
+		case o.settled():
+		case o.due.After(time.Now()):
+			f.aside = append(f.aside, o)
+		default:
 			f.again = append(f.again, o)
 		}
 	}
@@ -126,10 +171,14 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 		writes[i] = *o.signed
 	}
 	results, epoch, err := f.gateway.client.submit(ctx, writes)
-	for i, o := range group {
+	for i := range group {
+		o := &group[i]
 		if o.record(results[i]); o.Committed() {
 			o.Epoch = epoch
+		} else if wait, alone := pace.Alone(&results[i], o.attempts); alone {
+			o.due = time.Now().Add(wait)
 		}
+		o.attempts++
 	}
 	if err == nil && ctx.Err() != nil && !allSettled(group) {
 		// One caller's giving up is no reason to pause the others.

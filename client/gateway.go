@@ -52,13 +52,14 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 		log, err = g.logID(ctx, fresh)
 	}
 	flight := newFlight(g, log)
-	for err == nil && (len(fresh) > 0 || len(flight.again) > 0 || flight.requests > 0) {
+	for err == nil && len(fresh)+len(flight.again)+len(flight.aside)+flight.requests > 0 {
+		flight.recallDue()
 		source := &fresh
 		if len(flight.again) > 0 {
 			source = &flight.again
 		}
 		if len(*source) == 0 || flight.full() {
-			err = flight.land()
+			err = flight.await(ctx)
 			continue
 		}
 		var n int
@@ -92,7 +93,7 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	}
 	err = cmp.Or(err, flight.landAll())
 	delayMS := g.throttle.delay().Milliseconds() + 1
-	for _, o := range slices.Concat(flight.again, fresh) {
+	for _, o := range slices.Concat(flight.again, flight.aside, fresh) {
 		o.Result.RetryAfterMS = max(o.Result.RetryAfterMS, delayMS)
 	}
 	return firstFailure(entries, err)

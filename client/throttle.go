@@ -124,6 +124,12 @@ func (t *throttle) answer(results []api.Result) {
 	now := time.Since(t.origin)
 	for i := range results {
 		result := &results[i]
+		if _, alone := pace.Alone(result, 0); alone {
+			t.pacer.Skip()
+			t.stats.Refused++
+			t.stats.LastSetback = *result
+			continue
+		}
 		t.pacer.Answer(now, result, rand.Float64())
 		switch result.Outcome {
 		case api.Committed:

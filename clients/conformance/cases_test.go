@@ -40,6 +40,7 @@ var cases = []struct {
 	{name: "a refusal pauses the gateway", cluster: narrow, run: refusals},
 	{name: "a large outbox is not sent at once", run: ramp},
 	{name: "a pace is kept", run: pacing},
+	{name: "a busy lookup holds back only its write", cluster: single, run: busyLookup},
 	{name: "a lost answer is retried under its ID", run: lostAnswer},
 	{name: "an earlier unknown is remembered", run: earlierUnknown},
 	{name: "writes outlast the leader", cluster: narrow, run: leaderKilled},
@@ -206,6 +207,29 @@ func pacing(f *fixture) {
 	}
 	if slices.ContainsFunc(seen[1:], func(e exchange) bool { return len(e.results) != 1 }) {
 		f.Fatal("it sent writes in groups at a slow pace")
+	}
+}
+
+func busyLookup(f *fixture) {
+	const hint = 100 * time.Millisecond
+	// The first write is refused for longer than the test lasts, and the third twice.
+	tap := f.tap(0, edits{results: func(n int, results []api.Result) error {
+		if wait := map[int]time.Duration{0: patience, 2: hint, 3: hint}[n]; wait > 0 {
+			results[0] = api.Result{Outcome: api.Refused, Reason: api.LookupsBusy, RetryAfterMS: wait.Milliseconds()}
+		}
+		return nil
+	}})
+	s := f.open(tap.only())
+	held := s.want(uncommitted, request{Op: opTryWrite, Entries: transfers(1)}).Entries[0]
+	f.wantResult(held, api.Refused, api.LookupsBusy)
+	s.want(none, request{Op: opTryWrite, Entries: transfers(1)})
+
+	s.write(transfers(1)...)
+	seen := tap.seen()
+	for i, least := range map[int]time.Duration{3: hint, 4: 2 * hint} {
+		if waited := seen[i].arrived.Sub(seen[i-1].answered); waited < least {
+			f.Fatalf("request %d came after %v, want at least %v", i, waited, least)
+		}
 	}
 }
 

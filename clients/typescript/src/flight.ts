@@ -3,6 +3,7 @@ import type { Cluster } from "./cluster.js";
 import type { Entry } from "./entry.js";
 import { EpochError } from "./errors.js";
 import type { Key } from "./key.js";
+import { waitAloneMs } from "./pacer.js";
 import { submit } from "./submit.js";
 import type { Throttle } from "./throttle.js";
 
@@ -16,11 +17,16 @@ const MAX_REQUEST_WRITES = 64;
 const MAX_REQUEST_BYTES = 1_000_000;
 /** The most JSON around one payload. */
 const ENVELOPE_BYTES = 300;
+/** Spaces out the searches for writes whose own wait is over. */
+const RECALL_EVERY_MS = 20;
 
 /** An entry within one call, which signs it only once. */
 interface Outgoing {
   entry: Entry;
   signed?: string;
+  attempts: number;
+  /** The end of a wait that holds back this write alone. */
+  due: number;
 }
 
 export interface Sender {
@@ -35,6 +41,8 @@ const sizeOf = ({ entry }: Outgoing) => 4 * Math.ceil(entry.payload.length / 3) 
 export class Flight {
   readonly #waiting: Outgoing[]; // a stack, with the next to go last
   readonly #unsettled: Outgoing[] = [];
+  readonly #aside: Outgoing[] = []; // none is due before #recall
+  #recall = 0;
   #requests = 0;
   #writes = 0;
   #bytes = 0;
@@ -47,11 +55,16 @@ export class Flight {
     entries: Entry[],
     private readonly signal: AbortSignal | undefined,
   ) {
-    this.#waiting = entries.map((entry) => ({ entry })).reverse();
+    this.#waiting = entries.map((entry) => ({ entry, attempts: 0, due: 0 })).reverse();
   }
 
   get waiting(): number {
     return this.#waiting.length;
+  }
+
+  /** How many writes are waiting by themselves. */
+  get aside(): number {
+    return this.#aside.length;
   }
 
   get requests(): number {
@@ -69,9 +82,15 @@ export class Flight {
     );
   }
 
-  /** Puts the entries that came back unsettled ahead of those that wait. */
+  /** Puts the entries that came back unsettled ahead of those that wait, once any wait of their own is over. */
   requeue(): void {
-    for (const outgoing of this.#unsettled.splice(0).reverse()) this.#waiting.push(outgoing);
+    const now = performance.now();
+    let back = this.#unsettled.splice(0);
+    if (now >= this.#recall) {
+      back = this.#aside.splice(0).concat(back);
+      this.#recall = now + RECALL_EVERY_MS;
+    }
+    for (const outgoing of back.reverse()) (outgoing.due > now ? this.#aside : this.#waiting).push(outgoing);
   }
 
   /** How many of the next entries fit in one request. */
@@ -99,6 +118,15 @@ export class Flight {
     return new Promise((resolve) => (this.#onLanding = resolve));
   }
 
+  /** Waits for one request, or until writes that were set aside may be due. */
+  async landOrRecall(): Promise<void> {
+    if (this.aside === 0) return this.land();
+    this.signal?.throwIfAborted();
+    const timer = setTimeout(() => this.#onLanding(), RECALL_EVERY_MS);
+    await this.land();
+    clearTimeout(timer);
+  }
+
   /** Waits for every request, so that no entry changes after the call. */
   async finish(): Promise<void> {
     while (this.#requests > 0) await this.land();
@@ -116,7 +144,11 @@ export class Flight {
     const { cluster } = this.sender;
     const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
     const { results, epoch, error } = await submit(cluster, ring, writes, this.signal);
-    results.forEach((result, i) => group[i]?.entry.record(result, epoch));
+    group.forEach((outgoing, i) => {
+      outgoing.entry.record(results[i]!, epoch);
+      const waitMs = waitAloneMs(results[i]!, outgoing.attempts++);
+      if (waitMs > 0) outgoing.due = performance.now() + waitMs;
+    });
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.
     this.sender.throttle.answer(error && this.signal?.aborted ? results.map(() => undefined) : results);

@@ -81,8 +81,8 @@ export class Gateway {
       }
     }
     try {
-      while (!flight.failed && flight.waiting + flight.requests > 0) {
-        if (flight.waiting === 0 || flight.full) await flight.land();
+      while (!flight.failed && flight.waiting + flight.aside + flight.requests > 0) {
+        if (flight.waiting === 0 || flight.full) await flight.landOrRecall();
         else flight.launch(await this.#sender.throttle.wait(flight.fit(), signal));
         flight.requeue();
       }

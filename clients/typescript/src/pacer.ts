@@ -27,6 +27,18 @@ const KEPT_ON_SETBACK = 0.75;
 const LONGEST_PAUSE_MS = 60_000;
 const SLOWEST_PACE = 0.01;
 
+/** Keeps the longest wait of one write to some seconds. */
+const MAX_DOUBLINGS_ALONE = 6;
+
+/**
+ * How long a result holds back its own write, if it says nothing of the gateway's others, and
+ * otherwise zero. The caller keeps that write aside, and tells the Pacer skip in place of answer.
+ */
+export function waitAloneMs({ outcome, reason, retryAfterMs = 0 }: Result, earlierAttempts = 0): number {
+  if (outcome !== "refused" || reason !== "lookups_busy") return 0;
+  return Math.min(Math.max(retryAfterMs, 1) * 2 ** Math.min(earlierAttempts, MAX_DOUBLINGS_ALONE), LONGEST_PAUSE_MS);
+}
+
 type Phase =
   | "free" // nothing has failed since the gateway was last idle
   | "paused" // one write may go at #resume
@@ -67,6 +79,11 @@ export class Pacer {
     this.#sent = Math.max(due, now - LATENESS_MS);
     this.#gap = n * (0.5 + random);
     return n;
+  }
+
+  /** Ends the flight of a write whose result says nothing of the gateway's others. */
+  skip(): void {
+    this.#inFlight--;
   }
 
   /** The time from which take gives something. Every other method can move it either way. */

@@ -6,6 +6,8 @@ import type { Endpoint } from "./endpoint.js";
 import { EpochError, outcomeOf, UnreachableError } from "./errors.js";
 import type { Ring } from "./ring.js";
 
+const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy"]);
+
 export interface Attempt {
   /** One for each write, whatever went wrong. */
   results: Result[];
@@ -37,7 +39,7 @@ export async function submit(
  * same everywhere, but a request that is refused as a whole has met one of the validator's own limits.
  */
 function validatorFault({ results, error }: Attempt): Result | undefined {
-  const everywhere = (reason?: string) => !error && (reason === "over_capacity" || reason === "over_share");
+  const everywhere = (reason?: string) => !error && SAME_EVERYWHERE.has(reason);
   return results.find(({ outcome, reason }) => outcome === "unknown" || (outcome === "refused" && !everywhere(reason)));
 }
 

@@ -1,5 +1,5 @@
 import type { Outcome, Result } from "./api.js";
-import { Pacer } from "./pacer.js";
+import { Pacer, waitAloneMs } from "./pacer.js";
 import { onAbort } from "./wait.js";
 
 /**
@@ -83,11 +83,13 @@ export class Throttle {
   answer(results: (Result | undefined)[]): void {
     const now = performance.now();
     for (const result of results) {
-      this.#pacer.answer(now, result, Math.random());
+      const alone = result !== undefined && waitAloneMs(result) > 0;
+      if (alone) this.#pacer.skip();
+      else this.#pacer.answer(now, result, Math.random());
       if (result) this.#counts[result.outcome]++;
       if (result?.outcome === "refused" || result?.outcome === "unknown") {
         this.#lastSetback = result;
-        this.#heldUntil = this.#pacer.next();
+        if (!alone) this.#heldUntil = this.#pacer.next();
       }
     }
     this.#serve();
