@@ -20,7 +20,7 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 // an *api.Error with a reason such as api.Rejected, it may have taken effect.
 func (c *Client) Admin(ctx context.Context, command api.Command) (result api.CommandResult, err error) {
 	ticket := api.NewTicket
-	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) error {
+	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) error {
 		for {
 			_, err := t.Call(ctx, withQuery(api.PathAdmin, "ticket", ticket), command, &result)
 			if api.TicketIn(err) == "" {
@@ -65,8 +65,19 @@ func (c *Client) FindGateway(ctx context.Context, name string) (api.Gateway, err
 	return page.Gateways[0], nil
 }
 
+// askControl first has a client with no log choose one, if it can do so at once.
+// These requests must also work where there is no log yet.
+func (c *Client) askControl(ctx context.Context, request func(context.Context, *httpTransport) error) error {
+	if len(c.data.endpoints) > 1 {
+		brief, cancel := context.WithTimeout(ctx, min(pollWait, c.timeout))
+		_, _ = c.chooseLog(brief, api.LogID{})
+		cancel()
+	}
+	return c.control.ask(ctx, request)
+}
+
 func control[T any](ctx context.Context, c *Client, target string, request any) (answer T, err error) {
-	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) error {
+	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) error {
 		var fresh T
 		_, err := t.Call(ctx, target, request, &fresh)
 		if err == nil {

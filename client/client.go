@@ -43,7 +43,7 @@ type Config struct {
 
 	// LogID is the only log that the client will write to, read or administer. A
 	// validator of another counts as unreachable. If it is zero, the client keeps
-	// to the log that most of its endpoints hold when it first writes or reads.
+	// to the log that most of its endpoints hold at its first call.
 	LogID api.LogID
 	// Epoch, if set, is the epoch that the caller last saw, so that a recovery
 	// forced since then is reported as an EpochError. Without it, a read that starts

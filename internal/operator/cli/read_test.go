@@ -80,6 +80,9 @@ func TestALookupNamesAMistypedGatewayAndATrimmedPayload(t *testing.T) {
 
 func TestAFoundedProfileTalksOnlyToItsLog(t *testing.T) {
 	u, other := newOperator(t, cluster.Options{Validators: 1}), newOperator(t, cluster.Options{Validators: 1})
+	for range 8 { // with no log named yet, each command starts at a random endpoint
+		u.ok("gateway", "list", "--endpoint", strings.Join([]string{other.cluster.URL(0), u.cluster.URL(0), u.cluster.URL(0)}, ","))
+	}
 	u.ok("found")
 	profile, err := os.ReadFile(u.cluster.ProfilePath())
 	u.must(err)
