@@ -106,7 +106,9 @@ func ReadWhole(r io.Reader) ([]byte, error) {
 
 func (f Format) parse(line []byte) (next item, err error) {
 	if f == JSONLines {
-		next, err = parseJSON(line)
+		if next, err = parseJSON(line); err != nil && bytes.IndexByte(line, '\r') >= 0 {
+			err = errors.New("its lines end in a carriage return alone; save the file with LF or CRLF line ends")
+		}
 	} else if next.payload = bytes.Clone(line); bytes.IndexByte(line, '\r') >= 0 {
 		err = errCarriageReturn
 	}
@@ -128,6 +130,9 @@ func parseJSON(line []byte) (item, error) {
 	// The decoder would quietly replace such bytes, and so change the payload.
 	if !utf8.Valid(line) {
 		return item{}, errors.New("not UTF-8; save the file as UTF-8")
+	}
+	if bytes.HasPrefix(bytes.TrimSpace(line), []byte("[")) {
+		return item{}, errors.New("this is a JSON array; put one object on each line, as `jq -c '.[]'` does")
 	}
 	if err := json.Unmarshal(line, &fields); errors.Is(err, errLoneSurrogate) {
 		return item{}, err

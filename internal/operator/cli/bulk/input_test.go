@@ -45,15 +45,17 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		}
 	}
 	for input, want := range map[string]string{
-		"{" + id + `, "txt": "a"}`:                     "line 1: want",
-		"{" + id + `, "text": "a", "payload": "aGk="}`: "line 1: want",
-		"\n{" + id + `, "payload": "not base64"}`:      "base64",
-		"{" + id + ", \"text\": \"caf\xe9\"}":          "not UTF-8",
-		"{" + id + `, "text": "a\ud83db"}`:             "line 1: the text has an escape",
-		"{" + id + `, "text": "\\\uDE00\ud83d\ude00"}`: "line 1: the text has an escape",
-		"{" + id + `, "payload": "", "trimmed": true}`: "was trimmed",
-		`{"id": "17", "text": "a"}`:                    `"17" is not a UUID`,
-		strings.Repeat("x", maxJSONLine+1):             "line 1: over 262144 bytes",
+		"{" + id + `, "txt": "a"}`:                      "line 1: want",
+		"{" + id + `, "text": "a", "payload": "aGk="}`:  "line 1: want",
+		"\n{" + id + `, "payload": "not base64"}`:       "base64",
+		"{" + id + ", \"text\": \"caf\xe9\"}":           "not UTF-8",
+		"{" + id + `, "text": "a\ud83db"}`:              "line 1: the text has an escape",
+		"{" + id + `, "text": "\\\uDE00\ud83d\ude00"}`:  "line 1: the text has an escape",
+		"{" + id + `, "payload": "", "trimmed": true}`:  "was trimmed",
+		"[\n{" + id + `, "text": "a"}]`:                 "line 1: this is a JSON array",
+		strings.Repeat("{"+id+`, "text": "a"}`+"\r", 2): "end in a carriage return alone",
+		`{"id": "17", "text": "a"}`:                     `"17" is not a UUID`,
+		strings.Repeat("x", maxJSONLine+1):              "line 1: over 262144 bytes",
 	} {
 		if got := describe(JSONLines, strings.NewReader(input)); !strings.Contains(got, want) {
 			t.Errorf("%.80q gives %q, want %q", input, got, want)

@@ -166,7 +166,7 @@ func (w *world) run(x *export, outage bool) {
 	}
 	if w.random.IntN(3) > 0 {
 		// Chunks in flight together would make the outcome a matter of timing.
-		job.Input, job.Ordered = &trickle{lines: x.lines, each: 1 + w.random.IntN(3)}, true
+		job.Input, job.Ordered = &trickle{lines: slices.Clone(x.lines), each: 1 + w.random.IntN(3)}, true
 	}
 	var reported []*client.Entry
 	job.report = func(_ int, e *client.Entry) error {
