@@ -4,28 +4,57 @@
 
 After an interruption, the same command must finish the job without doubling a line. Yet two equal lines in a file, or the same text written tomorrow, are separate writes. Content alone cannot tell those cases apart.
 
+Release 0.1.0 kept a note with a run's first ID, and found it by the first payload. Exports that share a header defeated that in three ways:
+
+- The next day's export was taken for the rerun and met a conflict. The error advised `--fresh`, which deleted the note, so the real rerun doubled 411 lines.
+- A shorter input, such as an export with only its header, finished the run. The real rerun then doubled 100 lines.
+- Notes never expired, so the same text weeks later was swallowed with exit code 0.
+
+The cause of all three is that the note did not say what the run had sent, and the command guessed.
+
 ## Options
 
 These were weighed by their behaviour. None was timed.
 
-| IDs from | Rerun is safe | Equal lines | Same text later | Time-ordered |
-| --- | --- | --- | --- | --- |
-| a new UUID for each line | no | kept | kept | yes |
-| a hash of the line | yes | merged | merged | no |
-| a hash of the file, and the line's number | yes, but not for a pipe | kept | merged | no |
-| the file's modification time, and the line's number | until it is copied or touched | kept | merged | nearly |
-| an ID that the user passes back | only if they do | kept | kept | yes |
-| **a note that lasts while the run is unfinished** | yes | kept | kept | yes |
+| IDs from | Fails when |
+| --- | --- |
+| a new UUID for each line | anything is run again |
+| a hash of the line | two lines are equal |
+| a hash of the input up to each line | the same text is a new job, or the export comes in another order |
+| an ID that the user passes back | the user does not; it remains as `--id` |
+| a note found by the first payload | inputs share a first line, or the first line changes |
+| a pool of unfinished lines, from which any equal line takes its ID | a job is abandoned, and another has an equal line: that one is dropped with no question |
+| stopping every write while any run is unfinished | never, but one failure then blocks a gateway's unrelated jobs |
+| **a note that lists what was sent, and a question on any overlap** | see below |
 
 ## Choice
 
-The missing fact is whether the last run finished, so that is what is stored: the first UUIDv7, synced before anything is sent and removed after the result is printed. `--id` remains for those who need no state.
+A note lists a hash of each line, synced before the line is sent. A line that an unfinished run may have sent gets that run's ID if the input is its rerun, and a new ID only if the user has said that it is not. Every other case is a question.
 
-- The note is found by log, gateway and first payload. A path would miss pipes and moved files.
-- A lock on the note tells a live run from a dead one, so two equal commands at once stay separate.
-- An ID does not depend on its payload. So a changed input gives a conflict, where a hash would quietly give new writes. A file is also compared by digest before anything is sent.
-- A resumed run sends every line again. A checkpoint would be quicker, but would skip lines without checking that they are the same.
+- The answers name a run. A flag that means "start afresh" doubles lines when its own command is repeated. `--fresh` stays for old scripts, and so does not apply to runs that were begun with it.
+- No answer deletes a note. Only finishing with all of its lines does, or `--forget`.
+- The same input within an hour is resumed with no question, since exit code 4 says to run the same command again and scripts do so in a loop. The hour is a judgment: long enough for a retry loop or a person, and far short of a daily job.
+- A pipe is read ahead into a temporary file only while it could still be a rerun. Reading it to its end would hang on `tail -f`.
+- A lock on the note tells a live run from a dead one. Locks are tried under a lock on the folder, or a command that was only looking would make a dead run seem live.
+- A resumed run sends every line again, which also restores what a forced recovery lost.
+
+## Evidence
+
+`TestNoSequenceOfRunsDoublesOrDropsALine` plays a user with several jobs that share lines. They come as files and pipes, are interrupted, are exported again in another order, and wait for hours. The user answers each question truthfully.
+Every run with exit code 0 must have a record of its own for each line, and at the end every record must belong to one.
+
+It found a hole in the first version, which asked only about lines that were to get new IDs. A job with an old run of its own could resume the recent run of another job with the same text, and its own lines were left over. Now any line in common with a run that nobody has ruled out is a question.
+
+With `-seeds 3000` there were 18,660 interruptions, 5,295 runs finished by a rerun with no question, and 12,621 questions. No run doubled or dropped a line with exit code 0.
+One sequence ended in "lines are missing": a job had taken over the run of another with the same text, and also had one of its own.
+
+| With this taken out | Seeds of 150 that fail |
+| --- | --- |
+| the question | 126 |
+| handing out each ID once | 94 |
+| the hour | 11 |
 
 ## What it cannot do
 
-A pipe whose writer dies looks finished. So does a run killed in the instant between removing its note and exiting, though by then it has printed its result. The manual points such jobs to their own IDs.
+- Two jobs with the same text within an hour, of which the first failed, count as one until the first is run again. No evidence separates that from a retry.
+- A pipe whose writer dies looks finished. So does a run killed in the instant between removing its note and exiting, though by then it has printed its result. The manual points such jobs to their own IDs.
