@@ -146,7 +146,7 @@ func (f *file) WriteAt(data []byte, offset int64) (n int, err error) {
 		if f.unsyncedBytes == 0 {
 			f.unsyncedFrom, d.unsynced = offset, append(d.unsynced, f)
 		}
-		f.contents = append(f.contents, f.p.ledger.contentsIn(data[:n])...)
+		f.contents = append(f.contents, f.p.ledger.contentsStoredIn(data[:n])...)
 	case t != nil:
 		t.waits = true
 	}

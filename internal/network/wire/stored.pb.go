@@ -848,6 +848,7 @@ type Checkpoint struct {
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Cluster       *Cluster               `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	PageVersions  []uint64               `protobuf:"varint,4,rep,packed,name=page_versions,json=pageVersions,proto3" json:"page_versions,omitempty"`
+	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch, which no later one may precede
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +909,13 @@ func (x *Checkpoint) GetPageVersions() []uint64 {
 		return x.PageVersions
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetDateUnixMilli() int64 {
+	if x != nil {
+		return x.DateUnixMilli
+	}
+	return 0
 }
 
 // GatewayPage is a run of gateways, in the order of their numbers.
@@ -1450,13 +1458,14 @@ const file_stored_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
-	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\x8d\x01\n" +
+	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\xb5\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12,\n" +
 	"\acluster\x18\x03 \x01(\v2\x12.weir.wire.ClusterR\acluster\x12#\n" +
-	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\"\xc8\x01\n" +
+	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
+	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\"\xc8\x01\n" +
 	"\vGatewayPage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x1ac\n" +

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
@@ -23,6 +24,7 @@ type State struct {
 
 	index   uint64
 	changed uint64
+	date    record.Date
 	cluster atomic.Pointer[wire.Cluster]
 }
 
@@ -31,6 +33,10 @@ func (s *State) Index() uint64 { return s.index }
 
 // Changed is the last entry applied here that was more than records.
 func (s *State) Changed() uint64 { return s.changed }
+
+// Date is one that the next batch must not precede. It outlives the batch that it
+// came from, which may be trimmed.
+func (s *State) Date() record.Date { return s.date }
 
 // Cluster returns a value that never changes, or nil if there is no log yet.
 func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
@@ -64,6 +70,7 @@ type Snapshot struct {
 func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
 	checkpoint := checkpointOf(s.index, s.Cluster())
+	checkpoint.DateUnixMilli = s.date.UnixMilli
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
 	}
@@ -72,7 +79,7 @@ func (s *State) Snapshot() Snapshot {
 
 // Restore replaces the state.
 func (s *State) Restore(snapshot Snapshot) {
-	s.index = snapshot.Checkpoint.Index
+	s.index, s.date = snapshot.Checkpoint.Index, record.Date{UnixMilli: snapshot.Checkpoint.DateUnixMilli}
 	s.Gateways.restore(snapshot.Pages)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
 }

@@ -30,6 +30,9 @@ type Batch struct {
 	Heads []Head
 
 	data []byte
+	// The payloads are either part of data, or compressed.
+	payloads   []byte
+	compressed *compressedPayloads
 }
 
 // Open reads an entry as far as its heads. The batch shares the entry's data.
@@ -46,7 +49,11 @@ func Open(e *raftpb.Entry) (*Batch, error) {
 		return nil, d.explain(ErrMalformed)
 	}
 	b.data, b.Heads = e.Data, make([]Head, d.Count)
-	if err := b.readRows(); err != nil {
+	read := b.readRows
+	if e.Data[0] == tagPacked {
+		read = b.readPacked
+	}
+	if err := read(); err != nil {
 		return nil, d.explain(err)
 	}
 	return b, nil
@@ -54,6 +61,7 @@ func Open(e *raftpb.Entry) (*Batch, error) {
 
 func (b *Batch) readRows() (err error) {
 	Prefetch(b.data)
+	b.payloads = b.data
 	var r Record
 	rest := b.data[RowsHeaderBytes:]
 	for i := range b.Heads {
@@ -71,11 +79,21 @@ func (b *Batch) readRows() (err error) {
 
 // MemoryBytes is the most memory that the batch comes to hold.
 func (b *Batch) MemoryBytes() int {
-	return int(unsafe.Sizeof(*b)) + len(b.data) + len(b.Heads)*int(unsafe.Sizeof(Head{}))
+	bytes := int(unsafe.Sizeof(*b)) + len(b.data) + len(b.Heads)*int(unsafe.Sizeof(Head{}))
+	if b.compressed != nil {
+		bytes += b.compressed.size
+	}
+	return bytes
 }
 
-// Records gives the whole records of a batch.
-func (b *Batch) Records() (Records, error) { return Records{b, b.data}, nil }
+// Records gives the whole records of a batch. The first call may decompress them.
+func (b *Batch) Records() (Records, error) {
+	if b.compressed == nil {
+		return Records{b, b.payloads}, nil
+	}
+	payloads, err := b.compressed.get()
+	return Records{b, payloads}, b.explain(err)
+}
 
 // Records is a batch with its payloads at hand.
 type Records struct {

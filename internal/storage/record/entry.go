@@ -13,12 +13,16 @@ import (
 //
 //	batch in rows: 1 | first position (8) | count (4) | records
 //	command:       2 | a wire.Command
+//	packed batch:  3 | first position (8) | count (4) | the rest, in packed.go
 const (
 	tagRows    = 1
 	tagCommand = 2
+	tagPacked  = 3
+
+	firstAt, countAt = 1, firstAt + 8
 
 	// RowsHeaderBytes is the room that PutRowsHeader needs before the records.
-	RowsHeaderBytes = 1 + 8 + 4
+	RowsHeaderBytes = countAt + 4
 )
 
 // ErrUnknownKind reports an entry that may hold anything, records included.
@@ -42,6 +46,9 @@ type Description struct {
 	// A batch holds Count records, at consecutive positions from First.
 	First uint64
 	Count uint32
+	Date  Date
+	// Level is the least at which a log may hold a batch in this format.
+	Level Level
 	// RecordBytes is the sum of its records' sizes, which is what credit, shares and
 	// the bound count. StoredBytes is what the entry takes on a disk or a link.
 	RecordBytes, StoredBytes int
@@ -67,6 +74,8 @@ func describe(e *raftpb.Entry) (Description, error) {
 		d.Kind = KindCommand
 	case data[0] == tagRows:
 		return describeRows(data)
+	case data[0] == tagPacked:
+		return describePacked(data)
 	default:
 		return Description{}, ErrUnknownKind
 	}
@@ -78,7 +87,7 @@ func describeRows(data []byte) (Description, error) {
 		return Description{}, ErrMalformed
 	}
 	return Description{
-		Kind: KindBatch, First: binary.LittleEndian.Uint64(data[1:]), Count: binary.LittleEndian.Uint32(data[9:]),
+		Kind: KindBatch, Level: Level1, First: binary.LittleEndian.Uint64(data[firstAt:]), Count: binary.LittleEndian.Uint32(data[countAt:]),
 		RecordBytes: len(data) - RowsHeaderBytes, StoredBytes: len(data),
 	}, nil
 }
@@ -105,8 +114,8 @@ func (d *Description) After(position uint64) (uint64, error) {
 // PutRowsHeader fills in the header at the start of an entry's data.
 func PutRowsHeader(data []byte, first uint64, count uint32) {
 	data[0] = tagRows
-	binary.LittleEndian.PutUint64(data[1:], first)
-	binary.LittleEndian.PutUint32(data[9:], count)
+	binary.LittleEndian.PutUint64(data[firstAt:], first)
+	binary.LittleEndian.PutUint32(data[countAt:], count)
 }
 
 // CommandData wraps an encoded command as an entry's data.

@@ -18,14 +18,17 @@ const glanceBytes = 2 << 10
 // Damage never makes it true, but false proves nothing.
 func HoldsSignature(data *io.SectionReader, position uint64, signature []byte) bool {
 	var header [RowsHeaderBytes]byte
-	if _, err := data.ReadAt(header[:], 0); err != nil || header[0] != tagRows {
+	if _, err := data.ReadAt(header[:], 0); err != nil || header[0] != tagRows && header[0] != tagPacked {
 		return false
 	}
-	nth := position - binary.LittleEndian.Uint64(header[1:])
-	if nth >= uint64(binary.LittleEndian.Uint32(header[9:])) {
+	nth := position - binary.LittleEndian.Uint64(header[firstAt:])
+	if nth >= uint64(binary.LittleEndian.Uint32(header[countAt:])) {
 		return false
 	}
-	offset, ok := walkToSignature(data, nth)
+	offset, ok := packedHeaderBytes+int64(nth)*api.SignatureBytes, true
+	if header[0] == tagRows {
+		offset, ok = walkToSignature(data, nth)
+	}
 	var stored [api.SignatureBytes]byte
 	_, err := data.ReadAt(stored[:], offset)
 	return ok && err == nil && bytes.Equal(stored[:], signature)

@@ -8,7 +8,7 @@ type Level uint32
 const (
 	// Level1 is all that release 0.1.0 reads.
 	Level1 Level = 1
-	// Level2 is what release 0.2.0 adds.
+	// Level2 is what release 0.2.0 adds, packed and dated batches among it.
 	Level2 Level = 2
 	// NewestLevel is the highest that this release reads.
 	NewestLevel = Level2
