@@ -36,7 +36,7 @@ func (m *Metrics) Handler(budget *limits.Budget) http.Handler {
 	registry.MustRegister(
 		collector{m, budget},
 		collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		withoutTraffic{collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})},
 	)
 	// A scrape is some 20 KB, which is not worth a compressor's memory.
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, DisableCompression: true})
@@ -55,7 +55,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.validator(&status)
 	s.flow(&status.Flow)
 	s.ingress(&status.Ingress)
-	s.storage(&status.Storage)
+	s.storage(coarse(status.Storage))
 	for i := range status.Validators {
 		s.peer(&status.Validators[i])
 	}
