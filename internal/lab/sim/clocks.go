@@ -11,9 +11,9 @@ const day = 24 * time.Hour
 
 // timeOfDay is what the machine's clock shows. It is apart from its processes'
 // monotonic time, which no fault moves.
-func (m *machine) timeOfDay() time.Time {
-	return time.Unix(1_800_000_000, 0).Add(m.now + m.clockOffset)
-}
+func (m *machine) timeOfDay() time.Time { return m.trueTime().Add(m.clockOffset) }
+
+func (w *world) trueTime() time.Time { return time.Unix(1_800_000_000, 0).Add(w.now) }
 
 // setWrongClock sets a clock ahead or back, by little enough to pass for right
 // or by days. Only a minority of the machines ever have that trouble.

@@ -10,6 +10,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -190,6 +191,12 @@ func (w *world) healAll() {
 	}
 	w.await("every member is current", func() string {
 		return cmp.Or(w.operator.busy(), firstObstacle(members(), (*process).outOfPlace))
+	})
+	w.await("the log is at the newest level", func() string {
+		if level := w.ledger.state.Level(); level != record.NewestLevel {
+			return fmt.Sprint("it is at level ", level)
+		}
+		return ""
 	})
 	w.awaitService(members)
 	next := map[*process]uint64{}

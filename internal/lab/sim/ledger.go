@@ -55,9 +55,10 @@ type ledger struct {
 	contents []*content
 
 	// state and marks follow the committed entries, from index 0.
-	state   *state.State
-	marks   []record.Mark
-	configs []config
+	state     *state.State
+	marks     []record.Mark
+	configs   []config
+	lastBatch record.Description
 	// quorum is the smallest majority that the cluster has had.
 	quorum int
 
@@ -207,6 +208,7 @@ func (p *process) committedEntries(from uint64) (entries []*raftpb.Entry) {
 
 func (l *ledger) append(e *raftpb.Entry) {
 	mark := record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: l.applied().Position}
+	l.checkFormat(e)
 	before := l.state.Cluster()
 	applied, err := l.state.Apply(e)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -28,6 +29,9 @@ type machine struct {
 	number int
 	name   string
 
+	// installed is the level that its release reads.
+	installed record.Level
+
 	drive   drive
 	process *process // nil while it is down
 	// downUntil keeps the supervisor from starting it.
@@ -42,7 +46,7 @@ type machine struct {
 }
 
 func (w *world) addMachine() *machine {
-	m := &machine{world: w, number: len(w.machines), name: fmt.Sprintf("v%d", len(w.machines)+1)}
+	m := &machine{world: w, number: len(w.machines), name: fmt.Sprintf("v%d", len(w.machines)+1), installed: record.NewestLevel}
 	m.drive = drive{disk: memdisk.New(), handles: map[string]*file{}}
 	m.past = past{lives: map[uint64]*life{}}
 	w.machines = append(w.machines, m)
@@ -118,7 +122,7 @@ func (m *machine) start() {
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
 		SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
-		ReplayBytes: int(4 * m.plan.segmentBytes),
+		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed,
 	})
 	switch {
 	case err == nil:

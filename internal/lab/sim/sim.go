@@ -31,7 +31,11 @@ func Run(seed uint64, story io.Writer) (Report, error) {
 	random := newRandom(seed)
 	w := newWorld(random, drawPlan(random), story)
 	return w.play(func() {
+		if w.chance(1.0 / 3) {
+			w.beginOnOldRelease()
+		}
 		w.found()
+		w.upgrade()
 		w.storm()
 		w.healMajority()
 		w.healAll()
