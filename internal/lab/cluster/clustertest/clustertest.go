@@ -76,7 +76,13 @@ func Binary(t testing.TB) string {
 // The test fails if one crashes, and a failed test shows the end of each log.
 func Start(t testing.TB, o cluster.Options) *cluster.Cluster {
 	t.Helper()
-	o.Binary, o.Dir, o.Validators = Binary(t), cmp.Or(o.Dir, t.TempDir()), cmp.Or(o.Validators, 3)
+	return StartProgram(t, Binary(t), o)
+}
+
+// StartProgram is Start with another build of the program.
+func StartProgram(t testing.TB, path string, o cluster.Options) *cluster.Cluster {
+	t.Helper()
+	o.Binary, o.Dir, o.Validators = path, cmp.Or(o.Dir, t.TempDir()), cmp.Or(o.Validators, 3)
 	t.Cleanup(func() {
 		if t.Failed() {
 			showLogs(t, o.Dir)

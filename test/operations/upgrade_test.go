@@ -1,0 +1,216 @@
+//go:build extras
+
+package operations
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/operator/folder"
+)
+
+const (
+	// firstRelease is the commit of release 0.1.0.
+	firstRelease = "f0506b4"
+	longestGap   = 2 * time.Second
+	raised       = "the log moves to it"
+)
+
+// buildFirstRelease needs the repository's history.
+func buildFirstRelease(t *testing.T) string {
+	dir := t.TempDir()
+	run := func(in string, command ...string) error {
+		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
+		cmd.Dir, cmd.Stderr = in, t.Output()
+		return cmd.Run()
+	}
+	if run(".", "git", "cat-file", "-e", firstRelease) != nil {
+		t.Skip("this copy of the source lacks the history of release 0.1.0")
+	}
+	for _, err := range []error{
+		run("../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), firstRelease),
+		run(dir, "tar", "xf", "source.tar"),
+		run(dir, "go", "build", "-buildvcs=false", "-o", "weir-0.1.0", "./cmd/weir"),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return filepath.Join(dir, "weir-0.1.0")
+}
+
+// oldSite is a site that began on release 0.1.0.
+type oldSite struct {
+	*site
+	old string
+	// installed is a link to the program that a validator runs when it next starts.
+	installed string
+}
+
+func startOld(t *testing.T) *oldSite {
+	s := &oldSite{
+		site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)},
+		old:  buildFirstRelease(t), installed: filepath.Join(t.TempDir(), "weir"),
+	}
+	s.install(s.old)
+	s.Cluster = clustertest.StartProgram(t, s.installed, cluster.Options{
+		Validators: 5, Lab: true, SegmentBytes: 128 << 10, IndexSpan: 4096,
+		Disk: cluster.Disk{Sync: 20 * time.Millisecond}, Bound: api.Bound{MaxBacklog: 200},
+	})
+	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
+	return s
+}
+
+func (s *oldSite) install(program string) {
+	s.must(os.RemoveAll(s.installed))
+	s.must(os.Symlink(program, s.installed))
+}
+
+// move restarts a validator on a program, as the runbook says.
+func (s *oldSite) move(i int, program string) {
+	s.t.Helper()
+	s.must(s.Stop(s.context(), i))
+	s.install(program)
+	s.must(s.Restart(i))
+	s.awaitVoters(upTo(s.Size())...)
+	s.awaitWrites(500)
+}
+
+func (s *oldSite) runOld(args ...string) (output string, err error) {
+	cmd := exec.CommandContext(s.context(), s.old, args...)
+	cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN=")
+	text, err := cmd.CombinedOutput()
+	return string(text), err
+}
+
+func (s *oldSite) oldDoes(args ...string) {
+	s.t.Helper()
+	if output, err := s.runOld(args...); err != nil {
+		s.t.Fatalf("release 0.1.0, weir %v: %v\n%s", args, err, output)
+	}
+}
+
+func (s *oldSite) oldRefuses(args ...string) {
+	s.t.Helper()
+	output, err := s.runOld(args...)
+	if err == nil || !strings.Contains(output, "a newer release") && !strings.Contains(output, "this release reads format 1") {
+		s.t.Fatalf("release 0.1.0, weir %v: want a refusal of the format, got %v\n%s", args, err, output)
+	}
+}
+
+func (s *oldSite) levelHasRisen() bool {
+	for i := range s.Size() {
+		text, err := os.ReadFile(s.LogPath(i))
+		if s.must(err); strings.Contains(string(text), raised) {
+			return true
+		}
+	}
+	return false
+}
+
+// overload offers more than the cluster can commit, until stop is called. That returns the
+// longest time for which no write was acknowledged.
+func (s *site) overload() (stop func() time.Duration) {
+	const writers = 40
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var running sync.WaitGroup
+	var mu sync.Mutex
+	var gap time.Duration
+	lastAt := time.Now()
+	for range writers {
+		g := s.gateway(s.key)
+		running.Go(func() {
+			for ctx.Err() == nil {
+				if err := s.writeBatch(s.context(), g); err != nil && s.t.Context().Err() == nil {
+					s.t.Errorf("under load: %v", err)
+					return
+				}
+				mu.Lock()
+				gap, lastAt = max(gap, time.Since(lastAt)), time.Now()
+				mu.Unlock()
+			}
+		})
+	}
+	stop = sync.OnceValue(func() time.Duration {
+		cancel()
+		mu.Lock()
+		longest := max(gap, time.Since(lastAt)) // the last writers to finish leave gaps of their own
+		mu.Unlock()
+		running.Wait()
+		return longest
+	})
+	s.t.Cleanup(func() { stop() })
+	return stop
+}
+
+func TestAnUpgradeFromTheFirstReleaseLosesNothing(t *testing.T) {
+	s, backup, current := startOld(t), filepath.Join(t.TempDir(), "backup"), clustertest.Binary(t)
+	all, last := upTo(s.Size()), s.Size()-1
+	s.write(1500)
+	s.oldDoes("trim", "--through", "800", "--yes")
+	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition > 700 })
+	s.oldDoes("backup", backup, "--file-size", "32KiB")
+
+	stop := s.overload()
+	for _, i := range all[:last] {
+		s.move(i, current)
+	}
+	s.move(0, s.old) // there is still a way back
+	s.move(0, current)
+	if status := s.status(last); status.Ingress.Failed[api.OverCapacity]+status.Ingress.Failed[api.OverShare] == 0 {
+		t.Fatalf("the load is no overload: %+v", status.Ingress)
+	}
+	if s.levelHasRisen() {
+		t.Fatal("the level rose while a validator ran release 0.1.0")
+	}
+	s.move(last, current)
+	s.await(0, "the level to rise", func(api.Status) bool { return s.levelHasRisen() })
+	s.awaitWrites(1000)
+	gap := stop()
+	if t.Logf("%d writes, and the longest gap was %v", s.last(), gap); gap > longestGap {
+		t.Errorf("no write was acknowledged for %v", gap)
+	}
+	s.checkLog(all...)
+	s.checkRetries(2000)
+
+	// Release 0.1.0 now stops at the folder, and leaves it fit for this one.
+	s.must(s.Stop(s.context(), last))
+	s.oldRefuses("serve", "--config", s.ConfigPath(last))
+	s.oldRefuses("verify", s.DataDir(last))
+	s.must(s.Restart(last))
+	s.awaitVoters(all...)
+	s.checkLog(last)
+
+	// Nor does it join with an empty one.
+	s.must(s.Wipe(last))
+	s.install(s.old)
+	s.must(s.Restart(last))
+	s.await(last, "a refusal of the format", func(status api.Status) bool {
+		return strings.Contains(status.Waiting, "this release reads format 1")
+	})
+	s.install(current)
+	s.must(s.Stop(s.context(), last))
+	s.must(s.Restart(last))
+	s.awaitVoters(all...)
+
+	s.oldRefuses("backup", backup)
+	continued := s.backUp(backup)
+	if continued.Last != s.last() || continued.Copied != s.last()-1500 {
+		t.Fatalf("at position %d, the old backup was continued to %+v", s.last(), continued)
+	}
+	if verdict := weirJSON[folder.Verdict](s.site, "verify", backup); verdict.Signatures != continued.Last+1-continued.First {
+		t.Fatalf("the backup was not checked whole: %+v", verdict)
+	}
+	s.restore(backup, s.ledger)
+	s.checkLog(all...)
+	s.checkRetries(2000)
+}
