@@ -32,8 +32,8 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 		n.peers.Learn(cluster.Roster)
 	}
 	n.logCommand(applied)
-	if n.reign != nil {
-		n.answerOrder(e.GetIndex(), applied)
+	if n.leading != nil {
+		n.leading.OnApplied(n.options.Now(), n.applied, applied)
 	}
 	// A reader that this entry releases must find it there.
 	n.Reader.Publish(n.applied)

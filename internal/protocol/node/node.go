@@ -20,6 +20,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/ingress"
+	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/replica"
@@ -100,8 +101,8 @@ type Node struct {
 	identity  identity
 	lineage   lineage
 	recovery  recovery
-	reign     *reign // nil unless it leads
-	orders    orders
+	leading   *leader.Leader // nil unless it leads
+	commands  leader.Forwarder
 	transfers transfers
 	upkeep    *upkeep.Upkeep
 	expiry    expiry
@@ -140,6 +141,7 @@ func Open(o Options) (*Node, error) {
 	now := o.Now()
 	n := &Node{options: o, clock: clock, log: log, State: &state.State{}, tickedAt: now}
 	n.upkeep = n.newUpkeep(reserved)
+	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State)
 	n.transfers = n.newTransfers()
 	n.writer = replica.NewWriter(log, found.State, o.Host, o.Now)
@@ -204,8 +206,8 @@ func (n *Node) OnLinkDown(peer string) {
 	}
 	n.peers.OnLinkDown(peer)
 	n.Ingress.OnLinkDown(peer)
-	if n.reign != nil {
-		n.reign.onLinkDown(peer)
+	if n.leading != nil {
+		n.leading.OnLinkDown(peer)
 	}
 	n.transfers.fetcher.OnLinkDown(peer)
 }
@@ -239,13 +241,13 @@ func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 		n.Ingress.OnGrant(now, from, m.Grant)
 	case m.Close != nil:
 		n.Ingress.OnClose(m.Close.Session)
-	case m.Order != nil:
-		n.onOrder(from, m.Order)
+	case m.Order != nil && n.leading == nil:
+		n.send(from, wire.Control, leader.NotLeading(m.Order))
 	case m.OrderDone != nil:
-		n.orders.finish(m.OrderDone)
+		n.commands.OnAnswer(m.OrderDone)
 	}
-	if n.reign != nil {
-		n.reign.onSessionMessage(now, from, m)
+	if n.leading != nil {
+		n.leading.OnMessage(now, from, m)
 	}
 }
 
@@ -304,15 +306,15 @@ func (n *Node) tick(now time.Time) {
 	n.measureProgress(now)
 	n.tendIdentity(now)
 	n.learnMembers()
-	n.orders.expire(now)
+	n.commands.Expire(now)
 	n.fetch(now)
 	n.keepUp(now)
 	if n.raft != nil {
 		n.raft.Ailing, n.raft.Abstaining = n.ailing(now), !n.stopping.IsZero()
 	}
-	if leader := n.knownLeader(); leader != n.leader && leader.Name != "" {
-		n.leader = leader
-		n.options.Log.Info("new leader", "leader", leader.Name, "term", leader.Term)
+	if known := n.knownLeader(); known != n.leader && known.Name != "" {
+		n.leader = known
+		n.options.Log.Info("new leader", "leader", known.Name, "term", known.Term)
 	}
 	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
 }
@@ -355,7 +357,7 @@ func (n *Node) Drained() bool {
 		return false
 	}
 	alone := len(n.peers.Voters(n.options.Now())) == 0
-	succeeded := n.reign == nil && n.leader.Name != n.options.Name // the successor may need this vote
+	succeeded := n.leading == nil && n.leader.Name != n.options.Name // the successor may need this vote
 	return n.Ingress.Idle() && (succeeded || alone) || n.options.Now().Sub(n.stopping) > 5*n.peers.Timeout()
 }
 

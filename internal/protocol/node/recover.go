@@ -122,7 +122,7 @@ func (n *Node) stopRaft() {
 	if n.raft != nil {
 		n.raft.Stop()
 		n.raft = nil
-		n.endReign()
+		n.stopLeading()
 		n.recovery = recovery{placed: true}
 	}
 	n.recovery.voteSpent = false

@@ -56,22 +56,19 @@ func (n *Node) tendRetention(now time.Time) {
 	}
 }
 
-// retain has the leader move the trim point, as the retention asks.
-func (n *Node) retain(now time.Time) {
-	cluster, r := n.State.Cluster(), n.reign
-	if cluster.RetainBytes == 0 && cluster.RetainSeconds == 0 || now.Sub(r.retainedAt) < retainEvery || len(r.orders) > 0 {
-		return
-	}
-	r.retainedAt = now
+// trimDue returns where the retention would have the log start, if that has moved.
+func (n *Node) trimDue(now time.Time) (through record.Mark, due bool) {
+	cluster := n.State.Cluster()
 	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: n.expired(now), Needed: state.BackupLimit(cluster)}
-	if through := limits.TrimPoint(n.log.Segments(), n.applied); through.Position > cluster.Trim.GetPosition() {
-		why := "the log is larger than max_bytes"
-		if through.Position <= limits.Expired {
-			why = "the records are older than max_seconds"
-		}
-		n.options.Log.Info("retention asks for a trim", "why", why, "through", through.Position)
-		r.orders = append(r.orders, order{from: n.options.Name, stored: &wire.Command{Trim: wire.MarkOf(through)}})
+	if through = limits.TrimPoint(n.log.Segments(), n.applied); through.Position <= cluster.Trim.GetPosition() {
+		return through, false
 	}
+	why := "the log is larger than max_bytes"
+	if through.Position <= limits.Expired {
+		why = "the records are older than max_seconds"
+	}
+	n.options.Log.Info("retention asks for a trim", "why", why, "through", through.Position)
+	return through, true
 }
 
 // expired is the last position that both the leader and a majority find too old.

@@ -1,0 +1,142 @@
+package leader
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// maxCommands is how many may be under way. They take no credit, so they pass in a rush.
+const maxCommands = 16
+
+// command is one that the leader has taken and not answered.
+type command struct {
+	from    string
+	request uint64
+	stored  *wire.Command
+	decoded *api.Command // nil for a trim
+	index   uint64       // zero until it is proposed
+}
+
+func (l *Leader) onRequest(now time.Time, from string, m *wire.Order) {
+	c := command{from: from, request: m.Request, stored: m.Command}
+	var err error
+	if m.Command.GetTrim() == nil {
+		c.decoded, err = state.Decode(m.Command)
+	}
+	switch guard := m.Command.GetGuard(); {
+	case err != nil:
+		l.refuse(c, err)
+	case l.options.State.Cluster().Roster.Member(from) == nil:
+		l.options.Send(from, wire.Control, NotLeading(m))
+	case c.decoded != nil && c.decoded.PreviewRetention != nil:
+		l.answer(c, l.options.PreviewRetention(c.decoded.PreviewRetention), nil)
+	case guard != nil && guard.Ticket == nil:
+		l.refuse(c, l.issueTicket())
+	case guard.GetTicket().GetTerm() == l.term && guard.Ticket.Compare(l.lastTicket()) > 0:
+		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
+	case len(l.commands) >= maxCommands:
+		l.refuse(c, errTooMany)
+	case guard == nil && c.decoded != nil && c.decoded.MoveLeader != nil:
+		result, err := l.move(now, c.decoded.MoveLeader.Name)
+		l.answer(c, result, err)
+	default:
+		l.commands = append(l.commands, c)
+	}
+}
+
+// NotLeading is the answer of a validator that cannot take a request.
+func NotLeading(m *wire.Order) *wire.Message {
+	return answerTo(m.Request, api.CommandResult{}, unavailable(api.NoLeader, "the leader has changed"))
+}
+
+func (l *Leader) lastTicket() *wire.Ticket {
+	return &wire.Ticket{Epoch: l.options.State.Cluster().Epoch, Term: l.term, Serial: l.tickets}
+}
+
+func (l *Leader) issueTicket() *api.Error {
+	l.tickets++
+	return &api.Error{Reason: api.TicketNeeded, Message: "send the command again with this ticket", Ticket: l.lastTicket().Text()}
+}
+
+// move hands over to the named voter, or to any if the name is empty.
+func (l *Leader) move(now time.Time, name string) (api.CommandResult, error) {
+	if name == l.options.Name {
+		return api.CommandResult{Message: name + " leads"}, nil
+	}
+	v := l.view(now)
+	to := v.successor(func(p *Peer) bool { return (name == "" || p.Name == name) && !v.leaving(p.Name) })
+	if to == nil {
+		return api.CommandResult{}, api.Errorf(api.Rejected, "no such voter is current and healthy")
+	}
+	l.handOver(now, to, "an operator asked")
+	return api.CommandResult{Message: "handing over to " + to.Name}, nil
+}
+
+func (l *Leader) proposeCommands() {
+	for i := range l.commands {
+		c := &l.commands[i]
+		if c.index != 0 {
+			continue
+		}
+		var ok bool
+		if c.index, ok = l.propose(c.stored); !ok {
+			return // a handover is under way
+		}
+		if c.decoded != nil && state.Retires(c.decoded) != "" {
+			l.sequencer.Unsettle(state.Retires(c.decoded), c.index)
+		}
+	}
+}
+
+func (l *Leader) propose(stored *wire.Command) (index uint64, ok bool) {
+	data, err := proto.Marshal(stored)
+	if err != nil {
+		l.options.Fail(err)
+		return 0, false
+	}
+	return l.options.Raft.Propose(record.CommandData(data))
+}
+
+// OnApplied answers the command that an entry held, if this leader proposed it.
+func (l *Leader) OnApplied(now time.Time, entry record.Mark, applied state.Applied) {
+	if len(l.commands) == 0 || l.commands[0].index != entry.Index || entry.Term != l.term {
+		return
+	}
+	if errors.Is(applied.Err, state.ErrTicketExpired) {
+		applied.Err = l.issueTicket()
+	} else if applied.Ran != nil && applied.Ran.MoveLeader != nil {
+		applied.Result, applied.Err = l.move(now, applied.Ran.MoveLeader.Name)
+	}
+	l.answer(l.commands[0], applied.Result, applied.Err)
+	l.commands = l.commands[1:]
+}
+
+// End answers the commands under way, once the term is over.
+func (l *Leader) End() {
+	for _, c := range l.commands {
+		l.refuse(c, unavailable(api.LeaderLost, "the leader changed, so the command may or may not take effect; it is safe to repeat"))
+	}
+}
+
+func (l *Leader) refuse(c command, err error) { l.answer(c, api.CommandResult{}, err) }
+
+func (l *Leader) answer(c command, result api.CommandResult, err error) {
+	l.options.Send(c.from, wire.Control, answerTo(c.request, result, err))
+}
+
+func answerTo(request uint64, result api.CommandResult, err error) *wire.Message {
+	answer := &wire.OrderDone{Request: request, Message: result.Message, KeyVersion: result.KeyVersion, Deletes: result.Deletes}
+	if failure, ok := errors.AsType[*api.Error](err); ok {
+		answer.Reason, answer.Message, answer.Ticket = string(failure.Reason), failure.Message, failure.Ticket
+	} else if err != nil {
+		answer.Reason, answer.Message = string(api.Malformed), err.Error()
+	}
+	return &wire.Message{OrderDone: answer}
+}

@@ -1,0 +1,176 @@
+// Package leader is a validator's duties while it leads one term: opening sessions
+// for the sequencer, carrying out commands, changing members, and handing over.
+//
+// Each decision is a function of a View, which is a plain value.
+package leader
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/sequencer"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	decideEvery = 10 * time.Millisecond
+	trimEvery   = 250 * time.Millisecond
+)
+
+// Raft is what a Leader asks of consensus.
+type Raft interface {
+	Term() uint64
+	FirstOfTerm() uint64
+	Established() bool
+	Commit() uint64
+	Propose(data []byte) (index uint64, ok bool)
+	ProposeConfChange(*raftpb.ConfChangeV2) (index uint64, ok bool)
+	TransferTo(id uint64)
+}
+
+// Options is the validator around a Leader.
+type Options struct {
+	Name  string
+	Raft  Raft
+	State *state.State
+	Log   *slog.Logger
+	Send  func(peer string, lane wire.Lane, m *wire.Message)
+	// Fail stops the validator.
+	Fail func(error)
+	// View describes the validator and its peers. The Leader fills in Tenure.
+	View func(now time.Time) View
+	// NewSequencer is called once. firstDelay is how long the term's first entry took to commit.
+	NewSequencer func(now time.Time, firstDelay time.Duration) *sequencer.Sequencer
+	// TrimDue returns where retention would have the log start, if that has moved.
+	TrimDue func(now time.Time) (through record.Mark, due bool)
+	// PreviewRetention answers the command of that name.
+	PreviewRetention func(*api.Retention) api.CommandResult
+}
+
+// Leader lasts for one term. It is driven by the validator's loop.
+type Leader struct {
+	options    Options
+	term       uint64
+	began      time.Time
+	firstDelay time.Duration
+
+	// sequencer is nil until the term's first entry has been applied, which seals all
+	// older terms and makes the ID index current. Sessions wait for it.
+	sequencer *sequencer.Sequencer
+	opens     []opener
+
+	decidedAt time.Time
+	stop      api.Reason
+	slack     bool
+
+	handover     handover
+	commands     []command
+	tickets      uint64 // how many it has issued
+	memberChange uint64 // the index of the latest proposed
+	levelChange  uint64 // likewise
+	trimAskedAt  time.Time
+}
+
+type opener struct {
+	name    string
+	session uint64
+}
+
+// New begins the term that Raft has just won.
+func New(now time.Time, o Options) *Leader {
+	return &Leader{options: o, term: o.Raft.Term(), began: now}
+}
+
+// Term is the term that it leads.
+func (l *Leader) Term() uint64 { return l.term }
+
+// OnMessage takes a message from a member, or from the leader's own validator.
+func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
+	switch {
+	case m.Order != nil:
+		l.onRequest(now, from, m.Order)
+	case m.Open != nil && m.Open.Term == l.term:
+		l.forgetOpener(from)
+		l.opens = append(l.opens, opener{from, m.Open.Session})
+	case l.sequencer == nil:
+	case m.Forward != nil:
+		l.sequencer.OnForward(now, from, m.Forward)
+	case m.Close != nil:
+		l.sequencer.OnClose(from, m.Close.Session)
+	}
+}
+
+// OnLinkDown ends a peer's session.
+func (l *Leader) OnLinkDown(peer string) {
+	l.forgetOpener(peer)
+	if l.sequencer != nil {
+		l.sequencer.OnLinkDown(peer)
+	}
+}
+
+func (l *Leader) forgetOpener(name string) {
+	l.opens = slices.DeleteFunc(l.opens, func(o opener) bool { return o.name == name })
+}
+
+// Advance does all that is due, given the index that has been applied and the
+// election timeout. It returns when it must next be called, or the zero time.
+func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (next time.Time) {
+	raft := l.options.Raft
+	if l.firstDelay == 0 && raft.Established() {
+		l.firstDelay = now.Sub(l.began) + 1
+	}
+	if l.sequencer == nil && applied >= raft.FirstOfTerm() {
+		l.sequencer = l.options.NewSequencer(now, l.firstDelay)
+	}
+	if now.Sub(l.decidedAt) >= decideEvery {
+		l.decidedAt = now
+		l.decide(l.view(now))
+	}
+	if l.sequencer == nil {
+		return time.Time{}
+	}
+	for _, o := range l.opens {
+		l.sequencer.OnOpen(now, o.name, o.session)
+	}
+	l.opens = nil
+	l.proposeCommands()
+	return l.sequencer.Advance(now, sequencer.Situation{Commit: raft.Commit(), Applied: applied, Stop: l.stop, Slack: l.slack, Timeout: timeout})
+}
+
+func (l *Leader) view(now time.Time) *View {
+	v := l.options.View(now)
+	v.Tenure = Tenure{Length: now.Sub(l.began), Established: l.options.Raft.Established(), Drained: true}
+	if s := l.sequencer; s != nil {
+		v.Sequencing, v.Drained, v.CommitsStalled, v.LookupsFailing = true, s.Drained(), s.Stalled(now), s.LookupsFailing(now)
+	}
+	return &v
+}
+
+func (l *Leader) decide(v *View) {
+	l.watch(v)
+	l.stop, l.slack = v.stopReason(), v.WantsSlack
+	if l.handover.active() {
+		l.stop = api.NoLeader
+	} else if v.Sequencing {
+		l.changeMembers(v)
+		l.raiseLevel(v)
+		l.trim(v)
+	}
+}
+
+// trim moves the trim point as the retention asks, between the operators' commands.
+func (l *Leader) trim(v *View) {
+	if v.Cluster.RetainBytes == 0 && v.Cluster.RetainSeconds == 0 || v.Now.Sub(l.trimAskedAt) < trimEvery || len(l.commands) > 0 {
+		return
+	}
+	l.trimAskedAt = v.Now
+	if through, due := l.options.TrimDue(v.Now); due {
+		l.commands = append(l.commands, command{from: l.options.Name, stored: &wire.Command{Trim: wire.MarkOf(through)}})
+	}
+}

@@ -1,0 +1,35 @@
+package leader
+
+import (
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// raiseLevel proposes the highest level that every member reads, if the log is below it.
+func (l *Leader) raiseLevel(v *View) {
+	level := v.levelOfAll()
+	if level <= v.Cluster.Level() || v.Applied < l.levelChange {
+		return
+	}
+	if index, ok := l.propose(&wire.Command{RaiseLevel: uint32(level)}); ok {
+		l.levelChange = index
+		l.options.Log.Info("every member reads a newer format, so the log moves to it; older releases can no longer read the log", "level", level)
+	}
+}
+
+// levelOfAll is the highest level that every member reads, voter or not. A member out
+// of reach may have gone back to an older release, so what it said before does not count.
+func (v *View) levelOfAll() record.Level {
+	level := v.Reads
+	for _, m := range v.Cluster.Roster.Members {
+		if m.Name == v.Name {
+			continue
+		}
+		p := v.peer(m.Name)
+		if p == nil {
+			return record.Level1
+		}
+		level = min(level, p.Reads())
+	}
+	return level
+}

@@ -1,0 +1,68 @@
+package leader
+
+import (
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+// changeMembers proposes the next step, if any, that brings Raft's configuration
+// in line with the roster and with the IDs that the members now run under.
+func (l *Leader) changeMembers(v *View) {
+	if v.Applied < l.memberChange {
+		return
+	}
+	if len(v.Cluster.Conf.VotersOutgoing) > 0 {
+		// Raft leaves a joint configuration when it next applies an entry.
+		if v.Last == v.Applied {
+			l.memberChange, _ = l.options.Raft.Propose(nil)
+		}
+		return
+	}
+	for _, m := range v.Cluster.Roster.Members {
+		step, learner, due := v.nextStep(m)
+		if !due {
+			continue
+		}
+		change, err := state.ConfChange(step, m, learner)
+		if err != nil {
+			l.options.Fail(err)
+			return
+		}
+		if index, ok := l.options.Raft.ProposeConfChange(change); ok {
+			l.memberChange = index
+			l.options.Log.Info("changing members", "step", step.String(), "validator", m.Name)
+		}
+		return
+	}
+}
+
+func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner uint64, due bool) {
+	p := v.peer(m.Name)
+	if p != nil && p.Reads() < v.Cluster.Level() {
+		p = nil
+	}
+	// By naming the roster that it has seen, a join names the IDs that it replaces.
+	joining := p != nil && p.WantsIn && !m.Has(p.RaftId) && p.RosterIndex == v.Cluster.Roster.Index
+	// The voter's own folder may come back after a learner was added in its place.
+	returned := p != nil && p.RaftId == m.Voter
+	switch {
+	case m.Learner != 0 && (joining || returned || m.Leaving):
+		return wire.MemberChange_DROP_LEARNER, m.Learner, true
+	case m.Leaving:
+		return wire.MemberChange_REMOVE, 0, m.Name != v.Name && v.majorityWithout(m)
+	case joining:
+		return wire.MemberChange_ADD_LEARNER, p.RaftId, true
+	case m.Learner != 0 && !m.Replica && p != nil && p.RaftId == m.Learner:
+		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && p.Current
+	}
+	return 0, 0, false
+}
+
+// majorityWithout reports whether the cluster would go on committing without a member.
+func (v *View) majorityWithout(m *wire.Member) bool {
+	others := v.voters(func(p *Peer) bool { return p.Name != m.Name && p.Current })
+	return m.Voter == 0 || v.majorityOfTheRest(others+1)
+}
+
+// majorityOfTheRest reports whether so many voters make a majority once one has left.
+func (v *View) majorityOfTheRest(voters int) bool { return voters > (v.Cluster.Roster.Voters()-1)/2 }

@@ -1,0 +1,106 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// View is what a leader knows at one moment.
+type View struct {
+	Now  time.Time
+	Name string
+	// Cluster is the applied state. Roster is the newest known, which may be a peer's.
+	Cluster *wire.Cluster
+	Roster  *wire.Roster
+	// Peers holds those in reach, by name.
+	Peers              []Peer
+	Timeout, RoundTrip time.Duration
+
+	// The indexes of its newest entries: in memory, on its disk, and applied.
+	Last, Durable, Applied uint64
+	// Reads is the highest level of the log that it reads.
+	Reads record.Level
+
+	Votes, Stopping, ShortOfSpace bool
+	// Backlogged is set if followers commit faster than its disk or index can follow.
+	Backlogged bool
+	// WantsSlack is set if a voter that is behind would gain by a lower rate.
+	WantsSlack bool
+	// DiskStalled is how long its oldest unwritten change has waited, and
+	// MedianSyncDelay the middle of that and the voters' delays.
+	DiskStalled, MedianSyncDelay time.Duration
+	IndexDamaged                 bool
+	// IndexFull is how long its ID index has had no room.
+	IndexFull time.Duration
+	// Links counts its steady links to voters, and Outlinked is how long a peer has had more.
+	Links     int
+	Outlinked time.Duration
+
+	Tenure
+}
+
+// Tenure is how the term has gone.
+type Tenure struct {
+	Length time.Duration
+	// Established is set once the first entry has committed, and Sequencing once it has been applied.
+	Established, Sequencing bool
+	// Drained is set while no write waits for its receipt.
+	Drained bool
+	// How long writes have waited with no commit, and IDs could not be looked up.
+	CommitsStalled, LookupsFailing time.Duration
+}
+
+// Peer is a validator in reach.
+type Peer struct {
+	Name string
+	*wire.Pulse
+	// Voter is set if it runs under a voter's ID, and Current if it is keeping up.
+	Voter, Current bool
+	// Match is how far its log is known to match the leader's.
+	Match uint64
+}
+
+func (v *View) peer(name string) *Peer {
+	if i := slices.IndexFunc(v.Peers, func(p Peer) bool { return p.Name == name }); i >= 0 {
+		return &v.Peers[i]
+	}
+	return nil
+}
+
+// voters counts the voters in reach, other than the leader, that pass a test.
+func (v *View) voters(test func(*Peer) bool) (count int) {
+	for i := range v.Peers {
+		if p := &v.Peers[i]; p.Voter && test(p) {
+			count++
+		}
+	}
+	return count
+}
+
+func anyone(*Peer) bool { return true }
+
+func (v *View) leaving(name string) bool { return v.Roster.Member(name).GetLeaving() }
+
+// stopReason is why no credit may be given, if there is a reason.
+func (v *View) stopReason() api.Reason {
+	inReach, withRoom := v.voters(anyone), v.voters(func(p *Peer) bool { return !p.ShortOfSpace })
+	if v.Votes {
+		inReach++
+	}
+	if v.Votes && !v.ShortOfSpace {
+		withRoom++
+	}
+	switch {
+	case v.Cluster.Regrowing:
+		return api.CatchingUp
+	case withRoom < min(v.Roster.Majority(), inReach):
+		return api.NoSpace
+	case v.Backlogged:
+		return api.OverCapacity
+	}
+	return ""
+}

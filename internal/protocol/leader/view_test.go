@@ -1,0 +1,134 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// healthy is the view of a, which leads b to e. Their Raft IDs are 1 to 5, and c has the longest log.
+func healthy() *View {
+	roster, conf := &wire.Roster{Index: 7}, &raftpb.ConfState{}
+	v := &View{
+		Name: "a", Roster: roster, Cluster: &wire.Cluster{Roster: roster, Conf: conf, RaisedLevel: uint32(record.Level2)},
+		Timeout: 400 * time.Millisecond, Last: 100, Durable: 90, Applied: 90, Reads: record.Level2, Votes: true, Links: 4,
+		Tenure: Tenure{Length: time.Minute, Established: true, Sequencing: true},
+	}
+	for i, name := range []string{"a", "b", "c", "d", "e"} {
+		id := uint64(i + 1)
+		roster.Members, conf.Voters = append(roster.Members, &wire.Member{Name: name, Voter: id}), append(conf.Voters, id)
+		pulse := &wire.Pulse{RaftId: id, CanLead: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level2), Applied: &wire.Mark{Index: 90}}
+		v.Peers = append(v.Peers, Peer{Name: name, Pulse: pulse, Voter: true, Current: true, Match: 95})
+	}
+	v.Peers = v.Peers[1:]
+	v.peer("c").Match = 99
+	return v
+}
+
+// row is a change to the healthy view, and the decision that must follow.
+type row struct {
+	when   string
+	change func(v *View)
+	want   string
+}
+
+func table(t *testing.T, decide func(*View) string, rows []row) {
+	t.Helper()
+	for _, r := range rows {
+		v := healthy()
+		if r.change(v); decide(v) != r.want {
+			t.Errorf("when %s: got %q, want %q", r.when, decide(v), r.want)
+		}
+	}
+}
+
+func TestWhenALeaderHandsOver(t *testing.T) {
+	const second = time.Second
+	table(t, func(v *View) string {
+		if to, why := v.dueHandover(); to != nil {
+			return to.Name + ": " + why
+		}
+		return "stays"
+	}, []row{
+		{"all is well", func(*View) {}, "stays"},
+		{"it stops", func(v *View) { v.Stopping = true }, "c: it is shutting down"},
+		{"it stops, and the best is unfit", func(v *View) { v.Stopping, v.peer("c").Ailing = true, true }, "b: it is shutting down"},
+		{"it stops, and the best is behind", func(v *View) { v.Stopping, v.peer("c").Current = true, false }, "b: it is shutting down"},
+		{"it stops, and the best is leaving", func(v *View) { v.Stopping, v.Roster.Member("c").Leaving = true, true }, "b: it is shutting down"},
+		{"it stops alone", func(v *View) { v.Stopping, v.Peers = true, nil }, "stays"},
+		{"it is removed", func(v *View) { v.Roster.Member("a").Leaving = true }, "c: it is being removed"},
+		{"it is removed, and the best reaches few", func(v *View) { v.Roster.Member("a").Leaving, v.peer("c").Links = true, 2 }, "b: it is being removed"},
+		{"its disk lags while others commit", func(v *View) { v.DiskStalled = second }, "stays"},
+		{"its disk lags and nothing commits", func(v *View) { v.DiskStalled, v.CommitsStalled = second, second }, "c: its disk is stalled"},
+		{"its disk hangs", func(v *View) { v.DiskStalled = 2 * second }, "c: its disk is stalled"},
+		{"most disks hang", func(v *View) { v.DiskStalled, v.MedianSyncDelay = 2*second, second }, "stays"},
+		{"its index is full for a moment", func(v *View) { v.IndexFull = second }, "stays"},
+		{"its index stays full", func(v *View) { v.IndexFull = 3 * second }, "c: its ID index is damaged or behind"},
+		{"it cannot apply its first entry", func(v *View) { v.Sequencing = false }, "c: it is too far behind to open sessions"},
+		{"it waits for a slow majority", func(v *View) { v.CommitsStalled = 5 * second }, "stays"},
+		{"it reaches one voter", func(v *View) { v.CommitsStalled, v.Peers = 5*second, v.Peers[:1] }, "b: it reaches too few voters"},
+		{"it has just lost a link", func(v *View) { v.Links, v.Outlinked = 3, second }, "stays"},
+		{"it has long lacked a link", func(v *View) { v.Links, v.Outlinked = 3, 4*second }, "c: a voter that it cannot reach is left without a leader"},
+		{"its lookups fail", func(v *View) { v.LookupsFailing = 3 * second }, "c: it cannot look up IDs"},
+	})
+}
+
+func TestWhenCreditStops(t *testing.T) {
+	full := func(v *View, names ...string) {
+		for _, name := range names {
+			v.peer(name).ShortOfSpace = true
+		}
+	}
+	table(t, func(v *View) string { return string(v.stopReason()) }, []row{
+		{"all is well", func(*View) {}, ""},
+		{"a minority is full", func(v *View) { full(v, "b", "c") }, ""},
+		{"a majority is full", func(v *View) { full(v, "b", "c"); v.ShortOfSpace = true }, string(api.NoSpace)},
+		{"a majority is out of reach", func(v *View) { v.Peers = v.Peers[:1] }, ""},
+		{"it regrows after a recovery", func(v *View) { v.Cluster.Regrowing = true }, string(api.CatchingUp)},
+		{"it cannot apply fast enough", func(v *View) { v.Backlogged = true }, string(api.OverCapacity)},
+	})
+}
+
+func TestAMembersNextStep(t *testing.T) {
+	rejoins := func(v *View) *Peer {
+		p := v.peer("b")
+		p.RaftId, p.Voter, p.WantsIn = 9, false, true
+		return p
+	}
+	learns := func(v *View) *Peer {
+		v.Roster.Member("b").Learner = 9
+		return rejoins(v)
+	}
+	table(t, func(v *View) string {
+		if step, learner, due := v.nextStep(v.Roster.Member("b")); due {
+			return fmt.Sprint(step, " ", learner)
+		}
+		return "none"
+	}, []row{
+		{"all is well", func(*View) {}, "none"},
+		{"it has a new ID", func(v *View) { rejoins(v) }, "ADD_LEARNER 9"},
+		{"it has not seen the roster", func(v *View) { rejoins(v).RosterIndex = 6 }, "none"},
+		{"it cannot read the log", func(v *View) { rejoins(v).ReadsLevel = 0 }, "none"},
+		{"its learner is behind", func(v *View) { learns(v).Current = false }, "none"},
+		{"its learner is current", func(v *View) { learns(v) }, "PROMOTE 9"},
+		{"it is listed not to vote", func(v *View) { learns(v); v.Roster.Member("b").Replica = true }, "none"},
+		{"it has lost its learner's folder too", func(v *View) { learns(v).RaftId = 11 }, "DROP_LEARNER 9"},
+		{"its voter's folder is back", func(v *View) { learns(v).RaftId = 2 }, "DROP_LEARNER 9"},
+		{"it is leaving", func(v *View) { v.Roster.Member("b").Leaving = true }, "REMOVE 0"},
+		{"it is leaving, and is needed", func(v *View) { v.Roster.Member("b").Leaving, v.Peers = true, v.Peers[:2] }, "none"},
+	})
+}
+
+func TestTheLevelThatAllRead(t *testing.T) {
+	table(t, func(v *View) string { return fmt.Sprint(uint32(v.levelOfAll())) }, []row{
+		{"all are new", func(*View) {}, "2"},
+		{"one is old", func(v *View) { v.peer("d").ReadsLevel = 0 }, "1"},
+		{"one is out of reach", func(v *View) { v.Peers = v.Peers[1:] }, "1"},
+	})
+}
