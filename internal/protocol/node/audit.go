@@ -10,7 +10,7 @@ import (
 // logCommand leaves a line for an operator's command as it is applied. The text of
 // a rejection is left out, since it may quote a secret that was typed as a name.
 func (n *Node) logCommand(applied state.Applied) {
-	if applied.Ran == nil || n.raft == nil { // a replay at start-up was logged by the run before
+	if applied.Ran == nil || !n.running() { // a replay at start-up was logged by the run before
 		return
 	}
 	log := n.options.Log.With("command", state.Kind(applied.Ran), "by", applied.By)

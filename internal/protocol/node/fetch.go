@@ -74,7 +74,7 @@ func (n *Node) repairsTurn() bool {
 func (n *Node) baseToReach(now time.Time) (base record.Mark, mustReset bool) {
 	if leader := n.leadingPeer(now); leader != nil {
 		theirs := leader.Pulse.Base.Value()
-		lacks := n.raft != nil && !n.raft.Holds(theirs) && n.writer.Idle() ||
+		lacks := n.running() && !n.raft.Holds(theirs) && n.writer.Idle() ||
 			n.recovery.blockedAt != 0 && now.Sub(n.recovery.blockedSince) > repairPatience
 		if theirs.Index > n.applied.Index && lacks {
 			return theirs, true

@@ -55,7 +55,7 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 		if name != n.options.Name {
 			p := n.peers.Named(name)
 			if !n.peers.Reachable(n.options.Now(), p) {
-				return nil, notYet("waiting for "+name+" to start")
+				return nil, notYet("waiting for " + name + " to start")
 			}
 			if p.Pulse.LastIndex > 0 || len(p.Pulse.LogId) > 0 {
 				return nil, api.Errorf(api.Rejected, "the data folder of %s is not empty", name)

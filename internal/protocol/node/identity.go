@@ -131,7 +131,7 @@ func (n *Node) tendIdentity(now time.Time) {
 	if id == 0 {
 		return
 	}
-	if n.raft != nil && n.membersUnsaved() {
+	if n.running() && n.membersUnsaved() {
 		n.writer.Flush() // a restart must not forget who the voters are
 	}
 	if now.Sub(me.savedAt) >= saveNotesEvery {

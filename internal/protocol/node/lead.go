@@ -23,7 +23,7 @@ func (n *Node) lead(now time.Time) (next time.Time) {
 	if n.leading != nil && (!n.raft.Leading() || n.raft.Term() != n.leading.Term()) {
 		n.stopLeading()
 	}
-	if n.raft == nil || !n.raft.Leading() {
+	if !n.running() || !n.raft.Leading() {
 		return time.Time{}
 	}
 	if n.leading == nil {

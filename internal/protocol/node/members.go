@@ -10,7 +10,7 @@ func (n *Node) membersUnsaved() bool {
 // longest log counts votes by the old members, or takes itself for a learner.
 // Raft has no call to raise the commit index, so the replica is started again.
 func (n *Node) learnMembers() {
-	if n.raft == nil || n.raft.Leader() != 0 || !n.writer.Idle() {
+	if !n.running() || n.raft.Leader() != 0 || !n.writer.Idle() {
 		return
 	}
 	known := max(n.raft.Commit(), n.State.Index())

@@ -94,8 +94,9 @@ type Node struct {
 	peers   *peers.Table
 	clock   *peers.Clock
 	index   *ids.Index       // nil until there is a log
-	raft    *replica.Replica // nil until the validator may speak
+	raft    *replica.Replica // nil unless it is running
 	applied record.Mark
+	phase   phase
 	err     error
 
 	identity  identity
@@ -185,7 +186,7 @@ func (n *Node) Current() bool { return n.current.Load() }
 // Barrier calls done(true) once every write acknowledged before the call has
 // been applied here, or done(false) if that cannot be shown within the wait.
 func (n *Node) Barrier(wait time.Duration, done func(ok bool)) {
-	if n.raft == nil {
+	if !n.running() {
 		done(false)
 		return
 	}
@@ -201,7 +202,7 @@ func (n *Node) OnLinkUp(peer string) {
 
 // OnLinkDown ends all that ran over a link.
 func (n *Node) OnLinkDown(peer string) {
-	if p := n.peers.Named(peer); p != nil && n.raft != nil {
+	if p := n.peers.Named(peer); p != nil && n.running() {
 		n.raft.OnLinkDown(p.Pulse.GetRaftId())
 	}
 	n.peers.OnLinkDown(peer)
@@ -221,7 +222,7 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	}
 	switch {
 	case from == nil || n.Err() != nil:
-	case n.raft != nil && (m.Raft != nil || spread.Carries(m)):
+	case n.running() && (m.Raft != nil || spread.Carries(m)):
 		n.raft.Receive(now, from, m)
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
@@ -268,7 +269,7 @@ func (n *Node) Advance() (next time.Time) {
 	if now.Sub(n.tickedAt) >= tick {
 		n.tick(now)
 	}
-	if n.raft == nil {
+	if !n.running() {
 		n.recover(now)
 	}
 	for again := true; again; again = len(n.loopback) > 0 {
@@ -277,7 +278,7 @@ func (n *Node) Advance() (next time.Time) {
 		for _, m := range messages {
 			n.dispatch(now, n.options.Name, m)
 		}
-		if n.raft != nil {
+		if n.running() {
 			n.raft.Advance(now)
 		}
 		next = earliest(n.tickedAt.Add(tick), n.lead(now))
@@ -292,7 +293,7 @@ func (n *Node) Advance() (next time.Time) {
 func (n *Node) tick(now time.Time) {
 	if pause := now.Sub(n.tickedAt); pause > longestTick {
 		n.peers.Woke(pause)
-		if n.raft != nil {
+		if n.running() {
 			n.raft.Woke(pause)
 		}
 	}
@@ -309,7 +310,7 @@ func (n *Node) tick(now time.Time) {
 	n.commands.Expire(now)
 	n.fetch(now)
 	n.keepUp(now)
-	if n.raft != nil {
+	if n.running() {
 		n.raft.Ailing, n.raft.Abstaining = n.ailing(now), !n.stopping.IsZero()
 	}
 	if known := n.knownLeader(); known != n.leader && known.Name != "" {
@@ -321,7 +322,7 @@ func (n *Node) tick(now time.Time) {
 
 func (n *Node) knownLeader() ingress.Leader {
 	switch {
-	case n.raft == nil || n.raft.Leader() == 0:
+	case !n.running() || n.raft.Leader() == 0:
 	case n.raft.Leading():
 		return ingress.Leader{Name: n.options.Name, Term: n.raft.Term()}
 	default:
@@ -337,7 +338,7 @@ func (n *Node) situation() ingress.Situation {
 		Leader: n.knownLeader(), Reason: api.NoLeader, Timeout: n.peers.Timeout(),
 		Behind: n.progress.behind(n.applied.Index), Draining: !n.stopping.IsZero(),
 	}
-	if n.raft == nil || n.identity.wantsIn {
+	if !n.running() || n.identity.wantsIn {
 		situation.Reason = api.CatchingUp
 	}
 	return situation

@@ -23,8 +23,8 @@ type urgent struct {
 }
 
 func (n *Node) sendPulses(now time.Time) {
-	news := urgent{raftID: n.peers.Self.RaftID, phase: n.phase(), shortOfSpace: n.shortOfSpace()}
-	if n.raft != nil {
+	news := urgent{raftID: n.peers.Self.RaftID, phase: n.reportedPhase(), shortOfSpace: n.shortOfSpace()}
+	if n.running() {
 		news.leader, news.resignedTerm = n.raft.Leader(), n.raft.ResignedTerm()
 	}
 	if news == n.said.urgent && now.Sub(n.said.at) < pulseEvery {
@@ -39,8 +39,8 @@ func (n *Node) sendPulses(now time.Time) {
 func (n *Node) pulse() *wire.Pulse {
 	last := n.log.Last()
 	pulse := &wire.Pulse{
-		Phase: string(n.phase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
-		CanLead: n.votes() && n.stopping.IsZero(), Ailing: n.raft == nil || n.raft.Ailing,
+		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
+		CanLead: n.votes() && n.stopping.IsZero(), Ailing: !n.running() || n.raft.Ailing,
 		ReadsLevel: uint32(n.options.Reads),
 		Links:      uint32(n.progress.links),
 		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
@@ -48,7 +48,7 @@ func (n *Node) pulse() *wire.Pulse {
 		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.expiry.vote,
 		SeatUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 	}
-	if n.raft != nil {
+	if n.running() {
 		last, pulse.ResignedTerm = n.raft.Last(), n.raft.ResignedTerm()
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
@@ -66,25 +66,4 @@ func (n *Node) trimPoint() record.Mark {
 		}
 	}
 	return trim
-}
-
-func (n *Node) phase() api.Phase {
-	member := n.peers.Roster().Member(n.options.Name)
-	switch {
-	case n.State.Cluster() == nil:
-		return api.PhaseEmpty
-	case member == nil:
-		return api.PhaseRemoved
-	case n.raft == nil && n.recovery.replayed:
-		return api.PhaseChecking
-	case n.raft == nil:
-		return api.PhaseRecovering
-	case n.raft.Leading():
-		return api.PhaseLeader
-	case n.votes():
-		return api.PhaseFollower
-	case member.Replica && member.Has(n.peers.Self.RaftID):
-		return api.PhaseReplica
-	}
-	return api.PhaseJoining
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/host"
-	"github.com/weirlog/weir/internal/protocol/replica"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -22,11 +21,8 @@ const (
 	repairPoll  = 100 * time.Millisecond
 )
 
-// recovery is the way from the data folder to a running replica. It runs at
-// start-up, and again when the Raft ID, the state or the log has been replaced.
+// recovery is the work of the phases before running.
 type recovery struct {
-	// placed is set once applied has been put where replay must begin.
-	placed bool
 	// tail is the entries after applied that are not known to be committed.
 	tail []*raftpb.Entry
 	// cutAt is a damaged entry that is not known to be committed. The log is
@@ -39,10 +35,6 @@ type recovery struct {
 	reading      bool
 	// held is set while something else is changing the folder.
 	held bool
-	// replayed is set once the whole log has been read.
-	replayed bool
-	// voteSpent is set once the term to resume at is on its way to the disk.
-	voteSpent bool
 }
 
 func (n *Node) loadState() error {
@@ -113,19 +105,10 @@ func (n *Node) replaceLog(base record.Mark) {
 	n.stopRaft()
 	n.recovery.held = true
 	n.writer.Alone(func() error { return n.log.Reset(base) }, func() {
-		n.recovery, n.applied = recovery{placed: true}, base
+		n.recovery, n.applied = recovery{}, base
+		n.enter(replaying)
 		n.options.Log.Info("the log now starts from a peer's trim point", "position", base.Position+1)
 	})
-}
-
-func (n *Node) stopRaft() {
-	if n.raft != nil {
-		n.raft.Stop()
-		n.raft = nil
-		n.stopLeading()
-		n.recovery = recovery{placed: true}
-	}
-	n.recovery.voteSpent = false
 }
 
 // recover takes the next step toward a running replica.
@@ -135,7 +118,7 @@ func (n *Node) recover(now time.Time) {
 		return
 	}
 	commit := min(max(n.writer.State().Commit, n.log.Base().Index), n.log.Last().Index)
-	if !r.placed {
+	if n.phase == placing {
 		n.place(commit)
 		return
 	}
@@ -146,22 +129,28 @@ func (n *Node) recover(now time.Time) {
 		end = r.cutAt - 1
 	}
 	next := n.applied.Index + uint64(len(r.tail)) + 1
-	switch r.replayed = next > end; {
+	if next <= end {
+		n.enter(replaying)
+	} else if n.phase == replaying {
+		n.enter(checking)
+	}
+	switch {
 	case !n.canApply() && n.applied.Index < commit:
-	case !r.replayed:
+	case n.phase == replaying:
 		n.readTail(next, end, commit)
 	case !n.checkNotes(now):
-	case !r.voteSpent:
+	case n.phase == checking:
 		n.spendVote(now)
+		n.enter(resuming)
 	default:
-		n.startRaft()
+		n.enter(running)
 	}
 }
 
 // reachesBase reports whether the state and the IDs cover all that the log has trimmed.
 func (n *Node) reachesBase() bool {
 	base := n.log.Base()
-	return n.index != nil && n.State.Index() >= base.Index && (n.recovery.placed || n.index.Covered() >= base.Position)
+	return n.index != nil && n.State.Index() >= base.Index && (n.phase > placing || n.index.Covered() >= base.Position)
 }
 
 // place finds the first entry that the state or the ID index lacks.
@@ -183,8 +172,9 @@ func (n *Node) place(commit uint64) {
 		n.recovery.reading = false
 		if err != nil {
 			n.fail(fmt.Errorf("finding where to resume the log: %w", err))
-		} else if !n.recovery.placed {
-			n.applied, n.recovery.placed = mark, true
+		} else if n.phase == placing {
+			n.applied = mark
+			n.enter(replaying)
 		}
 	})
 }
@@ -252,17 +242,6 @@ func (n *Node) spendVote(now time.Time) {
 	if term != hard.Term || hard.Vote == 0 {
 		hard.Vote = n.peers.Self.RaftID
 	}
-	n.recovery.voteSpent = true
 	n.writer.SetLocal(n.local(n.peers.Self.RaftID)) // the lineage goes before any entry
 	n.writer.Save(term, hard.Vote, n.applied.Index, nil)
-}
-
-func (n *Node) startRaft() {
-	var err error
-	n.raft, err = replica.Start(replica.Options{
-		Writer: n.writer, Peers: n.peers, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
-		Conf: n.State.Cluster().Conf, Applied: n.applied, Tail: n.recovery.tail, SpreadRate: n.options.SpreadRate,
-	})
-	n.recovery = recovery{placed: true}
-	n.fail(err)
 }

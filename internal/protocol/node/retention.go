@@ -48,7 +48,7 @@ func (n *Node) tendRetention(now time.Time) {
 		e.warned = true
 		n.options.Log.Warn("no record can expire, as no majority of the voters agrees on the time; check their clocks")
 	}
-	if trim := cluster.GetTrim().GetPosition(); n.raft == nil {
+	if trim := cluster.GetTrim().GetPosition(); !n.running() {
 		e.logged = trim // it is replaying what it has logged before
 	} else if trim > e.logged {
 		n.options.Log.Info("trimmed the log", "records", trim-e.logged, "first_position", trim+1)

@@ -16,7 +16,7 @@ func (n *Node) serveFetch(peer string, request *wire.Fetch) {
 func (n *Node) Serve(request *wire.Fetch, done func(*wire.Fetched)) {
 	// Replay stops at damage, so the saved commit index may be well past applied.
 	committed := n.applied.Index
-	if n.raft == nil {
+	if !n.running() {
 		committed = max(committed, min(n.writer.Durable().Commit, n.log.Last().Index))
 	}
 	holdings := transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Applied: n.applied, Committed: committed}

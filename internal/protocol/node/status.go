@@ -30,7 +30,7 @@ func (n *Node) Info() api.Info {
 func (n *Node) Status() api.Status {
 	now, cluster := n.options.Now(), n.State.Cluster()
 	status := api.Status{
-		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.phase(), Waiting: n.waiting(now), Ready: n.Ingress.Ready(),
+		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.reportedPhase(), Waiting: n.waiting(now), Ready: n.Ingress.Ready(),
 		RaftID: fmt.Sprintf("%016x", n.peers.Self.RaftID), Term: n.writer.State().Term, Leader: n.knownLeader().Name,
 		FirstPosition: n.Reader.First(), LastPosition: n.applied.Position,
 		BackedUp: cluster.GetBackedUp(), Gateways: n.State.Gateways.Count(), Voters: n.peers.Roster().Voters(),
@@ -49,7 +49,7 @@ func (n *Node) Status() api.Status {
 }
 
 // Removed reports whether the cluster no longer lists the validator.
-func (n *Node) Removed() bool { return n.phase() == api.PhaseRemoved }
+func (n *Node) Removed() bool { return n.reportedPhase() == api.PhaseRemoved }
 
 // listed is the roster, or before there is one, the founding list.
 func (n *Node) listed() []*wire.Member {
@@ -68,7 +68,7 @@ func (n *Node) storageStatus() api.StorageStatus {
 		LogBytes: n.log.Bytes(), FreeBytes: n.upkeep.FreeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
 		Damaged: len(n.log.Damaged()), Repairs: n.transfers.repairs, Transfers: n.transfers.resets,
 	}
-	if n.raft != nil {
+	if n.running() {
 		status.UncommittedWrites = n.raft.UncommittedWrites()
 	}
 	if n.index != nil {
@@ -135,13 +135,13 @@ func (n *Node) waiting(now time.Time) string {
 		return "it has no log: start the other validators, and for a new cluster run `weir found` once"
 	case roster.Member(n.options.Name) == nil:
 		return "the cluster does not list it: run `weir validator add`, or shut it down"
-	case n.raft == nil && n.recovery.blockedAt != 0:
+	case !n.running() && n.recovery.blockedAt != 0:
 		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.recovery.blockedAt)
-	case n.raft == nil && !n.reachesBase() && n.transfers.fetcher.Trouble() != nil:
+	case !n.running() && !n.reachesBase() && n.transfers.fetcher.Trouble() != nil:
 		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.fetcher.Source(), n.transfers.fetcher.Trouble())
-	case n.raft == nil && !n.reachesBase():
+	case !n.running() && !n.reachesBase():
 		return "it is fetching a checkpoint or IDs from a peer"
-	case n.raft == nil && !n.recovery.replayed:
+	case n.phase < checking:
 		return "it is replaying its log"
 	case n.knownLeader().Name == "" && n.intactVoters(now) < roster.Majority():
 		return fmt.Sprintf("only %d of %d voters are in reach with their data intact, and %d are needed; missing: %s",

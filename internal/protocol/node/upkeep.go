@@ -14,7 +14,7 @@ func (n *Node) newUpkeep(reserved *reserve.Reserve) *upkeep.Upkeep {
 		Go: o.Host.Go, Now: o.Now, Logger: o.Log, Fail: n.fail,
 		Rotate: func() { n.writer.Alone(n.log.Rotate, nil) },
 		Trimmed: func() {
-			if n.raft != nil {
+			if n.running() {
 				n.raft.Trimmed(n.log.Base())
 			}
 		},
@@ -27,7 +27,7 @@ func (n *Node) keepUp(now time.Time) {
 	// index and the checkpoint that a trim needs.
 	n.writer.Hold = n.upkeep.Lacks(n.options.SpareBytes/2) && n.votersWithRoom(now) >= n.peers.Roster().Majority()
 	s := upkeep.Situation{
-		Rush: n.Ingress.Limiting(), Replaying: n.recovery.reading, Replacing: n.recovery.held, Running: n.raft != nil,
+		Rush: n.Ingress.Limiting(), Replaying: n.recovery.reading, Replacing: n.recovery.held, Running: n.running(),
 		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),
 		Applied: n.applied, TrimPoint: n.trimPoint(), NeededByPeers: n.applied.Index,
 	}
