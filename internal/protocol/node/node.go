@@ -109,6 +109,10 @@ type Node struct {
 	expiry    expiry
 	progress  progress
 
+	// Decided at each tick.
+	candidacy   replica.Candidacy
+	holdEntries bool
+
 	// loopback holds messages between the leader's own ingress and its sequencer.
 	loopback []*wire.Message
 	tickedAt time.Time
@@ -279,12 +283,12 @@ func (n *Node) Advance() (next time.Time) {
 			n.dispatch(now, n.options.Name, m)
 		}
 		if n.running() {
-			n.raft.Advance(now)
+			n.raft.Advance(now, n.candidacy)
 		}
 		next = earliest(n.tickedAt.Add(tick), n.lead(now))
 		next = earliest(next, n.Ingress.Advance(now, n.situation()))
 	}
-	n.writer.Advance()
+	n.writer.Advance(n.holdEntries)
 	n.Reader.Publish(n.applied)
 	n.sendPulses(now)
 	return next
@@ -311,7 +315,7 @@ func (n *Node) tick(now time.Time) {
 	n.fetch(now)
 	n.keepUp(now)
 	if n.running() {
-		n.raft.Ailing, n.raft.Abstaining = n.ailing(now), !n.stopping.IsZero()
+		n.candidacy = replica.Candidacy{Ailing: n.ailing(now), Abstaining: !n.stopping.IsZero()}
 	}
 	if known := n.knownLeader(); known != n.leader && known.Name != "" {
 		n.leader = known

@@ -40,7 +40,7 @@ func (n *Node) enter(next phase) {
 	case n.running():
 		n.raft.Stop()
 		n.stopLeading()
-		n.raft, n.recovery = nil, recovery{}
+		n.raft, n.recovery, n.candidacy = nil, recovery{}, replica.Candidacy{}
 	}
 	n.phase = next
 }

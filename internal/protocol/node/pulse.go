@@ -40,7 +40,7 @@ func (n *Node) pulse() *wire.Pulse {
 	last := n.log.Last()
 	pulse := &wire.Pulse{
 		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
-		CanLead: n.votes() && n.stopping.IsZero(), Ailing: !n.running() || n.raft.Ailing,
+		CanLead: n.votes() && n.stopping.IsZero(), Ailing: !n.running() || n.candidacy.Ailing,
 		ReadsLevel: uint32(n.options.Reads),
 		Links:      uint32(n.progress.links),
 		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),

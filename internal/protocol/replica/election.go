@@ -24,6 +24,12 @@ const (
 	maxSyncWait = 5 * time.Second
 )
 
+// Candidacy is how willing a validator is to lead.
+type Candidacy struct {
+	// Ailing makes it the last to campaign. Abstaining stops it altogether.
+	Ailing, Abstaining bool
+}
+
 // election is the election timer. Raft's own is never run on a follower: it
 // cannot be seeded, and knows nothing of closed links or slow disks.
 type election struct {
@@ -65,7 +71,7 @@ func (r *Replica) keepTime(now time.Time) {
 // mayCampaign leaves it to Raft to know whether this node is a voter.
 func (r *Replica) mayCampaign() bool {
 	ownVotePending := r.role == raft.StateCandidate && !r.Writer.Idle()
-	return !r.Abstaining && !ownVotePending
+	return !r.candidacy.Abstaining && !ownVotePending
 }
 
 func (r *Replica) turnLength() time.Duration { return turnTime + 2*r.Peers.RoundTrip() }
@@ -76,7 +82,7 @@ func (r *Replica) turn(now time.Time) time.Duration {
 		return time.Hour // in effect, until the bar is lifted
 	}
 	var wait time.Duration
-	if r.Ailing {
+	if r.candidacy.Ailing {
 		wait = r.Peers.Timeout()
 	}
 	for _, p := range r.Peers.Voters(now) {

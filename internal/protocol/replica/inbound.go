@@ -42,7 +42,7 @@ func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 			r.spread.Acknowledged(from.Name, m.GetIndex())
 		}
 	case raftpb.MsgTimeoutNow:
-		if r.Abstaining {
+		if r.candidacy.Abstaining {
 			return
 		}
 	case raftpb.MsgReadIndex:

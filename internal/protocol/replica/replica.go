@@ -71,8 +71,7 @@ type Replica struct {
 	firstOfTerm uint64
 	toApply     []*raftpb.Message
 
-	// Ailing makes it the last to campaign. Abstaining stops it altogether.
-	Ailing, Abstaining bool
+	candidacy Candidacy
 
 	// candidates holds the end of the log with which each peer last asked for a vote.
 	candidates map[string]record.Mark
@@ -202,7 +201,8 @@ func (r *Replica) proposed(propose func() error) (index uint64, ok bool) {
 func (r *Replica) TransferTo(id uint64) { r.node.TransferLeader(id) }
 
 // Advance does all that is due: it sends, writes and applies.
-func (r *Replica) Advance(now time.Time) {
+func (r *Replica) Advance(now time.Time, candidacy Candidacy) {
+	r.candidacy = candidacy
 	r.settle()
 	r.keepTime(now)
 	r.reads.advance(now, r)

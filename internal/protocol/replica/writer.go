@@ -46,8 +46,7 @@ type Writer struct {
 	syncs      uint64
 	err        error
 
-	// Hold keeps entries off a disk that is nearly full.
-	Hold bool
+	holdEntries bool
 	// onDurable is the running Replica's, if there is one.
 	onDurable func(entries []*raftpb.Entry, responses []*raftpb.Message)
 }
@@ -167,8 +166,14 @@ func (w *Writer) enqueue(c *change) {
 	w.queue = append(w.queue, c)
 }
 
-// Advance starts the next sync, if there is none under way.
-func (w *Writer) Advance() {
+// Advance starts the next sync, if there is none under way. holdEntries keeps
+// entries off a disk that is nearly full, until a call says otherwise.
+func (w *Writer) Advance(holdEntries bool) {
+	w.holdEntries = holdEntries
+	w.writeNext()
+}
+
+func (w *Writer) writeNext() {
 	if w.writing > 0 || w.Idle() || w.err != nil || w.now().Before(w.retryAt) {
 		return
 	}
@@ -177,7 +182,7 @@ func (w *Writer) Advance() {
 		return
 	}
 	count, entries, promise := w.nextGroup()
-	if w.Hold && len(entries) > 0 {
+	if w.holdEntries && len(entries) > 0 {
 		return
 	}
 	state := w.queue[count-1].state
@@ -257,7 +262,7 @@ func (w *Writer) finish(count int) {
 	now := w.now()
 	w.lastDelay = max(now.Sub(done[0].queuedAt), min(w.lastDelay, delayMemory)-now.Sub(w.finishedAt))
 	w.finishedAt = now
-	w.Advance() // the disk is the limit, so it gets its next work first
+	w.writeNext() // the disk is the limit, so it gets its next work first
 
 	var entries []*raftpb.Entry
 	var responses []*raftpb.Message
