@@ -73,8 +73,8 @@ func (v *stray) awaitFailure(t *testing.T) {
 	}
 }
 
-func (s *site) writeOnce(g *client.Gateway, bytes int) error {
-	return g.TryWrite(s.context(), &client.Entry{ID: client.NewID(), Payload: randomBytes(bytes)})
+func (s *site) writeOnce(g *client.Gateway) error {
+	return g.TryWrite(s.context(), &client.Entry{ID: client.NewID(), Payload: randomBytes(10)})
 }
 
 func randomBytes(n int) []byte {
@@ -87,10 +87,10 @@ func TestAValidatorThatLosesItsFolderAcknowledgesNothingAndStops(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{Validators: 1})
 	v, g := s.takeOver(0, "", nil), s.gateway(s.key)
-	s.must(s.writeOnce(g, 10))
+	s.must(s.writeOnce(g))
 	s.must(os.Rename(s.DataDir(0), s.DataDir(0)+".deleted")) // at one stroke, unlike RemoveAll
 	s.must(os.RemoveAll(s.DataDir(0) + ".deleted"))
-	if s.writeOnce(g, 10) == nil {
+	if s.writeOnce(g) == nil {
 		t.Error("a write was acknowledged")
 	}
 	if v.awaitFailure(t); !v.said("was deleted, moved or replaced") {
@@ -142,7 +142,7 @@ func TestACloneCannotTakeALiveValidatorsPlace(t *testing.T) {
 
 	clone := s.serve(path, "", nil)
 	for deadline := time.Now().Add(patience); !clone.said("linked to another process under this validator's name"); {
-		s.must(s.writeOnce(g, 10))
+		s.must(s.writeOnce(g))
 		if time.Now().After(deadline) {
 			t.Fatal("the clone did not say why it is kept out")
 		}
@@ -157,7 +157,7 @@ func TestIdleConnectionsLeaveAValidatorItsFiles(t *testing.T) {
 	const openFiles = 256
 	s := start(t, cluster.Options{Validators: 1})
 	v, g := s.takeOver(0, fmt.Sprint("ulimit -n ", openFiles), nil), s.gateway(s.key)
-	s.must(s.writeOnce(g, 10))
+	s.must(s.writeOnce(g))
 	cfg, err := config.Load(s.ConfigPath(0))
 	s.must(err)
 	for _, address := range []string{cfg.Listen.HTTP, cfg.Listen.Peer} {

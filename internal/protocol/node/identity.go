@@ -93,7 +93,6 @@ func (n *Node) retire(why string) { n.retireKeeping(why, math.MaxUint64) }
 
 // retireKeeping gives up the Raft ID, and treats no entry after an index as committed.
 func (n *Node) retireKeeping(why string, through uint64) {
-	n.peers.Forgot = false
 	if n.peers.Self.RaftID != 0 {
 		n.options.Log.Warn("retiring this validator's Raft ID; it will rejoin as a learner", "why", why)
 		n.identity.movedID = 0

@@ -220,8 +220,8 @@ func (n *Node) OnLinkDown(peer string) {
 // OnMessage takes a message from a peer.
 func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	now := n.options.Now()
-	from := n.peers.OnMessage(now, peer, lane, m)
-	if n.peers.Forgot {
+	from, forgot := n.peers.OnMessage(now, peer, lane, m)
+	if forgot || from != nil && n.running() && n.raft.ProvesLoss(from, m.Raft) {
 		n.onForgot()
 	}
 	switch {

@@ -63,8 +63,6 @@ type Table struct {
 	Self  Self
 	Notes Notes
 
-	// Forgot is set when a peer's note shows that this folder has gone back in time.
-	Forgot bool
 	// Superseded is set when a peer is in a later epoch of the same log.
 	Superseded bool
 
@@ -107,7 +105,7 @@ func (t *Table) SetLog(cluster *wire.Cluster) {
 	t.Learn(cluster.Roster)
 	for _, p := range t.linked {
 		if p.Pulse != nil {
-			t.judge(p)
+			t.judge(p) // its notes were acted on when the pulse came
 		}
 	}
 }
@@ -207,26 +205,27 @@ func (t *Table) OnLinkDown(name string) {
 }
 
 // OnMessage notes a message, and returns its sender if the rest of it may be acted on.
-func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Message) *Peer {
+// forgot is true if the peer's note shows that this validator's folder has gone back in time.
+func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Message) (from *Peer, forgot bool) {
 	p := t.Named(name)
 	if p == nil {
-		return nil
+		return nil, false
 	}
 	p.heard[lane] = now
 	p.bulkWorks = p.bulkWorks || lane == wire.Bulk
 	if m.Pulse != nil {
-		t.onPulse(now, p, m.Pulse)
+		forgot = t.onPulse(now, p, m.Pulse)
 	}
 	if p.Pulse != nil && p.Distrust == "" {
 		t.Notes.raise(p.Pulse.RaftId, m.Counter)
 	}
 	if !p.Trusted() {
-		return nil
+		return nil, forgot
 	}
-	return p
+	return p, forgot
 }
 
-func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
+func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) (forgot bool) {
 	p.Pulse, p.pulseAt = pulse, now
 	if pulse.EchoMicros > 0 {
 		// The floor is the network's part; the rest is queueing and pauses.
@@ -236,33 +235,35 @@ func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 		}
 		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
 	}
-	if t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {
+	if forgot = t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {
 		t.Learn(pulse.Roster)
 	}
+	return forgot
 }
 
 // judge compares identities and notes with a peer, both ways.
-func (t *Table) judge(p *Peer) {
+func (t *Table) judge(p *Peer) (forgot bool) {
 	pulse, self := p.Pulse, &t.Self
 	bothHaveLogs := len(self.LogID) > 0 && len(pulse.LogId) > 0
 	switch {
 	case bothHaveLogs && !bytes.Equal(self.LogID, pulse.LogId):
 		p.Distrust = "it holds another log"
-		return
+		return false
 	case bothHaveLogs && pulse.Epoch != self.Epoch:
 		p.Distrust = "it is in another epoch"
 		t.Superseded = t.Superseded || pulse.Epoch > self.Epoch
-		return
+		return false
 	}
 	for _, note := range pulse.Notes {
 		if note.RaftId == self.RaftID && self.StartCounter < beforeRun(note, self.Run) {
-			t.Forgot = true
+			forgot = true
 		}
 	}
 	p.Distrust = ""
 	if note := t.Notes.meet(p.Name, pulse, t.roster); pulse.StartCounter < note.Earlier {
 		p.Distrust = "its folder has gone back in time"
 	}
+	return forgot
 }
 
 // Pulse tells a peer of this validator. It completes the pulse, and sends a

@@ -15,7 +15,7 @@ const readContextBytes = 8
 // step takes a Raft message from a trusted peer. Raft checks little of what it
 // is given, and panics at some of it.
 func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
-	if m.GetTo() != r.id || m.GetFrom() != from.Pulse.RaftId || !wellFormed(m) {
+	if !r.takes(from, m) || r.ProvesLoss(from, m) {
 		return
 	}
 	switch m.GetType() {
@@ -26,10 +26,6 @@ func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		r.hearLeader(now, m)
-		if m.GetTerm() >= r.term && m.GetCommit() > r.last.Index {
-			r.Peers.Forgot = true // the leader has seen this ID acknowledge more than it holds
-			return
-		}
 		defer r.announceBase(from, m)
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if r.belowBar(now, m.GetLogTerm(), m.GetIndex()) {
@@ -52,6 +48,16 @@ func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 	default:
 	}
 	_ = r.node.Step(m) // it fails only for a response from a node that is not a member
+}
+
+// ProvesLoss reports whether a message shows that the leader has seen this Raft ID
+// acknowledge more than it holds. Raft would panic at it.
+func (r *Replica) ProvesLoss(from *peers.Peer, m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgHeartbeat && r.takes(from, m) && m.GetTerm() >= r.term && m.GetCommit() > r.last.Index
+}
+
+func (r *Replica) takes(from *peers.Peer, m *raftpb.Message) bool {
+	return m.GetTo() == r.id && m.GetFrom() == from.Pulse.RaftId && wellFormed(m)
 }
 
 func wellFormed(m *raftpb.Message) bool {
