@@ -173,6 +173,11 @@ func openFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Every reader sizes its own reads. Left to guess, the kernel takes two
+	// neighbouring blocks for the start of a scan, and reads up to megabytes more.
+	if err := withDescriptor(f, "turn off read-ahead", stopReadAhead); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
 	return osFile{f}, nil
 }
 

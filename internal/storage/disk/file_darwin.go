@@ -29,3 +29,8 @@ func (f osFile) Born() (time.Time, error) {
 }
 
 func availableBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Bsize)) }
+
+func stopReadAhead(fd int) error {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_RDAHEAD, 0)
+	return err
+}

@@ -32,3 +32,5 @@ func (f osFile) Born() (time.Time, error) {
 // availableBytes counts in fragments. Bsize is only the best size for a transfer,
 // which on a folder shared with a virtual machine can be far larger.
 func availableBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
+
+func stopReadAhead(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }
