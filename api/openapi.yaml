@@ -418,6 +418,7 @@ components:
             first_position: {$ref: "#/components/schemas/Count"}
             last_position: {$ref: "#/components/schemas/Count"}
             backed_up: {$ref: "#/components/schemas/Count"}
+            clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}
             voters: {type: integer, description: "Votes in the cluster, counting those of validators that are down or rejoining."}
             bound: {$ref: "#/components/schemas/Bound"}
@@ -474,6 +475,7 @@ components:
         damaged: *integer
         repairs: *integer
         transfers: *integer
+        scrub_age_seconds: {type: number}
     PeerStatus:
       type: object
       properties:

@@ -17,7 +17,9 @@ type Status struct {
 	FirstPosition uint64 `json:"first_position"` // the oldest record that can be read
 	LastPosition  uint64 `json:"last_position"`  // the newest that it has applied
 	BackedUp      uint64 `json:"backed_up"`
-	Gateways      int    `json:"gateways"`
+	// ClockAgreed is true while a majority of the voters agree on the time of day. Records expire only then.
+	ClockAgreed bool `json:"clock_agreed"`
+	Gateways    int  `json:"gateways"`
 	// Voters is how many votes the cluster has, counting those of validators that
 	// are down or rejoining. A commit needs more than half.
 	Voters int `json:"voters"`
@@ -102,7 +104,9 @@ type StorageStatus struct {
 	IndexBytesOwed    int64   `json:"index_bytes_owed"`
 	Damaged           int     `json:"damaged"` // entries that await repair
 	Repairs           uint64  `json:"repairs"`
-	Transfers         uint64  `json:"transfers"` // times it fetched a peer's checkpoint
+	// ScrubAgeSeconds is the time since it last finished checking its whole log, or else since it started.
+	ScrubAgeSeconds float64 `json:"scrub_age_seconds"`
+	Transfers       uint64  `json:"transfers"` // times it fetched a peer's checkpoint
 }
 
 // PeerStatus is one listed validator, this one included.

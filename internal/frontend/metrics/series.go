@@ -35,6 +35,7 @@ func (s sink) validator(v *api.Status) {
 	s.gauge("first_position", "The oldest record that can be read here.", float64(v.FirstPosition))
 	s.gauge("last_position", "The newest record applied here.", float64(v.LastPosition))
 	s.gauge("backed_up_position", "How far the last backup reaches.", float64(v.BackedUp))
+	s.flag("clock_agreed", "1 while a majority of the voters agree on the time of day.", v.ClockAgreed)
 	s.gauge("voters", "Votes in the cluster, counting those of validators that are down or rejoining.", float64(v.Voters))
 	s.gauge("gateways", "Registered gateways.", float64(v.Gateways))
 	s.gauge("max_backlog_writes", "The cluster's bound on accepted, uncommitted writes.", float64(v.Bound.MaxBacklog))
@@ -83,6 +84,7 @@ func (s sink) storage(d *api.StorageStatus) {
 	s.counter("index_written_bytes_total", "Bytes written to the ID index.", uint64(d.IndexBytesWritten))
 	s.gauge("index_owed_bytes", "Bytes that the ID index has yet to write.", float64(d.IndexBytesOwed))
 	s.gauge("damaged_entries", "Entries that await repair.", float64(d.Damaged))
+	s.gauge("scrub_age_seconds", "Time since the scrub last finished a pass over the log, or else since the start.", d.ScrubAgeSeconds)
 	s.counter("repairs_total", "Repairs from peers.", d.Repairs)
 	s.counter("transfers_total", "Checkpoints fetched from peers.", d.Transfers)
 }

@@ -20,6 +20,7 @@ func TestALateRetryReadsLittleWhateverLiesAroundIt(t *testing.T) {
 		r.await("they are applied", func() bool { return r.applied.Position == uint64((entry+1)*perEntry) })
 	}
 	r.await("the index is on disk", func() bool { return r.index.Urgency() == ids.Idle })
+	r.upkeepStuck = true // so that the scrub's reads are not counted
 
 	for entry := 0; entry < span/perEntry; entry += 7 {
 		position, before := uint64(entry*perEntry+2), r.bytesRead

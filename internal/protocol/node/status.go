@@ -38,6 +38,7 @@ func (n *Node) Status() api.Status {
 		Retention: state.Retention(cluster),
 		Tokens:    map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
 	}
+	_, status.ClockAgreed = n.agreedTime(now)
 	status.Ingress, status.Flow = n.Ingress.Status()
 	for _, token := range cluster.GetTokens() {
 		status.Tokens[token.Name] = api.Role(token.Role)
@@ -66,7 +67,8 @@ func (n *Node) listed() []*wire.Member {
 func (n *Node) storageStatus() api.StorageStatus {
 	status := api.StorageStatus{
 		LogBytes: n.log.Bytes(), FreeBytes: n.upkeep.FreeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
-		Damaged: len(n.log.Damaged()), Repairs: n.transfers.repairs, Transfers: n.transfers.resets,
+		ScrubAgeSeconds: n.upkeep.ScrubAge(n.options.Now()).Seconds(),
+		Damaged:         len(n.log.Damaged()), Repairs: n.transfers.repairs, Transfers: n.transfers.resets,
 	}
 	if n.running() {
 		status.UncommittedWrites = n.raft.UncommittedWrites()

@@ -11,7 +11,7 @@ func (n *Node) newUpkeep(reserved *reserve.Reserve) *upkeep.Upkeep {
 	o := &n.options
 	return upkeep.New(upkeep.Options{
 		Disk: o.Disk, Reserve: reserved, Log: n.log, State: n.State, ReplayBytes: o.ReplayBytes,
-		Go: o.Host.Go, Now: o.Now, Logger: o.Log, Fail: n.fail,
+		Go: o.Host.Go, Now: o.Now, Random: o.Random, Logger: o.Log, Fail: n.fail,
 		Rotate: func() { n.writer.Alone(n.log.Rotate, nil) },
 		Trimmed: func() {
 			if n.running() {
@@ -29,6 +29,7 @@ func (n *Node) keepUp(now time.Time) {
 	s := upkeep.Situation{
 		Rush: n.Ingress.Limiting(), Replaying: n.recovery.reading, Replacing: n.recovery.held, Running: n.running(),
 		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),
+		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(),
 		Applied: n.applied, TrimPoint: n.trimPoint(), NeededByPeers: n.applied.Index,
 	}
 	s.MayDropAside = s.Running && n.votes() && n.raft.CaughtUp()

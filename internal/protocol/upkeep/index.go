@@ -15,8 +15,6 @@ const (
 	leastShare  = 0.02 // flushes a table before the next is full
 	largestStep = 4 << 20
 	slowestStep = time.Second
-	// Otherwise it rests this many times as long as it worked, while writes arrive.
-	restRatio = 3
 )
 
 // indexing is the job that writes the ID index.
@@ -56,6 +54,7 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 	spare, pressing := !s.Rush, index.Urgency() == ids.Pressing
 	// On a fast disk a step of the usual size would be all sync and no bytes.
 	step := min(max(indexStep, int(x.earned)), largestStep)
+	u.scrub.wentLast = false
 	var written int
 	u.run("writing the ID index", func() (err error) {
 		written, err = index.Work(step, spare)
@@ -68,7 +67,7 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 		case written == 0:
 			return
 		case spare && !pressing && x.earned > 0:
-			u.restUntil = ended.Add(min(restRatio*ended.Sub(now), slowestStep/2))
+			u.rest(ended, ended.Sub(now))
 		}
 		x.earned, x.steppedAt = max(x.earned-float64(written), 0), ended
 	})

@@ -7,7 +7,6 @@ import (
 
 const (
 	inspectEvery = 250 * time.Millisecond
-	scrubBytes   = 1 << 20 // at each inspection
 	// leastHold is how much trimmed log a validator keeps for a peer that is
 	// catching up, unless the retention is larger.
 	leastHold = 1 << 30
@@ -32,7 +31,7 @@ func (u *Upkeep) inspectionDue(now time.Time, _ *Situation) bool {
 	return now.Sub(u.inspections.endedAt) >= inspectEvery
 }
 
-// inspect trims what it may, refills the reserve and looks for damage.
+// inspect trims what it may and refills the reserve.
 // It goes ahead of all other upkeep, so the wait for the next starts at its end,
 // and its failure delays nothing else.
 func (u *Upkeep) inspect(now time.Time, s *Situation) {
@@ -49,7 +48,7 @@ func (u *Upkeep) inspect(now time.Time, s *Situation) {
 		if err == nil && dropAside {
 			err = log.DropAside()
 		}
-		return errors.Join(err, u.options.Reserve.Refill(), log.Scrub(scrubBytes))
+		return errors.Join(err, u.options.Reserve.Refill())
 	}, func(ok bool) {
 		i.endedAt, i.damaged = u.options.Now(), len(log.Damaged())
 		i.asideDropped = i.asideDropped || ok && dropAside

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/host"
@@ -20,7 +21,14 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const troublePause = time.Second
+const (
+	troublePause = time.Second
+	// While writes arrive, a step in spare time is followed by a rest of so many times its length.
+	restRatio   = 3
+	longestRest = 500 * time.Millisecond
+	// calmAfter keeps a lull in a rush from passing for spare time.
+	calmAfter = time.Second
+)
 
 // Options is what upkeep works on, and how it reaches its validator.
 type Options struct {
@@ -33,6 +41,7 @@ type Options struct {
 
 	Go     func(worker host.Worker, work, done func())
 	Now    func() time.Time
+	Random *rand.Rand
 	Logger *slog.Logger
 	// Fail stops the validator.
 	Fail func(error)
@@ -54,6 +63,10 @@ type Situation struct {
 	Running, MayDropAside bool
 	// Stalled is true while the log's writer is held up by the disk.
 	Stalled, ShortOfSpace bool
+	// Behind is true while the validator needs its disk to catch up with the others.
+	Behind bool
+	// SyncDelay is how long the log's last sync took.
+	SyncDelay time.Duration
 
 	Applied, TrimPoint record.Mark
 	// NeededByPeers is the index after which some reachable peer still needs the log.
@@ -72,6 +85,7 @@ type job struct {
 var jobs = []job{
 	{(*Upkeep).inspectionDue, (*Upkeep).inspect},
 	{(*Upkeep).checkpointDue, (*Upkeep).stepCheckpoint},
+	{(*Upkeep).scrubDue, (*Upkeep).stepScrub},
 	{(*Upkeep).indexDue, (*Upkeep).stepIndex},
 }
 
@@ -82,10 +96,12 @@ type Upkeep struct {
 
 	working   bool
 	restUntil time.Time
+	rushedAt  time.Time
 
 	inspections inspections
 	checkpoints checkpoints
 	indexing    indexing
+	scrub       scrub
 	space       space
 
 	// trouble is the failure of the job named troubledJob, until that succeeds.
@@ -94,7 +110,7 @@ type Upkeep struct {
 }
 
 // New returns an Upkeep that only inspects until Install is called.
-func New(o Options) *Upkeep { return &Upkeep{options: o} }
+func New(o Options) *Upkeep { return &Upkeep{options: o, scrub: scrub{passedAt: o.Now()}} }
 
 // Install takes the snapshot that the folder now holds, and the index.
 func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
@@ -104,6 +120,7 @@ func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
 // OnApplied takes the stored size of an entry that has been applied.
 func (u *Upkeep) OnApplied(bytes int) {
 	u.checkpoints.unsavedBytes += bytes
+	u.scrub.applied += bytes
 	u.indexing.earned += u.indexing.share * float64(bytes)
 }
 
@@ -114,6 +131,9 @@ func (u *Upkeep) Trouble() error { return u.trouble }
 func (u *Upkeep) Advance(now time.Time, s Situation) {
 	if u.index != nil && !u.index.Full() {
 		u.indexing.roomAt = now
+	}
+	if s.Rush {
+		u.rushedAt = now
 	}
 	if u.working || s.Replaying { // scrubbing and loading filters would compete with it for the disk
 		return
@@ -129,6 +149,13 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 // mayWork reports whether the budget allows any step but an inspection.
 func (u *Upkeep) mayWork(now time.Time, s *Situation) bool {
 	return u.index != nil && !s.Replacing && !now.Before(u.restUntil)
+}
+
+// calm reports whether the disk has time to spare.
+func (u *Upkeep) calm(now time.Time) bool { return now.Sub(u.rushedAt) >= calmAfter }
+
+func (u *Upkeep) rest(ended time.Time, worked time.Duration) {
+	u.restUntil = ended.Add(min(restRatio*worked, longestRest))
 }
 
 func (u *Upkeep) run(what string, work func() error, done func(ok bool)) {

@@ -85,7 +85,7 @@ func TestMoreBadBlocksThanOneReadTriesAreRepaired(t *testing.T) {
 		if round == 10 {
 			t.Fatalf("%d entries are still damaged", len(f.log.Damaged()))
 		}
-		check(t, f.log.Scrub(math.MaxInt))
+		check(t, f.log.Scrub(new(uint64), math.MaxInt))
 		for _, mark := range f.log.Damaged() {
 			check(t, f.log.Repair(f.model.entry(mark.Index)))
 		}
@@ -107,9 +107,9 @@ func TestADiskThatReadsNothingIsLeftAlone(t *testing.T) {
 
 func TestARunningLogTakesNoOutageForDamage(t *testing.T) {
 	f := blockFixture(t)
-	check(t, f.log.Scrub(math.MaxInt))
+	check(t, f.log.Scrub(new(uint64), math.MaxInt))
 	files := spoilAll(t, f.disk)
-	if err := f.log.Scrub(math.MaxInt); !errors.Is(err, disk.ErrOutage) || len(f.log.Damaged()) > 0 {
+	if err := f.log.Scrub(new(uint64), math.MaxInt); !errors.Is(err, disk.ErrOutage) || len(f.log.Damaged()) > 0 {
 		t.Fatalf("Scrub gave %v, and %d entries count as damaged", err, len(f.log.Damaged()))
 	}
 	if err := f.log.Repair(f.model.entry(60)); !errors.Is(err, disk.ErrOutage) {

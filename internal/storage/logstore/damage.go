@@ -3,7 +3,6 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,13 +10,9 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const (
-	// maxDamaged bounds the list of damaged entries, which keeps the lowest.
-	// Reads and Scrub find the others again.
-	maxDamaged = 1024
-	// scrubReadBytes bounds the memory of a Scrub.
-	scrubReadBytes = 1 << 20
-)
+// maxDamaged bounds the list of damaged entries, which keeps the lowest.
+// Reads and Scrub find the others again.
+const maxDamaged = 1024
 
 // DamageError reports an entry that fails its checksum or cannot be read. Repair mends it.
 type DamageError struct{ Index, Term uint64 }
@@ -48,40 +43,6 @@ func (l *Log) noteDamage(index uint64) error {
 		return err
 	}
 	return &DamageError{Index: index, Term: mark.Term}
-}
-
-// Scrub checks about maxBytes of entries, from where the last call stopped, and
-// lists those that are damaged. It stops at the end of the log, and the next
-// call starts over.
-func (l *Log) Scrub(maxBytes int) error {
-	l.scrubbing.Lock()
-	defer l.scrubbing.Unlock()
-	if l.scrubNext > l.Last().Index {
-		l.scrubNext = 0
-	}
-	for budget := int64(maxBytes); budget > 0; {
-		l.scrubNext = max(l.scrubNext, l.Base().Index+1)
-		run, err := l.stretchFrom(l.scrubNext, math.MaxUint64, min(budget, scrubReadBytes))
-		switch {
-		case errors.Is(err, ErrTrimmed):
-			continue
-		case errors.Is(err, ErrBeyondEnd):
-			return nil
-		case err != nil:
-			return err
-		}
-		l.scrubNext, budget = l.scrubNext+uint64(len(run.slots)), budget-run.bytes()
-		err = run.fetch(func(index uint64, _ frame, whole bool) bool {
-			if !whole {
-				_ = l.noteDamage(index) // The list is the result.
-			}
-			return true
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Repair durably writes a peer's copy of an entry over the log's own. The two

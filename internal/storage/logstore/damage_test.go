@@ -16,7 +16,7 @@ import (
 // mendAll repairs what a scrub finds, checking first that no reader can see it.
 func mendAll(t *testing.T, l *Log, m model) (repairs int) {
 	t.Helper()
-	check(t, l.Scrub(math.MaxInt))
+	check(t, l.Scrub(new(uint64), math.MaxInt))
 	for _, mark := range l.Damaged() {
 		_, err := l.Entries(mark.Index, mark.Index+1, math.MaxInt)
 		if damage := (*DamageError)(nil); !errors.As(err, &damage) || *damage != (DamageError{mark.Index, mark.Term}) {
@@ -131,7 +131,7 @@ func TestRepairRefusesAnotherEntry(t *testing.T) {
 	good, _ := batchAfter(record.Mark{}, 2, 1, []byte("record"))
 	check(t, f.log.Append(entriesOf(good), State{Term: 2}))
 	flipData(t, f, 1)
-	check(t, f.log.Scrub(1))
+	check(t, f.log.Scrub(new(uint64), 1))
 
 	otherTerm, _ := batchAfter(record.Mark{}, 3, 1, []byte("record"))
 	otherData, _ := batchAfter(record.Mark{}, 2, 1, []byte("RECORD"))
@@ -157,15 +157,15 @@ func TestScrubGoesRoundAndDamageIsBounded(t *testing.T) {
 		check(t, f.log.Append(entriesOf(e), State{Term: 1}))
 		check(t, f.log.Sync())
 	}
-	check(t, f.log.Scrub(math.MaxInt))
+	check(t, f.log.Scrub(new(uint64), math.MaxInt))
 	for index := range uint64(entries) {
 		flipData(t, f, index+1)
 	}
-	check(t, f.log.Scrub(1))
-	if damaged := f.log.Damaged(); len(damaged) != 1 || damaged[0].Index != 1 {
+	check(t, f.log.Scrub(new(uint64), 1))
+	if damaged := f.log.Damaged(); len(damaged) != 1 || damaged[0].Index != entries {
 		t.Fatalf("the first step of a new round found %v", damaged)
 	}
-	check(t, f.log.Scrub(math.MaxInt))
+	check(t, f.log.Scrub(new(uint64), math.MaxInt))
 	if damaged := f.log.Damaged(); len(damaged) != maxDamaged || damaged[maxDamaged-1].Index != maxDamaged {
 		t.Fatalf("%d entries are listed, want the first %d", len(damaged), maxDamaged)
 	}

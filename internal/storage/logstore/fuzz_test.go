@@ -64,10 +64,10 @@ func FuzzOpen(f *testing.F) {
 		}
 
 		l, found := mustOpen(t, d, original.options)
-		if err := l.Scrub(math.MaxInt); errors.Is(err, ErrUnrepairable) {
+		if err := l.Scrub(new(uint64), math.MaxInt); errors.Is(err, ErrUnrepairable) {
 			l, found = mustOpen(t, d, original.options)
 		}
-		check(t, l.Scrub(math.MaxInt))
+		check(t, l.Scrub(new(uint64), math.MaxInt))
 		if found.Suspect == "" {
 			for _, mark := range l.Damaged() {
 				check(t, l.Repair(original.model.entry(mark.Index)))

@@ -125,9 +125,6 @@ type Log struct {
 	trimming sync.Mutex
 	first    numberFile
 
-	scrubbing sync.Mutex
-	scrubNext uint64
-
 	// mu is never held across a read, a write or a sync.
 	mu sync.Mutex
 	// segments is never empty. Each one's before is the previous one's last.

@@ -121,7 +121,7 @@ func TestManySegmentsNeedFewReadsAndFiles(t *testing.T) {
 	if got := m.bytesRead.Load() / segments; got > framesOffset+summaryGuessBytes || len(l.Segments()) != segments {
 		t.Errorf("Open read %d bytes of each of %d segments", got, len(l.Segments()))
 	}
-	check(t, l.Scrub(math.MaxInt))
+	check(t, l.Scrub(new(uint64), math.MaxInt))
 	if got := m.open.Load(); got != maxCached+1 {
 		t.Errorf("%d files are open after reading every segment", got)
 	}
@@ -249,7 +249,7 @@ func TestReadsDoNotWaitForASync(t *testing.T) {
 	m.duringSync = func() { // Any of these would deadlock if it waited.
 		var err error
 		read, err = l.Entries(1, math.MaxUint64, math.MaxInt)
-		check(t, errors.Join(err, l.Scrub(math.MaxInt), l.TrimThrough(4), l.ClearSuspect(), l.DropAside()))
+		check(t, errors.Join(err, l.Scrub(new(uint64), math.MaxInt), l.TrimThrough(4), l.ClearSuspect(), l.DropAside()))
 	}
 	fill(t, l, 1, 1, nil)
 	if len(read) != 11 || l.Base().Index != 4 {
@@ -325,5 +325,5 @@ func readAndTrim(l *Log, m model, choice uint64) error {
 			return errors.New("one read mixed two histories")
 		}
 	}
-	return errors.Join(l.Scrub(1000), l.TrimThrough(m.state.Commit/3))
+	return errors.Join(l.Scrub(new(uint64), 1000), l.TrimThrough(m.state.Commit/3))
 }

@@ -105,7 +105,7 @@ func TestSuspicionLastsUntilANewIdentityIsSynced(t *testing.T) {
 			if found := f.reopen(); !reflect.DeepEqual(found, Recovery{State: renewed}) {
 				t.Fatalf("after ClearSuspect, Open found %+v", found)
 			}
-			check(t, f.log.Scrub(math.MaxInt))
+			check(t, f.log.Scrub(new(uint64), math.MaxInt))
 			check(t, f.log.DropAside())
 			if f.log.Bytes() != f.disk.Used() || len(f.log.Damaged()) > 0 {
 				t.Fatalf("the log has %d bytes and damage %v, the folder %d", f.log.Bytes(), f.log.Damaged(), f.disk.Used())
@@ -157,7 +157,7 @@ func TestOpenReadOnlyChangesNothing(t *testing.T) {
 		f := afterMishap(t, mishap.happen)
 		l, found, err := OpenReadOnly(f.disk, f.options)
 		check(t, err)
-		check(t, l.Scrub(math.MaxInt))
+		check(t, l.Scrub(new(uint64), math.MaxInt))
 		if err := l.Append(nil, found.State); !errors.Is(err, ErrReadOnly) {
 			t.Errorf("%s: Append: %v", mishap.name, err)
 		}

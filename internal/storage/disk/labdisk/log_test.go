@@ -84,7 +84,7 @@ func TestALogSurvivesRealKillsAndPowerLosses(t *testing.T) {
 		h.start()
 		log, found, err := logstore.OpenReadOnly(h.folder, logstore.Options{})
 		check(t, err)
-		check(t, log.Scrub(math.MaxInt))
+		check(t, log.Scrub(new(uint64), math.MaxInt))
 		if found.Suspect != "" || log.Last().Index < synced || len(log.Damaged()) > 0 {
 			t.Fatalf("synced %d, but the log ends at %v, with damage %v and suspicion %q", synced, log.Last(), log.Damaged(), found.Suspect)
 		}
@@ -109,7 +109,7 @@ func TestFlipRecordByteDamagesOneCommittedEntry(t *testing.T) {
 		check(t, err)
 		log, found, err := logstore.Open(d, logstore.Options{})
 		check(t, err)
-		check(t, log.Scrub(math.MaxInt))
+		check(t, log.Scrub(new(uint64), math.MaxInt))
 		if found.Suspect != "" || mark.Index > found.State.Commit || !slices.Equal(log.Damaged(), []record.Mark{mark}) {
 			t.Fatalf("flipped %v; Open found %+v and damage %v", mark, found, log.Damaged())
 		}

@@ -1,0 +1,85 @@
+package upkeep
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/storage/ids"
+)
+
+const (
+	// The scrub reads no more than it needs: this many bytes a second, or the log
+	// in a day if that is more, and on top of that twice what the log takes in.
+	leastScrubRate = 8 << 20
+	scrubPass      = 24 * time.Hour
+	scrubLead      = 2
+	// scrubSavings is how long it may save that allowance up.
+	scrubSavings = 50 * time.Millisecond
+
+	leastScrubStep = 4 << 10
+	// quickStep is a step too short to notice, however fast the log's syncs are.
+	quickStep = 2 * time.Millisecond
+)
+
+// scrub is the job that reads the log to find damage before anyone needs the entry.
+type scrub struct {
+	cursor uint64
+	// begun is false until the first pass. That starts anywhere, or frequent restarts
+	// would keep the oldest entries from being read. So it is not a full one.
+	begun, full bool
+	passedAt    time.Time // when the last full pass ended, or the validator started
+
+	applied           int // bytes, since the last step
+	steppedAt, nextAt time.Time
+	stepBytes         int
+	// wentLast is set if no step of the index has come since the scrub's last.
+	wentLast bool
+}
+
+// ScrubAge is the time since the scrub last finished reading the whole log, or
+// since the validator started if it has not yet.
+func (u *Upkeep) ScrubAge(now time.Time) time.Duration { return now.Sub(u.scrub.passedAt) }
+
+// scrubDue takes turns with the index, whose merges could otherwise use all the spare time.
+func (u *Upkeep) scrubDue(now time.Time, s *Situation) bool {
+	if !u.mayWork(now, s) || !u.calm(now) || s.Behind || now.Before(u.scrub.nextAt) {
+		return false
+	}
+	urgency := u.index.Urgency()
+	return urgency == ids.Idle || urgency != ids.Pressing && !u.scrub.wentLast
+}
+
+func (u *Upkeep) stepScrub(now time.Time, s *Situation) {
+	c, log := &u.scrub, u.options.Log
+	if !c.begun {
+		base := log.Base().Index
+		c.begun, c.cursor = true, base+u.options.Random.Uint64N(log.Last().Index-base+1)
+	}
+	rate := max(leastScrubRate, float64(log.Bytes())/scrubPass.Seconds())
+	allowed := int(rate*min(now.Sub(c.steppedAt), scrubSavings).Seconds()) + scrubLead*c.applied
+	bytes, cursor, writing := max(min(c.stepBytes, allowed), leastScrubStep), c.cursor, c.applied > 0
+	c.applied, c.steppedAt, c.wentLast = 0, now, true
+	usual := max(s.SyncDelay, quickStep)
+	u.run("scrubbing the log", func() error { return log.Scrub(&cursor, bytes) }, func(ok bool) {
+		ended := u.options.Now()
+		took := ended.Sub(now)
+		// A step should hold the disk for about as long as one of the log's syncs.
+		if took > 2*usual {
+			c.stepBytes = bytes / 2
+		} else if took < usual {
+			c.stepBytes = min(2*bytes, largestStep)
+		}
+		if writing {
+			u.rest(ended, took)
+		} else {
+			c.nextAt = ended.Add(took) // readers need the disk too
+		}
+		switch c.cursor = cursor; {
+		case !ok:
+			c.nextAt = ended.Add(troublePause)
+		case cursor == 0 && c.full:
+			c.passedAt, c.nextAt = ended, ended.Add(max(took, inspectEvery))
+		case cursor == 0:
+			c.full = true
+		}
+	})
+}

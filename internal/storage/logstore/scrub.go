@@ -1,0 +1,60 @@
+package logstore
+
+import (
+	"errors"
+	"sort"
+)
+
+// scrubReadBytes bounds the memory of a Scrub.
+const scrubReadBytes = 1 << 20
+
+// Scrub checks about maxBytes of entries, and lists those that are damaged. It
+// starts at the index in cursor, or at the log's end if that is zero, and moves
+// the cursor back. At the log's start it leaves the cursor zero.
+//
+// Going back, a pass always ends. Going forward, one that was slower than the
+// writes would never leave the segment that retention is about to remove.
+func (l *Log) Scrub(cursor *uint64, maxBytes int) error {
+	for budget := int64(maxBytes); budget > 0; {
+		if last := l.Last().Index; *cursor == 0 || *cursor > last {
+			*cursor = last
+		}
+		run, err := l.stretchEndingAt(*cursor, min(budget, scrubReadBytes))
+		switch {
+		case errors.Is(err, ErrTrimmed):
+			*cursor = 0
+			return nil
+		case errors.Is(err, ErrBeyondEnd):
+			continue // the end was replaced meanwhile
+		case err != nil:
+			return err
+		case budget < int64(maxBytes) && run.bytes() > budget:
+			return run.file.release()
+		}
+		err = run.fetch(func(index uint64, _ frame, whole bool) bool {
+			if !whole {
+				_ = l.noteDamage(index) // The list is the result.
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		if *cursor, budget = run.first-1, budget-run.bytes(); *cursor <= l.Base().Index {
+			*cursor = 0
+			return nil
+		}
+	}
+	return nil
+}
+
+// stretchEndingAt plans a read of an entry, and of those before it that fit in budget.
+func (l *Log) stretchEndingAt(index uint64, budget int64) (run stretch, err error) {
+	err = l.withEntry(index, func(s *segment) {
+		slots := s.slots[:index-s.before.Index]
+		end := slots[len(slots)-1].end()
+		skip := sort.Search(len(slots)-1, func(i int) bool { return end-int64(slots[i].offset) <= budget })
+		run = stretch{fs: l.fs, file: s.file.hold(), header: &s.header, first: s.before.Index + 1 + uint64(skip), slots: slots[skip:]}
+	})
+	return run, err
+}
