@@ -92,7 +92,7 @@ func (w workload) run(b *testing.B) {
 	must(b, err)
 	opened := time.Since(start)
 	workload{}.work(b, x)
-	b.Logf("Open: %v; filters and fences loaded after %v", opened, time.Since(start))
+	b.Logf("Open: %v; filters and watermarks loaded after %v", opened, time.Since(start))
 	must(b, x.Close())
 }
 

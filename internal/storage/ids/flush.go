@@ -2,9 +2,9 @@ package ids
 
 import "slices"
 
-// fenceCost is how many bytes of log must come between two cuts for each fence,
+// watermarkCost is how many bytes of log must come between two cuts for each watermark,
 // since every run stores them all. It keeps them to about half a percent.
-const fenceCost = 512
+const watermarkCost = 512
 
 // A cut is a table's keys through some position, which a derived run is to hold.
 // The loop may still be adding later ones.
@@ -22,12 +22,12 @@ func (x *Index) BoundReplay(bytes, limit int) {
 	if t == nil {
 		return
 	}
-	if t.uncutBytes += bytes; t.uncutBytes < max(limit, fenceCost*len(t.fences)) {
+	if t.uncutBytes += bytes; t.uncutBytes < max(limit, watermarkCost*len(t.watermarks)) {
 		return
 	}
 	t.uncutBytes = 0
 	t.settle()
-	c := &cut{t, t.last, summary{slices.Clone(t.cover), slices.Clone(t.fences)}}
+	c := &cut{t, t.last, summary{slices.Clone(t.cover), slices.Clone(t.watermarks)}}
 	x.update(func(v *view) { v.cut = c })
 }
 

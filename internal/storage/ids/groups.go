@@ -13,7 +13,7 @@ const (
 
 const (
 	// maxBareGroups bounds the memory of groups that have lost their filters.
-	// Keeping several lets a fence that a wrong clock raised age out of use.
+	// Keeping several lets a watermark that a wrong clock raised age out of use.
 	maxBareGroups = 3
 	// filterBudget, times the span, is the bytes of all groups with filters.
 	filterBudget = 64
@@ -24,7 +24,7 @@ const (
 type group struct {
 	extent
 	summary
-	// loaded is false while the fences and the filter have yet to be read.
+	// loaded is false while the watermarks and the filter have yet to be read.
 	loaded bool
 	// capacity is how many keys the filter has room for; 0 in a bare group.
 	capacity uint64
@@ -33,7 +33,7 @@ type group struct {
 
 func (g *group) mayHold(p probe) bool {
 	return g.cover.holds(p.cell) &&
-		(!g.loaded || g.fences.mayHold(p.gateway, p.cell) && (g.filter == nil || g.filter.mayHold(p.hash)))
+		(!g.loaded || g.watermarks.mayHold(p.gateway, p.cell) && (g.filter == nil || g.filter.mayHold(p.hash)))
 }
 
 // joined is a bare group for g and the next one.
@@ -41,7 +41,7 @@ func (g *group) joined(next *group) *group {
 	both := &group{extent: extent{g.first, next.last}, loaded: g.loaded && next.loaded}
 	both.cover = g.cover.union(next.cover, groupIntervals)
 	if both.loaded {
-		both.fences = slices.Clone(g.fences).raisedTo(next.fences)
+		both.watermarks = slices.Clone(g.watermarks).raisedTo(next.watermarks)
 	}
 	return both
 }
@@ -97,7 +97,7 @@ func (gs groups) fit(span uint64) groups {
 	bare := len(gs)
 	for used := uint64(0); bare > 0 && gs[bare-1].capacity > 0; bare-- {
 		g := gs[bare-1]
-		if used += filterBytes(g.capacity) + 4*uint64(len(g.fences)); used > filterBudget*span {
+		if used += filterBytes(g.capacity) + 4*uint64(len(g.watermarks)); used > filterBudget*span {
 			break
 		}
 	}

@@ -244,7 +244,7 @@ func mixedKey(rng *rand.Rand, position uint64) record.Key {
 	case 3: // hours late
 		key.ID = timedID(now-rng.Uint64N(1e7), rng.Uint64(), rng.Uint64())
 	case 4:
-		key.Gateway = rng.Uint32() | fencedGateways
+		key.Gateway = rng.Uint32() | watermarkedGateways
 		key.ID = timedID(now, rng.Uint64(), rng.Uint64())
 	default:
 		key.ID = timedID(now-rng.Uint64N(3000), rng.Uint64(), rng.Uint64())

@@ -89,11 +89,11 @@ func (s *store) newMergeJob(sources chain) (*job, error) {
 		return j, nil
 	}
 	for _, p := range sources {
-		fences, err := s.readFences(p.run)
+		watermarks, err := s.readWatermarks(p.run)
 		if err != nil {
 			return nil, err
 		}
-		j.cover, j.fences = j.cover.union(p.run.cover, runIntervals), j.fences.raisedTo(fences)
+		j.cover, j.watermarks = j.cover.union(p.run.cover, runIntervals), j.watermarks.raisedTo(watermarks)
 	}
 	return j, nil
 }

@@ -61,19 +61,19 @@ type shape struct {
 // starts from a hash that is given in full (8).
 type leafCodec struct {
 	kind                kind
-	base                uint64
+	firstPlace          uint64
 	riceBits, placeBits int
 	previous            entry
 	bit                 int // where the next derived entry starts
 }
 
 func (s shape) codec() leafCodec {
-	base := s.kind.place(s.first)
+	firstPlace := s.kind.place(s.first)
 	return leafCodec{
-		kind:      s.kind,
-		base:      base,
-		riceBits:  max(hashBits-bits.Len64(s.count()-1), 0),
-		placeBits: bits.Len64(s.kind.place(s.last) - base),
+		kind:       s.kind,
+		firstPlace: firstPlace,
+		riceBits:   max(hashBits-bits.Len64(s.count()-1), 0),
+		placeBits:  bits.Len64(s.kind.place(s.last) - firstPlace),
 	}
 }
 
@@ -101,7 +101,7 @@ func (w *leafWriter) add(e entry) bool {
 }
 
 func (w *leafWriter) addSealed(e entry) bool {
-	data, offset, step := w.data, (e.place-w.base)<<1, e.high-w.previous.high
+	data, offset, step := w.data, (e.place-w.firstPlace)<<1, e.high-w.previous.high
 	if e.gateway == w.previous.gateway {
 		data = binary.AppendUvarint(data, offset)
 		data = binary.AppendUvarint(data, step)
@@ -131,7 +131,7 @@ func (w *leafWriter) addDerived(e entry) bool {
 		return false
 	}
 	// With 38 bits of hash shared between them, the fields fit in one word.
-	word := 1 | step&(1<<w.riceBits-1)<<1 | (e.place-w.base)<<(1+w.riceBits)
+	word := 1 | step&(1<<w.riceBits-1)<<1 | (e.place-w.firstPlace)<<(1+w.riceBits)
 	w.data = append(w.data, make([]byte, (end+7)/8-len(w.data))...)
 	word <<= start % 8
 	for i := start / 8; word != 0; i, word = i+1, word>>8 {
@@ -173,7 +173,7 @@ func (r *leafReader) next() bool {
 func (r *leafReader) nextSealed() {
 	e := &r.previous
 	head := r.uvarint()
-	e.place = r.base + head>>1
+	e.place = r.firstPlace + head>>1
 	if head&1 == 0 {
 		e.high += r.uvarint()
 	} else {
@@ -197,7 +197,7 @@ func (r *leafReader) nextDerived() {
 	word = r.peek() >> 1
 	r.bit += 1 + r.riceBits + r.placeBits
 	r.previous.high += quotient<<r.riceBits | word&(1<<r.riceBits-1)
-	r.previous.place = r.base + word>>r.riceBits&(1<<r.placeBits-1)
+	r.previous.place = r.firstPlace + word>>r.riceBits&(1<<r.placeBits-1)
 	r.failed = r.failed || r.bit > 8*len(r.data) || r.previous.high>>hashBits != 0
 }
 

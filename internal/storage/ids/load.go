@@ -2,7 +2,7 @@ package ids
 
 import "slices"
 
-// loader reads a group's fences and filter from its runs. That is left to Work,
+// loader reads a group's watermarks and filter from its runs. That is left to Work,
 // so that Open takes no longer for it; meanwhile more keys need a Find.
 type loader struct {
 	group  *group
@@ -38,16 +38,16 @@ func (x *Index) load(v *view) error {
 	return nil
 }
 
-// read takes in about budget entries or fences of a piece, and says how many.
+// read takes in about budget entries or watermarks of a piece, and says how many.
 func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
 	g := l.group
 	if l.cursor == nil || l.cursor.piece != p {
-		fences, err := s.readFences(p.run)
+		watermarks, err := s.readWatermarks(p.run)
 		if err != nil {
 			return 0, err
 		}
-		g.cover, g.fences = g.cover.union(p.run.cover, groupIntervals), g.fences.raisedTo(fences)
-		spent = len(fences) + 1
+		g.cover, g.watermarks = g.cover.union(p.run.cover, groupIntervals), g.watermarks.raisedTo(watermarks)
+		spent = len(watermarks) + 1
 		if g.filter == nil {
 			l.next = p.last + 1
 			return spent, nil

@@ -143,7 +143,7 @@ func (m *model) damage() {
 	case len(data) == 0:
 	case how == 2:
 		m.replace(name, data[:m.rng.IntN(len(data))])
-	case how == 3: // in the fences or the footer
+	case how == 3: // in the watermarks or the footer
 		must(m.t, m.disk.FlipByte(name, int64(len(data)-1-m.rng.IntN(min(len(data), 150))), 1<<m.rng.IntN(8)))
 	default:
 		must(m.t, m.disk.FlipByte(name, m.rng.Int64N(int64(len(data))), 1<<m.rng.IntN(8)))

@@ -15,12 +15,12 @@ import (
 
 // A run's file is a B-tree that was written bottom up, and never changes.
 //
-//	file:    pages | fences | footer | trailer
+//	file:    pages | watermarks | footer | trailer
 //	page:    checksum (4) | level (2) | count (2) | entries or links | zeros
 //	link:    first key of a page on the level below (20) | its number (4)
-//	footer:  owner (8) | uvarints: kind, first, last, pages, fence bytes, fence
+//	footer:  owner (8) | uvarints: kind, first, last, pages, watermark bytes, watermark
 //	         checksum, intervals, each interval's two ends | the top level's links
-//	trailer: footer bytes (4) | version (4) | checksum of all since the fences (4)
+//	trailer: footer bytes (4) | version (4) | checksum of all since the watermarks (4)
 //
 // Level 0 holds the entries. Pages depend only on the keys in the run's range,
 // so two files of one name can be mixed, by a copy, without harm.
@@ -32,10 +32,10 @@ const (
 	linksPerPage    = (pageBytes - pageHeaderBytes) / linkBytes
 	trailerBytes    = 12
 	// maxFooterBytes is a limit for all versions, so that any can be recognised.
-	maxFooterBytes = 8192
-	maxFenceBytes  = 8 * fencedGateways
-	maxRunWrites   = math.MaxUint32
-	maxPosition    = 1 << 62
+	maxFooterBytes    = 8192
+	maxWatermarkBytes = 8 * watermarkedGateways
+	maxRunWrites      = math.MaxUint32
+	maxPosition       = 1 << 62
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -51,14 +51,14 @@ type store struct {
 // descriptors do not grow with history and a removal need not wait for readers.
 type run struct {
 	shape
-	name          string // empty for a run that is missing
-	size          int64
-	pages         uint32
-	fenceBytes    uint32
-	fenceChecksum uint32
-	cover         cover
-	root          []byte // links
-	damaged       atomic.Bool
+	name              string // empty for a run that is missing
+	size              int64
+	pages             uint32
+	watermarkBytes    uint32
+	watermarkChecksum uint32
+	cover             cover
+	root              []byte // links
+	damaged           atomic.Bool
 }
 
 func (s shape) valid() bool {
@@ -145,19 +145,19 @@ func (s *store) checkPage(p page, r *run, number uint32) error {
 	return nil
 }
 
-func (s *store) readFences(r *run) (fences, error) {
+func (s *store) readWatermarks(r *run) (watermarks, error) {
 	file, err := s.open(r)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, r.fenceBytes)
+	data := make([]byte, r.watermarkBytes)
 	if err := s.readAt(r, file, data, int64(r.pages)*pageBytes); err != nil {
 		return nil, err
 	}
-	f, ok := decodeFences(data)
-	if !ok || crc32.Checksum(data, castagnoli) != r.fenceChecksum {
-		return nil, &damageError{r, "has bad fences"}
+	f, ok := decodeWatermarks(data)
+	if !ok || crc32.Checksum(data, castagnoli) != r.watermarkChecksum {
+		return nil, &damageError{r, "has bad watermarks"}
 	}
 	return f, nil
 }
@@ -168,7 +168,7 @@ func (s *store) appendFooter(data []byte, r *run) []byte {
 	data = binary.LittleEndian.AppendUint64(data, s.owner)
 	fields := []uint64{
 		uint64(r.kind), r.first, r.last,
-		uint64(r.pages), uint64(r.fenceBytes), uint64(r.fenceChecksum), uint64(len(r.cover)),
+		uint64(r.pages), uint64(r.watermarkBytes), uint64(r.watermarkChecksum), uint64(len(r.cover)),
 	}
 	for _, i := range r.cover {
 		fields = append(fields, uint64(i.low), uint64(i.high))
@@ -212,7 +212,7 @@ func (s *store) readRun(of shape) (*run, error) {
 	if d.uint64() != s.owner {
 		return nil, &damageError{r, "belongs to another log"}
 	}
-	if !r.decodeFooter(&d) || r.size != int64(r.pages)*pageBytes+int64(r.fenceBytes)+int64(len(tail)-start) {
+	if !r.decodeFooter(&d) || r.size != int64(r.pages)*pageBytes+int64(r.watermarkBytes)+int64(len(tail)-start) {
 		return nil, &damageError{r, "does not match its footer"}
 	}
 	return r, nil
@@ -220,11 +220,11 @@ func (s *store) readRun(of shape) (*run, error) {
 
 func (r *run) decodeFooter(d *decoder) bool {
 	stated := shape{kind(d.uvarint()), extent{d.uvarint(), d.uvarint()}}
-	r.pages, r.fenceBytes, r.fenceChecksum = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
+	r.pages, r.watermarkBytes, r.watermarkChecksum = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
 	for n := d.uvarint(); n > 0 && !d.failed; n-- {
 		r.cover = append(r.cover, interval{cell(d.uvarint()), cell(d.uvarint())})
 	}
 	r.root = append(r.root, d.data...)
-	return !d.failed && stated == r.shape && r.fenceBytes <= maxFenceBytes &&
+	return !d.failed && stated == r.shape && r.watermarkBytes <= maxWatermarkBytes &&
 		len(r.root) > 0 && len(r.root)%linkBytes == 0
 }

@@ -100,23 +100,23 @@ func (c cover) shrink(limit int) cover {
 	}
 }
 
-// fences holds, by gateway number, a cell above all of that gateway's timed
+// watermarks holds, by gateway number, a cell above all of that gateway's timed
 // IDs in some set. They keep a gateway fast while it works through an outbox
 // of IDs that are hours behind everyone else's.
-type fences []uint32
+type watermarks []uint32
 
-// fencedGateways bounds the memory of fences. Higher numbers go without.
-const fencedGateways = 1 << 21
+// watermarkedGateways bounds the memory of watermarks. Higher numbers go without.
+const watermarkedGateways = 1 << 21
 
-func fenced(gateway uint32, at cell) bool { return at < untimed && gateway < fencedGateways }
+func watermarked(gateway uint32, at cell) bool { return at < untimed && gateway < watermarkedGateways }
 
-func (f fences) mayHold(gateway uint32, at cell) bool {
-	return !fenced(gateway, at) || int(gateway) < len(f) && uint32(at) < f[gateway]
+func (f watermarks) mayHold(gateway uint32, at cell) bool {
+	return !watermarked(gateway, at) || int(gateway) < len(f) && uint32(at) < f[gateway]
 }
 
-// with raises a fence, in place.
-func (f fences) with(gateway uint32, at cell) fences {
-	if !fenced(gateway, at) {
+// with raises a watermark, in place.
+func (f watermarks) with(gateway uint32, at cell) watermarks {
+	if !watermarked(gateway, at) {
 		return f
 	}
 	f = f.reaching(int(gateway) + 1)
@@ -124,56 +124,56 @@ func (f fences) with(gateway uint32, at cell) fences {
 	return f
 }
 
-func (f fences) reaching(length int) fences {
-	return append(f, make(fences, max(0, length-len(f)))...)
+func (f watermarks) reaching(length int) watermarks {
+	return append(f, make(watermarks, max(0, length-len(f)))...)
 }
 
-// raisedTo raises every fence to other's, in place.
-func (f fences) raisedTo(other fences) fences {
+// raisedTo raises every watermark to other's, in place.
+func (f watermarks) raisedTo(other watermarks) watermarks {
 	f = f.reaching(len(other))
-	for gateway, fence := range other {
-		f[gateway] = max(f[gateway], fence)
+	for gateway, watermark := range other {
+		f[gateway] = max(f[gateway], watermark)
 	}
 	return f
 }
 
-// encode gives each fence that is set as two differences from the one before.
-func (f fences) encode() []byte {
+// encode gives each watermark that is set as two differences from the one before.
+func (f watermarks) encode() []byte {
 	var data []byte
-	var lastGateway, lastFence int64
-	for gateway, fence := range f {
-		if fence != 0 {
+	var lastGateway, lastWatermark int64
+	for gateway, watermark := range f {
+		if watermark != 0 {
 			data = binary.AppendUvarint(data, uint64(int64(gateway)-lastGateway))
-			data = binary.AppendVarint(data, int64(fence)-lastFence)
-			lastGateway, lastFence = int64(gateway), int64(fence)
+			data = binary.AppendVarint(data, int64(watermark)-lastWatermark)
+			lastGateway, lastWatermark = int64(gateway), int64(watermark)
 		}
 	}
 	return data
 }
 
-func decodeFences(data []byte) (f fences, ok bool) {
+func decodeWatermarks(data []byte) (f watermarks, ok bool) {
 	d := decoder{data: data}
 	var gateway uint64
-	var fence int64
+	var watermark int64
 	for len(d.data) > 0 {
 		gateway += d.uvarint()
-		fence += d.varint()
-		if d.failed || gateway >= fencedGateways {
+		watermark += d.varint()
+		if d.failed || gateway >= watermarkedGateways {
 			return nil, false
 		}
 		f = f.reaching(int(gateway) + 1)
-		f[gateway] = uint32(fence)
+		f[gateway] = uint32(watermark)
 	}
 	return f, true
 }
 
 // summary is what is known of a set of keys without holding them.
 type summary struct {
-	cover  cover
-	fences fences
+	cover      cover
+	watermarks watermarks
 }
 
 func (s *summary) note(gateway uint32, at cell) {
 	s.cover = s.cover.with(at)
-	s.fences = s.fences.with(gateway, at)
+	s.watermarks = s.watermarks.with(gateway, at)
 }

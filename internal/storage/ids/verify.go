@@ -26,7 +26,7 @@ func (x *Index) Verify() error {
 }
 
 func (s *store) verifyRun(r *run) error {
-	fences, err := s.readFences(r)
+	watermarks, err := s.readWatermarks(r)
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (s *store) verifyRun(r *run) error {
 		if e.compare(previous) < 0 || !c.inPiece() {
 			return &damageError{r, "has an entry out of place"}
 		}
-		if at := cellOf(e.sortKey); r.kind == sealed && (!r.cover.holds(at) || !fences.mayHold(e.gateway, at)) {
+		if at := cellOf(e.sortKey); r.kind == sealed && (!r.cover.holds(at) || !watermarks.mayHold(e.gateway, at)) {
 			return &damageError{r, "has an entry that its summary leaves out"}
 		}
 		previous = e

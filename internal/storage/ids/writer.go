@@ -97,10 +97,10 @@ func (w *writer) end() {
 	for level := 0; level+1 < len(w.links); level++ { // this can add a level
 		w.endLinks(level)
 	}
-	r, fences := w.run, w.fences.encode()
+	r, watermarks := w.run, w.watermarks.encode()
 	r.root, r.cover = w.links[len(w.links)-1], w.cover
-	r.fenceBytes, r.fenceChecksum = uint32(len(fences)), crc32.Checksum(fences, castagnoli)
-	w.pending = w.store.appendFooter(append(w.pending, fences...), r)
+	r.watermarkBytes, r.watermarkChecksum = uint32(len(watermarks)), crc32.Checksum(watermarks, castagnoli)
+	w.pending = w.store.appendFooter(append(w.pending, watermarks...), r)
 	r.size = w.offset + int64(len(w.pending))
 	w.ended = true
 }
