@@ -122,20 +122,20 @@ func (l *link) shrink(n int) {
 	}
 }
 
-// parcel is a buffer on its way out. A small one has no charge.
-type parcel struct {
+// outgoingBuffer is a buffer on its way out. A small one has no charge.
+type outgoingBuffer struct {
 	mem.Buffer
 	charge *charge
 }
 
 // outgoing takes a pooled buffer that is about to be sent.
-func (l *link) outgoing(buffer *[]byte) parcel {
+func (l *link) outgoing(buffer *[]byte) outgoingBuffer {
 	if len(*buffer) < cap(*buffer)/4 || mem.IsBelowBufferPoolingThreshold(cap(*buffer)) {
 		// A small message must not pin a large buffer while it waits.
 		exact := bytes.Clone(*buffer)
 		limits.PutBuffer(buffer)
 		if mem.IsBelowBufferPoolingThreshold(cap(exact)) {
-			return parcel{Buffer: mem.SliceBuffer(exact)}
+			return outgoingBuffer{Buffer: mem.SliceBuffer(exact)}
 		}
 		buffer = new(exact)
 	}
@@ -146,7 +146,7 @@ func (l *link) outgoing(buffer *[]byte) parcel {
 	if l.unsent++; l.unsent == 1 {
 		l.lastSent = time.Now()
 	}
-	return parcel{mem.NewBuffer(buffer, c), c}
+	return outgoingBuffer{mem.NewBuffer(buffer, c), c}
 }
 
 // charge is what one buffer costs its link. It is also the mem.BufferPool to

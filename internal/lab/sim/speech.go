@@ -14,9 +14,9 @@ func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 	switch {
 	case p.stale():
 		return true
-	case m.Outline != nil:
+	case m.ThinAppend != nil:
 		p.reach("append with relayed entries")
-		m = &wire.Message{Counter: m.Counter, Raft: m.Outline.Append}
+		m = &wire.Message{Counter: m.Counter, Raft: m.ThinAppend.Append}
 	case m.Missing != nil:
 		p.reach("relay failed")
 	case m.Pulse != nil:

@@ -151,7 +151,7 @@ type Message struct {
 	Fetched       *Fetched               `protobuf:"bytes,9,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	Order         *Order                 `protobuf:"bytes,10,opt,name=order,proto3" json:"order,omitempty"`
 	OrderDone     *OrderDone             `protobuf:"bytes,11,opt,name=order_done,json=orderDone,proto3" json:"order_done,omitempty"`
-	Outline       *Outline               `protobuf:"bytes,12,opt,name=outline,proto3" json:"outline,omitempty"`
+	ThinAppend    *ThinAppend            `protobuf:"bytes,12,opt,name=thin_append,json=thinAppend,proto3" json:"thin_append,omitempty"`
 	Relayed       *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Missing       *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -265,9 +265,9 @@ func (x *Message) GetOrderDone() *OrderDone {
 	return nil
 }
 
-func (x *Message) GetOutline() *Outline {
+func (x *Message) GetThinAppend() *ThinAppend {
 	if x != nil {
-		return x.Outline
+		return x.ThinAppend
 	}
 	return nil
 }
@@ -1114,8 +1114,8 @@ func (x *Receipt) GetPosition() uint64 {
 	return 0
 }
 
-// Outline is one of Raft's appends, in which some entries are only named.
-type Outline struct {
+// ThinAppend is one of Raft's appends, in which some entries are only named.
+type ThinAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Append        *raftpb.Message        `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
 	Relays        []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"` // for each entry: who is to bring it, or empty if it is whole
@@ -1123,20 +1123,20 @@ type Outline struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Outline) Reset() {
-	*x = Outline{}
+func (x *ThinAppend) Reset() {
+	*x = ThinAppend{}
 	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Outline) String() string {
+func (x *ThinAppend) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Outline) ProtoMessage() {}
+func (*ThinAppend) ProtoMessage() {}
 
-func (x *Outline) ProtoReflect() protoreflect.Message {
+func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1148,19 +1148,19 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
-func (*Outline) Descriptor() ([]byte, []int) {
+// Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
+func (*ThinAppend) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Outline) GetAppend() *raftpb.Message {
+func (x *ThinAppend) GetAppend() *raftpb.Message {
 	if x != nil {
 		return x.Append
 	}
 	return nil
 }
 
-func (x *Outline) GetRelays() []string {
+func (x *ThinAppend) GetRelays() []string {
 	if x != nil {
 		return x.Relays
 	}
@@ -1587,7 +1587,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\xd0\x04\n" +
+	"raft.proto\x1a\fstored.proto\"\xda\x04\n" +
 	"\aMessage\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
@@ -1601,8 +1601,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x05order\x18\n" +
 	" \x01(\v2\x10.weir.wire.OrderR\x05order\x123\n" +
 	"\n" +
-	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x12,\n" +
-	"\aoutline\x18\f \x01(\v2\x12.weir.wire.OutlineR\aoutline\x12,\n" +
+	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x126\n" +
+	"\vthin_append\x18\f \x01(\v2\x15.weir.wire.ThinAppendR\n" +
+	"thinAppend\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\x9e\a\n" +
 	"\x05Pulse\x12\x15\n" +
@@ -1697,8 +1698,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vRETIRED_KEY\x10\x03\x12\x10\n" +
 	"\fNOT_PROPOSED\x10\x04\x12\x0f\n" +
 	"\vNOT_CHECKED\x10\x05\x12\x10\n" +
-	"\fLOOKUPS_BUSY\x10\x06\"J\n" +
-	"\aOutline\x12'\n" +
+	"\fLOOKUPS_BUSY\x10\x06\"M\n" +
+	"\n" +
+	"ThinAppend\x12'\n" +
 	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relays\"G\n" +
 	"\aRelayed\x12#\n" +
@@ -1767,7 +1769,7 @@ var file_peer_proto_goTypes = []any{
 	(*Amount)(nil),         // 8: weir.wire.Amount
 	(*Grant)(nil),          // 9: weir.wire.Grant
 	(*Receipt)(nil),        // 10: weir.wire.Receipt
-	(*Outline)(nil),        // 11: weir.wire.Outline
+	(*ThinAppend)(nil),     // 11: weir.wire.ThinAppend
 	(*Relayed)(nil),        // 12: weir.wire.Relayed
 	(*Missing)(nil),        // 13: weir.wire.Missing
 	(*Fetch)(nil),          // 14: weir.wire.Fetch
@@ -1794,7 +1796,7 @@ var file_peer_proto_depIdxs = []int32{
 	15, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
 	16, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
 	17, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
-	11, // 10: weir.wire.Message.outline:type_name -> weir.wire.Outline
+	11, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
 	12, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
 	13, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
 	19, // 13: weir.wire.Pulse.notes:type_name -> weir.wire.Note
@@ -1809,7 +1811,7 @@ var file_peer_proto_depIdxs = []int32{
 	8,  // 22: weir.wire.Grant.carried:type_name -> weir.wire.Amount
 	8,  // 23: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
 	0,  // 24: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	18, // 25: weir.wire.Outline.append:type_name -> raftpb.Message
+	18, // 25: weir.wire.ThinAppend.append:type_name -> raftpb.Message
 	22, // 26: weir.wire.Relayed.entry:type_name -> raftpb.Entry
 	1,  // 27: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
 	23, // 28: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint

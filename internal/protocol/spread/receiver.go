@@ -26,7 +26,7 @@ type receiver struct {
 	step    func(now time.Time, from string, m *raftpb.Message)
 
 	term  uint64 // the newest heard of
-	shelf shelf
+	cache cache
 	// waiting starts with an append that lacks an entry. Raft would reject any
 	// that overtook it.
 	waiting []*pending
@@ -47,7 +47,7 @@ type pending struct {
 // current reports whether a term is the newest, and forgets any before it.
 func (r *receiver) current(term uint64) bool {
 	if term > r.term {
-		r.term, r.shelf, r.waiting = term, shelf{}, nil
+		r.term, r.cache, r.waiting = term, cache{}, nil
 	}
 	return term == r.term
 }
@@ -59,7 +59,7 @@ func (r *receiver) onRelayed(now time.Time, relayed *wire.Relayed) {
 	for _, name := range relayed.PassTo {
 		r.network.Send(name, &wire.Message{Relayed: &wire.Relayed{Entry: relayed.Entry}})
 	}
-	r.shelf.add(&parcel{entry: relayed.Entry, at: now})
+	r.cache.add(&relayedEntry{entry: relayed.Entry, at: now})
 	r.release(now)
 }
 
@@ -85,7 +85,7 @@ func (r *receiver) release(now time.Time) {
 		r.waiting[0] = nil
 		r.waiting = r.waiting[1:]
 		end := next.message.GetIndex() + uint64(len(next.message.GetEntries()))
-		r.shelf.dropWhile(func(p *parcel) bool { return p.entry.GetIndex() <= end })
+		r.cache.dropWhile(func(p *relayedEntry) bool { return p.entry.GetIndex() <= end })
 		r.step(now, next.from, next.message)
 	}
 }
@@ -98,7 +98,7 @@ func (r *receiver) fill(w *pending) (gap int) {
 			continue
 		}
 		named := w.message.Entries[i]
-		p := r.shelf.find(named.GetTerm(), named.GetIndex())
+		p := r.cache.find(named.GetTerm(), named.GetIndex())
 		if p == nil {
 			return i
 		}
@@ -110,7 +110,7 @@ func (r *receiver) fill(w *pending) (gap int) {
 // advance turns to the leader for an entry that is late. If that fails too it
 // drops all that waits, and Raft finds the gap and sends it again.
 func (r *receiver) advance(now time.Time) {
-	r.shelf.trim(now, receiverShelfBytes)
+	r.cache.trim(now, receiverCacheBytes)
 	if len(r.waiting) == 0 {
 		return
 	}

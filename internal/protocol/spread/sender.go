@@ -24,7 +24,7 @@ type sender struct {
 	newest    uint64      // the last index that Raft has sent to anyone
 	followers []*follower // in the order that Raft first sent to them
 	turn      int
-	shelf     shelf
+	cache     cache
 }
 
 type follower struct {
@@ -51,28 +51,28 @@ func (s *sender) send(now time.Time, to string, m *raftpb.Message) {
 		*s = sender{network: s.network, meter: s.meter, term: m.GetTerm()}
 	}
 	f := s.follower(to)
-	var outline *wire.Outline
+	var thin *wire.ThinAppend
 	for i, e := range m.Entries {
 		if e.GetIndex() > s.newest && e.GetTerm() == s.term {
 			s.newest = e.GetIndex()
 			s.onNewEntry(now, e, m.GetCommit())
 		}
 		// What Raft sends a second time goes whole.
-		p := s.shelf.find(e.GetTerm(), e.GetIndex())
+		p := s.cache.find(e.GetTerm(), e.GetIndex())
 		if p == nil || e.GetIndex() <= f.furthest || !slices.Contains(p.audience, to) {
 			continue
 		}
-		if outline == nil {
-			outline = &wire.Outline{Append: withEntries(m, slices.Clone(m.Entries)), Relays: make([]string, len(m.Entries))}
+		if thin == nil {
+			thin = &wire.ThinAppend{Append: withEntries(m, slices.Clone(m.Entries)), Relays: make([]string, len(m.Entries))}
 		}
-		outline.Append.Entries[i], outline.Relays[i] = &raftpb.Entry{Term: e.Term, Index: e.Index}, p.relay
+		thin.Append.Entries[i], thin.Relays[i] = &raftpb.Entry{Term: e.Term, Index: e.Index}, p.relay
 	}
 	f.sent = m.GetIndex() + uint64(len(m.Entries))
 	f.furthest = max(f.furthest, f.sent)
-	if outline == nil {
+	if thin == nil {
 		s.network.Send(to, &wire.Message{Raft: m})
 	} else {
-		s.network.Send(to, &wire.Message{Outline: outline})
+		s.network.Send(to, &wire.Message{ThinAppend: thin})
 	}
 }
 
@@ -92,7 +92,7 @@ func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry, commit uint64) {
 			others = append(others, f.name)
 		}
 	}
-	s.shelf.add(&parcel{entry: e, at: now, relay: relay.name, audience: append(others, relay.name)})
+	s.cache.add(&relayedEntry{entry: e, at: now, relay: relay.name, audience: append(others, relay.name)})
 	s.network.Send(relay.name, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
 }
 
@@ -121,10 +121,10 @@ func (f *follower) shunned(now time.Time, audience int) bool {
 	return 2*complaints >= audience
 }
 
-// near returns the followers that are likely to need an entry while it is on the shelf.
+// near returns the followers that are likely to need an entry while it is in the cache.
 func (s *sender) near(now time.Time, index uint64) []*follower {
-	if len(s.shelf.parcels) > 0 {
-		index = s.shelf.parcels[0].entry.GetIndex()
+	if len(s.cache.entries) > 0 {
+		index = s.cache.entries[0].entry.GetIndex()
 	}
 	return slices.DeleteFunc(slices.Clone(s.followers), func(f *follower) bool {
 		_, reachable := s.network.Reach(now, f.name)
@@ -135,13 +135,13 @@ func (s *sender) near(now time.Time, index uint64) []*follower {
 // onMissing sends a follower the entry that it lacks, and the later ones that
 // were left to the same relay.
 func (s *sender) onMissing(now time.Time, from string, missing *wire.Missing) {
-	lost := s.shelf.find(missing.Term, missing.Index)
+	lost := s.cache.find(missing.Term, missing.Index)
 	if lost == nil {
 		return
 	}
 	s.follower(lost.relay).failed[from] = now
-	at, _ := s.shelf.search(missing.Index)
-	for _, p := range s.shelf.parcels[at:] {
+	at, _ := s.cache.search(missing.Index)
+	for _, p := range s.cache.entries[at:] {
 		if i := slices.Index(p.audience, from); i >= 0 && p.relay == lost.relay {
 			p.audience = slices.Concat(p.audience[:i], p.audience[i+1:])
 			if p.entry.GetIndex() <= s.follower(from).furthest {

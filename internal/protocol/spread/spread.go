@@ -1,7 +1,7 @@
 // Package spread gets a busy leader's entries to its followers without sending
 // each of them a copy. The leader gives an entry to one follower, a different
 // one each time, which relays it to the rest. In place of Raft's append, each
-// follower gets an outline that only names the entry.
+// follower gets a thin append that only names the entry.
 //
 // A follower makes the append whole before Raft sees it, so it acknowledges
 // only what is on its own disk. A term and an index name one entry for good, so
@@ -55,7 +55,7 @@ func (l *Layer) Acknowledged(from string, index uint64) { l.sender.follower(from
 
 // Carries reports whether a message is for Receive.
 func Carries(m *wire.Message) bool {
-	return m.Raft.GetType() == raftpb.MsgApp || m.Outline != nil || m.Relayed != nil || m.Missing != nil
+	return m.Raft.GetType() == raftpb.MsgApp || m.ThinAppend != nil || m.Relayed != nil || m.Missing != nil
 }
 
 // Receive takes a message from a trusted peer.
@@ -65,8 +65,8 @@ func (l *Layer) Receive(now time.Time, from string, m *wire.Message) {
 		l.sender.onMissing(now, from, m.Missing)
 	case m.Relayed != nil:
 		l.receiver.onRelayed(now, m.Relayed)
-	case m.Outline != nil:
-		l.receiver.onAppend(now, from, m.Outline.Append, m.Outline.Relays)
+	case m.ThinAppend != nil:
+		l.receiver.onAppend(now, from, m.ThinAppend.Append, m.ThinAppend.Relays)
 	default:
 		l.receiver.onAppend(now, from, m.Raft, nil)
 	}
@@ -74,7 +74,7 @@ func (l *Layer) Receive(now time.Time, from string, m *wire.Message) {
 
 // Advance does what is due. It must be called every few milliseconds.
 func (l *Layer) Advance(now time.Time) {
-	l.sender.shelf.trim(now, senderShelfBytes)
+	l.sender.cache.trim(now, senderCacheBytes)
 	l.receiver.advance(now)
 }
 

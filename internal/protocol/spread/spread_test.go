@@ -215,9 +215,9 @@ func TestAFollowerGivesUpOnAnEntryThatNobodyBrings(t *testing.T) {
 	}
 }
 
-func TestAnEntryOfAnOldTermFillsNoOutlineOfANewOne(t *testing.T) {
+func TestAnEntryOfAnOldTermFillsNoThinAppendOfANewOne(t *testing.T) {
 	c := newBusyCluster(t)
-	c.lost = func(_, _ string, m *wire.Message) bool { return m.Outline != nil }
+	c.lost = func(_, _ string, m *wire.Message) bool { return m.ThinAppend != nil }
 	c.write(20, 1)
 	c.term, c.last = 2, c.last-20
 	c.lost = func(string, string, *wire.Message) bool { return false }
@@ -226,15 +226,15 @@ func TestAnEntryOfAnOldTermFillsNoOutlineOfANewOne(t *testing.T) {
 	c.wantAllEntries("")
 }
 
-func TestShelvesAreBoundedAndEmptyWhenIdle(t *testing.T) {
+func TestCachesAreBoundedAndEmptyWhenIdle(t *testing.T) {
 	c := newBusyCluster(t)
-	c.lost = func(_, _ string, m *wire.Message) bool { return m.Outline != nil }
+	c.lost = func(_, _ string, m *wire.Message) bool { return m.ThinAppend != nil }
 	c.write(1500, 1)
-	sending, receiving := &c.layers[leader].sender.shelf, &c.layers["f0"].receiver.shelf
-	if sending.bytes > senderShelfBytes || receiving.bytes > receiverShelfBytes || receiving.bytes < senderShelfBytes {
+	sending, receiving := &c.layers[leader].sender.cache, &c.layers["f0"].receiver.cache
+	if sending.bytes > senderCacheBytes || receiving.bytes > receiverCacheBytes || receiving.bytes < senderCacheBytes {
 		t.Errorf("the leader holds %d bytes, and a follower %d", sending.bytes, receiving.bytes)
 	}
-	c.wait(int(shelfLife.Milliseconds()) + 5)
+	c.wait(int(cacheLife.Milliseconds()) + 5)
 	if sending.bytes+receiving.bytes > 0 {
 		t.Errorf("when idle the leader holds %d bytes, and a follower %d", sending.bytes, receiving.bytes)
 	}

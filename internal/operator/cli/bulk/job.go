@@ -50,11 +50,11 @@ type Job struct {
 	Notes io.Writer
 
 	// report hears of each write that was tried, in the input's order.
-	report  func(line int, entry *client.Entry) error
-	file    io.Seeker // the Input, unless that is a pipe
-	outline outline   // of a file
-	held    *os.File  // what has been read ahead from a pipe
-	run     *run      // nil if the IDs are the caller's
+	report      func(line int, entry *client.Entry) error
+	file        io.Seeker   // the Input, unless that is a pipe
+	fingerprint fingerprint // of a file
+	held        *os.File    // what has been read ahead from a pipe
+	run         *run        // nil if the IDs are the caller's
 }
 
 // Summary counts a job's writes.

@@ -42,11 +42,11 @@ type heading struct {
 	Started time.Time `json:"started"`
 	// Fresh is whether the run was begun with Job.Fresh.
 	Fresh bool `json:"fresh,omitempty"`
-	outline
+	fingerprint
 }
 
-// outline describes a whole input. A pipe has none, since it cannot be read ahead.
-type outline struct {
+// fingerprint describes a whole input. A pipe has none, since it cannot be read ahead.
+type fingerprint struct {
 	Lines  int    `json:"lines,omitempty"`
 	Digest string `json:"digest,omitempty"`
 }

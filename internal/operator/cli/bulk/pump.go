@@ -202,8 +202,8 @@ func (j *Job) await(c *chunk, giveUp context.CancelCauseFunc) {
 
 func (j *Job) describe(committed int, elapsed time.Duration) string {
 	text := cli.Number(committed)
-	if j.outline.Lines > 0 {
-		text += " of " + cli.Number(j.outline.Lines)
+	if j.fingerprint.Lines > 0 {
+		text += " of " + cli.Number(j.fingerprint.Lines)
 	}
 	text += fmt.Sprintf(" committed, %s a second", cli.Number(float64(committed)/elapsed.Seconds()))
 	stats := j.Gateway.Stats()

@@ -46,10 +46,10 @@ func (c *comparison) add(h lineHash) {
 }
 
 // end takes the end of the input.
-func (c *comparison) end() outline {
-	whole := outline{Lines: c.lines, Digest: hex.EncodeToString(c.digest.Sum(nil))}
+func (c *comparison) end() fingerprint {
+	whole := fingerprint{Lines: c.lines, Digest: hex.EncodeToString(c.digest.Sum(nil))}
 	for _, n := range c.open {
-		if n.outline == whole && (c.match == nil || len(n.sent) >= len(c.match.sent)) {
+		if n.fingerprint == whole && (c.match == nil || len(n.sent) >= len(c.match.sent)) {
 			c.match = n
 		}
 	}
@@ -67,7 +67,7 @@ func (j *Job) recognize(ctx context.Context, notes []*note) (*note, error) {
 		c.add(hashOf(next.payload))
 		return nil
 	})
-	j.outline = c.end()
+	j.fingerprint = c.end()
 	return c.match, err
 }
 

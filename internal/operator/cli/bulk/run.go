@@ -161,7 +161,7 @@ func (r *run) entries(items []item) ([]*client.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.own, err = createNote(string(j.folder()), heading{Fresh: j.Fresh, outline: j.outline}); err != nil {
+		if r.own, err = createNote(string(j.folder()), heading{Fresh: j.Fresh, fingerprint: j.fingerprint}); err != nil {
 			return nil, cannotKeepNotes(err)
 		}
 	}
