@@ -47,7 +47,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command) (*wire.Co
 	if err := v.Await(ctx, 0); err != nil {
 		return nil, err
 	}
-	return v.node.TrimOrder(command.Trim.Position)
+	return v.node.TrimCommand(command.Trim.Position)
 }
 
 func (v *validator) checkBackup(ctx context.Context, command *api.Command) error {
@@ -89,7 +89,7 @@ func (v *validator) carryOut(ctx context.Context, command *api.Command, stored *
 				return api.CommandResult{}, err
 			}
 		}
-		result, err := v.await(ctx, func(done commandDone) { v.node.Order(attempt, done) })
+		result, err := v.await(ctx, func(done commandDone) { v.node.Command(attempt, done) })
 		if ticket = api.TicketIn(err); ticket == "" || caller.Ticket != "" {
 			return result, err
 		}

@@ -95,12 +95,12 @@ type observer struct {
 
 // connectionBudget is the file descriptors left once readers have theirs.
 func connectionBudget(s *scenario.Scenario) int {
-	const reserve, least, most = 512, 64, 50_000
+	const own, least, most = 512, 64, 50_000
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return least
 	}
-	return max(int(min(limit.Cur, most))-reserve-s.Readers-s.ReplayReaders-s.StalledReaders, least)
+	return max(int(min(limit.Cur, most))-own-s.Readers-s.ReplayReaders-s.StalledReaders, least)
 }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }

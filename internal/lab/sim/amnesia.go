@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// barLasts is the least time for which a starting validator holds out for the
+	// holdOutLasts is the least time for which a starting validator holds out for the
 	// best log in reach.
-	barLasts = 3 * time.Second
+	holdOutLasts = 3 * time.Second
 	// loneWait is how long a sole voter must wait for a warning.
 	loneWait = 300 * ms
 
@@ -100,7 +100,7 @@ func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) 
 	switch {
 	case m.GetReject():
 	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp:
-		if candidate.before(forgotten.log) && !p.followed && p.now-p.startedAt < barLasts && p.holderInReach() {
+		if candidate.before(forgotten.log) && !p.followed && p.now-p.startedAt < holdOutLasts && p.holderInReach() {
 			p.failf("%s backs a log older than it had, while a voter in reach holds that and could lead", p)
 		}
 	case kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:

@@ -81,7 +81,7 @@ func (p *process) send(c *command, ticket string, done func(api.CommandResult, e
 				p.failf("guarding a command: %v", err)
 			}
 		}
-		p.node.Order(attempt, func(result api.CommandResult, err error) {
+		p.node.Command(attempt, func(result api.CommandResult, err error) {
 			p.tell("%s answers %.80s with ticket %s: %s %v", p, attempt.Json, ticket, result.Message, err)
 			done(result, err)
 		})
@@ -103,7 +103,7 @@ func (w *world) stallCommand(_ []*machine, until time.Duration) {
 	if p := w.anyRunning(); p != nil {
 		w.try(p, stalled, nil)
 	}
-	w.at(w.between(w.now, until), func() { w.order(second, nil) })
+	w.at(w.between(w.now, until), func() { w.sendOnce(second, nil) })
 }
 
 // checkRun fails if the entry ran a command for a second time, or after one that

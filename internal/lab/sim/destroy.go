@@ -78,15 +78,15 @@ func (m *machine) identity() (id, commit uint64) {
 }
 
 // canSpare reports whether the design tolerates the loss of a machine's data. It
-// does while a majority of the seats stay whole, under a roster that they all know.
+// does while a majority of the listed voters stay whole, under a roster that they all know.
 func (w *world) canSpare(victim *machine) bool {
-	roster, whole, seats := w.ledger.roster(), 0, 0
+	roster, whole, listed := w.ledger.roster(), 0, 0
 	for _, m := range w.machines {
 		member := roster.Member(m.name)
 		if member.GetReplica() || member == nil && !w.operator.adding[m.number] {
 			continue
 		}
-		seats++
+		listed++
 		if m == victim || member.GetVoter() == 0 || w.operator.removing[m.number] || m.contested() {
 			continue
 		}
@@ -94,7 +94,7 @@ func (w *world) canSpare(victim *machine) bool {
 			whole++
 		}
 	}
-	return whole > seats/2 && len(w.ledger.state.Cluster().Conf.VotersOutgoing) == 0
+	return whole > listed/2 && len(w.ledger.state.Cluster().Conf.VotersOutgoing) == 0
 }
 
 // spoil stops a machine whose data is about to be destroyed.

@@ -93,12 +93,12 @@ var faults = []fault{
 	}},
 
 	{"key change", administer((*world).changeKeys)},
-	{"new bound", administer(func(w *world) { w.order(&api.Command{SetBound: new(drawBound(w.random, w.plan.validators))}, nil) })},
-	{"new retention", administer(func(w *world) { w.order(&api.Command{SetRetention: new(drawRetention(w.random))}, nil) })},
+	{"new bound", administer(func(w *world) { w.sendOnce(&api.Command{SetBound: new(drawBound(w.random, w.plan.validators))}, nil) })},
+	{"new retention", administer(func(w *world) { w.sendOnce(&api.Command{SetRetention: new(drawRetention(w.random))}, nil) })},
 	{"late command", (*world).stallCommand},
 	{"trim", administer((*world).trim)},
 	{"move leader", administer(func(w *world) {
-		w.order(&api.Command{MoveLeader: &api.Named{Name: pick(w.random, "", pick(w.random, w.machines...).name)}}, nil)
+		w.sendOnce(&api.Command{MoveLeader: &api.Named{Name: pick(w.random, "", pick(w.random, w.machines...).name)}}, nil)
 	})},
 	{"add validator", administer((*world).addValidator)},
 	{"remove validator", func(w *world, victims []*machine, _ time.Duration) { w.removeValidator(victims[0]) }},

@@ -222,7 +222,7 @@ func (p *process) outOfPlace() string {
 	case member.Leaving:
 		return "has not been removed"
 	case member.Replica && member.Learner != id, !member.Replica && (member.Voter != id || member.Learner != 0):
-		return "has not taken its seat"
+		return "has not taken its place"
 	case p.said.GetApplied().GetPosition() < p.ledger.last || !p.node.Current():
 		return "is behind"
 	}

@@ -104,7 +104,7 @@ func TestAStalledLeaderHandsOverToAVoterThatItKnows(t *testing.T) {
 
 // An operator may give up a second disk of three as soon as any status shows the
 // first one's replacement as current. No power cut may then undo that replacement.
-func TestACurrentVoterKeepsItsSeatThroughAPowerCut(t *testing.T) {
+func TestACurrentVoterKeepsItsVoteThroughAPowerCut(t *testing.T) {
 	for name, second := range map[string]func(leader, follower *machine) *machine{
 		"leader":   func(leader, _ *machine) *machine { return leader },
 		"follower": func(_, follower *machine) *machine { return follower },
@@ -170,7 +170,7 @@ func TestAFlappingLinkDoesNotHoldOffAnElection(t *testing.T) {
 			}
 			return ""
 		})
-		if took := w.now - began; took < barLasts || took > 3*barLasts {
+		if took := w.now - began; took < holdOutLasts || took > 3*holdOutLasts {
 			w.failf("the others held out for %v", took)
 		}
 	})

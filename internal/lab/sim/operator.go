@@ -73,8 +73,8 @@ func (w *world) anyRunning() *process {
 	return nil
 }
 
-// order sends a command once. done may be nil, and may never be called.
-func (w *world) order(command *api.Command, done func(api.CommandResult, error)) {
+// sendOnce sends a command once. done may be nil, and may never be called.
+func (w *world) sendOnce(command *api.Command, done func(api.CommandResult, error)) {
 	if p := w.anyRunning(); p != nil {
 		w.try(p, w.newCommand(command), done)
 	}
@@ -113,13 +113,13 @@ func (w *world) changeKeys() {
 	g := pick(w.random, w.load.gateways[1:]...) // the first is kept for probes
 	switch w.random.IntN(5) {
 	case 0:
-		w.order(&api.Command{RevokeGateway: &api.Named{Name: g.name}}, nil)
+		w.sendOnce(&api.Command{RevokeGateway: &api.Named{Name: g.name}}, nil)
 	case 1:
-		w.order(&api.Command{RetireKeys: &api.Named{Name: g.name}}, nil)
+		w.sendOnce(&api.Command{RetireKeys: &api.Named{Name: g.name}}, nil)
 	default:
 		signer, public := w.newKey()
 		rotation := &api.RotateGateway{Name: g.name, PublicKey: public, KeepOld: w.chance(0.3)}
-		w.order(&api.Command{RotateGateway: rotation}, func(result api.CommandResult, err error) {
+		w.sendOnce(&api.Command{RotateGateway: rotation}, func(result api.CommandResult, err error) {
 			if err == nil {
 				g.keys = append(g.keys, key{result.KeyVersion, signer})
 			}
@@ -139,7 +139,7 @@ func (w *world) trim() {
 func (p *process) trimThrough(position uint64) {
 	c := p.newCommand(&api.Command{Trim: &api.Through{Position: position}})
 	var err error
-	if c.stored, err = p.node.TrimOrder(position); err == nil {
+	if c.stored, err = p.node.TrimCommand(position); err == nil {
 		p.operator.trims = append(p.operator.trims, c.stored.Trim.Index)
 		p.try(p, c, nil)
 	}

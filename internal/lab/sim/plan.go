@@ -82,8 +82,8 @@ func drawPlan(random *rand.Rand) plan {
 }
 
 func drawBound(random *rand.Rand, validators int) api.Bound {
-	seats := int64(validators + maxAdded)
-	return api.Bound{MaxBacklog: seats * pick[int64](random, 1, 3, 10, 1000), MaxBacklogBytes: seats * int64(record.MaxBytes)}
+	listed := int64(validators + maxAdded)
+	return api.Bound{MaxBacklog: listed * pick[int64](random, 1, 3, 10, 1000), MaxBacklogBytes: listed * int64(record.MaxBytes)}
 }
 
 func drawRetention(random *rand.Rand) api.Retention {

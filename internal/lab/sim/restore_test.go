@@ -85,7 +85,7 @@ func (h backupHost) Fetch(_ context.Context, validator int, request *wire.Fetch)
 
 func (h backupHost) Admin(_ context.Context, _ api.LogID, _ uint64, command api.Command) error {
 	outcome := errSilent
-	h.order(&command, func(_ api.CommandResult, err error) { outcome = err })
+	h.sendOnce(&command, func(_ api.CommandResult, err error) { outcome = err })
 	h.wait(func() bool { return !errors.Is(outcome, errSilent) })
 	return outcome
 }

@@ -139,23 +139,23 @@ func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
 
 // Message holds at most one body. With none, it only shows that its lane works.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"` // the sender's durable counter
-	Raft          *raftpb.Message        `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
-	Pulse         *Pulse                 `protobuf:"bytes,3,opt,name=pulse,proto3" json:"pulse,omitempty"`
-	Open          *Open                  `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"`
-	Forward       *Forward               `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
-	Grant         *Grant                 `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
-	Close         *Close                 `protobuf:"bytes,7,opt,name=close,proto3" json:"close,omitempty"`
-	Fetch         *Fetch                 `protobuf:"bytes,8,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Fetched       *Fetched               `protobuf:"bytes,9,opt,name=fetched,proto3" json:"fetched,omitempty"`
-	Order         *Order                 `protobuf:"bytes,10,opt,name=order,proto3" json:"order,omitempty"`
-	OrderDone     *OrderDone             `protobuf:"bytes,11,opt,name=order_done,json=orderDone,proto3" json:"order_done,omitempty"`
-	ThinAppend    *ThinAppend            `protobuf:"bytes,12,opt,name=thin_append,json=thinAppend,proto3" json:"thin_append,omitempty"`
-	Relayed       *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	Missing       *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Counter        uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"` // the sender's durable counter
+	Raft           *raftpb.Message        `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
+	Pulse          *Pulse                 `protobuf:"bytes,3,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Open           *Open                  `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"`
+	Forward        *Forward               `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
+	Grant          *Grant                 `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	Close          *Close                 `protobuf:"bytes,7,opt,name=close,proto3" json:"close,omitempty"`
+	Fetch          *Fetch                 `protobuf:"bytes,8,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Fetched        *Fetched               `protobuf:"bytes,9,opt,name=fetched,proto3" json:"fetched,omitempty"`
+	CommandRequest *CommandRequest        `protobuf:"bytes,10,opt,name=command_request,json=commandRequest,proto3" json:"command_request,omitempty"`
+	CommandAnswer  *CommandAnswer         `protobuf:"bytes,11,opt,name=command_answer,json=commandAnswer,proto3" json:"command_answer,omitempty"`
+	ThinAppend     *ThinAppend            `protobuf:"bytes,12,opt,name=thin_append,json=thinAppend,proto3" json:"thin_append,omitempty"`
+	Relayed        *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Missing        *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -251,16 +251,16 @@ func (x *Message) GetFetched() *Fetched {
 	return nil
 }
 
-func (x *Message) GetOrder() *Order {
+func (x *Message) GetCommandRequest() *CommandRequest {
 	if x != nil {
-		return x.Order
+		return x.CommandRequest
 	}
 	return nil
 }
 
-func (x *Message) GetOrderDone() *OrderDone {
+func (x *Message) GetCommandAnswer() *CommandAnswer {
 	if x != nil {
-		return x.OrderDone
+		return x.CommandAnswer
 	}
 	return nil
 }
@@ -304,7 +304,7 @@ type Pulse struct {
 	Term            uint64                 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	ResignedTerm    uint64                 `protobuf:"varint,12,opt,name=resigned_term,json=resignedTerm,proto3" json:"resigned_term,omitempty"` // the last term in which it stopped leading
 	CanLead         bool                   `protobuf:"varint,13,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
-	Ailing          bool                   `protobuf:"varint,14,opt,name=ailing,proto3" json:"ailing,omitempty"` // it would rather not lead
+	Unfit           bool                   `protobuf:"varint,14,opt,name=unfit,proto3" json:"unfit,omitempty"`   // it would rather not lead
 	Links           uint32                 `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`   // voters that it can reach
 	Trusts          bool                   `protobuf:"varint,25,opt,name=trusts,proto3" json:"trusts,omitempty"` // the receiver, having heard it on both lanes of this link
 	LastIndex       uint64                 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
@@ -314,7 +314,7 @@ type Pulse struct {
 	Trim            *Mark                  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"` // the newest committed trim that it knows
 	SyncDelayMicros int64                  `protobuf:"varint,21,opt,name=sync_delay_micros,json=syncDelayMicros,proto3" json:"sync_delay_micros,omitempty"`
 	ShortOfSpace    bool                   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
-	SeatUnsaved     bool                   `protobuf:"varint,26,opt,name=seat_unsaved,json=seatUnsaved,proto3" json:"seat_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
+	MembersUnsaved  bool                   `protobuf:"varint,26,opt,name=members_unsaved,json=membersUnsaved,proto3" json:"members_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
 	// For the round trip: its clock, and the receiver's last one plus the time since.
 	ClockMicros   int64    `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	EchoMicros    int64    `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
@@ -452,9 +452,9 @@ func (x *Pulse) GetCanLead() bool {
 	return false
 }
 
-func (x *Pulse) GetAiling() bool {
+func (x *Pulse) GetUnfit() bool {
 	if x != nil {
-		return x.Ailing
+		return x.Unfit
 	}
 	return false
 }
@@ -522,9 +522,9 @@ func (x *Pulse) GetShortOfSpace() bool {
 	return false
 }
 
-func (x *Pulse) GetSeatUnsaved() bool {
+func (x *Pulse) GetMembersUnsaved() bool {
 	if x != nil {
-		return x.SeatUnsaved
+		return x.MembersUnsaved
 	}
 	return false
 }
@@ -1443,8 +1443,8 @@ func (x *Fetched) GetIds() []byte {
 	return nil
 }
 
-// Order takes an operator's command to the leader.
-type Order struct {
+// CommandRequest takes an operator's command to the leader.
+type CommandRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
 	Command       *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
@@ -1452,20 +1452,20 @@ type Order struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Order) Reset() {
-	*x = Order{}
+func (x *CommandRequest) Reset() {
+	*x = CommandRequest{}
 	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Order) String() string {
+func (x *CommandRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Order) ProtoMessage() {}
+func (*CommandRequest) ProtoMessage() {}
 
-func (x *Order) ProtoReflect() protoreflect.Message {
+func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1477,27 +1477,27 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Order.ProtoReflect.Descriptor instead.
-func (*Order) Descriptor() ([]byte, []int) {
+// Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
+func (*CommandRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Order) GetRequest() uint64 {
+func (x *CommandRequest) GetRequest() uint64 {
 	if x != nil {
 		return x.Request
 	}
 	return 0
 }
 
-func (x *Order) GetCommand() *Command {
+func (x *CommandRequest) GetCommand() *Command {
 	if x != nil {
 		return x.Command
 	}
 	return nil
 }
 
-// OrderDone answers an Order. An empty reason is success.
-type OrderDone struct {
+// CommandAnswer answers a CommandRequest. An empty reason is success.
+type CommandAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1509,20 +1509,20 @@ type OrderDone struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OrderDone) Reset() {
-	*x = OrderDone{}
+func (x *CommandAnswer) Reset() {
+	*x = CommandAnswer{}
 	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OrderDone) String() string {
+func (x *CommandAnswer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OrderDone) ProtoMessage() {}
+func (*CommandAnswer) ProtoMessage() {}
 
-func (x *OrderDone) ProtoReflect() protoreflect.Message {
+func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1534,47 +1534,47 @@ func (x *OrderDone) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OrderDone.ProtoReflect.Descriptor instead.
-func (*OrderDone) Descriptor() ([]byte, []int) {
+// Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
+func (*CommandAnswer) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *OrderDone) GetRequest() uint64 {
+func (x *CommandAnswer) GetRequest() uint64 {
 	if x != nil {
 		return x.Request
 	}
 	return 0
 }
 
-func (x *OrderDone) GetReason() string {
+func (x *CommandAnswer) GetReason() string {
 	if x != nil {
 		return x.Reason
 	}
 	return ""
 }
 
-func (x *OrderDone) GetMessage() string {
+func (x *CommandAnswer) GetMessage() string {
 	if x != nil {
 		return x.Message
 	}
 	return ""
 }
 
-func (x *OrderDone) GetKeyVersion() uint32 {
+func (x *CommandAnswer) GetKeyVersion() uint32 {
 	if x != nil {
 		return x.KeyVersion
 	}
 	return 0
 }
 
-func (x *OrderDone) GetDeletes() uint64 {
+func (x *CommandAnswer) GetDeletes() uint64 {
 	if x != nil {
 		return x.Deletes
 	}
 	return 0
 }
 
-func (x *OrderDone) GetTicket() string {
+func (x *CommandAnswer) GetTicket() string {
 	if x != nil {
 		return x.Ticket
 	}
@@ -1587,7 +1587,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\xda\x04\n" +
+	"raft.proto\x1a\fstored.proto\"\x82\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
@@ -1597,15 +1597,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x05grant\x18\x06 \x01(\v2\x10.weir.wire.GrantR\x05grant\x12&\n" +
 	"\x05close\x18\a \x01(\v2\x10.weir.wire.CloseR\x05close\x12&\n" +
 	"\x05fetch\x18\b \x01(\v2\x10.weir.wire.FetchR\x05fetch\x12,\n" +
-	"\afetched\x18\t \x01(\v2\x12.weir.wire.FetchedR\afetched\x12&\n" +
-	"\x05order\x18\n" +
-	" \x01(\v2\x10.weir.wire.OrderR\x05order\x123\n" +
-	"\n" +
-	"order_done\x18\v \x01(\v2\x14.weir.wire.OrderDoneR\torderDone\x126\n" +
+	"\afetched\x18\t \x01(\v2\x12.weir.wire.FetchedR\afetched\x12B\n" +
+	"\x0fcommand_request\x18\n" +
+	" \x01(\v2\x19.weir.wire.CommandRequestR\x0ecommandRequest\x12?\n" +
+	"\x0ecommand_answer\x18\v \x01(\v2\x18.weir.wire.CommandAnswerR\rcommandAnswer\x126\n" +
 	"\vthin_append\x18\f \x01(\v2\x15.weir.wire.ThinAppendR\n" +
 	"thinAppend\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\x9e\a\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xa2\a\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1622,8 +1621,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\bR\awantsIn\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12#\n" +
 	"\rresigned_term\x18\f \x01(\x04R\fresignedTerm\x12\x19\n" +
-	"\bcan_lead\x18\r \x01(\bR\acanLead\x12\x16\n" +
-	"\x06ailing\x18\x0e \x01(\bR\x06ailing\x12\x14\n" +
+	"\bcan_lead\x18\r \x01(\bR\acanLead\x12\x14\n" +
+	"\x05unfit\x18\x0e \x01(\bR\x05unfit\x12\x14\n" +
 	"\x05links\x18\x0f \x01(\rR\x05links\x12\x16\n" +
 	"\x06trusts\x18\x19 \x01(\bR\x06trusts\x12\x1d\n" +
 	"\n" +
@@ -1633,8 +1632,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x04base\x18\x13 \x01(\v2\x0f.weir.wire.MarkR\x04base\x12#\n" +
 	"\x04trim\x18\x14 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12*\n" +
 	"\x11sync_delay_micros\x18\x15 \x01(\x03R\x0fsyncDelayMicros\x12$\n" +
-	"\x0eshort_of_space\x18\x16 \x01(\bR\fshortOfSpace\x12!\n" +
-	"\fseat_unsaved\x18\x1a \x01(\bR\vseatUnsaved\x12!\n" +
+	"\x0eshort_of_space\x18\x16 \x01(\bR\fshortOfSpace\x12'\n" +
+	"\x0fmembers_unsaved\x18\x1a \x01(\bR\x0emembersUnsaved\x12!\n" +
 	"\fclock_micros\x18\x17 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x18 \x01(\x03R\n" +
 	"echoMicros\x12\x1f\n" +
@@ -1730,11 +1729,11 @@ const file_peer_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\v2\x0f.weir.wire.MarkR\aapplied\x12*\n" +
 	"\x04page\x18\x06 \x01(\v2\x16.weir.wire.GatewayPageR\x04page\x12'\n" +
 	"\aentries\x18\a \x03(\v2\r.raftpb.EntryR\aentries\x12\x10\n" +
-	"\x03ids\x18\b \x01(\fR\x03ids\"O\n" +
-	"\x05Order\x12\x18\n" +
+	"\x03ids\x18\b \x01(\fR\x03ids\"X\n" +
+	"\x0eCommandRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"\xaa\x01\n" +
-	"\tOrderDone\x12\x18\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"\xae\x01\n" +
+	"\rCommandAnswer\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
@@ -1774,8 +1773,8 @@ var file_peer_proto_goTypes = []any{
 	(*Missing)(nil),        // 13: weir.wire.Missing
 	(*Fetch)(nil),          // 14: weir.wire.Fetch
 	(*Fetched)(nil),        // 15: weir.wire.Fetched
-	(*Order)(nil),          // 16: weir.wire.Order
-	(*OrderDone)(nil),      // 17: weir.wire.OrderDone
+	(*CommandRequest)(nil), // 16: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),  // 17: weir.wire.CommandAnswer
 	(*raftpb.Message)(nil), // 18: raftpb.Message
 	(*Note)(nil),           // 19: weir.wire.Note
 	(*Roster)(nil),         // 20: weir.wire.Roster
@@ -1794,8 +1793,8 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
 	14, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
 	15, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	16, // 8: weir.wire.Message.order:type_name -> weir.wire.Order
-	17, // 9: weir.wire.Message.order_done:type_name -> weir.wire.OrderDone
+	16, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	17, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
 	11, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
 	12, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
 	13, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
@@ -1819,7 +1818,7 @@ var file_peer_proto_depIdxs = []int32{
 	21, // 30: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
 	24, // 31: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
 	22, // 32: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	25, // 33: weir.wire.Order.command:type_name -> weir.wire.Command
+	25, // 33: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
 	34, // [34:34] is the sub-list for method output_type
 	34, // [34:34] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name

@@ -24,7 +24,7 @@ type command struct {
 	index   uint64       // zero until it is proposed
 }
 
-func (l *Leader) onRequest(now time.Time, from string, m *wire.Order) {
+func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 	c := command{from: from, request: m.Request, stored: m.Command}
 	var err error
 	if m.Command.GetTrim() == nil {
@@ -52,7 +52,7 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.Order) {
 }
 
 // NotLeading is the answer of a validator that cannot take a request.
-func NotLeading(m *wire.Order) *wire.Message {
+func NotLeading(m *wire.CommandRequest) *wire.Message {
 	return answerTo(m.Request, api.CommandResult{}, unavailable(api.NoLeader, "the leader has changed"))
 }
 
@@ -132,11 +132,11 @@ func (l *Leader) answer(c command, result api.CommandResult, err error) {
 }
 
 func answerTo(request uint64, result api.CommandResult, err error) *wire.Message {
-	answer := &wire.OrderDone{Request: request, Message: result.Message, KeyVersion: result.KeyVersion, Deletes: result.Deletes}
+	answer := &wire.CommandAnswer{Request: request, Message: result.Message, KeyVersion: result.KeyVersion, Deletes: result.Deletes}
 	if failure, ok := errors.AsType[*api.Error](err); ok {
 		answer.Reason, answer.Message, answer.Ticket = string(failure.Reason), failure.Message, failure.Ticket
 	} else if err != nil {
 		answer.Reason, answer.Message = string(api.Malformed), err.Error()
 	}
-	return &wire.Message{OrderDone: answer}
+	return &wire.Message{CommandAnswer: answer}
 }

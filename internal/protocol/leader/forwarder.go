@@ -42,12 +42,12 @@ func (f *Forwarder) Forward(now time.Time, leader string, command *wire.Command,
 	default:
 		request := f.Random.Uint64()
 		f.sent = append(f.sent, forwarded{request, now.Add(commandTimeout), done})
-		f.Send(leader, wire.Bulk, &wire.Message{Order: &wire.Order{Request: request, Command: command}})
+		f.Send(leader, wire.Bulk, &wire.Message{CommandRequest: &wire.CommandRequest{Request: request, Command: command}})
 	}
 }
 
 // OnAnswer finishes a command.
-func (f *Forwarder) OnAnswer(answer *wire.OrderDone) {
+func (f *Forwarder) OnAnswer(answer *wire.CommandAnswer) {
 	f.sent = slices.DeleteFunc(f.sent, func(sent forwarded) bool {
 		switch {
 		case sent.request != answer.Request:

@@ -116,7 +116,7 @@ func (v *View) successor(fit func(*Peer) bool) (best *Peer) {
 	}
 	for i := range v.Peers {
 		p := &v.Peers[i]
-		able := p.Voter && p.CanLead && !p.Ailing && p.Current
+		able := p.Voter && p.CanLead && !p.Unfit && p.Current
 		// Raft ignores a handover to a voter whose promotion this leader has yet to apply.
 		known := slices.Contains(v.Cluster.Conf.Voters, p.RaftId)
 		if able && known && fit(p) && (best == nil || better(p)) {

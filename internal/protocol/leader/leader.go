@@ -93,8 +93,8 @@ func (l *Leader) Term() uint64 { return l.term }
 // OnMessage takes a message from a member, or from the leader's own validator.
 func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
 	switch {
-	case m.Order != nil:
-		l.onRequest(now, from, m.Order)
+	case m.CommandRequest != nil:
+		l.onRequest(now, from, m.CommandRequest)
 	case m.Open != nil && m.Open.Term == l.term:
 		l.forgetOpener(from)
 		l.opens = append(l.opens, opener{from, m.Open.Session})

@@ -58,7 +58,7 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 	}, []row{
 		{"all is well", func(*View) {}, "stays"},
 		{"it stops", func(v *View) { v.Stopping = true }, "c: it is shutting down"},
-		{"it stops, and the best is unfit", func(v *View) { v.Stopping, v.peer("c").Ailing = true, true }, "b: it is shutting down"},
+		{"it stops, and the best is unfit", func(v *View) { v.Stopping, v.peer("c").Unfit = true, true }, "b: it is shutting down"},
 		{"it stops, and the best is behind", func(v *View) { v.Stopping, v.peer("c").Current = true, false }, "b: it is shutting down"},
 		{"it stops, and the best is leaving", func(v *View) { v.Stopping, v.Roster.Member("c").Leaving = true, true }, "b: it is shutting down"},
 		{"it stops alone", func(v *View) { v.Stopping, v.Peers = true, nil }, "stays"},

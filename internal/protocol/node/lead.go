@@ -12,8 +12,8 @@ import (
 
 const slowDisk = leader.SlowDisk
 
-// Order has the leader carry out a valid command, other than Found.
-func (n *Node) Order(command *wire.Command, done func(api.CommandResult, error)) {
+// Command has the leader carry out a valid command, other than Found.
+func (n *Node) Command(command *wire.Command, done func(api.CommandResult, error)) {
 	n.commands.Forward(n.options.Now(), n.knownLeader().Name, command, done)
 }
 
@@ -74,8 +74,8 @@ func (n *Node) leaderView(now time.Time) leader.View {
 	return v
 }
 
-// ailing reports whether this validator would make a poor leader.
-func (n *Node) ailing(now time.Time) bool {
+// unfit reports whether this validator would make a poor leader.
+func (n *Node) unfit(now time.Time) bool {
 	delay := n.writer.Delay()
 	slow := delay > slowDisk && delay > leader.SlowerBy*n.peers.MedianSyncDelay(now, delay)
 	nearlyFull := n.shortOfSpace() && n.votersWithRoom(now) > 0

@@ -246,10 +246,10 @@ func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 		n.Ingress.OnGrant(now, from, m.Grant)
 	case m.Close != nil:
 		n.Ingress.OnClose(m.Close.Session)
-	case m.Order != nil && n.leading == nil:
-		n.send(from, wire.Control, leader.NotLeading(m.Order))
-	case m.OrderDone != nil:
-		n.commands.OnAnswer(m.OrderDone)
+	case m.CommandRequest != nil && n.leading == nil:
+		n.send(from, wire.Control, leader.NotLeading(m.CommandRequest))
+	case m.CommandAnswer != nil:
+		n.commands.OnAnswer(m.CommandAnswer)
 	}
 	if n.leading != nil {
 		n.leading.OnMessage(now, from, m)
@@ -315,7 +315,7 @@ func (n *Node) tick(now time.Time) {
 	n.fetch(now)
 	n.keepUp(now)
 	if n.running() {
-		n.candidacy = replica.Candidacy{Ailing: n.ailing(now), Abstaining: !n.stopping.IsZero()}
+		n.candidacy = replica.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero()}
 	}
 	if known := n.knownLeader(); known != n.leader && known.Name != "" {
 		n.leader = known

@@ -144,7 +144,7 @@ func (r *rig) command() (carriedOut func() bool) {
 	stored, err := state.Encode(&api.Command{BackedUp: &api.Through{Position: 1}})
 	r.must(err)
 	answered := false
-	r.Order(stored, func(_ api.CommandResult, err error) { r.must(err); answered = true })
+	r.Command(stored, func(_ api.CommandResult, err error) { r.must(err); answered = true })
 	return func() bool { return answered }
 }
 

@@ -40,13 +40,13 @@ func (n *Node) pulse() *wire.Pulse {
 	last := n.log.Last()
 	pulse := &wire.Pulse{
 		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
-		CanLead: n.votes() && n.stopping.IsZero(), Ailing: !n.running() || n.candidacy.Ailing,
+		CanLead: n.votes() && n.stopping.IsZero(), Unfit: !n.running() || n.candidacy.Unfit,
 		ReadsLevel: uint32(n.options.Reads),
 		Links:      uint32(n.progress.links),
 		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
 		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.expiry.vote,
-		SeatUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
+		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 	}
 	if n.running() {
 		last, pulse.ResignedTerm = n.raft.Last(), n.raft.ResignedTerm()

@@ -106,9 +106,9 @@ func (n *Node) previewRetention(r *api.Retention) api.CommandResult {
 	return api.CommandResult{Deletes: deletes, Message: fmt.Sprintf("records that this retention would delete at once: %d", deletes)}
 }
 
-// TrimOrder returns the command that trims through a position, rounded down to
+// TrimCommand returns the command that trims through a position, rounded down to
 // the end of an entry. Any goroutine may call it, and it may read the disk.
-func (n *Node) TrimOrder(position uint64) (*wire.Command, error) {
+func (n *Node) TrimCommand(position uint64) (*wire.Command, error) {
 	last, _ := n.Reader.Applied()
 	if position > last {
 		return nil, api.Errorf(api.Rejected, "the log ends at position %d", last)

@@ -111,7 +111,7 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 		status.Why = "its disk is slow, or busy catching up"
 	case behind || applied.Index < n.peers.Roster().GetIndex():
 		status.Why = "it is catching up"
-	case status.Voter && p.Pulse.SeatUnsaved:
+	case status.Voter && p.Pulse.MembersUnsaved:
 		status.Why = "it is saving a change of members"
 	default:
 		status.Current = true

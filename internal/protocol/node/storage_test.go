@@ -22,7 +22,7 @@ func (r *rig) addGateway() {
 	key := testSigner.PublicKey()
 	stored, err := state.Encode(&api.Command{AddGateways: []api.NewGateway{{Name: "g", PublicKey: key[:]}}})
 	r.must(err)
-	r.Order(stored, func(_ api.CommandResult, err error) { r.must(err) })
+	r.Command(stored, func(_ api.CommandResult, err error) { r.must(err) })
 	r.await("the gateway is known", func() bool { return r.State.Gateways.Count() == 1 })
 }
 

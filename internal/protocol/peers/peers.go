@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	baseTimeout = 400 * time.Millisecond
+	leastTimeout = 400 * time.Millisecond
 	// A link on which either lane is silent for this many timeouts is made anew.
 	deadLinkTimeouts = 3
 )
@@ -77,7 +77,7 @@ type Table struct {
 // New starts linking to the seeds. counter returns the durable counter.
 func New(now time.Time, self Self, h host.Host, seeds map[string]string, counter func() uint64) *Table {
 	h.SetPeers(seeds)
-	return &Table{Self: self, host: h, counter: counter, origin: now, timeout: baseTimeout}
+	return &Table{Self: self, host: h, counter: counter, origin: now, timeout: leastTimeout}
 }
 
 // Roster is the newest known, which may be a peer's. It is nil before founding.
@@ -171,7 +171,7 @@ func (t *Table) Votes(name string, id uint64) bool {
 func (t *Table) Timeout() time.Duration { return t.timeout }
 
 // RoundTrip is the time in which a majority can answer.
-func (t *Table) RoundTrip() time.Duration { return (t.timeout - baseTimeout) / 4 }
+func (t *Table) RoundTrip() time.Duration { return (t.timeout - leastTimeout) / 4 }
 
 // MedianSyncDelay is the middle of the reachable voters' sync delays and this
 // validator's own.
@@ -304,7 +304,7 @@ func (t *Table) Tend(now time.Time) {
 		trips = append(trips, p.RoundTrip)
 	}
 	if slices.Sort(trips); len(trips) > 0 {
-		t.timeout = baseTimeout + 4*trips[max(min(t.roster.Majority()-1, len(trips))-1, 0)]
+		t.timeout = leastTimeout + 4*trips[max(min(t.roster.Majority()-1, len(trips))-1, 0)]
 	}
 }
 

@@ -17,17 +17,17 @@ const (
 	settleTime = 5 * time.Millisecond
 	turnTime   = 40 * time.Millisecond
 
-	// A voter with a longer log sets the bar for this many timeouts.
-	barTimeouts = 8
-	maxBackoff  = 3 // doublings
+	// A validator that has not caught up holds out for a longer log for this many timeouts.
+	holdOutTimeouts = 8
+	maxBackoff      = 3 // doublings
 	// maxSyncWait keeps a hung disk's delay from putting elections off for as long.
 	maxSyncWait = 5 * time.Second
 )
 
 // Candidacy is how willing a validator is to lead.
 type Candidacy struct {
-	// Ailing makes it the last to campaign. Abstaining stops it altogether.
-	Ailing, Abstaining bool
+	// Unfit makes it the last to campaign. Abstaining stops it altogether.
+	Unfit, Abstaining bool
 }
 
 // election is the election timer. Raft's own is never run on a follower: it
@@ -41,15 +41,15 @@ type election struct {
 	yielded   bool // to a pre-vote, since the last campaign
 	terms     int  // that have begun without a leader
 
-	// chances is how long each voter has been in reach without a leader, over all
-	// its links: one that flaps must not hold the bar up for ever.
-	chances   map[uint64]time.Duration
-	countedAt time.Time
+	// timeInReach is how long each voter has been in reach without a leader, over all
+	// its links: one that flaps must not put an election off for ever.
+	timeInReach map[uint64]time.Duration
+	countedAt   time.Time
 }
 
 func (r *Replica) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
-	r.countChances(now)
+	r.countTimeInReach(now)
 	switch {
 	case r.Leading():
 		if now.Sub(e.beatAt) >= timeout/heartbeatsPerTimeout {
@@ -78,16 +78,16 @@ func (r *Replica) turnLength() time.Duration { return turnTime + 2*r.Peers.Round
 
 // turn is how long this node lets better-placed voters try first.
 func (r *Replica) turn(now time.Time) time.Duration {
-	if r.belowBar(now, r.last.Term, r.last.Index) {
-		return time.Hour // in effect, until the bar is lifted
+	if r.tooOldToElect(now, r.last.Term, r.last.Index) {
+		return time.Hour // in effect, until it stops holding out
 	}
 	var wait time.Duration
-	if r.candidacy.Ailing {
+	if r.candidacy.Unfit {
 		wait = r.Peers.Timeout()
 	}
 	for _, p := range r.Peers.Voters(now) {
 		better := cmp.Or(compareLogs(p, r.last.Term, r.last.Index), cmp.Compare(r.Peers.Self.Name, p.Name)) > 0
-		if better && p.In(api.PhaseFollower) && p.Pulse.CanLead && !p.Pulse.Ailing {
+		if better && p.In(api.PhaseFollower) && p.Pulse.CanLead && !p.Pulse.Unfit {
 			wait += r.turnLength()
 		}
 	}
@@ -98,16 +98,16 @@ func compareLogs(p *peers.Peer, term, index uint64) int {
 	return cmp.Or(cmp.Compare(p.Pulse.LastTerm, term), cmp.Compare(p.Pulse.LastIndex, index))
 }
 
-// belowBar reports whether a log is too old to vote for. Until this node has
+// tooOldToElect reports whether a log is too old to vote for. Until this node has
 // caught up it cannot be sure that it forgot nothing, so it holds out for the
 // best log in reach, unless that voter has had its chance and not won.
-func (r *Replica) belowBar(now time.Time, term, index uint64) bool {
+func (r *Replica) tooOldToElect(now time.Time, term, index uint64) bool {
 	if r.reads.caughtUp {
 		return false
 	}
 	for _, p := range r.Peers.Voters(now) {
-		chance := r.election.chances[p.Pulse.RaftId]
-		if p.Pulse.CanLead && compareLogs(p, term, index) > 0 && chance < barTimeouts*r.Peers.Timeout() {
+		inReach := r.election.timeInReach[p.Pulse.RaftId]
+		if p.Pulse.CanLead && compareLogs(p, term, index) > 0 && inReach < holdOutTimeouts*r.Peers.Timeout() {
 			return true
 		}
 	}
@@ -121,21 +121,21 @@ func (r *Replica) regretsVote(to *peers.Peer, m *raftpb.Message) bool {
 		return false
 	}
 	log := r.candidates[to.Name]
-	return r.belowBar(r.Writer.now(), log.Term, log.Index)
+	return r.tooOldToElect(r.Writer.now(), log.Term, log.Index)
 }
 
-func (r *Replica) countChances(now time.Time) {
+func (r *Replica) countTimeInReach(now time.Time) {
 	e := &r.election
 	if r.leader != raft.None || r.reads.caughtUp {
 		return
 	}
-	if e.chances == nil {
-		e.chances, e.countedAt = map[uint64]time.Duration{}, now
+	if e.timeInReach == nil {
+		e.timeInReach, e.countedAt = map[uint64]time.Duration{}, now
 	}
 	step := min(now.Sub(e.countedAt), r.Peers.Timeout()) // a pause of this process gives nobody a chance
 	e.countedAt = now
 	for _, p := range r.Peers.Voters(now) {
-		e.chances[p.Pulse.RaftId] += step
+		e.timeInReach[p.Pulse.RaftId] += step
 	}
 }
 

@@ -28,7 +28,7 @@ func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 		r.hearLeader(now, m)
 		defer r.announceBase(from, m)
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if r.belowBar(now, m.GetLogTerm(), m.GetIndex()) {
+		if r.tooOldToElect(now, m.GetLogTerm(), m.GetIndex()) {
 			return
 		}
 		r.candidates[from.Name] = record.Mark{Index: m.GetIndex(), Term: m.GetLogTerm()}

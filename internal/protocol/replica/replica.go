@@ -273,11 +273,11 @@ func (r *Replica) noteState(hard *raftpb.HardState, soft *raft.SoftState, entrie
 	if soft != nil {
 		r.role, r.leader = soft.RaftState, soft.Lead
 	}
-	sameReign := wasLeading && r.Leading() && r.term == oldTerm
-	if wasLeading && !sameReign {
+	stillLeads := wasLeading && r.Leading() && r.term == oldTerm
+	if wasLeading && !stillLeads {
 		r.resignedTerm = oldTerm
 	}
-	if r.Leading() && !sameReign {
+	if r.Leading() && !stillLeads {
 		first := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.term })
 		r.firstOfTerm = entries[first].GetIndex()
 	}

@@ -173,13 +173,13 @@ func changeRoster(roster *wire.Roster, c *wire.MemberChange) bool {
 }
 
 func regrown(roster *wire.Roster) bool {
-	seats := 0
+	listed := 0
 	for _, m := range roster.Members {
 		if !m.Replica {
-			seats++
+			listed++
 		}
 	}
-	return roster.Voters() > seats/2
+	return roster.Voters() > listed/2
 }
 
 func nextConf(conf *raftpb.ConfState, change *raftpb.ConfChangeV2) (*raftpb.ConfState, error) {
