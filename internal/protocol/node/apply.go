@@ -6,7 +6,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// machine is the node as its replica sees it.
+// machine is the node as Raft sees it.
 type machine struct{ *Node }
 
 func (m machine) CanApply() bool                             { return m.canApply() }

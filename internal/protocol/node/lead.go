@@ -5,8 +5,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/leader"
-	"github.com/weirlog/weir/internal/protocol/replica"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
 )
 
@@ -58,7 +58,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTrip(),
 		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Reads: n.options.Reads,
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(),
-		Backlogged: n.raft.UnappliedBytes() > replica.MaxUnappliedBytes, WantsSlack: n.progress.wantsSlack,
+		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.wantsSlack,
 		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),
 		IndexFull: n.upkeep.IndexFullFor(now), Links: n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),
 	}

@@ -8,7 +8,7 @@ func (n *Node) membersUnsaved() bool {
 // learnMembers takes a peer's word that a change of members has committed. Raft
 // learns that only from a leader, and none can be elected while the voter with the
 // longest log counts votes by the old members, or takes itself for a learner.
-// Raft has no call to raise the commit index, so the replica is started again.
+// Raft has no call to raise the commit index, so it is started again.
 func (n *Node) learnMembers() {
 	if !n.running() || n.raft.Leader() != 0 || !n.writer.Idle() {
 		return

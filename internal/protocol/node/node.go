@@ -1,4 +1,4 @@
-// Package node is one whole validator as a state machine. It joins the replica,
+// Package node is one whole validator as a state machine. It joins Raft,
 // the sequencer and the ingress, and adds what lies between them: recovery,
 // identity, membership, transfers, repair and retention.
 //
@@ -17,13 +17,13 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/reader"
-	"github.com/weirlog/weir/internal/protocol/replica"
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
@@ -90,11 +90,11 @@ type Node struct {
 
 	options Options
 	log     *logstore.Log
-	writer  *replica.Writer
+	writer  *consensus.Writer
 	peers   *peers.Table
 	clock   *peers.Clock
-	index   *ids.Index       // nil until there is a log
-	raft    *replica.Replica // nil unless it is running
+	index   *ids.Index      // nil until there is a log
+	raft    *consensus.Raft // nil unless it is running
 	applied record.Mark
 	phase   phase
 	err     error
@@ -110,7 +110,7 @@ type Node struct {
 	progress  progress
 
 	// Decided at each tick.
-	candidacy   replica.Candidacy
+	candidacy   consensus.Candidacy
 	holdEntries bool
 
 	// loopback holds messages between the leader's own ingress and its sequencer.
@@ -149,7 +149,7 @@ func Open(o Options) (*Node, error) {
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State)
 	n.transfers = n.newTransfers()
-	n.writer = replica.NewWriter(log, found.State, o.Host, o.Now)
+	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.Ingress = ingress.New(ingress.Options{
@@ -194,7 +194,7 @@ func (n *Node) Barrier(wait time.Duration, done func(ok bool)) {
 		done(false)
 		return
 	}
-	// The replica counts an entry as applied even if the node failed at it.
+	// Raft counts an entry as applied even if the node failed at it.
 	n.raft.Barrier(n.options.Now().Add(wait), func(ok bool) { done(ok && n.err == nil) })
 }
 
@@ -315,7 +315,7 @@ func (n *Node) tick(now time.Time) {
 	n.fetch(now)
 	n.keepUp(now)
 	if n.running() {
-		n.candidacy = replica.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero()}
+		n.candidacy = consensus.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero()}
 	}
 	if known := n.knownLeader(); known != n.leader && known.Name != "" {
 		n.leader = known

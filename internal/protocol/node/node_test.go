@@ -11,8 +11,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/host"
-	"github.com/weirlog/weir/internal/protocol/replica"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
@@ -214,7 +214,7 @@ func TestAFullDiskOrQuotaIsWaitedOut(t *testing.T) {
 	}
 }
 
-type resting struct{ replica.Machine }
+type resting struct{ consensus.Machine }
 
 func (resting) CanApply() bool { return false }
 

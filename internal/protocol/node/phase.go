@@ -2,7 +2,7 @@ package node
 
 import (
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/protocol/replica"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 )
 
 // phase is how far the validator has come from its data folder to a running Raft.
@@ -28,7 +28,7 @@ func (n *Node) enter(next phase) {
 	switch {
 	case next == running:
 		var err error
-		n.raft, err = replica.Start(replica.Options{
+		n.raft, err = consensus.Start(consensus.Options{
 			Writer: n.writer, Peers: n.peers, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
 			Conf: n.State.Cluster().Conf, Applied: n.applied, Tail: n.recovery.tail, SpreadRate: n.options.SpreadRate,
 		})
@@ -40,7 +40,7 @@ func (n *Node) enter(next phase) {
 	case n.running():
 		n.raft.Stop()
 		n.stopLeading()
-		n.raft, n.recovery, n.candidacy = nil, recovery{}, replica.Candidacy{}
+		n.raft, n.recovery, n.candidacy = nil, recovery{}, consensus.Candidacy{}
 	}
 	n.phase = next
 }

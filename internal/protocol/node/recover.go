@@ -111,7 +111,7 @@ func (n *Node) replaceLog(base record.Mark) {
 	})
 }
 
-// recover takes the next step toward a running replica.
+// recover takes the next step toward a running Raft.
 func (n *Node) recover(now time.Time) {
 	r := &n.recovery
 	if r.held || r.reading || now.Before(r.retryAt) || n.peers.Self.RaftID == 0 || !n.writer.Idle() || !n.reachesBase() {

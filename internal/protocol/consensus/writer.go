@@ -1,4 +1,4 @@
-package replica
+package consensus
 
 import (
 	"errors"
@@ -23,7 +23,7 @@ const (
 )
 
 // Writer is the one way into the log store. Each sync covers what gathered
-// during the last. It outlives a Replica, which is made anew when the Raft ID or
+// during the last. It outlives a Raft, which is made anew when the Raft ID or
 // the log is replaced.
 type Writer struct {
 	log  *logstore.Log
@@ -47,7 +47,7 @@ type Writer struct {
 	err        error
 
 	holdEntries bool
-	// onDurable is the running Replica's, if there is one.
+	// onDurable is the running Raft's, if there is one.
 	onDurable func(entries []*raftpb.Entry, responses []*raftpb.Message)
 }
 
@@ -112,7 +112,7 @@ func (w *Writer) Flush() {
 }
 
 // Save makes a term, vote and commit index durable, with any SetLocal, and then
-// calls then. No Replica may be running.
+// calls then. No Raft may be running.
 func (w *Writer) Save(term, vote, commit uint64, then func()) {
 	w.wanted.Term, w.wanted.Vote, w.wanted.Commit = term, vote, commit
 	w.enqueue(&change{promise: true, sync: true, then: then})

@@ -1,4 +1,4 @@
-package replica
+package consensus
 
 import (
 	"cmp"
@@ -47,7 +47,7 @@ type election struct {
 	countedAt   time.Time
 }
 
-func (r *Replica) keepTime(now time.Time) {
+func (r *Raft) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
 	r.countTimeInReach(now)
 	switch {
@@ -69,15 +69,15 @@ func (r *Replica) keepTime(now time.Time) {
 }
 
 // mayCampaign leaves it to Raft to know whether this node is a voter.
-func (r *Replica) mayCampaign() bool {
+func (r *Raft) mayCampaign() bool {
 	ownVotePending := r.role == raft.StateCandidate && !r.Writer.Idle()
 	return !r.candidacy.Abstaining && !ownVotePending
 }
 
-func (r *Replica) turnLength() time.Duration { return turnTime + 2*r.Peers.RoundTrip() }
+func (r *Raft) turnLength() time.Duration { return turnTime + 2*r.Peers.RoundTrip() }
 
 // turn is how long this node lets better-placed voters try first.
-func (r *Replica) turn(now time.Time) time.Duration {
+func (r *Raft) turn(now time.Time) time.Duration {
 	if r.tooOldToElect(now, r.last.Term, r.last.Index) {
 		return time.Hour // in effect, until it stops holding out
 	}
@@ -101,7 +101,7 @@ func compareLogs(p *peers.Peer, term, index uint64) int {
 // tooOldToElect reports whether a log is too old to vote for. Until this node has
 // caught up it cannot be sure that it forgot nothing, so it holds out for the
 // best log in reach, unless that voter has had its chance and not won.
-func (r *Replica) tooOldToElect(now time.Time, term, index uint64) bool {
+func (r *Raft) tooOldToElect(now time.Time, term, index uint64) bool {
 	if r.reads.caughtUp {
 		return false
 	}
@@ -116,7 +116,7 @@ func (r *Replica) tooOldToElect(now time.Time, term, index uint64) bool {
 
 // regretsVote reports whether a vote should not leave after all, because a better log
 // has come in reach since it was asked for.
-func (r *Replica) regretsVote(to *peers.Peer, m *raftpb.Message) bool {
+func (r *Raft) regretsVote(to *peers.Peer, m *raftpb.Message) bool {
 	if kind := m.GetType(); kind != raftpb.MsgVoteResp && kind != raftpb.MsgPreVoteResp || m.GetReject() {
 		return false
 	}
@@ -124,7 +124,7 @@ func (r *Replica) regretsVote(to *peers.Peer, m *raftpb.Message) bool {
 	return r.tooOldToElect(r.Writer.now(), log.Term, log.Index)
 }
 
-func (r *Replica) countTimeInReach(now time.Time) {
+func (r *Raft) countTimeInReach(now time.Time) {
 	e := &r.election
 	if r.leader != raft.None || r.reads.caughtUp {
 		return
@@ -139,14 +139,14 @@ func (r *Replica) countTimeInReach(now time.Time) {
 	}
 }
 
-func (r *Replica) hearLeader(now time.Time, m *raftpb.Message) {
+func (r *Raft) hearLeader(now time.Time, m *raftpb.Message) {
 	if m.GetTerm() >= r.term {
 		r.election.heardLeader = now
 	}
 }
 
 // hearCandidate gives way, once, to a pre-vote that this node would grant.
-func (r *Replica) hearCandidate(now time.Time, m *raftpb.Message) {
+func (r *Raft) hearCandidate(now time.Time, m *raftpb.Message) {
 	e := &r.election
 	goodLog := cmp.Or(cmp.Compare(m.GetLogTerm(), r.last.Term), cmp.Compare(m.GetIndex(), r.last.Index)) >= 0
 	if r.leader == raft.None && goodLog && !e.yielded {
@@ -155,7 +155,7 @@ func (r *Replica) hearCandidate(now time.Time, m *raftpb.Message) {
 	}
 }
 
-func (r *Replica) onLeaderChange(now time.Time, newTerm bool) {
+func (r *Raft) onLeaderChange(now time.Time, newTerm bool) {
 	e := &r.election
 	switch {
 	case r.leader != raft.None:
@@ -172,16 +172,16 @@ func (r *Replica) onLeaderChange(now time.Time, newTerm bool) {
 }
 
 // syncDelay is how long a majority's disks are taking, as far as is known.
-func (r *Replica) syncDelay(now time.Time) time.Duration {
+func (r *Raft) syncDelay(now time.Time) time.Duration {
 	return min(r.Peers.MedianSyncDelay(now, r.Writer.Delay()), maxSyncWait)
 }
 
-func (r *Replica) jitter(wait time.Duration) time.Duration {
+func (r *Raft) jitter(wait time.Duration) time.Duration {
 	return wait + time.Duration(r.Random.Int64N(int64(wait)/2+1))
 }
 
 // Woke excuses the leader's silence during a pause of this process.
-func (r *Replica) Woke(pause time.Duration) {
+func (r *Raft) Woke(pause time.Duration) {
 	r.election.heardLeader = r.election.heardLeader.Add(pause)
 }
 

@@ -1,4 +1,4 @@
-package replica
+package consensus
 
 import (
 	"time"
@@ -14,7 +14,7 @@ const readContextBytes = 8
 
 // step takes a Raft message from a trusted peer. Raft checks little of what it
 // is given, and panics at some of it.
-func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
+func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 	if !r.takes(from, m) || r.ProvesLoss(from, m) {
 		return
 	}
@@ -52,11 +52,11 @@ func (r *Replica) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 
 // ProvesLoss reports whether a message shows that the leader has seen this Raft ID
 // acknowledge more than it holds. Raft would panic at it.
-func (r *Replica) ProvesLoss(from *peers.Peer, m *raftpb.Message) bool {
+func (r *Raft) ProvesLoss(from *peers.Peer, m *raftpb.Message) bool {
 	return m.GetType() == raftpb.MsgHeartbeat && r.takes(from, m) && m.GetTerm() >= r.term && m.GetCommit() > r.last.Index
 }
 
-func (r *Replica) takes(from *peers.Peer, m *raftpb.Message) bool {
+func (r *Raft) takes(from *peers.Peer, m *raftpb.Message) bool {
 	return m.GetTo() == r.id && m.GetFrom() == from.Pulse.RaftId && wellFormed(m)
 }
 
@@ -85,7 +85,7 @@ func wellFormed(m *raftpb.Message) bool {
 // announceBase does what Raft would after installing a snapshot: it tells the
 // leader that their logs match where the later of them starts. The leader cannot
 // find that by probing, once what it knows to match is below the start of its own.
-func (r *Replica) announceBase(leader *peers.Peer, heartbeat *raftpb.Message) {
+func (r *Raft) announceBase(leader *peers.Peer, heartbeat *raftpb.Message) {
 	base := r.storage.base.Index
 	if theirs := leader.Pulse.Base.Value(); r.Holds(theirs) {
 		base = theirs.Index
@@ -99,4 +99,4 @@ func (r *Replica) announceBase(leader *peers.Peer, heartbeat *raftpb.Message) {
 }
 
 // OnLinkDown stops replication to a peer until it answers again.
-func (r *Replica) OnLinkDown(id uint64) { r.node.ReportUnreachable(id) }
+func (r *Raft) OnLinkDown(id uint64) { r.node.ReportUnreachable(id) }

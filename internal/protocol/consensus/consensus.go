@@ -1,7 +1,7 @@
-// Package replica runs Raft for one validator: it owns the Raft node, its view
+// Package consensus runs Raft for one validator: it owns the Raft node, its view
 // of the log, the queue to the disk, the election timer and read indexes, with
 // the guards that the library leaves to its caller.
-package replica
+package consensus
 
 import (
 	"encoding/binary"
@@ -38,7 +38,7 @@ type Machine interface {
 	Apply(e *raftpb.Entry) *raftpb.ConfChangeV2
 }
 
-// Options starts a Replica. The Writer must be idle.
+// Options starts a Raft. The Writer must be idle.
 type Options struct {
 	Writer  *Writer
 	Peers   *peers.Table
@@ -54,8 +54,8 @@ type Options struct {
 	Tail []*raftpb.Entry
 }
 
-// Replica is one life of a Raft node. It is driven by the validator's loop.
-type Replica struct {
+// Raft is one life of a Raft node. It is driven by the validator's loop.
+type Raft struct {
 	Options
 	id      uint64
 	node    *raft.RawNode
@@ -81,10 +81,10 @@ type Replica struct {
 }
 
 // Start makes the Raft node. The durable term and vote are the Writer's.
-func Start(o Options) (*Replica, error) {
+func Start(o Options) (*Raft, error) {
 	w, now := o.Writer, o.Writer.now()
 	hard := w.State()
-	r := &Replica{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
+	r := &Raft{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
 	r.candidates = map[string]record.Mark{}
 	r.storage = &storage{
 		log: w.log, host: w.host, now: w.now, conf: o.Conf,
@@ -116,57 +116,57 @@ func Start(o Options) (*Replica, error) {
 	return r, nil
 }
 
-// Stop ends the replica. What it queued for the disk is still written.
-func (r *Replica) Stop() {
+// Stop ends the Raft node. What it queued for the disk is still written.
+func (r *Raft) Stop() {
 	r.Writer.onDurable = nil
 	r.reads.failAll()
 }
 
 // Leading reports whether this node leads its term.
-func (r *Replica) Leading() bool { return r.role == raft.StateLeader }
+func (r *Raft) Leading() bool { return r.role == raft.StateLeader }
 
 // Established reports whether it leads, and has committed an entry in its term.
-func (r *Replica) Established() bool { return r.Leading() && r.commit >= r.firstOfTerm }
+func (r *Raft) Established() bool { return r.Leading() && r.commit >= r.firstOfTerm }
 
 // FirstOfTerm is the index of a leader's first entry.
-func (r *Replica) FirstOfTerm() uint64 { return r.firstOfTerm }
+func (r *Raft) FirstOfTerm() uint64 { return r.firstOfTerm }
 
 // Term is the current term.
-func (r *Replica) Term() uint64 { return r.term }
+func (r *Raft) Term() uint64 { return r.term }
 
 // ResignedTerm is the last term in which this node stopped leading.
-func (r *Replica) ResignedTerm() uint64 { return r.resignedTerm }
+func (r *Raft) ResignedTerm() uint64 { return r.resignedTerm }
 
 // Leader is the leader's Raft ID, or zero.
-func (r *Replica) Leader() uint64 { return r.leader }
+func (r *Raft) Leader() uint64 { return r.leader }
 
 // Commit is the commit index.
-func (r *Replica) Commit() uint64 { return r.commit }
+func (r *Raft) Commit() uint64 { return r.commit }
 
 // Last is the index and term of the newest entry.
-func (r *Replica) Last() record.Mark { return r.last }
+func (r *Raft) Last() record.Mark { return r.last }
 
 // Durable is the index of the newest entry on disk.
-func (r *Replica) Durable() uint64 { return r.storage.last }
+func (r *Raft) Durable() uint64 { return r.storage.last }
 
 // Holds reports whether the entry at a mark is on disk.
-func (r *Replica) Holds(m record.Mark) bool {
+func (r *Raft) Holds(m record.Mark) bool {
 	term, err := r.storage.Term(m.Index)
 	return err == nil && term == m.Term
 }
 
 // Trimmed moves the start of the log.
-func (r *Replica) Trimmed(base record.Mark) { r.storage.base = base }
+func (r *Raft) Trimmed(base record.Mark) { r.storage.base = base }
 
 // Matches returns how far each node's log is known to match a leader's.
-func (r *Replica) Matches() map[uint64]uint64 {
+func (r *Raft) Matches() map[uint64]uint64 {
 	matches := map[uint64]uint64{}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { matches[id] = p.Match })
 	return matches
 }
 
 // UncommittedWrites counts the records on disk past the commit index.
-func (r *Replica) UncommittedWrites() (writes int64) {
+func (r *Raft) UncommittedWrites() (writes int64) {
 	for _, e := range slices.Backward(r.storage.recent) {
 		if e.GetIndex() <= r.commit {
 			break
@@ -179,17 +179,17 @@ func (r *Replica) UncommittedWrites() (writes int64) {
 }
 
 // Propose appends an entry and returns its index, unless Raft drops it.
-func (r *Replica) Propose(data []byte) (index uint64, ok bool) {
+func (r *Raft) Propose(data []byte) (index uint64, ok bool) {
 	return r.proposed(func() error { return r.node.Propose(data) })
 }
 
 // ProposeConfChange is Propose for a change of members. While another is
 // pending, Raft appends an empty entry in its place.
-func (r *Replica) ProposeConfChange(change *raftpb.ConfChangeV2) (index uint64, ok bool) {
+func (r *Raft) ProposeConfChange(change *raftpb.ConfChangeV2) (index uint64, ok bool) {
 	return r.proposed(func() error { return r.node.ProposeConfChange(change) })
 }
 
-func (r *Replica) proposed(propose func() error) (index uint64, ok bool) {
+func (r *Raft) proposed(propose func() error) (index uint64, ok bool) {
 	if !r.Leading() || propose() != nil {
 		return 0, false
 	}
@@ -198,10 +198,10 @@ func (r *Replica) proposed(propose func() error) (index uint64, ok bool) {
 }
 
 // TransferTo asks a voter to take over.
-func (r *Replica) TransferTo(id uint64) { r.node.TransferLeader(id) }
+func (r *Raft) TransferTo(id uint64) { r.node.TransferLeader(id) }
 
 // Advance does all that is due: it sends, writes and applies.
-func (r *Replica) Advance(now time.Time, candidacy Candidacy) {
+func (r *Raft) Advance(now time.Time, candidacy Candidacy) {
 	r.candidacy = candidacy
 	r.settle()
 	r.keepTime(now)
@@ -211,7 +211,7 @@ func (r *Replica) Advance(now time.Time, candidacy Candidacy) {
 	r.spread.Advance(now)
 }
 
-func (r *Replica) settle() {
+func (r *Raft) settle() {
 	for {
 		for r.node.HasReady() {
 			r.handle(r.node.Ready())
@@ -224,7 +224,7 @@ func (r *Replica) settle() {
 	}
 }
 
-func (r *Replica) handle(ready raft.Ready) {
+func (r *Raft) handle(ready raft.Ready) {
 	r.noteLast(ready.Entries)
 	r.noteState(ready.HardState, ready.SoftState, ready.Entries)
 	r.reads.onIndexes(ready.ReadStates)
@@ -259,13 +259,13 @@ func (r *Replica) handle(ready raft.Ready) {
 	r.Writer.append(write, afterSync)
 }
 
-func (r *Replica) noteLast(entries []*raftpb.Entry) {
+func (r *Raft) noteLast(entries []*raftpb.Entry) {
 	if n := len(entries); n > 0 {
 		r.last = record.Mark{Index: entries[n-1].GetIndex(), Term: entries[n-1].GetTerm()}
 	}
 }
 
-func (r *Replica) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries []*raftpb.Entry) {
+func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries []*raftpb.Entry) {
 	wasLeading, oldTerm, oldLeader := r.Leading(), r.term, r.leader
 	if hard != nil {
 		r.term, r.commit = hard.GetTerm(), hard.GetCommit()
@@ -286,14 +286,14 @@ func (r *Replica) noteState(hard *raftpb.HardState, soft *raft.SoftState, entrie
 	}
 }
 
-func (r *Replica) onDurable(entries []*raftpb.Entry, responses []*raftpb.Message) {
+func (r *Raft) onDurable(entries []*raftpb.Entry, responses []*raftpb.Message) {
 	r.storage.add(entries)
 	for _, m := range responses {
 		r.deliver(m)
 	}
 }
 
-func (r *Replica) apply(m *raftpb.Message) {
+func (r *Raft) apply(m *raftpb.Message) {
 	for _, e := range m.GetEntries() {
 		if change := r.Machine.Apply(e); change != nil {
 			r.node.ApplyConfChange(change)
@@ -307,7 +307,7 @@ func (r *Replica) apply(m *raftpb.Message) {
 	r.reads.onApplied(r.Applied.Index)
 }
 
-func (r *Replica) deliver(m *raftpb.Message) {
+func (r *Raft) deliver(m *raftpb.Message) {
 	if m.GetTo() == r.id {
 		_ = r.node.Step(m) // it fails only for a node that has been removed
 		return
@@ -323,4 +323,4 @@ func (r *Replica) deliver(m *raftpb.Message) {
 
 // UnappliedBytes is the size of the entries held in memory until they are
 // written and applied.
-func (r *Replica) UnappliedBytes() int { return r.storage.unappliedBytes() + r.Writer.queuedBytes() }
+func (r *Raft) UnappliedBytes() int { return r.storage.unappliedBytes() + r.Writer.queuedBytes() }

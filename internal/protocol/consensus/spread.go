@@ -1,4 +1,4 @@
-package replica
+package consensus
 
 import (
 	"time"
@@ -11,7 +11,7 @@ import (
 )
 
 // Receive takes a message of Raft's or of the relays' from a trusted peer.
-func (r *Replica) Receive(now time.Time, from *peers.Peer, m *wire.Message) {
+func (r *Raft) Receive(now time.Time, from *peers.Peer, m *wire.Message) {
 	if spread.Carries(m) {
 		r.spread.Receive(now, from.Name, m)
 	} else {
@@ -20,7 +20,7 @@ func (r *Replica) Receive(now time.Time, from *peers.Peer, m *wire.Message) {
 }
 
 // stepAppend takes an append that may have waited for a relay, and outlived its link.
-func (r *Replica) stepAppend(now time.Time, from string, m *raftpb.Message) {
+func (r *Raft) stepAppend(now time.Time, from string, m *raftpb.Message) {
 	if peer := r.Peers.Named(from); peer != nil && peer.Trusted() {
 		r.step(now, peer, m)
 	}

@@ -1,4 +1,4 @@
-package replica
+package consensus
 
 import (
 	"bytes"
@@ -41,7 +41,7 @@ type reader struct {
 
 // Barrier calls done(true) once every write acknowledged before the call has
 // been applied here, or done(false) at the deadline.
-func (r *Replica) Barrier(deadline time.Time, done func(ok bool)) {
+func (r *Raft) Barrier(deadline time.Time, done func(ok bool)) {
 	q := &r.reads
 	if len(q.queued)+len(q.asked)+len(q.answered) >= maxWaitingReads {
 		done(false)
@@ -51,9 +51,9 @@ func (r *Replica) Barrier(deadline time.Time, done func(ok bool)) {
 }
 
 // CaughtUp reports whether this node has applied all that was committed when it started.
-func (r *Replica) CaughtUp() bool { return r.reads.caughtUp }
+func (r *Raft) CaughtUp() bool { return r.reads.caughtUp }
 
-func (q *reads) advance(now time.Time, r *Replica) {
+func (q *reads) advance(now time.Time, r *Raft) {
 	q.onApplied(r.Applied.Index)
 	if now.Sub(q.sweptAt) >= sweepEvery {
 		q.sweptAt = now
