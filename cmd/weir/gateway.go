@@ -8,7 +8,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
-	"github.com/weirlog/weir/internal/operator/cli/roster"
+	"github.com/weirlog/weir/internal/operator/cli/gatewaylist"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -35,14 +35,14 @@ func newGatewayAddCommand() *cobra.Command {
 			if gateway.PublicKey, _, err = publicKeyOf(args, keyFile); err != nil {
 				return err
 			}
-			if gateway.Weight, err = roster.ParseWeight(weight); err != nil {
+			if gateway.Weight, err = gatewaylist.ParseWeight(weight); err != nil {
 				return cli.Usage(err)
 			}
-			if err := roster.CheckName(gateway.Name); err != nil {
+			if err := gatewaylist.CheckName(gateway.Name); err != nil {
 				return cli.Usage(err)
 			}
 			err = a.connection.Use(func(c *client.Client) error {
-				_, err := planRegistration(cmd, c, &roster.Roster{Rows: []roster.Row{{NewGateway: gateway}}}, &confirm)
+				_, err := planRegistration(cmd, c, &gatewaylist.List{Rows: []gatewaylist.Row{{NewGateway: gateway}}}, &confirm)
 				return err
 			})
 			if err != nil {
@@ -62,7 +62,7 @@ func newGatewayAddCommand() *cobra.Command {
 }
 
 // planRegistration checks gateways against the cluster, and asks if a key would be shared.
-func planRegistration(cmd *cobra.Command, c *client.Client, list *roster.Roster, confirm *cli.Confirmation) (*roster.Plan, error) {
+func planRegistration(cmd *cobra.Command, c *client.Client, list *gatewaylist.List, confirm *cli.Confirmation) (*gatewaylist.Plan, error) {
 	plan, err := list.Compare(cmd.Context(), c, cmd.ErrOrStderr())
 	if err != nil {
 		return nil, fmt.Errorf("nothing was registered:\n%w", err)
@@ -90,7 +90,7 @@ file again is harmless.`,
   weir gateway import merchants.csv --check`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			list, err := roster.ReadFile(args[0])
+			list, err := gatewaylist.ReadFile(args[0])
 			if err != nil {
 				return err
 			}
@@ -147,7 +147,7 @@ func newGatewayWeightCommand() *cobra.Command {
 		Example: `  weir gateway weight shop-17 4`,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			weight, err := roster.ParseWeight(args[1])
+			weight, err := gatewaylist.ParseWeight(args[1])
 			if err != nil {
 				return cli.Usage(err)
 			}

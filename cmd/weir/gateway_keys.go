@@ -12,7 +12,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
-	"github.com/weirlog/weir/internal/operator/cli/roster"
+	"github.com/weirlog/weir/internal/operator/cli/gatewaylist"
 )
 
 func newGatewayKeygenCommand() *cobra.Command {
@@ -30,7 +30,7 @@ It needs no cluster, so a gateway can make its own and hand over only the public
   weir gateway keygen shop-17 --out shop-17.next.key`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := roster.CheckName(args[0]); err != nil {
+			if err := gatewaylist.CheckName(args[0]); err != nil {
 				return cli.Usage(err)
 			}
 			key, path := client.GenerateKey(), cmp.Or(out, args[0]+".key")
@@ -60,12 +60,12 @@ func publicKeyOf(args []string, keyFile string) (public []byte, key *client.Key,
 		return nil, key, cli.Usagef("give either PUBLIC_KEY or --key; `weir gateway keygen NAME` makes both")
 	}
 	if len(args) == 2 {
-		if public, err = roster.ParsePublicKey(args[1]); err != nil {
+		if public, err = gatewaylist.ParsePublicKey(args[1]); err != nil {
 			return nil, key, cli.Usagef("%w; a key file goes after --key", err)
 		}
 		return public, key, nil
 	}
-	if public, key, err = roster.ReadKeyFile(keyFile); err != nil {
+	if public, key, err = gatewaylist.ReadKeyFile(keyFile); err != nil {
 		return nil, key, cli.Usage(err)
 	}
 	if key != nil && key.Gateway != "" && key.Gateway != args[0] {
@@ -96,7 +96,7 @@ A write names its key's version; if --key names the secret key's file, that is n
 				return err
 			}
 			err = a.connection.Use(func(c *client.Client) error {
-				warning, err := roster.RotationWarning(cmd.Context(), c, args[0], public)
+				warning, err := gatewaylist.RotationWarning(cmd.Context(), c, args[0], public)
 				if err != nil || warning == "" {
 					return err
 				}

@@ -1,4 +1,4 @@
-package roster
+package gatewaylist
 
 import (
 	"bytes"
@@ -21,7 +21,7 @@ const (
 	perCommand = api.MaxNewGateways / 2
 )
 
-// Outcome is what became of a roster's rows.
+// Outcome is what became of a list's rows.
 type Outcome struct {
 	Registered int `json:"registered"`
 	// Known counts the rows that were registered already, with that key.
@@ -41,7 +41,7 @@ func (o Outcome) String() string {
 	return text
 }
 
-// Plan is what registering a roster would do.
+// Plan is what registering a list would do.
 type Plan struct {
 	Outcome Outcome
 	missing []api.NewGateway
@@ -50,7 +50,7 @@ type Plan struct {
 
 // Compare works out which gateways the cluster lacks. It fails if a key does not
 // suit the log's scheme, or a registered name cannot sign with its row's key.
-func (r *Roster) Compare(ctx context.Context, c *client.Client, progress io.Writer) (*Plan, error) {
+func (r *List) Compare(ctx context.Context, c *client.Client, progress io.Writer) (*Plan, error) {
 	var checked, compared atomic.Int64
 	defer cli.Progress(progress, func() string {
 		return fmt.Sprintf("checked %s; compared with %s", cli.Count(checked.Load(), "key"), cli.Count(compared.Load(), "registered gateway"))
@@ -119,7 +119,7 @@ func signsWith(g api.Gateway, key []byte) error {
 func (p *Plan) Warning() string { return sharedKeyWarning(p.shared.err()) }
 
 // checkKeys uses every core, since each key costs some curve arithmetic.
-func (r *Roster) checkKeys(scheme api.Scheme, checked *atomic.Int64) error {
+func (r *List) checkKeys(scheme api.Scheme, checked *atomic.Int64) error {
 	failures := make([]error, len(r.Rows))
 	workers := runtime.GOMAXPROCS(0)
 	var checking sync.WaitGroup

@@ -1,5 +1,5 @@
-// Package roster reads lists of gateways from CSV files, and registers them.
-package roster
+// Package gatewaylist reads lists of gateways from CSV files, and registers them.
+package gatewaylist
 
 import (
 	"bytes"
@@ -38,8 +38,8 @@ type Row struct {
 	Line int // zero for a gateway from the command line
 }
 
-// Roster is a whole file, checked.
-type Roster struct {
+// List is a whole file, checked.
+type List struct {
 	Rows []Row
 	// Ignored names the columns that mean nothing to Weir.
 	Ignored []string
@@ -50,7 +50,7 @@ type columns struct{ name, key, weight, count int }
 
 // Read reads a file with a header row that has the columns name and public_key,
 // and perhaps weight. Its error lists the first few bad rows.
-func Read(r io.Reader) (*Roster, error) {
+func Read(r io.Reader) (*List, error) {
 	text, err := readText(r, maxFileBytes)
 	if err != nil {
 		return nil, err
@@ -63,18 +63,18 @@ func Read(r io.Reader) (*Roster, error) {
 		rows := csv.NewReader(bytes.NewReader(text))
 		rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
 		rows.TrimLeadingSpace = separator != '\t'
-		roster := new(Roster)
-		at, err := roster.findHeader(rows, &nearest)
+		list := new(List)
+		at, err := list.findHeader(rows, &nearest)
 		if errors.Is(err, errNoHeader) {
 			continue
 		}
 		if err == nil {
-			err = roster.readRows(rows, at)
+			err = list.readRows(rows, at)
 		}
 		if err != nil {
 			return nil, err
 		}
-		return roster, nil
+		return list, nil
 	}
 	return nil, cmp.Or(nearest.err, errNoHeader)
 }
@@ -109,7 +109,7 @@ func (h *halfHeader) consider(line int, at columns, others []string) {
 
 var errNoHeader = errors.New("no header row with the columns \"name\" and \"public_key\"; the file must begin with one such as name,public_key,weight")
 
-func (r *Roster) findHeader(rows *csv.Reader, nearest *halfHeader) (columns, error) {
+func (r *List) findHeader(rows *csv.Reader, nearest *halfHeader) (columns, error) {
 	for range headerWithin {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {
@@ -157,7 +157,7 @@ func (c *columns) placeOf(heading string) *int {
 	return nil
 }
 
-func (r *Roster) readRows(rows *csv.Reader, at columns) error {
+func (r *List) readRows(rows *csv.Reader, at columns) error {
 	var problems problems
 	seen := map[string]int{}
 	for {
@@ -276,7 +276,7 @@ func (p *problems) err() error {
 }
 
 // ReadFile is Read for a path, or for standard input if that is "-".
-func ReadFile(path string) (list *Roster, err error) {
+func ReadFile(path string) (list *List, err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
@@ -291,7 +291,7 @@ func ReadFile(path string) (list *Roster, err error) {
 }
 
 // Gateways yields the rows as the cluster would list them. It never yields an error.
-func (r *Roster) Gateways(yield func(api.Gateway, error) bool) {
+func (r *List) Gateways(yield func(api.Gateway, error) bool) {
 	for _, row := range r.Rows {
 		if !yield(api.Gateway{Name: row.Name, Weight: row.Weight, Keys: [][]byte{row.PublicKey}}, nil) {
 			return

@@ -1,4 +1,4 @@
-package roster
+package gatewaylist
 
 import (
 	"fmt"
@@ -30,13 +30,13 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 		"titled and moved": "\"Merchants, 2027\"\n\n,Weight,notes,Gateway,PUBLIC-KEY\n,1,\"a, b\", ann ,KEY_A\n\n,2.50,,\"bob\",HEX_B",
 		"a repeated row":   clean + "ann,KEY_A,1\n",
 	} {
-		roster, err := Read(strings.NewReader(withKeys(text)))
+		list, err := Read(strings.NewReader(withKeys(text)))
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 			continue
 		}
 		var got string
-		for _, row := range roster.Rows {
+		for _, row := range list.Rows {
 			got += fmt.Sprintf("%s %.3s %v;", row.Name, row.PublicKey, row.Weight)
 		}
 		if got != "ann aaa 1;bob bbb 2.5;" {

@@ -1,4 +1,4 @@
-package roster
+package gatewaylist
 
 import (
 	"crypto/ed25519"
