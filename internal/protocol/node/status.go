@@ -19,9 +19,7 @@ func (n *Node) Info() api.Info {
 	info := api.Info{Validator: n.options.Name, Version: n.options.Version}
 	if cluster := n.State.Cluster(); cluster != nil {
 		info.LogID, info.Epoch, info.Signatures = api.LogID(cluster.LogId), cluster.Epoch, api.Scheme(cluster.Signatures)
-		for _, r := range cluster.Recoveries {
-			info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough})
-		}
+		info.Recoveries = n.State.Recoveries()
 	}
 	return info
 }

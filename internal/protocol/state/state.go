@@ -15,7 +15,7 @@ import (
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
-// Cluster, TokenOf, RoleOf and the methods of Gateways that say so.
+// Cluster, Recoveries, TokenOf, RoleOf and the methods of Gateways that say so.
 //
 // It may be ahead of the local log, since a joining validator starts from a
 // peer's checkpoint and fills its log afterwards.
@@ -26,6 +26,8 @@ type State struct {
 	changed uint64
 	date    record.Date
 	cluster atomic.Pointer[wire.Cluster]
+	// recoveries is converted once, since every answer to a client looks at the epoch.
+	recoveries atomic.Pointer[[]api.Recovery]
 }
 
 // Index is the last entry that the state includes.
@@ -40,6 +42,9 @@ func (s *State) Date() record.Date { return s.date }
 
 // Cluster returns a value that never changes, or nil if there is no log yet.
 func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
+
+// Recoveries must not be changed. There must be a Cluster.
+func (s *State) Recoveries() []api.Recovery { return *s.recoveries.Load() }
 
 func (s *State) draft() *wire.Cluster { return proto.CloneOf(s.Cluster()) }
 
@@ -81,5 +86,10 @@ func (s *State) Snapshot() Snapshot {
 func (s *State) Restore(snapshot Snapshot) {
 	s.index, s.date = snapshot.Checkpoint.Index, record.Date{UnixMilli: snapshot.Checkpoint.DateUnixMilli}
 	s.Gateways.restore(snapshot.Pages)
+	var recoveries []api.Recovery
+	for _, r := range snapshot.Checkpoint.Cluster.GetRecoveries() {
+		recoveries = append(recoveries, api.Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough})
+	}
+	s.recoveries.Store(&recoveries)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
 }
