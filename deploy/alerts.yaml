@@ -123,6 +123,14 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has held more than three elections in 15 minutes."
 
+      # A validator that is cut off hears no clocks, so only ready ones count.
+      - alert: WeirClocksDisagree
+        expr: max by (job) (weir_clock_agreed and weir_ready == 1) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "No majority of {{ $labels.job }} agrees on the time, so no record expires."
+
       - alert: WeirCertificateExpiring
         expr: weir_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 10m
@@ -150,6 +158,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged entries on its disk."
+
+      # A pass takes at most a day, if the disk has time to spare.
+      - alert: WeirScrubBehind
+        expr: weir_scrub_age_seconds > 3 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not checked its whole log for three days."
 
       # It suits a daily backup. A log that has never had one stays quiet, and so does an idle one.
       - alert: WeirBackupStopped

@@ -261,3 +261,30 @@ tests:
         exp_alerts:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
+
+  - name: a cut-off validator hears no clocks, and later the rest disagree
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 0x40}
+      - {series: 'weir_ready{job="weir", instance="v2"}', values: 1x40}
+      - {series: 'weir_clock_agreed{job="weir", instance="v1"}', values: 0x40}
+      - {series: 'weir_clock_agreed{job="weir", instance="v2"}', values: 1x20 0x20}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: WeirClocksDisagree, exp_alerts: []}
+      - eval_time: 35m
+        alertname: WeirClocksDisagree
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "No majority of weir agrees on the time, so no record expires."}
+
+  - name: the scrub's last pass becomes three days old
+    interval: 1m
+    input_series:
+      - {series: 'weir_scrub_age_seconds{job="weir", instance="v1"}', values: 258600+60x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: WeirScrubBehind, exp_alerts: []}
+      - eval_time: 15m
+        alertname: WeirScrubBehind
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 has not checked its whole log for three days."}

@@ -40,7 +40,7 @@ next:
 }
 
 // recording turns moments of a real cluster into the hours that rules need. Each
-// state is scraped and then held: its gauges stay, and its counters keep their rates.
+// state is scraped and then held: its gauges stay, and its counters and ages keep their rates.
 // promtool then runs the rules on the result, at one sample a minute.
 type recording struct {
 	t       *testing.T
@@ -111,10 +111,10 @@ func (r *recording) extend(minutes int, now, rise sample, over time.Duration) {
 	for series, value := range now {
 		name, _, _ := strings.Cut(series, "{")
 		if value < r.last[series] {
-			r.added[series] = 0 // its process restarted
+			r.added[series] = 0 // it has started again
 		}
 		step := 0.0
-		if strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_bucket") {
+		if strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_bucket") || strings.HasSuffix(name, "_age_seconds") {
 			step = rise[series] / over.Minutes()
 		}
 		values := r.series[series]

@@ -77,11 +77,11 @@ func (s site) write(ctx context.Context, gateway string, size int) bool {
 	signature := signer.Sign(api.AppendSigned(nil, s.LogID(), w.Gateway, w.ID, w.Payload))
 	w.Signature = signature[:]
 	body, _ := json.Marshal(w)
-	return s.request(ctx, http.MethodPost, api.PathWrite, body) == http.StatusOK
+	return s.request(ctx, http.MethodPost, s.URL(0)+api.PathWrite, body) == http.StatusOK
 }
 
-func (s site) request(ctx context.Context, method, path string, body []byte) (status int) {
-	request, _ := http.NewRequestWithContext(ctx, method, s.URL(0)+path, bytes.NewReader(body))
+func (s site) request(ctx context.Context, method, url string, body []byte) (status int) {
+	request, _ := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+s.Token())
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -196,6 +196,23 @@ func TestAlertsForFrequentElections(t *testing.T) {
 	s.fires("WeirFrequentElections")
 }
 
+func TestAlertsForWrongClocks(t *testing.T) {
+	s := healthy(t, cluster.Options{})
+	setAhead := func(i int, seconds float64) {
+		body, err := json.Marshal(api.Faults{ClockOffsetSeconds: seconds})
+		check(t, err)
+		if status := s.request(s.ctx, http.MethodPost, s.URL(i)+api.PathLab, body); status != http.StatusOK {
+			t.Fatalf("setting a clock got %d", status)
+		}
+	}
+	setAhead(0, 3600)
+	s.hold(15*time.Minute, s.allCurrent)
+	s.silent("WeirClocksDisagree")
+	setAhead(1, 7200)
+	s.hold(15*time.Minute, func(now, _ sample) bool { return now.sum("weir_clock_agreed") == 0 && now.sum("weir_ready") == 3 })
+	s.fires("WeirClocksDisagree")
+}
+
 func TestAlertsForARush(t *testing.T) {
 	s := healthy(t, cluster.Options{})
 	s.setDisks(cluster.Disk{Sync: 2 * time.Millisecond, MiBPerSecond: 0.5})
@@ -208,6 +225,9 @@ func TestAlertsForARush(t *testing.T) {
 	s.silent("WeirOverCapacityForHours|WeirCommitsStalled|WeirNotTakingWrites")
 	s.hold(5*time.Hour, rush)
 	s.fires("WeirOverCapacityForHours")
+	s.silent("WeirScrubBehind")
+	s.hold(70*time.Hour, rush) // in which the scrub has no time
+	s.fires("WeirScrubBehind")
 }
 
 func TestAlertsForSlowAndStalledDisks(t *testing.T) {
@@ -230,7 +250,7 @@ func TestAlertsForBadClients(t *testing.T) {
 	s := healthy(t, cluster.Options{Limits: config.Limits{Readers: 1}})
 	s.keepWriting(1, 100)
 	s.keep(1, func() { s.write(s.ctx, "nobody", 100) })
-	s.keep(2, func() { s.request(s.ctx, http.MethodGet, api.PathTail, nil) })
+	s.keep(2, func() { s.request(s.ctx, http.MethodGet, s.URL(0)+api.PathTail, nil) })
 	s.hold(25*time.Minute, func(_, rise sample) bool {
 		return rise.sum("weir_limit_refusals_total") > 0 && rise.sum("weir_writes_failed_total", "invalid") > 0
 	})

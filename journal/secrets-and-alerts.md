@@ -39,7 +39,7 @@ and to the life of their certificates. It works for a CA that already exists. Ch
 Both silent rules had tests, on series typed by hand that matched what their author believed. A rejoining validator reports no vote, so it left the count of voters as well as the count of current ones.
 And after an outage there is no sample from an hour before.
 
-Each rule now fires on real scrapes. A state is watched for 0.7 s and then held for as long as the rule needs, with its gauges fixed and its counters at their measured rates.
+Each rule now fires on real scrapes. A state is watched for 0.7 s and then held for as long as the rule needs, with its gauges fixed and its counters and ages rising at their measured rates.
 That does not show how a rule behaves on a state that flickers. With the rules of 0.1.0, four of the scenarios fail: the two above, a stopped backup and an expiring certificate.
 
 The backup rule needs no new metric. It compares the backup's position with the log's end 26 hours before, so it also catches a backup that runs and never catches up, and an idle log stays quiet.
