@@ -22,14 +22,31 @@ const (
 	summaryGuessBytes = 256
 )
 
-// encodeFooter returns the footer for c, as it is to be stored at offset.
-func encodeFooter(c *contents, s seed, offset int64) []byte {
-	var p []byte
+func appendIndex(p []byte, c *contents) []byte {
 	previous := slot{position: c.before.Position}
 	for _, next := range c.slots {
 		p = appendNumbers(p, uint64(int64(next.offset)-previous.end()), uint64(next.size), next.position-previous.position)
 		previous = next
 	}
+	return p
+}
+
+// decodeIndex fills in the slots, and reports whether p held them all.
+func (c *contents) decodeIndex(p []byte) bool {
+	r := numberReader{rest: p}
+	c.slots = make([]slot, c.count())
+	previous := slot{position: c.before.Position}
+	for i := range c.slots {
+		gap, size, added := r.next(), r.next(), r.next()
+		previous = slot{previous.position + added, uint32(previous.end()) + uint32(gap), uint32(size)}
+		c.slots[i] = previous
+	}
+	return !r.failed
+}
+
+// encodeFooter returns the footer for c, as it is to be stored at offset.
+func encodeFooter(c *contents, s seed, offset int64) []byte {
+	p := appendIndex(nil, c)
 	indexBytes, indexSum := len(p), s.sum(offset, p)
 	p = appendMark(appendMark(p, c.before), c.last)
 	p = appendNumbers(p, uint64(indexBytes), uint64(indexSum))
@@ -91,18 +108,7 @@ func (m *summary) readIndex(f disk.File, s seed) error {
 	if err != nil {
 		return err
 	}
-	if s.sum(m.indexOffset, p) != m.indexSum {
-		return errUnreadable
-	}
-	r := numberReader{rest: p}
-	m.slots = make([]slot, m.count())
-	previous := slot{position: m.before.Position}
-	for i := range m.slots {
-		gap, size, added := r.next(), r.next(), r.next()
-		previous = slot{previous.position + added, uint32(previous.end()) + uint32(gap), uint32(size)}
-		m.slots[i] = previous
-	}
-	if r.failed {
+	if s.sum(m.indexOffset, p) != m.indexSum || !m.decodeIndex(p) {
 		return errUnreadable
 	}
 	return nil
@@ -138,7 +144,7 @@ func (f *closedFile) readFrames() (contents, error) {
 	found := replay(data, f.header, f.size)
 	if found.last != f.final {
 		// A segment that was closed in a suspect folder still has its torn tail.
-		found = replay(data, f.header, gatherEvidence(data, f.seed).proven)
+		found = replay(data, f.header, gatherEvidence(data, framesOffset, f.seed).proven)
 	}
 	if found.last != f.final {
 		return contents{}, errUnreadable

@@ -30,7 +30,7 @@ type Recovery struct {
 // It fails only if the disk does, beyond a few bad sectors, or with ErrNewerFormat. Of any other
 // folder it keeps the longest good prefix, and sets the other segments aside.
 func Open(fs disk.FS, o Options) (*Log, Recovery, error) {
-	l, found, err := inspect(fs, o)
+	l, found, err := inspect(fs, o, false)
 	if err != nil {
 		return nil, Recovery{}, err
 	}
@@ -44,7 +44,7 @@ func Open(fs disk.FS, o Options) (*Log, Recovery, error) {
 // OpenReadOnly is Open for verifying a folder or a backup: it changes nothing,
 // and every write fails. One Scrub(math.MaxInt) then checks every entry.
 func OpenReadOnly(fs disk.FS, o Options) (*Log, Recovery, error) {
-	l, found, err := inspect(fs, o)
+	l, found, err := inspect(fs, o, true)
 	if err != nil {
 		return nil, Recovery{}, err
 	}
@@ -53,12 +53,16 @@ func OpenReadOnly(fs disk.FS, o Options) (*Log, Recovery, error) {
 }
 
 // inspect returns a log that can read what the folder holds.
-func inspect(fs disk.FS, o Options) (*Log, *survey, error) {
+func inspect(fs disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 	o, err := o.withDefaults()
 	if err != nil {
 		return nil, nil, err
 	}
-	found, err := takeSurvey(fs)
+	strideBytes := o.strideBytes()
+	if wholeTail {
+		strideBytes = math.MaxInt64
+	}
+	found, err := takeSurvey(fs, strideBytes)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the log: %w", err)
 	}

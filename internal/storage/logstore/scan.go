@@ -16,13 +16,13 @@ type evidence struct {
 	stated bool
 }
 
-// goodFrames yields every frame whose header is good. After a bad one it
-// tries each offset; the seed keeps it from taking a payload for a frame.
-func goodFrames(data []byte, s seed) iter.Seq[*frame] {
+// goodFrames yields every frame from an offset on whose header is good. After a bad one
+// it tries each offset; the seed keeps it from taking a payload for a frame.
+func goodFrames(data []byte, from int64, s seed) iter.Seq[*frame] {
 	return func(yield func(*frame) bool) {
 		var f frame
 		var ok bool
-		for offset := int64(framesOffset); offset < int64(len(data)); {
+		for offset := from; offset < int64(len(data)); {
 			if f, ok = parseFrame(data[offset:], s, offset); !ok {
 				offset++
 				continue
@@ -34,9 +34,9 @@ func goodFrames(data []byte, s seed) iter.Seq[*frame] {
 	}
 }
 
-func gatherEvidence(data []byte, s seed) evidence {
+func gatherEvidence(data []byte, from int64, s seed) evidence {
 	var found evidence
-	for f := range goodFrames(data, s) {
+	for f := range goodFrames(data, from, s) {
 		found.proven = max(found.proven, f.synced)
 		if f.kind.isState() && f.intact(s) {
 			found.newest, found.stated = f.stateAfter(found.newest), true
@@ -68,19 +68,23 @@ type prefix struct {
 // replay applies a segment's appends. An entry with bad data is damage if it
 // lies below synced, and otherwise ends the prefix, as does any other flaw.
 func replay(data []byte, h *header, synced int64) prefix {
+	return prefix{contents: emptyAfter(h.previous)}.extended(data, h.seed, synced)
+}
+
+// extended is replay from the end of a prefix on.
+func (p prefix) extended(data []byte, s seed, synced int64) prefix {
 	type pendingFrame struct {
 		frame
 		damaged bool
 	}
-	p := prefix{contents: emptyAfter(h.previous)}
 	var pending []pendingFrame
-	last := h.previous
-	for offset := int64(framesOffset); offset < int64(len(data)); {
-		f, ok := parseFrame(data[offset:], h.seed, offset)
+	last := p.last
+	for offset := max(p.end, framesOffset); offset < int64(len(data)); {
+		f, ok := parseFrame(data[offset:], s, offset)
 		if !ok || !f.follows(last) {
 			break
 		}
-		damaged := !f.intact(h.seed)
+		damaged := !f.intact(s)
 		if damaged && (!f.kind.isEntry() || f.end > synced) {
 			break
 		}

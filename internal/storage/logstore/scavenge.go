@@ -78,7 +78,7 @@ func (s *Scavenger) From(index uint64) (best []Found, err error) {
 func (s *Scavenger) scan(file scavenged, from uint64) (found []Found, err error) {
 	err = withFile(s.fs, file.name, func(f disk.File, size int64) error {
 		data, _, err := readSegment(f, size)
-		for frame := range goodFrames(data, file.seed) {
+		for frame := range goodFrames(data, framesOffset, file.seed) {
 			wanted := len(found) == 0 && frame.mark.Index >= from || len(found) > 0 && frame.mark.Index == found[len(found)-1].Mark.Index+1
 			if frame.kind.isEntry() && wanted && frame.intact(file.seed) {
 				e := &raftpb.Entry{Index: new(frame.mark.Index), Term: new(frame.mark.Term), Data: frame.data}

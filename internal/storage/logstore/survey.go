@@ -11,8 +11,10 @@ import (
 
 // survey is what a folder holds. Taking it changes nothing.
 type survey struct {
-	fs    disk.FS
-	names []string
+	fs disk.FS
+	// strideBytes is how far apart to look for waypoints.
+	strideBytes int64
+	names       []string
 	// counters and firsts are the numbers in the names of the two numberFiles.
 	counters, firsts []uint64
 
@@ -48,12 +50,12 @@ type candidate struct {
 	hasFooter bool
 }
 
-func takeSurvey(fs disk.FS) (*survey, error) {
+func takeSurvey(fs disk.FS, strideBytes int64) (*survey, error) {
 	names, err := fs.List()
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{fs: fs, names: names, counters: numbersIn(names, counterPrefix), firsts: numbersIn(names, firstPrefix)}
+	s := &survey{fs: fs, strideBytes: strideBytes, names: names, counters: numbersIn(names, counterPrefix), firsts: numbersIn(names, firstPrefix)}
 	if s.stored, err = readSuspicion(fs); err != nil {
 		return nil, err
 	}
@@ -97,7 +99,7 @@ func (s *survey) readCandidates() ([]candidate, error) {
 	candidates := make([]candidate, len(sequences))
 	for i := start; i < len(sequences); i++ {
 		var err error
-		if candidates[i], err = s.readCandidate(sequences[i]); err != nil {
+		if candidates[i], err = s.readCandidate(sequences[i], i == len(sequences)-1); err != nil {
 			return nil, err
 		}
 		if candidates[i].segment != nil && candidates[i].restarts {
@@ -111,15 +113,18 @@ func (s *survey) readCandidates() ([]candidate, error) {
 	return candidates[start:], nil
 }
 
-// readCandidate reads a segment's header and, if it has one, its summary.
-func (s *survey) readCandidate(sequence uint64) (c candidate, err error) {
+// readCandidate reads a segment's header and, if it has one, its summary. The last
+// segment's frames could pass for the trailer of a long one, and it needs none.
+func (s *survey) readCandidate(sequence uint64, isLast bool) (c candidate, err error) {
 	c.sequence = sequence
 	err = s.withFile(sequence, func(f disk.File, size int64) error {
 		h, err := readHeader(f, size, sequence)
 		if err != nil {
 			return err
 		}
-		c.segment = &segment{header: h, bytes: size}
+		if c.segment = (&segment{header: h, bytes: size}); isLast {
+			return nil
+		}
 		found, err := readSummary(f, size, h.seed)
 		c.contents, c.hasFooter = found.contents, err == nil
 		return err
@@ -179,7 +184,10 @@ func (s *survey) findTail(linked []candidate) error {
 		if err != nil {
 			return err
 		}
-		found, err := scanTail(file, c.segment)
+		found, ok := scanFromWaypoint(file, c.segment, s.strideBytes)
+		if !ok {
+			found, err = scanTail(file, c.segment)
+		}
 		if err == nil && found.end > 0 {
 			s.tail, s.state = found, found.state
 			c.contents, c.file, c.closed = found.contents, share(file), time.Time{}
@@ -202,11 +210,15 @@ func scanTail(f disk.File, s *segment) (tail, error) {
 	if err != nil {
 		return tail{}, fmt.Errorf("read %s: %w", s.name(), err)
 	}
-	t := tail{evidence: gatherEvidence(data, s.seed), bad: bad}
+	t := tail{evidence: gatherEvidence(data, framesOffset, s.seed), bad: bad}
 	t.prefix = replay(data, &s.header, t.proven)
-	t.unproven = slices.Clone(data[min(t.proven, t.end, int64(len(data))):min(t.end, int64(len(data)))])
+	t.unproven = t.unprovenOf(data)
 	t.born, err = birthOf(f)
 	return t, err
+}
+
+func (t *tail) unprovenOf(data []byte) []byte {
+	return slices.Clone(data[min(t.proven, t.end, int64(len(data))):min(t.end, int64(len(data)))])
 }
 
 // judge looks for the remaining signs of forgetting, and settles the state.

@@ -24,6 +24,8 @@ type writer struct {
 	published bool
 	// hasFooter means that the next frame goes into a new segment.
 	hasFooter bool
+	// waypointed is the last stride that needs no more waypoints.
+	waypointed stride
 
 	state         State
 	localChanged  bool
@@ -103,7 +105,8 @@ func (l *Log) appendFrames(frames []frame) error {
 			return err
 		}
 	}
-	p := w.buffer[:0]
+	waypoint, waypointed := l.dueWaypoint()
+	p := append(w.buffer[:0], waypoint...)
 	for i := range frames {
 		frames[i].synced = w.synced
 		p = frames[i].encode(p, w.segment.seed, w.end+int64(len(p)))
@@ -117,6 +120,7 @@ func (l *Log) appendFrames(frames []frame) error {
 	if err := l.extend(p); err != nil {
 		return err
 	}
+	w.waypointed = waypointed
 	closing := &frames[len(frames)-1]
 	w.state = closing.stateAfter(w.state)
 	w.localChanged = w.localChanged || closing.kind == kindStateLocal

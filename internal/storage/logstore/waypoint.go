@@ -1,0 +1,105 @@
+package logstore
+
+import (
+	"bytes"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// A waypoint spares Open the scan of a whole segment. It is a state frame whose
+// data says what the frames before it hold:
+//
+//	uvarints: before (3) | last (3) | count of terms | first entry of each term (3 each)
+//	          | size of State.Local, plus 1 unless it is nil | State.Local | the footer's index
+//
+// It is written only where all before it has been synced, so a crash cannot make it
+// untrue. Damage before it is found as in a closed segment, by reads and by the
+// scrub. Release 0.1.0 takes it for an ordinary state frame.
+const (
+	// A segment is this many strides long, and each after the first starts with a waypoint.
+	strides = 4
+	// A waypoint that would be more than this part of a stride is left out. Only a
+	// log of very small entries has so many.
+	largestWaypointPart = 32
+)
+
+func (o *Options) strideBytes() int64 { return max(o.SegmentBytes/strides, 1) }
+
+// stride is one stride of one segment.
+type stride struct {
+	sequence uint64
+	number   int64
+}
+
+// dueWaypoint returns the encoded frame that the next append should start with, if
+// any, and the stride that then needs no other.
+func (l *Log) dueWaypoint() (encoded []byte, served stride) {
+	w, strideBytes := &l.writer, l.options.strideBytes()
+	current := stride{w.segment.sequence, w.end / strideBytes}
+	if current == w.waypointed || current.number == 0 || w.synced != w.end {
+		return nil, w.waypointed
+	}
+	l.mu.Lock()
+	c := w.segment.contents
+	l.mu.Unlock()
+
+	data := appendNumbers(appendMark(appendMark(nil, c.before), c.last), uint64(len(c.terms)))
+	for _, start := range c.terms {
+		data = appendMark(data, start)
+	}
+	if local := w.state.Local; local == nil {
+		data = appendNumbers(data, 0)
+	} else {
+		data = append(appendNumbers(data, uint64(len(local))+1), local...)
+	}
+	if data = appendIndex(data, &c); int64(len(data)) > strideBytes/largestWaypointPart {
+		return nil, current
+	}
+	f := frame{kind: kindState, synced: w.synced, state: w.state, data: data}
+	return f.encode(nil, w.segment.seed, w.end), current
+}
+
+// asWaypoint returns what a frame says of all before it, if it is a whole waypoint.
+func (f *frame) asWaypoint(s seed) (p prefix, ok bool) {
+	if f.kind != kindState || f.synced != f.offset || len(f.data) == 0 || !f.intact(s) {
+		return p, false
+	}
+	r := numberReader{rest: f.data}
+	p = prefix{contents: contents{before: r.mark(), last: r.mark()}, state: f.state, end: f.end}
+	for terms := r.next(); terms > 0 && !r.failed; terms-- {
+		p.terms = append(p.terms, r.mark())
+	}
+	if size := r.next(); size > uint64(len(r.rest))+1 {
+		return p, false
+	} else if size > 0 {
+		p.state.Local, r.rest = bytes.Clone(r.rest[:size-1]), r.rest[size-1:]
+	}
+	return p, !r.failed && p.count() <= uint64(len(r.rest)) && p.decodeIndex(r.rest)
+}
+
+// scanFromWaypoint is scanTail from the last waypoint on. It gives up if there is
+// none, or if anything is amiss, which only a whole scan can judge.
+func scanFromWaypoint(f disk.File, s *segment, strideBytes int64) (t tail, ok bool) {
+	if s.bytes <= strideBytes || s.bytes > maxFrameOffset {
+		return t, false
+	}
+	data := make([]byte, s.bytes)
+	for end := s.bytes; end > strideBytes; {
+		start := (end - 1) / strideBytes * strideBytes
+		if n, _ := f.ReadAt(data[start:end], start); int64(n) < end-start {
+			return t, false
+		}
+		end = start
+		for frame := range goodFrames(data, start, s.seed) {
+			if p, found := frame.asWaypoint(s.seed); found {
+				t.evidence = gatherEvidence(data, frame.offset, s.seed)
+				t.prefix = p.extended(data, s.seed, t.proven)
+				var err error
+				t.unproven = t.unprovenOf(data)
+				t.born, err = birthOf(f)
+				return t, err == nil && t.end >= t.proven
+			}
+		}
+	}
+	return t, false
+}
