@@ -21,6 +21,10 @@ type Entry struct {
 	// Without it, an entry that comes with its ID starts InDoubt. The first call
 	// clears it.
 	NeverSent bool
+	// OnCommit, if set, is called as soon as Result and Epoch say that the entry has
+	// committed, which may be long before the call returns. It must not block, and
+	// may run on several goroutines at once.
+	OnCommit func(*Entry)
 
 	// Result is the last attempt's, with one change: while the entry is InDoubt, a
 	// refusal reads api.Unknown. So api.Refused means that nothing has committed

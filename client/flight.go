@@ -174,7 +174,9 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 	for i := range group {
 		o := &group[i]
 		if o.record(results[i]); o.Committed() {
-			o.Epoch = epoch
+			if o.Epoch = epoch; o.OnCommit != nil {
+				o.OnCommit(o.Entry)
+			}
 		} else if wait, alone := pace.Alone(&results[i], o.attempts); alone {
 			o.due = time.Now().Add(wait)
 		}
