@@ -84,7 +84,7 @@ func (l *lookup) search() Match {
 	}
 	var previous piece // a piece may span several groups
 	for _, g := range slices.Backward(l.view.groups) {
-		if !g.mayHold(l.probe) {
+		if !l.mayHold(g, l.probe) {
 			continue
 		}
 		for _, p := range slices.Backward(l.view.chain.overlapping(g.extent)) {

@@ -78,11 +78,16 @@ func (gs groups) absorb(t *table, span uint64) groups {
 }
 
 // reach adds groups, yet to be loaded, for the part of a chain past the end.
-func (gs groups) reach(c chain, span uint64) groups {
+func (gs groups) reach(c chain, span uint64) groups { return gs.reachJoining(0, c, span) }
+
+// reachApart is reach that adds to none of the present groups.
+func (gs groups) reachApart(c chain, span uint64) groups { return gs.reachJoining(len(gs), c, span) }
+
+func (gs groups) reachJoining(firstJoinable int, c chain, span uint64) groups {
 	gs = slices.Clone(gs)
 	for _, p := range c.within(extent{gs.end() + 1, c.end()}) {
 		g := &group{extent: p.extent, summary: summary{cover: p.run.cover}}
-		if n := len(gs) - 1; n >= 0 && !gs[n].loaded && g.last-gs[n].first < filteredSpans*span {
+		if n := len(gs) - 1; n >= firstJoinable && !gs[n].loaded && g.last-gs[n].first < filteredSpans*span {
 			g, gs = gs[n].joined(g), gs[:n]
 		}
 		g.capacity = g.count()

@@ -60,7 +60,7 @@ type Options struct {
 type Stats struct {
 	// Bytes is the size of the runs in use.
 	Bytes int64
-	// BytesWritten counts everything written since Open.
+	// BytesWritten counts all that was written to runs since Open.
 	BytesWritten int64
 	// BytesOwed estimates what flushing every key added, and sealing all that
 	// was asked for, would still write.
@@ -74,14 +74,15 @@ type Index struct {
 	store
 	log   Source
 	span  uint64
-	shift uint64 // a table ends where position+shift is a multiple of span
+	saved savedTops // as Open found them
+	shift uint64    // a table ends where position+shift is a multiple of span
 
 	active *table                // the loop's own; nil until the next Add
 	tops   tops                  // the loop's own
 	spare  atomic.Pointer[table] // empty, for the next span
 	added  atomic.Uint64         // the last position put in a table
 	target atomic.Uint64         // the highest position that Seal asked for
-	// vainReads counts the runs that Find has read for nothing since the last merge.
+	// vainReads counts the runs that Find has read for nothing since the last merge or load.
 	vainReads atomic.Uint64
 
 	updating sync.Mutex // serialises changes to view; never held across I/O
@@ -107,11 +108,18 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	x.tops = newTops(x.span)
 	x.fs, x.secret = fs, newSecret(o.Key)
 	v, err := x.readFolder()
+	if err == nil {
+		x.saved, err = x.readTops()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the ID index: %w", err)
 	}
 	x.view.Store(v)
-	x.update(func(v *view) { v.groups = v.groups.reach(v.chain, x.span) })
+	x.update(func(v *view) {
+		// No group may lie across the end of what the saved tops cover.
+		v.groups = groups{}.reach(v.chain.within(extent{1, x.saved.through}), x.span)
+		v.groups = v.groups.reachApart(v.chain, x.span)
+	})
 	return x, nil
 }
 
@@ -143,6 +151,7 @@ func (x *Index) Add(position uint64, key record.Key) {
 
 func (x *Index) freeze() {
 	x.active.settle()
+	x.active.tops = tops{slices.Clone(x.tops.highest), x.tops.unbroken}
 	x.active = nil
 	x.update(func(v *view) { v.frozen, v.cut = v.frozen+1, nil })
 }
@@ -160,7 +169,7 @@ func (x *Index) IsNew(key record.Key) bool {
 	}
 	p := x.probeFor(key)
 	for _, g := range v.groups {
-		if g.mayHold(p) {
+		if x.mayHold(g, p) {
 			return false
 		}
 	}

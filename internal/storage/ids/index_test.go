@@ -115,7 +115,7 @@ func TestSealFitsANearlyFullDisk(t *testing.T) {
 func TestSealingMakesFlushingNeedless(t *testing.T) {
 	n := newNode(t, newHistory().grow(seeded(1), 1280), Options{Span: 64})
 	n.sealAndTrim(1280)
-	if s := n.Stats(); s.BytesWritten != s.Bytes || s.Bytes != n.disk.Used() || s.BytesOwed != 0 || s.Runs != 20 {
+	if s := n.Stats(); s.BytesWritten != s.Bytes || s.Bytes+int64(len(n.contents(topsName))) != n.disk.Used() || s.BytesOwed != 0 || s.Runs != 20 {
 		t.Fatalf("%+v, with %d bytes on the disk", s, n.disk.Used())
 	}
 }

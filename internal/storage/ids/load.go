@@ -2,6 +2,9 @@ package ids
 
 import "slices"
 
+// loadPages is how many pages a loader reads at once.
+const loadPages = 48
+
 // loader reads a group's watermarks and filter from its runs. That is left to Work,
 // so that Open takes no longer for it; meanwhile more keys need a Find.
 type loader struct {
@@ -10,8 +13,15 @@ type loader struct {
 	cursor *cursor // in the piece at next, if its entries are being read
 }
 
-// load does one step towards loading v.toLoad.
-func (x *Index) load(v *view) error {
+// loadDue reports that a group cannot wait for spare capacity: the saved tops do
+// not stand in for it, or Find has wasted a quarter of what loading it would read.
+func (x *Index) loadDue(v *view) bool {
+	g := v.toLoad
+	return g != nil && (!x.saved.covers(g) || 4*int64(x.vainReads.Load())*pageBytes > derived.estimate(g.count()))
+}
+
+// load reads about so many entries towards loading v.toLoad.
+func (x *Index) load(v *view, entries int) error {
 	l := x.worker.loading
 	if want := v.toLoad; l == nil || l.group.extent != want.extent || l.group.capacity != want.capacity {
 		l = &loader{group: &group{extent: want.extent, capacity: want.capacity, loaded: true}, next: want.first}
@@ -20,7 +30,7 @@ func (x *Index) load(v *view) error {
 		}
 	}
 	x.worker.loading = nil
-	for budget := stepEntries; l.next <= l.group.last; {
+	for budget := entries; l.next <= l.group.last; {
 		if budget <= 0 {
 			x.worker.loading = l
 			return nil
@@ -34,6 +44,7 @@ func (x *Index) load(v *view) error {
 	groups := slices.Clone(v.groups)
 	groups[slices.Index(groups, v.toLoad)] = l.group
 	groups = groups.fit(x.span)
+	x.vainReads.Store(0)
 	x.update(func(v *view) { v.groups = groups })
 	return nil
 }
@@ -52,7 +63,7 @@ func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
 			l.next = p.last + 1
 			return spent, nil
 		}
-		l.cursor = s.newCursor(p, readAheadPages)
+		l.cursor = s.newCursor(p, loadPages)
 	}
 	c := l.cursor
 	defer c.release()

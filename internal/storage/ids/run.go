@@ -25,12 +25,13 @@ import (
 // Level 0 holds the entries. Pages depend only on the keys in the run's range,
 // so two files of one name can be mixed, by a copy, without harm.
 const (
-	formatVersion   = 1
-	pageBytes       = 4096
-	pageHeaderBytes = 8
-	linkBytes       = sortKeyBytes + 4
-	linksPerPage    = (pageBytes - pageHeaderBytes) / linkBytes
-	trailerBytes    = 12
+	formatVersion    = 1
+	pageBytes        = 4096
+	pageHeaderBytes  = 8
+	linkBytes        = sortKeyBytes + 4
+	linksPerPage     = (pageBytes - pageHeaderBytes) / linkBytes
+	trailerBytes     = 12
+	usualFooterBytes = 2560
 	// maxFooterBytes is a limit for all versions, so that any can be recognised.
 	maxFooterBytes    = 8192
 	maxWatermarkBytes = 8 * watermarkedGateways
@@ -193,12 +194,9 @@ func (s *store) readRun(of shape) (*run, error) {
 	if r.size, err = file.Size(); err != nil {
 		return nil, r.readError(err)
 	}
-	tail := make([]byte, min(r.size, maxFooterBytes+trailerBytes))
-	if err := s.readAt(r, file, tail, r.size-int64(len(tail))); err != nil {
+	tail, err := s.readTail(r, file)
+	if err != nil {
 		return nil, err
-	}
-	if len(tail) < trailerBytes {
-		return nil, r.readError(io.EOF)
 	}
 	end := len(tail) - trailerBytes
 	start := end - int(binary.LittleEndian.Uint32(tail[end:]))
@@ -216,6 +214,21 @@ func (s *store) readRun(of shape) (*run, error) {
 		return nil, &damageError{r, "does not match its footer"}
 	}
 	return r, nil
+}
+
+// readTail returns the end of a file, with all of its footer if that is of a
+// possible size. Most fit in the first read, which start-up pays for every run.
+func (s *store) readTail(r *run, file disk.File) (tail []byte, err error) {
+	for _, size := range []int64{usualFooterBytes, maxFooterBytes} {
+		if tail = make([]byte, min(r.size, size+trailerBytes)); len(tail) < trailerBytes {
+			return nil, r.readError(io.EOF)
+		}
+		err = s.readAt(r, file, tail, r.size-int64(len(tail)))
+		if err != nil || int64(binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes:])) <= size {
+			break
+		}
+	}
+	return tail, err
 }
 
 func (r *run) decodeFooter(d *decoder) bool {

@@ -12,10 +12,13 @@ import (
 // so that it cannot blur what is known of the time-ordered ones.
 type cell uint64
 
-const untimed cell = 1 << 40
+const (
+	untimed   cell = 1 << 40
+	cellShift      = 64 - 38
+)
 
 func cellOf(k sortKey) cell {
-	c := cell(k.high >> 26)
+	c := cell(k.high >> cellShift)
 	if version, variant := k.high>>12&0xf, k.low>>62; version != 7 || variant != 2 || c >= math.MaxUint32 {
 		return c | untimed
 	}

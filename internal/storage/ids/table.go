@@ -26,6 +26,8 @@ type table struct {
 	batched    int // how many in batch are not yet in the slots
 	last       uint64
 	uncutBytes int // of log, since the last cut
+	// tops is the index's at the time when the table was frozen.
+	tops tops
 	summary
 }
 

@@ -17,14 +17,16 @@ func newTops(span uint64) tops {
 	return tops{highest: make([]uint64, min(1<<bits.Len64(span), maxTops))}
 }
 
-func (t *tops) of(gateway uint32) *uint64 { return &t.highest[int(gateway)&(len(t.highest)-1)] }
+func topOf(highest []uint64, gateway uint32) *uint64 { return &highest[int(gateway)&(len(highest)-1)] }
+
+func (t *tops) covers(g *group) bool { return t.unbroken.first <= g.first && g.last <= t.unbroken.last }
 
 func (t *tops) add(position uint64, p probe) {
 	if position != t.unbroken.last+1 {
 		t.unbroken.first = position
 	}
 	t.unbroken.last = position
-	if top := t.of(p.gateway); p.cell < untimed {
+	if top := topOf(t.highest, p.gateway); p.cell < untimed {
 		*top = max(*top, p.high)
 	}
 }
@@ -32,11 +34,11 @@ func (t *tops) add(position uint64, p probe) {
 // ruleOut reports that neither the tables nor the groups hold a key.
 func (t *tops) ruleOut(k sortKey, gs groups) bool {
 	at := cellOf(k)
-	if at >= untimed || k.high <= *t.of(k.gateway) {
+	if at >= untimed || k.high <= *topOf(t.highest, k.gateway) {
 		return false
 	}
 	for _, g := range gs {
-		if (g.first < t.unbroken.first || g.last > t.unbroken.last) && g.cover.holds(at) {
+		if !t.covers(g) && g.cover.holds(at) {
 			return false
 		}
 	}

@@ -13,7 +13,7 @@ type Urgency int
 const (
 	// Idle means that there is nothing to do.
 	Idle Urgency = iota
-	// Spare work, which is merging, can wait until the disk has room.
+	// Spare work, which is merging and most loading of filters, can wait until the disk has room.
 	Spare
 	// Due work is flushing, sealing, repair, preparing the next table, and loading filters after Open.
 	Due
@@ -64,9 +64,9 @@ func (x *Index) Urgency() Urgency {
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
 		min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
-	case flushDue, sealDue, v.broken.run != nil, v.toLoad != nil, len(v.garbage) > 0, x.mergeDue(v), x.wantsSpare(v):
+	case flushDue, sealDue, v.broken.run != nil, x.loadDue(v), len(v.garbage) > 0, x.mergeDue(v), x.wantsSpare(v):
 		return Due
-	case v.toMerge != nil:
+	case v.toMerge != nil, v.toLoad != nil:
 		return Spare
 	}
 	return Idle
@@ -115,12 +115,15 @@ func (x *Index) step(maxBytes int, spare bool) (int, error) {
 	switch {
 	case w.flushing != nil:
 		return x.advance(&w.flushing, maxBytes)
-	case v.toLoad != nil:
-		return 0, x.load(v)
+	case x.loadDue(v):
+		return 0, x.load(v, stepEntries)
 	case w.scanning != nil:
 		written, err := x.advance(&w.scanning, maxBytes)
 		w.scanFailed = err != nil
 		return written, err
+	case v.toLoad != nil && spare:
+		// Nothing waits for this, so it is paced as if it wrote what it reads.
+		return maxBytes, x.load(v, maxBytes/int(v.chain.overlapping(v.toLoad.extent)[0].run.kind.estimate(1))+1)
 	case v.toMerge != nil && spare, x.mergeDue(v):
 		return x.advanceMerge(v, maxBytes)
 	}

@@ -1,0 +1,91 @@
+package ids
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// topsName is removed with the derived runs, since it too may speak of writes
+// that a forced recovery has lost. Its data is
+//
+//	owner (8) | uvarint(through) | for each place: varint(step from the last top that was set), or 0
+const topsName = coarsePrefix + "-tops"
+
+// savedTops bounds every timed ID through a position, as tops does. It is saved
+// after each table, so that after a restart an outbox of old IDs is known to be
+// new without the filters, which take a slow disk half a minute to load.
+// It never changes. The zero value bounds nothing.
+type savedTops struct {
+	through uint64
+	highest []uint64
+}
+
+func (s *savedTops) covers(g *group) bool { return g.last <= s.through }
+
+// mayHold is g.mayHold, with what the saved tops add.
+func (x *Index) mayHold(g *group, p probe) bool {
+	above := x.saved.covers(g) && watermarked(p.gateway, p.cell) && p.high > *topOf(x.saved.highest, p.gateway)
+	return !above && g.mayHold(p)
+}
+
+// saveTops takes the tops of a table's end. They have every key that went through
+// a table since Open. The others are bounded by the last saved tops, or by the
+// watermarks of their groups; if some are not loaded, nothing is saved.
+func (x *Index) saveTops(t *tops, gs groups) {
+	highest := slices.Clone(t.highest)
+	for place, top := range x.saved.highest {
+		highest[place] = max(highest[place], top)
+	}
+	for _, g := range gs {
+		if x.saved.covers(g) || t.covers(g) {
+			continue
+		}
+		if !g.loaded {
+			return
+		}
+		for gateway, above := range g.watermarks {
+			top := topOf(highest, uint32(gateway))
+			*top = max(*top, uint64(above)<<cellShift)
+		}
+	}
+	data := binary.AppendUvarint(binary.LittleEndian.AppendUint64(nil, x.owner), t.unbroken.last)
+	var previous uint64
+	for _, top := range highest {
+		if top == 0 {
+			data = append(data, 0)
+			continue
+		}
+		if top == previous { // a step of 0 would read as no top, and a higher bound is as true
+			top++
+		}
+		data, previous = binary.AppendVarint(data, int64(top-previous)), top
+	}
+	_ = disk.WriteChecked(x.fs, topsName, data) // without it a restart is only slower
+}
+
+// readTops passes over a file that is damaged, or of another log or span.
+func (x *Index) readTops() (savedTops, error) {
+	data, err := disk.ReadChecked(x.fs, topsName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
+		return savedTops{}, nil
+	} else if err != nil {
+		return savedTops{}, err
+	}
+	d := decoder{data: data}
+	owner, s := d.uint64(), savedTops{through: d.uvarint(), highest: make([]uint64, len(x.tops.highest))}
+	var previous uint64
+	for place := range s.highest {
+		if step := d.varint(); step != 0 {
+			previous += uint64(step)
+			s.highest[place] = previous
+		}
+	}
+	if d.failed || len(d.data) > 0 || owner != x.owner {
+		return savedTops{}, nil
+	}
+	return s, nil
+}
