@@ -50,9 +50,9 @@ func checkStored(f *facts, v *verdict) {
 				continue
 			}
 			acknowledged++
-			id, copies := t.uuid(), 0
+			copies := 0
 			for _, gained := range fault.Full.Gained {
-				if bytes.Contains(gained, id[:]) {
+				if len(t.Trace) == traceBytes && bytes.Contains(gained, t.Trace) {
 					copies++
 				}
 			}

@@ -32,8 +32,6 @@ const (
 	readWhileFull
 )
 
-const reservedID = "01020304-0506-0708-090a-0b0c0d0e0f10"
-
 func ms(n int) instant { return time.Duration(n) * time.Millisecond }
 
 func answered(start, end, status int) call {
@@ -52,7 +50,7 @@ func soundHistory() *history {
 	stalled.Ready, stalled.Last, stalled.Ingress.Writes = false, 3, 1
 	end.First, end.Last = 2, 5
 	log := []entry{{1, 101}, {2, 102}, {3, 103}, {4, 106}, {5, 109}}
-	stored := key{ID: reservedID}.uuid()
+	stored := []byte("the signature of g")
 
 	h := &history{
 		Header: &header{historyVersion, []string{"http://v1"}, initial},
@@ -67,7 +65,7 @@ func soundHistory() *history {
 			reqRetried:  sent(answered(7000, 7010, 200), classLight, "f", 106, result{Outcome: committed, Position: 4, Duplicate: true}),
 			reqResent:   sent(answered(9800, 9810, 200), classLight, "a", 101, result{Outcome: committed, Position: 1, Duplicate: true}),
 			reqConflict: sent(answered(9900, 9910, 409), classLight, "a", 107, result{Outcome: invalid, Reason: "conflict", Position: 1}),
-			reqReserved: sent(answered(7600, 7610, 200), classLight, reservedID, 109, result{Outcome: committed, Position: 5}),
+			reqReserved: sent(answered(7600, 7610, 200), classLight, "g", 109, result{Outcome: committed, Position: 5}),
 			reqNoSpace:  sent(answered(8700, 8701, 503), classLight, "h", 110, result{Outcome: refused, Reason: "no_space", RetryAfterMS: 50}),
 		},
 		Reads: []read{
@@ -83,11 +81,12 @@ func soundHistory() *history {
 		Faults: []fault{
 			{span: span{ms(1900), ms(4000)}, Name: "majority", Blocked: []int{0}, Floor: stallTime},
 			{span: span{ms(1900), ms(7500)}, Name: "minority", Tolerable: true},
-			{span: span{ms(7550), ms(8900)}, Name: "full", Nodes: []int{0}, Full: &fullDisks{[][]byte{stored[:]}, []call{answered(8900, 8910, 200)}}},
+			{span: span{ms(7550), ms(8900)}, Name: "full", Nodes: []int{0}, Full: &fullDisks{[][]byte{stored}, []call{answered(8900, 8910, 200)}}},
 			{span: span{ms(7650), ms(8900)}, Name: "no room", Nodes: []int{0}, Full: &fullDisks{Gained: [][]byte{nil}}},
 		},
 		Processes: []process{{span: span{0, ms(99_000)}, LogBytes: 500}},
 	}
+	h.answer(reqReserved).Trace = stored[:traceBytes]
 	h.Requests[reqForged].Attempts[0].Flaw = "bad_signature"
 	return h
 }

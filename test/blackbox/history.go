@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const historyVersion = 1
+const historyVersion = 2
 
 // instant is a time in nanoseconds since 1970, kept on the recorder's monotonic clock.
 type instant = time.Duration
@@ -101,7 +101,11 @@ type attempt struct {
 	result
 	Digest digest `json:"digest"`
 	Flaw   string `json:"flaw,omitempty"` // the reason for which it deserves to be called invalid
+	// Trace is the start of a committed write's signature, which is the one part of it that the log stores as it came.
+	Trace []byte `json:"trace,omitempty"`
 }
+
+const traceBytes = 16
 
 type outcome string
 

@@ -162,6 +162,9 @@ func (r *recorder) send(node int, c class, writes ...write) []attempt {
 		if req.HTTP == http.StatusOK && len(reply.Results) == len(writes) {
 			a.result = reply.Results[i]
 		}
+		if a.Outcome == committed {
+			a.Trace = w.Signature[:min(len(w.Signature), traceBytes)]
+		}
 		if a.Outcome == committed && a.Position > r.highest.Load() {
 			r.highest.Store(a.Position) // a lost race only aims a reader a little lower
 		}
