@@ -29,7 +29,7 @@ func (f *fault) gainedOnFullDisks() int {
 func checkNoRoom(f *facts, v *verdict) {
 	for _, fault := range f.fullMajorities() {
 		if fault.gainedOnFullDisks() == 0 {
-			fault.Blocked, fault.Floor = everyone(), stallTime
+			fault.Blocked, fault.Floor = firstNodes(len(f.Header.Endpoints)), stallTime
 			checkBlocked(f, v, fault)
 		}
 	}

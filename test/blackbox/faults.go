@@ -41,15 +41,15 @@ func (in injector) recipes() []recipe {
 	return []recipe{
 		{"kill", 0, faultTime, crash, in.start, nil},
 		{"stop gracefully", 0, time.Second, stop, in.start, nil},
-		{"kill all", validatorCount, time.Second, crash, in.start, nil},
+		{"kill all", in.size(), time.Second, crash, in.start, nil},
 		{"pause", 0, faultTime, in.pause, resume, nil},
-		{"pause a majority", minority + 1, faultTime, in.pause, resume, nil},
+		{"pause a majority", in.majority(), faultTime, in.pause, resume, nil},
 		{"partition", 0, stallTime, in.partition, in.heal, nil},
 		{"cut outgoing", 0, faultTime, in.cutOutgoing, in.heal, nil},
 		{"cut incoming", 0, faultTime, in.cutIncoming, in.heal, nil},
 		{"cut bulk traffic", 1, faultTime, in.cutBulk, in.heal, nil},
 		{"slow disks", 0, faultTime, in.slowDisks, in.heal, nil},
-		{"slow a majority of disks", minority + 1, faultTime, in.slowDisks, in.heal, nil},
+		{"slow a majority of disks", in.majority(), faultTime, in.slowDisks, in.heal, nil},
 		{"full disks", 0, faultTime, in.fillDisks, in.heal, nil},
 		in.fillWithoutReserve(),
 		{"wipe", 0, time.Second, in.wipe, in.rejoin, nil},
@@ -59,15 +59,15 @@ func (in injector) recipes() []recipe {
 	}
 }
 
-// inject plays every recipe once.
-func (in injector) inject(ctx context.Context, seed uint64) error {
+// inject plays each of the plan's recipes once.
+func (in injector) inject(ctx context.Context, p plan, seed uint64) error {
 	// This one goes first, so that what it lets be acknowledged must survive all the others.
 	in.rng = rand.New(rand.NewPCG(seed, 1))
 	if err := in.play(ctx, in.fillWithReserve()); err != nil {
 		return err
 	}
 	in.rng = rand.New(rand.NewPCG(seed, 0))
-	recipes := in.recipes()
+	recipes := slices.DeleteFunc(in.recipes(), func(r recipe) bool { return slices.Contains(p.skipped, r.name) })
 	in.rng.Shuffle(len(recipes), func(i, j int) { recipes[i], recipes[j] = recipes[j], recipes[i] })
 	for _, r := range recipes {
 		if err := in.play(ctx, r); err != nil {
@@ -87,7 +87,7 @@ func (in injector) play(ctx context.Context, r recipe) error {
 	for _, node := range f.Nodes {
 		delete(spared, name(node))
 	}
-	f.Tolerable = len(spared) > minority && r.lasts >= faultTime
+	f.Tolerable = len(spared) >= in.majority() && r.lasts >= faultTime
 	fmt.Fprintf(os.Stderr, "%s   %s: %v, while %s leads and %d are current\n", clock(now()), r.name, names(f.Nodes), name(leader.Node), len(leader.Status.currentVoters()))
 
 	if err := r.apply(ctx, &f); err != nil {
@@ -109,15 +109,15 @@ func (in injector) play(ctx context.Context, r recipe) error {
 }
 
 func (in injector) heal(context.Context, []int) error {
-	return in.setFaults(everyone(), func(*labFaults) {})
+	return in.setFaults(in.everyone(), func(*labFaults) {})
 }
 
 // choose includes the leader two times in three.
 func (in injector) choose(count, leader int) []int {
 	if count == 0 {
-		count = 1 + in.rng.IntN(minority)
+		count = 1 + in.rng.IntN(in.size()-in.majority())
 	}
-	nodes := in.rng.Perm(validatorCount)[:count]
+	nodes := in.rng.Perm(in.size())[:count]
 	if in.rng.IntN(3) > 0 && !slices.Contains(nodes, leader) {
 		nodes[0] = leader
 	}
@@ -127,7 +127,7 @@ func (in injector) choose(count, leader int) []int {
 func (in injector) pause(_ context.Context, f *fault) error {
 	err := in.signal(f.Nodes, syscall.SIGSTOP)
 	time.Sleep(50 * time.Millisecond) // a signal takes effect some time after it is sent
-	f.blockAllIfMajority(stallTime)
+	in.blockAllIfMajority(f, stallTime)
 	return err
 }
 
@@ -137,20 +137,20 @@ func (in injector) partition(ctx context.Context, f *fault) error {
 
 func (in injector) cutOutgoing(_ context.Context, f *fault) error {
 	f.Blocked, f.Floor = f.Nodes, stallTime
-	return in.setFaults(f.Nodes, func(l *labFaults) { l.Mute = names(others(f.Nodes)) })
+	return in.setFaults(f.Nodes, func(l *labFaults) { l.Mute = names(in.others(f.Nodes)) })
 }
 
 func (in injector) cutIncoming(_ context.Context, f *fault) error {
 	f.Blocked, f.Floor = f.Nodes, stallTime
-	return in.setFaults(others(f.Nodes), func(l *labFaults) { l.Mute = names(f.Nodes) })
+	return in.setFaults(in.others(f.Nodes), func(l *labFaults) { l.Mute = names(f.Nodes) })
 }
 
 func (in injector) cutBulk(_ context.Context, f *fault) error {
-	return in.setFaults(f.Nodes, func(l *labFaults) { l.MuteBulk = names(others(f.Nodes)) })
+	return in.setFaults(f.Nodes, func(l *labFaults) { l.MuteBulk = names(in.others(f.Nodes)) })
 }
 
 func (in injector) slowDisks(_ context.Context, f *fault) error {
-	f.blockAllIfMajority(slowSync)
+	in.blockAllIfMajority(f, slowSync)
 	return in.setFaults(f.Nodes, func(l *labFaults) { l.SyncMicros, l.MiBPerS = slowSync.Microseconds(), slowDisk/2 })
 }
 
@@ -158,9 +158,9 @@ func (in injector) fillDisks(_ context.Context, f *fault) error {
 	return in.setFaults(f.Nodes, func(l *labFaults) { l.DiskFull = true })
 }
 
-func (f *fault) blockAllIfMajority(floor time.Duration) {
-	if len(f.Nodes) > minority {
-		f.Blocked, f.Floor = everyone(), floor
+func (in injector) blockAllIfMajority(f *fault, floor time.Duration) {
+	if len(f.Nodes) >= in.majority() {
+		f.Blocked, f.Floor = in.everyone(), floor
 	}
 }
 
@@ -247,8 +247,8 @@ func readFolder(dir string) (map[string][]byte, error) {
 	return files, nil
 }
 
-func others(nodes []int) []int {
-	return slices.DeleteFunc(everyone(), func(node int) bool { return slices.Contains(nodes, node) })
+func (in injector) others(nodes []int) []int {
+	return slices.DeleteFunc(in.everyone(), func(node int) bool { return slices.Contains(nodes, node) })
 }
 
 func names(nodes []int) []string {

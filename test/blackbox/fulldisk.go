@@ -21,7 +21,7 @@ const (
 func (in injector) fillWithReserve() recipe {
 	var before fileSizes
 	return recipe{
-		name: "fill a majority of disks, with reserves", victims: minority + 1, lasts: stallTime,
+		name: "fill a majority of disks, with reserves", victims: in.majority(), lasts: stallTime,
 		apply: func(ctx context.Context, f *fault) (err error) {
 			before, err = in.fillAndMeasure(ctx, f)
 			return err
@@ -39,7 +39,7 @@ func (in injector) fillWithReserve() recipe {
 func (in injector) fillWithoutReserve() recipe {
 	var before fileSizes
 	return recipe{
-		name: "fill a majority of disks, without reserves", victims: minority + 1, lasts: stallTime,
+		name: "fill a majority of disks, without reserves", victims: in.majority(), lasts: stallTime,
 		apply: func(ctx context.Context, f *fault) (err error) {
 			if err = in.resizeReserves(f.Nodes, 0); err == nil {
 				before, err = in.fillAndMeasure(ctx, f)
@@ -80,7 +80,7 @@ func (in injector) fillAndMeasure(ctx context.Context, f *fault) (fileSizes, err
 		return nil, err
 	}
 	sizes := fileSizes{}
-	for node := range validatorCount {
+	for node := range in.size() {
 		for _, path := range in.dataFiles(node, "log-segment-*") {
 			if info, err := os.Stat(path); err == nil {
 				sizes[path] = info.Size()
@@ -93,8 +93,8 @@ func (in injector) fillAndMeasure(ctx context.Context, f *fault) (fileSizes, err
 }
 
 func (in injector) noteGains(f *fault, before fileSizes) error {
-	f.Full = &fullDisks{Gained: make([][]byte, validatorCount)}
-	for node := range validatorCount {
+	f.Full = &fullDisks{Gained: make([][]byte, in.size())}
+	for node := range in.size() {
 		for _, path := range in.dataFiles(node, "log-segment-*") {
 			content, err := os.ReadFile(path)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	validatorCount = 9
-	minority       = validatorCount / 2
-	portsEach      = 3
+	portsEach = 3
 
 	// A disk of 0.5 MiB/s holds the cluster to about 2,000 writes a second.
 	syncMicros = 4000
@@ -62,8 +60,12 @@ type host struct {
 	weir, dir string
 	api       client
 	out       *historyWriter
-	lives     [validatorCount]*life
+	lives     []*life // one for each validator
 }
+
+func (h *host) size() int { return len(h.lives) }
+
+func (h *host) majority() int { return h.size()/2 + 1 }
 
 func name(node int) string { return fmt.Sprintf("v%d", node+1) }
 
@@ -82,7 +84,7 @@ func (h *host) setUp(ctx context.Context, s settings) error {
 	if err := h.layOut(ctx); err != nil {
 		return err
 	}
-	if err := h.start(ctx, everyone()); err != nil {
+	if err := h.start(ctx, h.everyone()); err != nil {
 		return err
 	}
 	if err := h.run(ctx, "found", "--lab", "--max-backlog", strconv.Itoa(s.bound)); err != nil || !s.retention {
@@ -92,13 +94,13 @@ func (h *host) setUp(ctx context.Context, s settings) error {
 }
 
 func (h *host) layOut(ctx context.Context) error {
-	base, err := freePorts(validatorCount * portsEach)
+	base, err := freePorts(h.size() * portsEach)
 	if err != nil {
 		return err
 	}
 	args := []string{"init", "--dir", h.dir, "--no-client-tls", "--lab", "--lab-sync", fmt.Sprintf("%dus", syncMicros), "--lab-mib-per-s", fmt.Sprint(slowDisk)}
 	var endpoints []string
-	for node := range validatorCount {
+	for node := range h.size() {
 		address := fmt.Sprintf("127.0.0.1:%d", base+node*portsEach)
 		args = append(args, name(node)+"="+address)
 		endpoints = append(endpoints, "http://"+address)
@@ -106,7 +108,7 @@ func (h *host) layOut(ctx context.Context) error {
 	if err := h.run(ctx, args...); err != nil {
 		return err
 	}
-	for node := range validatorCount {
+	for node := range h.size() {
 		// Small storage units, so that a short run closes files, trims them and flushes the ID index.
 		config, err := os.ReadFile(h.path(node, "weir.yaml"))
 		if err != nil {
@@ -241,8 +243,10 @@ func (h *host) speedUp(nodes []int) error {
 	return h.setFaults(nodes, func(f *labFaults) { f.MiBPerS = fastDisk })
 }
 
-func everyone() []int {
-	nodes := make([]int, validatorCount)
+func (h *host) everyone() []int { return firstNodes(h.size()) }
+
+func firstNodes(count int) []int {
+	nodes := make([]int, count)
 	for node := range nodes {
 		nodes[node] = node
 	}

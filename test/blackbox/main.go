@@ -17,9 +17,9 @@ import (
 )
 
 const usage = `usage:
-  blackbox run -weir PROGRAM -dir FOLDER SEED...   start a cluster for each seed, break it, record and check
-  blackbox record -endpoints URL,... -out FILE     record a running cluster; needs an admin token in $WEIR_TOKEN
-  blackbox check FILE...                           check histories
+  blackbox run [-quick] -weir PROGRAM -dir FOLDER SEED...   start a cluster for each seed, break it, record and check
+  blackbox record -endpoints URL,... -out FILE              record a running cluster; needs an admin token in $WEIR_TOKEN
+  blackbox check FILE...                                    check histories
 
 exit codes: 0 every promise held, 1 one broke, 2 the check could not be made, 3 one was not exercised`
 
@@ -48,7 +48,7 @@ func dispatch(ctx context.Context, args []string) (int, error) {
 	case args[0] == "record":
 		return 0, recordCommand(ctx, args[1:])
 	case args[0] == "check":
-		return checkFiles(args[1:])
+		return checkFiles(args[1:], nil)
 	}
 	return 0, errors.New(usage)
 }
@@ -57,8 +57,13 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	flags := flag.NewFlagSet("run", flag.ExitOnError)
 	weir := flags.String("weir", "weir", "the `program` to check")
 	dir := flags.String("dir", "", "a `folder` for each seed's history, data and validators' output")
+	quick := flags.Bool("quick", false, "three validators and half the faults, in about a minute")
 	if err := flags.Parse(args); err != nil || *dir == "" || flags.NArg() == 0 {
 		return 0, errors.New(usage)
+	}
+	p := fullPlan
+	if *quick {
+		p = quickPlan
 	}
 	var files []string
 	for _, arg := range flags.Args() {
@@ -66,16 +71,16 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 		if err != nil {
 			return 0, fmt.Errorf("the seed %q is not a whole number", arg)
 		}
-		file, err := runSeed(ctx, *weir, filepath.Join(*dir, "seed-"+arg), seed)
+		file, err := runSeed(ctx, *weir, filepath.Join(*dir, "seed-"+arg), p, seed)
 		if err != nil {
 			return 0, fmt.Errorf("seed %d: %w", seed, err)
 		}
 		files = append(files, file)
 	}
-	return checkFiles(files)
+	return checkFiles(files, p.excused)
 }
 
-func runSeed(ctx context.Context, weir, dir string, seed uint64) (file string, err error) {
+func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file string, err error) {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o700), os.Mkdir(dir, 0o700)); err != nil {
 		return "", err
 	}
@@ -84,9 +89,9 @@ func runSeed(ctx context.Context, weir, dir string, seed uint64) (file string, e
 	if err != nil {
 		return "", err
 	}
-	h := &host{weir: weir, dir: filepath.Join(dir, "cluster"), out: out}
+	h := &host{weir: weir, dir: filepath.Join(dir, "cluster"), out: out, lives: make([]*life, p.validators)}
 	defer func() {
-		h.kill(everyone())
+		h.kill(h.everyone())
 		err = errors.Join(err, out.close())
 	}()
 	s := settingsFor(seed)
@@ -95,8 +100,8 @@ func runSeed(ctx context.Context, weir, dir string, seed uint64) (file string, e
 		return "", err
 	}
 	return file, record(ctx, h.api, out, 1, script{
-		faults:  func(ctx context.Context) error { return injector{host: h}.inject(ctx, seed) },
-		drained: func() error { return h.speedUp(everyone()) },
+		faults:  func(ctx context.Context) error { return injector{host: h}.inject(ctx, p, seed) },
+		drained: func() error { return h.speedUp(h.everyone()) },
 	})
 }
 
@@ -127,7 +132,7 @@ func recordCommand(ctx context.Context, args []string) error {
 	return errors.Join(err, out.close())
 }
 
-func checkFiles(files []string) (int, error) {
+func checkFiles(files, excused []string) (int, error) {
 	verdicts := make([]verdict, len(promises))
 	for _, file := range files {
 		h, err := loadHistory(file)
@@ -136,5 +141,5 @@ func checkFiles(files []string) (int, error) {
 		}
 		judge(h, file, verdicts)
 	}
-	return report(os.Stdout, verdicts), nil
+	return report(os.Stdout, verdicts, excused...), nil
 }

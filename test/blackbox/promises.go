@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 )
 
@@ -88,8 +89,8 @@ func judge(h *history, source string, verdicts []verdict) {
 	}
 }
 
-// report prints the verdicts, and returns the exit code.
-func report(w io.Writer, verdicts []verdict) int {
+// report prints the verdicts, and returns the exit code. An excused promise need not have been exercised.
+func report(w io.Writer, verdicts []verdict, excused ...string) int {
 	code := 0
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tEVIDENCE\tRESULT")
@@ -99,7 +100,7 @@ func report(w io.Writer, verdicts []verdict) int {
 			result, code = fmt.Sprintf("BROKEN %d times", v.violations), exitBroken
 		} else if v.evidence == 0 {
 			result = "NOT EXERCISED"
-			if code == 0 {
+			if code == 0 && !slices.Contains(excused, promises[i].name) {
 				code = exitUnexercised
 			}
 		}

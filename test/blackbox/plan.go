@@ -1,0 +1,21 @@
+package main
+
+// plan is how much of the check a run makes.
+type plan struct {
+	validators int
+	// skipped names the faults that are left out, and excused the promises that may then go unexercised.
+	skipped, excused []string
+}
+
+var (
+	fullPlan = plan{validators: 9}
+	// quickPlan takes about a minute on two cores.
+	quickPlan = plan{
+		validators: 3,
+		skipped: []string{
+			"stop gracefully", "pause", "cut outgoing", "cut incoming", "cut bulk traffic", "slow disks", "slow a majority of disks",
+			"full disks", "fill a majority of disks, without reserves", "old copy in an empty folder",
+		},
+		excused: []string{"a majority with no room acknowledges nothing", "full disks acknowledge only what they store"},
+	}
+)
