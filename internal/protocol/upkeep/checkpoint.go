@@ -11,6 +11,12 @@ const (
 	// After a command each validator waits its turn, so that a majority's disks stay free.
 	checkpointQuiet, checkpointSpread = time.Second, 4 * time.Second
 
+	// A restart reads the log since the last checkpoint and flush of the index. A disk
+	// reads about as fast as it writes, so they come after replayTime of the log's
+	// writes, but after no less than a leastReplayPart of Options.ReplayBytes.
+	replayTime      = 1500 * time.Millisecond
+	leastReplayPart = 4
+
 	// One page of gateways would hold a slow disk for longer than the window lasts.
 	// So a step is a small part of what the log took since the last, and is followed
 	// by a rest of so many times its length, while writes arrive.
@@ -30,7 +36,7 @@ type checkpoints struct {
 	saving *state.Saving // nil unless one is under way
 	// These are unsavedBytes as it was when that began, and at its last step.
 	bytesAtStart, bytesAtStep int
-	nextStepAt                time.Time
+	beganAt, nextStepAt       time.Time
 }
 
 // Checkpointed is the index of the checkpoint on disk.
@@ -55,6 +61,7 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 		c.changed, c.changedAt = u.options.State.Changed(), now
 	}
 	return c.unsavedBytes >= u.options.ReplayBytes || u.trimWaits() ||
+		c.unsavedBytes >= u.options.ReplayBytes/leastReplayPart && now.Sub(c.beganAt) >= replayTime ||
 		commanded && now.Sub(c.changedAt) >= checkpointQuiet+time.Duration(s.Stagger*float64(checkpointSpread))
 }
 
@@ -65,7 +72,8 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 	c := &u.checkpoints
 	if c.saving == nil {
 		c.saving = u.options.State.Snapshot().BeginSave(c.saved)
-		c.bytesAtStart, c.bytesAtStep = c.unsavedBytes, c.unsavedBytes
+		c.bytesAtStart, c.bytesAtStep, c.beganAt = c.unsavedBytes, c.unsavedBytes, now
+		u.index.BoundReplay(0, u.options.ReplayBytes/leastReplayPart/2)
 	}
 	saving, applied := c.saving, c.unsavedBytes-c.bytesAtStep
 	c.bytesAtStep = c.unsavedBytes

@@ -3,8 +3,8 @@ package ids
 import "slices"
 
 // watermarkCost is how many bytes of log must come between two cuts for each watermark,
-// since every run stores them all. It keeps them to about half a percent.
-const watermarkCost = 512
+// since every run stores them all. It keeps them to under one percent.
+const watermarkCost = 384
 
 // A cut is a table's keys through some position, which a derived run is to hold.
 // The loop may still be adding later ones.
