@@ -20,6 +20,7 @@ const (
 	// blocks the loop. The simulation checks that.
 	queuedJobs    = 256
 	readerWorkers = 6
+	packWorkers   = 4
 )
 
 type linkEvent = transport.Event[*wire.Message]
@@ -52,7 +53,9 @@ func newLoop() *loop {
 	}
 	l.started = time.Now()
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
-	for worker, count := range []int{host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1} {
+	for worker, count := range []int{
+		host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers,
+	} {
 		l.jobs[worker] = make(chan func(), queuedJobs)
 		for range count {
 			l.workers.Go(func() { l.work(l.jobs[worker]) })

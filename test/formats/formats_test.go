@@ -48,7 +48,7 @@ func TestSamplesStillOpen(t *testing.T) {
 			must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
 			weir(t, "verify", c.DataDir(0))
 			weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
-			check(t, c)
+			check(t, c, trimmed+1, records)
 		})
 		t.Run(filepath.Base(set)+"/backup continued", func(t *testing.T) { continueBackup(t, set) })
 		t.Run(filepath.Base(set)+"/backup", func(t *testing.T) {
@@ -57,7 +57,7 @@ func TestSamplesStillOpen(t *testing.T) {
 			must(t, os.CopyFS(backup, os.DirFS(filepath.Join(set, "backup"))))
 			weir(t, "verify", backup)
 			weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token")
-			check(t, c)
+			check(t, c, trimmed+1, records)
 		})
 	}
 }
@@ -70,12 +70,12 @@ func continueBackup(t *testing.T, set string) {
 	must(t, os.CopyFS(backup, os.DirFS(filepath.Join(set, "backup"))))
 	admit(t, c.DataDir(0), c.Token())
 	weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
-	check(t, c)
+	check(t, c, trimmed+1, records)
 
 	weir(t, "backup", t.TempDir(), "--profile", c.ProfilePath())
-	awaitStatus(t, connect(t, c), func(status api.Status) bool { return status.BackedUp == records })
+	awaitStatus(t, connect(t, c, 0), func(status api.Status) bool { return status.BackedUp == records })
 	weir(t, "backup", backup, "--profile", c.ProfilePath())
-	awaitStatus(t, connect(t, c), func(status api.Status) bool { return status.BackedUp == records+1 })
+	awaitStatus(t, connect(t, c, 0), func(status api.Status) bool { return status.BackedUp == records+1 })
 	weir(t, "verify", backup)
 }
 
@@ -91,26 +91,31 @@ func admit(t *testing.T, path, token string) {
 	must(t, snapshot.Save(dir, snapshot))
 }
 
-// check starts the validator, which must read as it did and know every ID.
-func check(t *testing.T, c *cluster.Cluster) {
+// check starts the validator, which must hold the records from one position through
+// another, and know every ID.
+func check(t *testing.T, c *cluster.Cluster, first, last int) {
 	must(t, c.Restart(0))
-	reader, ctx := connect(t, c), t.Context()
+	reader := connect(t, c, 0)
 	awaitStatus(t, reader, func(status api.Status) bool { return status.Ready })
+	checkReads(t, reader, first, last)
+	for position := 1; position <= last+1; position++ {
+		if e := commit(t, reader, position, position)[0]; e.Result.Duplicate != (position <= last) {
+			t.Fatalf("the write for position %d got %+v", position, e.Result)
+		}
+	}
+}
 
-	page, err := reader.Read(ctx, client.Query{})
-	if must(t, err); len(page.Records) != records-trimmed {
-		t.Fatalf("want %d records, got %d", records-trimmed, len(page.Records))
+func checkReads(t *testing.T, reader *client.Client, first, last int) {
+	t.Helper()
+	page, err := reader.Read(t.Context(), client.Query{})
+	if must(t, err); len(page.Records) != last+1-first {
+		t.Fatalf("want %d records, got %d", last+1-first, len(page.Records))
 	}
 	for i, r := range page.Records {
-		position := trimmed + 1 + i
+		position := first + i
 		if want := entryAt(position); r.Position != uint64(position) || r.ID != want.ID ||
 			string(r.Payload) != string(want.Payload) || r.KeyVersion != keyAt(position).Version {
 			t.Fatalf("position %d holds %+v", position, r)
-		}
-	}
-	for position := 1; position <= records+1; position++ {
-		if e := commit(t, reader, position); e.Result.Duplicate != (position <= records) {
-			t.Fatalf("the write for position %d got %+v", position, e.Result)
 		}
 	}
 }
@@ -124,19 +129,16 @@ func writeSamples(t *testing.T, set string) {
 	hash := sha256.Sum256([]byte(readToken))
 	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
 	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
-	reader := connect(t, c)
-	for position := 1; position <= records; position++ {
-		if position == rotatedAt+1 {
-			admin(api.Command{RotateGateway: &api.RotateGateway{Name: "shop", PublicKey: keyAt(position).PublicKey()}})
-			replica, err := c.AddValidator(ctx, true) // so that the log holds changes of members
-			must(t, err)
-			must(t, c.WaitReady(ctx, replica))
-			must(t, c.RemoveValidator(ctx, replica))
-			awaitStatus(t, reader, func(status api.Status) bool { return len(status.Validators) == 1 })
-			must(t, c.Kill(replica))
-		}
-		commit(t, reader, position)
-	}
+	reader := connect(t, c, 0)
+	commitBatches(t, reader, 1, rotatedAt)
+	admin(api.Command{RotateGateway: &api.RotateGateway{Name: "shop", PublicKey: keyAt(rotatedAt + 1).PublicKey()}})
+	replica, err := c.AddValidator(ctx, true) // so that the log holds changes of members
+	must(t, err)
+	must(t, c.WaitReady(ctx, replica))
+	must(t, c.RemoveValidator(ctx, replica))
+	awaitStatus(t, reader, func(status api.Status) bool { return len(status.Validators) == 1 })
+	must(t, c.Kill(replica))
+	commitBatches(t, reader, rotatedAt+1, records)
 	before, err := reader.Status(ctx)
 	must(t, err)
 	admin(api.Command{Trim: &api.Through{Position: trimmed}})
@@ -156,6 +158,11 @@ func writeSamples(t *testing.T, set string) {
 func entryAt(position int) *client.Entry {
 	e := &client.Entry{Payload: fmt.Append(nil, "transfer ", position)}
 	binary.BigEndian.PutUint64(e.ID[:], uint64(position))
+	if position > records {
+		// A rising time is never looked up, which would let the rest of its batch go first.
+		binary.BigEndian.PutUint64(e.ID[:], uint64(1_800_000_000_000+position)<<16|0x7000)
+		e.ID[8] = 0x80
+	}
 	return e
 }
 
@@ -166,25 +173,40 @@ func keyAt(position int) client.Key {
 	return client.Key{Gateway: "shop", Version: 2, Secret: [api.KeyBytes]byte{2}}
 }
 
-// commit sends the write that belongs at a position, and checks that it is there.
-func commit(t *testing.T, c *client.Client, position int) *client.Entry {
+// commit sends the writes that belong at some positions, and checks that they are there.
+func commit(t *testing.T, c *client.Client, first, last int) (entries []*client.Entry) {
 	t.Helper()
-	g, err := c.Gateway(keyAt(position))
+	g, err := c.Gateway(keyAt(first))
 	must(t, err)
-	e := entryAt(position)
-	if must(t, g.Write(t.Context(), e)); e.Result.Position != uint64(position) {
-		t.Fatalf("the write for position %d got %+v", position, e.Result)
+	for position := first; position <= last; position++ {
+		entries = append(entries, entryAt(position))
 	}
-	return e
+	must(t, g.Write(t.Context(), entries...))
+	for i, e := range entries {
+		if e.Result.Position != uint64(first+i) {
+			t.Fatalf("the write for position %d got %+v", first+i, e.Result)
+		}
+	}
+	return entries
+}
+
+// commitBatches sends each twenty as a lone write, a few, and enough to be compressed.
+func commitBatches(t *testing.T, c *client.Client, first, last int) {
+	t.Helper()
+	for next := first; next <= last; next += 20 {
+		commit(t, c, next, next)
+		commit(t, c, next+1, next+3)
+		commit(t, c, next+4, next+19)
+	}
 }
 
 func start(t *testing.T) *cluster.Cluster {
-	return clustertest.Start(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 16 << 10, IndexSpan: 128})
+	return clustertest.Start(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 8 << 10, IndexSpan: 128})
 }
 
-func connect(t *testing.T, c *cluster.Cluster) *client.Client {
+func connect(t *testing.T, c *cluster.Cluster, validator int) *client.Client {
 	t.Helper()
-	opened, err := client.New(client.Config{Endpoints: c.URLs(), Token: readToken})
+	opened, err := client.New(client.Config{Endpoints: []string{c.URL(validator)}, Token: readToken})
 	must(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened

@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -107,6 +108,8 @@ func (c *cluster) boot() {
 	c.leader = ingress.Leader{Name: "a", Term: 1}
 	c.sequencer = sequencer.New(c.clock(), sequencer.Options{
 		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget, FirstDelay: s.roundTrip + s.sync,
+		Go:        func(_ host.Worker, work, done func()) { work(); done() },
+		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send: func(peer string, _ wire.Lane, m *wire.Message) {
 			c.after(s.roundTrip/2, func() { c.ingresses[peer[0]-'a'].OnGrant(c.clock(), "a", m.Grant) })
 		},
@@ -124,6 +127,7 @@ func (c *cluster) boot() {
 
 func (c *cluster) found(t *testing.T) {
 	founding := state.Founding{Found: api.Found{Lab: true, Signatures: api.Synthetic, Bound: api.Bound{MaxBacklog: c.bound}}}
+	founding.Level = record.Level1 // whose records take their own size on the disk
 	for i := range validators {
 		founding.Members = append(founding.Members, &wire.Member{Name: name(i), Voter: uint64(i + 1)})
 	}

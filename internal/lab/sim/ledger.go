@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -96,7 +97,12 @@ func (l *ledger) applied() record.Mark { return l.marks[len(l.marks)-1] }
 func (l *ledger) newContent(of *write, size int) *content {
 	c := &content{write: of, serial: len(l.contents)}
 	c.payload = binary.LittleEndian.AppendUint32(bytes.Clone(payloadTag), uint32(c.serial))
-	c.payload = append(c.payload, make([]byte, size)...)
+	// Mostly noise, so that it weighs on the disks, with enough zeros for a batch to be compressed.
+	filler := make([]byte, size)
+	var seed [32]byte
+	copy(seed[:], c.payload)
+	_, _ = rand.NewChaCha8(seed).Read(filler[:size*3/4]) // it never fails
+	c.payload = append(c.payload, filler...)
 	l.contents = append(l.contents, c)
 	return c
 }

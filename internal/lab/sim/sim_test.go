@@ -33,6 +33,7 @@ var mustReach = []string{
 	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed",
 	"late command answered as before", "late command refused", "twin kept out", "twin let in",
 	"trim by age beside a wrong clock", "trimmed the log",
+	"log with both formats", "compressed batch", "dated batch",
 	"data destroyed", "rollback with no local trace", "exit on a disk failure", "graceful stop",
 	"retiring this validator's Raft ID: a peer has seen it hold more than its folder does",
 	"retiring this validator's Raft ID: another copy of the folder was written over this one",

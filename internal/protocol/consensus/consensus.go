@@ -315,6 +315,7 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	switch peer := r.Peers.WithID(m.GetTo()); {
 	case peer == nil || r.regretsVote(peer, m):
 	case m.GetType() == raftpb.MsgApp:
+		m.Entries = readableAt(peer.Pulse.Reads(), m.Entries)
 		r.spread.Send(r.Writer.now(), peer.Name, m)
 	default:
 		r.Peers.Send(peer.Name, wire.Control, &wire.Message{Raft: m})

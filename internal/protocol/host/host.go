@@ -5,7 +5,7 @@ package host
 
 import "github.com/weirlog/weir/internal/network/wire"
 
-// Worker is a place to do work that may wait for the disk.
+// Worker is a place to do work that would hold up the loop.
 type Worker uint8
 
 // The workers. The first two run their jobs one at a time, in order.
@@ -17,6 +17,8 @@ const (
 	Lookups
 	// Gauge measures the free space, which needs no turn at the disk.
 	Gauge
+	// Packers pack batches, which takes a core and no disk.
+	Packers
 
 	// Workers is how many there are.
 	Workers

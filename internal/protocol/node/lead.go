@@ -45,6 +45,10 @@ func (n *Node) stopLeading() {
 func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.Sequencer {
 	return sequencer.New(now, sequencer.Options{
 		State: n.State, Index: n.index, Propose: n.raft.Propose, Send: n.send, Go: n.options.Host.Go,
+		TimeOfDay: func(now time.Time) (time.Time, bool) {
+			span, agreed := n.agreedTime(now)
+			return span.Earliest, agreed
+		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.Ingress.RecentGrant(now),
 		// The first entry may have waited behind the last term's.
 		FirstDelay: min(firstDelay, n.peers.RoundTrip()+n.options.TargetDelay/16),

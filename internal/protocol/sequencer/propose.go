@@ -2,10 +2,10 @@ package sequencer
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -52,61 +52,76 @@ func (s *Sequencer) propose(now time.Time) (next time.Time) {
 		s.probe = probe{holdUntil: now.Add(probeHeadStart)}
 		s.append(now, nil, &entry{isProbe: true})
 	}
-	for len(s.gathered) > 0 {
-		if due := s.gatherUntil(); len(s.uncommitted) > 0 && now.Before(due) {
+	if len(s.gathered)+len(s.packing) > 0 && len(s.uncommitted) > 0 && now.Before(s.probe.holdUntil) {
+		return s.probe.holdUntil
+	}
+	for s.proposePacked(now); len(s.gathered) > 0 && len(s.packing) < maxPacking; s.proposePacked(now) {
+		busy := len(s.uncommitted)+len(s.packing) > 0
+		if due := s.gatherUntil(); busy && s.gatheredBytes < fullEntry && now.Before(due) {
 			return due
 		}
-		s.proposeGathered(now)
+		s.cut(now)
 	}
 	return time.Time{}
 }
 
 func (s *Sequencer) gatherUntil() time.Time {
-	if s.gatheredBytes >= fullEntry || s.probe.holdUntil.After(s.proposedAt) {
-		return s.probe.holdUntil
-	}
-	return s.proposedAt.Add(min(max(s.credit.window.Delay()/gatherPart, minGather), maxGather))
+	return s.cutAt.Add(min(max(s.credit.window.Delay()/gatherPart, minGather), maxGather))
 }
 
-// proposeGathered proposes one entry from the front of the gathered writes.
-func (s *Sequencer) proposeGathered(now time.Time) {
-	e := &entry{writes: make([]*write, 0, min(len(s.gathered), 2048))}
-	data := make([]byte, record.RowsHeaderBytes, record.RowsHeaderBytes+min(s.gatheredBytes, fullEntry+1024))
-	var dropped []*write
-	for len(s.gathered) > 0 && len(data) < fullEntry {
-		w := s.gathered[0]
-		s.gathered, s.gatheredBytes = s.gathered[1:], s.gatheredBytes-len(w.encoded)
+// proposePacked proposes the entries that are ready, in the order of their cutting.
+func (s *Sequencer) proposePacked(now time.Time) {
+	for len(s.packing) > 0 && s.packing[0].ready {
+		p := s.packing[0]
+		if s.sift(p) && len(p.writes) > 0 {
+			s.pack(p) // again, without those that were dropped
+			continue
+		}
+		s.packing = slices.Delete(s.packing, 0, 1)
+		s.place(now, p)
+	}
+}
+
+// sift judges an entry's writes, and reports whether it has dropped any.
+func (s *Sequencer) sift(p *packing) bool {
+	before := len(p.writes)
+	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool {
 		switch w.verdict = s.judge(w); w.verdict {
 		case wire.Receipt_COMMITTED:
-			e.writes = append(e.writes, w)
-			data, e.recordBytes = append(data, w.encoded...), e.recordBytes+len(w.encoded)
-			continue
+			return false
 		case wire.Receipt_RETIRED_KEY:
 			// A deposed leader must not say so: the ID may have committed since.
-			e.riders = append(e.riders, w)
+			p.riders = append(p.riders, w)
 		default:
 			w.seal()
 		}
-		dropped = append(dropped, w)
-	}
+		p.dropped, p.recordBytes = append(p.dropped, w), p.recordBytes-len(w.encoded)
+		return true
+	})
+	return len(p.writes) < before
+}
 
-	record.PutRowsHeader(data, s.LastPosition+1, uint32(len(e.writes)))
-	if len(e.writes) == 0 {
-		data = nil
+// place gives a sifted entry its positions and its date, and proposes it.
+func (s *Sequencer) place(now time.Time, p *packing) {
+	e := p.entry
+	var data []byte
+	if len(e.writes) > 0 && p.err == nil {
+		s.date = s.date.Next(s.TimeOfDay(now))
+		data = p.draft.Place(s.LastPosition+1, s.date)
 	}
-	if len(e.writes)+len(e.riders) > 0 && !s.append(now, data, e) {
+	if len(e.writes)+len(e.riders) > 0 && (p.err != nil || !s.append(now, data, e)) {
 		for _, w := range append(e.riders, e.writes...) {
 			w.verdict = wire.Receipt_NOT_PROPOSED
 			w.seal()
 		}
-		dropped, e.writes = append(dropped, e.writes...), nil
+		p.dropped, e.writes = append(p.dropped, e.writes...), nil
 	}
 	for _, w := range e.writes {
 		s.LastPosition++
 		w.position, w.index = s.LastPosition, e.index
 		s.recheck(w.key)
 	}
-	for _, w := range dropped {
+	for _, w := range p.dropped {
 		s.release(w)
 	}
 }
@@ -133,7 +148,7 @@ func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 			s.credit.busySince = now
 		}
 		e.index, e.proposedAt = index, now
-		s.uncommitted, s.proposedAt = append(s.uncommitted, e), now
+		s.uncommitted = append(s.uncommitted, e)
 	}
 	return ok
 }

@@ -36,6 +36,9 @@ type script struct {
 	log             [][]record.Record // the proposed entries
 	commit, applied uint64
 	dropProposals   bool
+	dates           []record.Date // of the proposed batches
+	clockOffset     time.Duration
+	clocksDisagree  bool
 
 	indexed   map[record.Key]stored
 	doubtful  bool // the index cannot rule out any ID without a lookup
@@ -71,7 +74,8 @@ func newScript(t *testing.T) *script {
 	cluster.Restore(snapshot)
 	c.s = New(c.now, Options{
 		State: cluster, Index: c, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
-		Go: func(_ host.Worker, work, done func()) { c.jobs = append(c.jobs, func() { work(); done() }) },
+		Go:        func(_ host.Worker, work, done func()) { c.jobs = append(c.jobs, func() { work(); done() }) },
+		TimeOfDay: func(now time.Time) (time.Time, bool) { return now.Add(c.clockOffset), !c.clocksDisagree },
 	})
 	for i := range gatewayCount {
 		c.command(api.Command{AddGateways: []api.NewGateway{{Name: fmt.Sprint("shop-", i+1), PublicKey: publicKey(1)}}})
@@ -119,6 +123,7 @@ func (c *script) propose(data []byte) (index uint64, ok bool) {
 	if len(data) > 0 {
 		batch, err := record.Open(&raftpb.Entry{Data: data})
 		c.must(err)
+		c.dates = append(c.dates, batch.Date)
 		all, err := batch.Records()
 		c.must(err)
 		for _, r := range all.From(batch.First) {

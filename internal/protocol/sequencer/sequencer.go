@@ -31,6 +31,8 @@ type Options struct {
 	Propose func(data []byte) (index uint64, ok bool)
 	Send    func(peer string, lane wire.Lane, m *wire.Message)
 	Go      func(worker host.Worker, work, done func())
+	// TimeOfDay is the time that a majority's clocks have reached, if they agree.
+	TimeOfDay func(now time.Time) (t time.Time, agreed bool)
 
 	LastPosition uint64
 	// Target is flow control's target delay; FirstDelay is how long the leader's
@@ -55,6 +57,8 @@ type Sequencer struct {
 	gathered []*write // for the next entry
 	// gatheredBytes is the size of the records in gathered.
 	gatheredBytes int
+	cutAt         time.Time
+	packing       []*packing // in the order that they will be proposed
 	// unsettled holds the gateways whose keys a proposed command may change,
 	// with that command's index.
 	unsettled map[string]uint64
@@ -62,7 +66,7 @@ type Sequencer struct {
 	uncommitted []*entry
 	unapplied   []*entry
 	commit      uint64
-	proposedAt  time.Time
+	date        record.Date // of the last batch proposed
 	probe       probe
 
 	credit credit
@@ -73,7 +77,7 @@ func New(now time.Time, o Options) *Sequencer {
 	window := flow.NewWindow(now, o.Target, o.FirstDelay, float64(o.State.Cluster().MaxBacklogBytes))
 	window.Resume(float64(o.Inherited.GetWindowBytes()))
 	return &Sequencer{
-		Options: o,
+		Options: o, date: o.State.Date(),
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
 		lookups: lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime, now: now},
 		credit: credit{
