@@ -18,7 +18,7 @@ security:
 
 paths:
   /v1/write:
-    parameters: [{$ref: "#/components/parameters/log"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}]
     post:
       operationId: write
       summary: Submit one signed write
@@ -36,7 +36,7 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/writes:
-    parameters: [{$ref: "#/components/parameters/log"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}]
     post:
       operationId: writeBatch
       summary: Submit many signed writes
@@ -53,6 +53,7 @@ paths:
         "413": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/records:
     parameters: [{$ref: "#/components/parameters/log"}]
     get:
@@ -262,6 +263,13 @@ components:
       in: query
       description: Absent or 0 is 1,000.
       schema: {type: integer, minimum: 0, maximum: 10000}
+    proxy:
+      name: Weir-Proxy
+      in: header
+      description: >-
+        Set by a proxy. With "reroutes", a refusal has the status 503 only if another validator may do better, and otherwise 429.
+        With "resent", an earlier copy of the request got no answer, so a refusal is reported as unknown.
+      schema: {type: string, enum: [reroutes, resent]}
     min_position:
       name: min_position
       in: query
@@ -347,6 +355,10 @@ components:
             malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
         retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
         pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}
+        scope: &scope
+          type: string
+          description: With "validator", another validator may take the write at once. Otherwise the hints speak of the whole cluster.
+          x-extensible-enum: [validator]
         field: {type: string}
         message: {type: string}
     BatchResult:
@@ -380,6 +392,7 @@ components:
         field: {type: string}
         message: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
+        scope: *scope
         ticket: {type: string}
         first_position: {$ref: "#/components/schemas/Count"}
     Info:

@@ -29,6 +29,8 @@ type Error struct {
 	Field        string `json:"field,omitempty"`
 	Message      string `json:"message"`
 	RetryAfterMS int64  `json:"retry_after_ms,omitempty"`
+	// Scope comes with a request for writes that was refused as a whole.
+	Scope Scope `json:"scope,omitempty"`
 	// FirstPosition comes with Trimmed: the oldest record still held.
 	FirstPosition uint64 `json:"first_position,omitempty"`
 	// Ticket comes with TicketNeeded.

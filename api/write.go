@@ -126,6 +126,7 @@ type Result struct {
 	// Pace is how many writes a second the gateway should send while it has
 	// any waiting. Zero means that there is no limit.
 	Pace    float64 `json:"pace,omitempty"`
+	Scope   Scope   `json:"scope,omitempty"`
 	Field   string  `json:"field,omitempty"`
 	Message string  `json:"message,omitempty"`
 }

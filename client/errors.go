@@ -79,7 +79,7 @@ func outcomeOf(err error) api.Result {
 	}
 	result := api.Result{
 		Outcome: api.Unknown, Reason: answer.Reason, Field: answer.Field,
-		Message: answer.Message, RetryAfterMS: answer.RetryAfterMS,
+		Message: answer.Message, RetryAfterMS: answer.RetryAfterMS, Scope: answer.Scope,
 	}
 	switch status := answer.Reason.HTTPStatus(); {
 	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:

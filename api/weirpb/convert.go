@@ -73,7 +73,7 @@ func (x *Result) API() api.Result {
 	return api.Result{
 		Outcome: x.GetOutcome().API(), Position: x.GetPosition(), Duplicate: x.GetDuplicate(),
 		Reason: api.Reason(x.GetReason()), RetryAfterMS: x.GetRetryAfterMs(), Pace: x.GetPace(),
-		Field: x.GetField(), Message: x.GetMessage(),
+		Scope: api.Scope(x.GetScope()), Field: x.GetField(), Message: x.GetMessage(),
 	}
 }
 

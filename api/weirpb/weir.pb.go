@@ -10,12 +10,11 @@
 package weirpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -480,9 +479,12 @@ type Result struct {
 	// How long the whole gateway should send nothing.
 	RetryAfterMs int64 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// Writes a second that the gateway should keep to. Zero is no limit.
-	Pace          float64 `protobuf:"fixed64,6,opt,name=pace,proto3" json:"pace,omitempty"`
-	Field         string  `protobuf:"bytes,7,opt,name=field,proto3" json:"field,omitempty"`
-	Message       string  `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
+	Pace    float64 `protobuf:"fixed64,6,opt,name=pace,proto3" json:"pace,omitempty"`
+	Field   string  `protobuf:"bytes,7,opt,name=field,proto3" json:"field,omitempty"`
+	Message string  `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
+	// "validator" if another validator may take the write at once. Empty if the
+	// hints speak of the whole cluster.
+	Scope         string `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,13 @@ func (x *Result) GetField() string {
 func (x *Result) GetMessage() string {
 	if x != nil {
 		return x.Message
+	}
+	return ""
+}
+
+func (x *Result) GetScope() string {
+	if x != nil {
+		return x.Scope
 	}
 	return ""
 }
@@ -1029,7 +1038,7 @@ const file_weir_proto_rawDesc = "" +
 	"\rWriteResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12)\n" +
 	"\aresults\x18\x02 \x03(\v2\x0f.weir.v1.ResultR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xf0\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x86\x02\n" +
 	"\x06Result\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.weir.v1.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
@@ -1038,7 +1047,8 @@ const file_weir_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x05 \x01(\x03R\fretryAfterMs\x12\x12\n" +
 	"\x04pace\x18\x06 \x01(\x01R\x04pace\x12\x14\n" +
 	"\x05field\x18\a \x01(\tR\x05field\x12\x18\n" +
-	"\amessage\x18\b \x01(\tR\amessage\"Z\n" +
+	"\amessage\x18\b \x01(\tR\amessage\x12\x14\n" +
+	"\x05scope\x18\x0f \x01(\tR\x05scope\"Z\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +

@@ -3,7 +3,8 @@
 // A gateway sends freely until a write fails. Then all of it pauses, sends one
 // write, and works through what is waiting at the pace that the cluster names.
 // Where the cluster names none, it ramps up from what last got through, so that
-// a large outbox is never sent all at once.
+// a large outbox is never sent all at once. A failure that speaks of one validator
+// does none of this, unless the next few attempts fail too.
 package pace
 
 import (
@@ -33,6 +34,10 @@ const (
 	gentleGrowth  = 1.0 / 16
 	keptOnSetback = 0.75
 
+	// detours is how often each write in flight may be turned away by one validator,
+	// with nothing committing in between, before the whole cluster is taken to be out.
+	detours = 3
+
 	// Hints are held to these, so that a wrong one cannot stop a gateway for good.
 	longestPause = time.Minute
 	slowestPace  = 0.01
@@ -57,8 +62,11 @@ type Pacer struct {
 	pace     float32       // writes a second; zero is no limit
 	window   float32       // the most in flight while there is no pace
 	inFlight int32
-	strikes  uint8
-	phase    phase
+	// detoursLeft counts down while detouring, which lasts until a commit.
+	detoursLeft int32
+	detouring   bool
+	strikes     uint8
+	phase       phase
 }
 
 // Take returns how many of the waiting writes may be sent now, and counts them
@@ -112,14 +120,15 @@ func (p *Pacer) room() int {
 // Answer takes the result of one write in flight. A timeout or a dead
 // connection is a Result with the outcome api.Unknown and nothing else.
 func (p *Pacer) Answer(now time.Duration, result *api.Result, random float64) {
-	switch result.Outcome {
-	case api.Committed:
+	switch outcome := result.Outcome; {
+	case outcome == api.Committed:
 		p.setPace(result.Pace)
 		p.advance()
-	case api.Refused:
+	case result.Scope == api.ScopeValidator && p.detour():
+	case outcome == api.Refused:
 		p.setPace(result.Pace)
 		p.pause(now, result.RetryAfterMS, random)
-	case api.Unknown:
+	case outcome == api.Unknown:
 		if result.Pace > 0 {
 			p.setPace(result.Pace)
 		}
@@ -160,8 +169,23 @@ func (p *Pacer) setPace(pace float64) {
 	}
 }
 
+// detour reports whether a write that one validator turned away may go again with no pause.
+func (p *Pacer) detour() bool {
+	if !p.detouring {
+		p.detouring, p.detoursLeft = true, detours*p.inFlight
+	}
+	if p.detoursLeft <= 0 {
+		return false
+	}
+	p.detoursLeft--
+	if p.phase == probing {
+		p.phase = paused // the probe has shown nothing, so another goes
+	}
+	return true
+}
+
 func (p *Pacer) advance() {
-	p.strikes = 0
+	p.strikes, p.detouring = 0, false
 	if p.phase == probing {
 		p.phase = flowing
 	}

@@ -57,6 +57,8 @@ export interface Result {
   retryAfterMs?: number;
   /** How many writes a second the gateway should send while it has any waiting. */
   pace?: number;
+  /** "validator" if another validator may take the write at once. Otherwise the hints speak of the cluster. */
+  scope?: string;
   field?: string;
   message?: string;
 }
@@ -108,6 +110,7 @@ export interface ErrorJson {
   message?: string;
   field?: string;
   retry_after_ms?: number;
+  scope?: string;
   first_position?: number;
 }
 

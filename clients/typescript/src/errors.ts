@@ -8,6 +8,7 @@ export class ApiError extends Error {
   /** The validator's own words. */
   readonly detail: string | undefined;
   readonly retryAfterMs: number | undefined;
+  readonly scope: string | undefined;
   /** With the reason "trimmed", the oldest record still held. */
   readonly firstPosition: number | undefined;
 
@@ -20,6 +21,7 @@ export class ApiError extends Error {
     this.field = body.field;
     this.detail = body.message;
     this.retryAfterMs = body.retry_after_ms;
+    this.scope = body.scope;
     this.firstPosition = body.first_position;
   }
 }
@@ -92,8 +94,8 @@ export function outcomeOf(error: unknown): Result {
   }
   if (!(error instanceof ApiError)) return { outcome: "unknown", reason: "no_answer", message };
 
-  const { status, reason, field, retryAfterMs } = error;
-  const detail = { reason, field, retryAfterMs, message: error.detail };
+  const { status, reason, field, retryAfterMs, scope } = error;
+  const detail = { reason, field, retryAfterMs, message: error.detail, ...(scope && { scope }) };
   if (REFUSALS.has(reason)) return { outcome: "refused", ...detail };
   return { outcome: status < 500 && status !== 408 && status !== 429 ? "invalid" : "unknown", ...detail };
 }

@@ -27,6 +27,12 @@ const KEPT_ON_SETBACK = 0.75;
 const LONGEST_PAUSE_MS = 60_000;
 const SLOWEST_PACE = 0.01;
 
+/**
+ * How often each write in flight may be turned away by one validator, with nothing
+ * committing in between, before the whole cluster is taken to be out.
+ */
+const DETOURS = 3;
+
 /** Keeps the longest wait of one write to some seconds. */
 const MAX_DOUBLINGS_ALONE = 6;
 
@@ -55,6 +61,7 @@ export class Pacer {
   #window = 0; // the most in flight while there is no pace
   #inFlight = 0;
   #strikes = 0;
+  #detoursLeft: number | undefined; // counts down until a commit
 
   /** The cluster's latest pace, in writes a second. Zero is no limit. */
   get pace(): number {
@@ -96,7 +103,8 @@ export class Pacer {
 
   /** Takes the result of one write in flight, or none if its caller gave up. */
   answer(now: number, result: Result | undefined, random: number): void {
-    if (result && result.outcome !== "invalid") {
+    const detoured = result?.scope === "validator" && this.#detour();
+    if (result && result.outcome !== "invalid" && !detoured) {
       const { outcome, pace = 0, retryAfterMs = 0 } = result;
       if (pace > 0) this.#pace = Math.max(pace, SLOWEST_PACE);
       else if (outcome !== "unknown") this.#pace = 0;
@@ -123,8 +131,18 @@ export class Pacer {
     return this.#phase === "probing" && this.#inFlight > 0 ? 0 : Math.floor(this.#window) - this.#inFlight;
   }
 
+  /** Whether a write that one validator turned away may go again with no pause. */
+  #detour(): boolean {
+    this.#detoursLeft ??= DETOURS * this.#inFlight;
+    if (this.#detoursLeft <= 0) return false;
+    this.#detoursLeft--;
+    if (this.#phase === "probing") this.#phase = "paused"; // the probe has shown nothing, so another goes
+    return true;
+  }
+
   #advance(): void {
     this.#strikes = 0;
+    this.#detoursLeft = undefined;
     if (this.#phase === "probing") this.#phase = "flowing";
     // Only a window that is in use grows. Writes answered together leave it one
     // by one, so "in use" has to be generous.

@@ -99,3 +99,22 @@ test("absurd hints are held to limits", () => {
   const pacer = refused(refusal(Number.MAX_SAFE_INTEGER, 1e-300));
   assert.deepEqual([60_000, 161_000].map((now) => take(pacer, now)), [1, 1]);
 });
+
+const cutOff: Result = { ...refusal(150), scope: "validator" };
+
+test("one validator's refusals do not pause the gateway", () => {
+  const pacer = new Pacer();
+  for (let i = 0; i < 100; i++) {
+    pacer.take(0, 2, 0.5);
+    pacer.answer(0, cutOff, 0.5);
+    pacer.answer(0, commit(), 0.5);
+  }
+  assert.equal(take(pacer, 0), OUTBOX);
+});
+
+test("every validator's refusals do", () => {
+  const pacer = new Pacer();
+  let attempts = 0;
+  for (; attempts < 100 && pacer.take(0, 1, 0.5) === 1; attempts++) pacer.answer(0, cutOff, 0.5);
+  assert.deepEqual([attempts, pacer.next()], [4, 150]);
+});

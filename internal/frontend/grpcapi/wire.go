@@ -23,6 +23,7 @@ const (
 
 	resultOutcome, resultPosition, resultDuplicate, resultReason = 1, 2, 3, 4
 	resultRetryAfter, resultPace, resultField, resultMessage     = 5, 6, 7, 8
+	resultScope                                                  = 15
 
 	recordPosition, recordGateway, recordID          = 1, 2, 3
 	recordKeyVersion, recordPayload, recordSignature = 4, 5, 6
@@ -174,6 +175,7 @@ func appendResult(dst []byte, r *api.Result) []byte {
 	// One string that is not UTF-8 would make a client discard the whole answer.
 	b = appendBytes(b, resultField, strings.ToValidUTF8(r.Field, "?"))
 	b = appendBytes(b, resultMessage, strings.ToValidUTF8(r.Message, "?"))
+	b = appendBytes(b, resultScope, r.Scope)
 	return protowire.AppendBytes(protowire.AppendTag(dst, responseResults, protowire.BytesType), b)
 }
 

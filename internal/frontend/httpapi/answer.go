@@ -66,7 +66,10 @@ func setStatus(ctx *fasthttp.RequestCtx, status int, retryAfterMS int64) {
 }
 
 func answerResult(ctx *fasthttp.RequestCtx, result *api.Result) {
-	setStatus(ctx, result.HTTPStatus(), result.RetryAfterMS)
+	if result.Outcome == api.Refused && proxySays(ctx, api.ProxyResent) {
+		keepInDoubt(result)
+	}
+	setStatus(ctx, statusFor(ctx, result), result.RetryAfterMS)
 	ctx.SetContentType(typeJSON)
 	ctx.Response.SwapBody(append(appendResult(ctx.Response.SwapBody(nil)[:0], result), '\n'))
 }

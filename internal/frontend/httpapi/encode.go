@@ -26,6 +26,7 @@ func appendResult(dst []byte, r *api.Result) []byte {
 	if r.Pace > 0 && !math.IsInf(r.Pace, 1) { // no limit is written as no pace
 		dst = strconv.AppendFloat(append(dst, `,"pace":`...), r.Pace, 'f', -1, 64)
 	}
+	dst = appendText(dst, `,"scope":`, string(r.Scope))
 	dst = appendText(dst, `,"field":`, r.Field)
 	dst = appendText(dst, `,"message":`, r.Message)
 	return append(dst, '}')
@@ -47,6 +48,7 @@ func appendError(dst []byte, e *api.Error) []byte {
 	dst = appendText(dst, `,"field":`, e.Field)
 	dst = json.AppendEscape(append(dst, `,"message":`...), e.Message, json.EscapeHTML)
 	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, e.RetryAfterMS)))
+	dst = appendText(dst, `,"scope":`, string(e.Scope))
 	dst = appendNumber(dst, `,"first_position":`, e.FirstPosition)
 	dst = appendText(dst, `,"ticket":`, e.Ticket)
 	return append(dst, '}')

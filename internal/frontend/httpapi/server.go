@@ -162,7 +162,9 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 	case surplus && !r.probe:
 		s.fail(ctx, r.writes, limits.ErrConnections)
 		// Not 429: it is this validator that is full, and another may have room.
-		ctx.SetStatusCode(http.StatusServiceUnavailable)
+		if ctx.Response.StatusCode() == http.StatusTooManyRequests {
+			ctx.SetStatusCode(http.StatusServiceUnavailable)
+		}
 	case !r.allows(ctx):
 		s.fail(ctx, r.writes, api.Errorf(api.Malformed, "%s takes %s, not %s", r.path, r.method, clip(ctx.Method())))
 		ctx.Response.Header.Set("Allow", r.method)

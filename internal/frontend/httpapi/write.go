@@ -5,6 +5,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
 )
@@ -64,6 +65,16 @@ func (s *Server) writeBatch(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	<-x.answered
+	if allTurnedAway(x.batch.Results) {
+		answerResult(ctx, &x.batch.Results[0])
+		x.release()
+		return nil
+	}
+	if proxySays(ctx, api.ProxyResent) {
+		for i := range x.batch.Results {
+			keepInDoubt(&x.batch.Results[i])
+		}
+	}
 	answer := limits.GetBuffer(resultBytes * len(x.batch.Results))
 	*answer = appendResults(*answer, x.batch.Results)
 	answerBuffer(ctx, answer, x.releaseFunc)

@@ -1,0 +1,41 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/api"
+)
+
+func proxySays(ctx *fasthttp.RequestCtx, value string) bool {
+	return string(ctx.Request.Header.Peek(api.HeaderProxy)) == value
+}
+
+// keepInDoubt stops a refusal from hiding an earlier attempt that only the proxy knows of.
+func keepInDoubt(result *api.Result) {
+	if result.Outcome == api.Refused {
+		result.Outcome, result.Reason = api.Unknown, api.TimedOut
+		result.Message = "a proxy sent this write twice: the first attempt got no answer, and the second was refused"
+	}
+}
+
+// statusFor keeps a proxy from taking every validator out of its rotation for an election.
+func statusFor(ctx *fasthttp.RequestCtx, result *api.Result) int {
+	status := result.HTTPStatus()
+	if status == http.StatusServiceUnavailable && result.Scope == api.ScopeCluster && proxySays(ctx, api.ProxyReroutes) {
+		return http.StatusTooManyRequests
+	}
+	return status
+}
+
+// allTurnedAway reports whether this validator refused every write for a fault of its
+// own. The request then fails as a whole, since a proxy sees only the status.
+func allTurnedAway(results []api.Result) bool {
+	for i := range results {
+		if r := &results[i]; r.Outcome != api.Refused || r.Scope != api.ScopeValidator {
+			return false
+		}
+	}
+	return len(results) > 0
+}
