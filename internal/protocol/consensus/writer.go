@@ -35,6 +35,7 @@ type Writer struct {
 	queue   []*change
 	writing int // how many changes at the front are with the worker
 	retryAt time.Time
+	spacing spacing
 
 	wanted  logstore.State // once the whole queue is written
 	durable logstore.State
@@ -173,12 +174,24 @@ func (w *Writer) Advance(holdEntries bool) {
 	w.writeNext()
 }
 
+// Due is when Advance must be called for a sync that is being spaced from the
+// last. It is zero if there is none.
+func (w *Writer) Due() time.Time {
+	if next := w.spacing.next(); w.writing == 0 && !w.Idle() && w.now().Before(next) && w.queuedBytes() < unspacedBytes {
+		return next
+	}
+	return time.Time{}
+}
+
 func (w *Writer) writeNext() {
 	if w.writing > 0 || w.Idle() || w.err != nil || w.now().Before(w.retryAt) {
 		return
 	}
 	if first := w.queue[0]; first.alone != nil {
 		w.run(1, first.alone, func() {})
+		return
+	}
+	if !w.Due().IsZero() {
 		return
 	}
 	count, entries, promise := w.nextGroup()
@@ -194,6 +207,7 @@ func (w *Writer) writeNext() {
 		// Saving notes must not raise the counter, or peers would never stop saving theirs.
 		state.Counter++
 	}
+	w.spacing.start(w.now())
 	w.run(count, func() error {
 		if err := w.log.Append(entries, state); err != nil {
 			return err
@@ -204,6 +218,7 @@ func (w *Writer) writeNext() {
 		return nil
 	}, func() {
 		w.syncs++
+		w.spacing.finish(w.now())
 		w.durable, w.durable.Local = state, nil
 		if promise {
 			// A failure only weakens one of the ways in which a restore shows.

@@ -289,6 +289,7 @@ func (n *Node) Advance() (next time.Time) {
 		next = earliest(next, n.Ingress.Advance(now, n.situation()))
 	}
 	n.writer.Advance(n.holdEntries)
+	next = earliest(next, n.writer.Due())
 	n.Reader.Publish(n.applied)
 	n.sendPulses(now)
 	return next

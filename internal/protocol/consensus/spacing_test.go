@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
+)
+
+const ms = time.Millisecond
+
+// saveEveryMillisecond runs a Writer for 6 s on a disk that says when each sync
+// ends. For the last second, it returns the mean wait and how long syncs were held back.
+func saveEveryMillisecond(t *testing.T, syncEnds func(start time.Duration) time.Duration) (wait, held time.Duration) {
+	t.Helper()
+	const length, measured = 6 * time.Second, time.Second
+	log, _, err := logstore.Open(memdisk.New(), logstore.Options{})
+	must(t, err)
+	h := &heldJobs{}
+	var now, ends, waited, saves time.Duration
+	w := NewWriter(log, logstore.State{}, h, func() time.Time { return time.Unix(1e9, 0).Add(now) })
+	for ; now < length; now += ms {
+		if ends > 0 && now >= ends {
+			jobs := h.jobs
+			h.jobs, ends = nil, 0
+			for _, job := range jobs {
+				job()
+			}
+		}
+		asked := now
+		w.Save(1, 0, 0, func() {
+			if now >= length-measured {
+				waited, saves = waited+now-asked, saves+1
+			}
+		})
+		w.Advance(false)
+		if w.writing > 0 && ends == 0 {
+			ends = syncEnds(now)
+		}
+		if now >= length-measured && !w.Due().IsZero() {
+			held += ms
+		}
+	}
+	return waited / saves, held
+}
+
+func TestSyncsAreSpacedOnAThrottledDisk(t *testing.T) {
+	const period, quota = 100 * ms, 4
+	var slice time.Duration
+	spent := 0
+	wait, _ := saveEveryMillisecond(t, func(start time.Duration) time.Duration {
+		if start >= slice+period {
+			slice, spent = start.Truncate(period), 0
+		}
+		if spent == quota {
+			slice, spent = slice+period, 0
+		}
+		spent++
+		return max(start, slice) + ms
+	})
+	// Syncs that follow each other at once spend the quota in 4 ms, and the mean wait is 49 ms.
+	if wait > 30*ms {
+		t.Errorf("the mean wait is %v", wait)
+	}
+}
+
+func TestSyncsAreNotSpacedOnOtherDisks(t *testing.T) {
+	for name, syncTime := range map[string]func(start time.Duration) time.Duration{
+		"fast":    func(time.Duration) time.Duration { return ms },
+		"slow":    func(time.Duration) time.Duration { return 50 * ms },
+		"varying": func(start time.Duration) time.Duration { return 10*ms + start%(17*ms) },
+		"hung once": func(start time.Duration) time.Duration {
+			if start == 500*ms {
+				return time.Second
+			}
+			return ms
+		},
+	} {
+		if _, held := saveEveryMillisecond(t, func(start time.Duration) time.Duration { return start + syncTime(start) }); held > 0 {
+			t.Errorf("%s: syncs were held back for %v of a second", name, held)
+		}
+	}
+}
