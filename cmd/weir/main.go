@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newVersionCommand(), newProxyCommand())
 	addGroup(root, "Write and read",
 		newWriteCommand(),
+		newOutboxCommand(),
 		newSignCommand(),
 		newReadCommand(),
 		newTailCommand(),

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/outboxhttp"
+)
+
+type outboxFlags struct {
+	connection  cli.Connection
+	signing     cli.Signing
+	config      outbox.Config
+	maxSize     cli.Size
+	keep        cli.Age
+	listen      string
+	tokenFile   string
+	allowRemote bool
+}
+
+func newOutboxCommand() *cobra.Command {
+	o := outboxFlags{maxSize: outbox.DefaultMaxBytes, keep: cli.Age(outbox.DefaultKeep / time.Second)}
+	cmd := &cobra.Command{
+		Use:   "outbox",
+		Short: "Keep a gateway's transfers on its own disk until they are in the log",
+		Long: `Run beside a merchant's program, and take its transfers over HTTP. Each is kept on
+this disk, signed, sent at the cluster's pace, and sent again after a crash, an
+outage or a restore, so that it is in the log exactly once.
+
+Callers send the token in the file "token", which the first start makes in the
+folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
+		Example: `  weir outbox --dir outbox --key shop-17.key
+  curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d 'pay 12.50' http://127.0.0.1:8400/v1/outbox/sale-1042`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	flags := cmd.Flags()
+	o.connection.Flags(flags)
+	o.connection.GRPCFlag(flags)
+	o.signing.Flags(flags)
+	flags.StringVar(&o.config.Dir, "dir", "", "the outbox's `folder`, which is made if it is missing (required)")
+	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket")
+	flags.BoolVar(&o.allowRemote, "allow-remote", false, "listen beyond loopback, although the token and payloads travel in plain text")
+	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
+	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
+	flags.Var(&o.keep, "keep", "how long to keep a committed payload, to send it again after a restore")
+	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")
+	return cmd
+}
+
+func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
+	cfg := o.config
+	cfg.MaxBytes, cfg.Keep = int64(o.maxSize), time.Duration(o.keep)*time.Second
+	if cfg.Dir == "" {
+		return cli.Usagef("give the outbox a folder with --dir")
+	}
+	if cfg.MaxBytes == 0 || cfg.Keep == 0 || cfg.CheckEvery <= 0 {
+		return cli.Usagef("--max-size, --keep and --check-every must be above zero")
+	}
+	address, err := o.address()
+	if err != nil {
+		return cli.Usage(err)
+	}
+	if cfg.Cluster, err = o.connection.Config(); err != nil {
+		return err
+	}
+	if cfg.Key, err = o.signing.Key(&o.connection); err != nil {
+		return err
+	}
+	signal.Ignore(syscall.SIGPIPE) // the end of the log's reader must not end the outbox
+	cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+
+	box, err := outbox.Open(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, box.Close()) }()
+	tokenFile := cmp.Or(o.tokenFile, filepath.Join(cfg.Dir, "token"))
+	token, err := outboxhttp.LoadToken(tokenFile)
+	if err != nil {
+		return cli.Usage(err)
+	}
+	listener, err := listenAfterCrash(address)
+	if err != nil {
+		return err
+	}
+	cfg.Log.Info("the outbox is listening", "address", listener.Addr(), "token_file", tokenFile,
+		"gateway", cfg.Key.Gateway, "waiting", box.Status().Waiting)
+	return outboxhttp.Serve(cmd.Context(), listener, box, token)
+}
+
+func (o *outboxFlags) address() (net.Addr, error) {
+	if path, ok := strings.CutPrefix(o.listen, "unix:"); ok && path != "" {
+		return net.ResolveUnixAddr("unix", path)
+	}
+	address, err := net.ResolveTCPAddr("tcp", o.listen)
+	if err == nil && !address.IP.IsLoopback() && !o.allowRemote {
+		err = errors.New("other machines could reach " + o.listen + ", and the outbox speaks plain HTTP; " +
+			"listen on 127.0.0.1, or give --allow-remote if the network is private")
+	}
+	return address, err
+}
+
+// listenAfterCrash first removes a socket file that nobody is listening on.
+func listenAfterCrash(address net.Addr) (net.Listener, error) {
+	network, name := address.Network(), address.String()
+	if info, err := os.Lstat(name); network == "unix" && err == nil && info.Mode().Type() == fs.ModeSocket {
+		if conn, err := net.Dial(network, name); err == nil {
+			conn.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			_ = os.Remove(name) // if it stays, listening says so
+		}
+	}
+	return net.Listen(network, name)
+}

@@ -1,0 +1,72 @@
+package outbox
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/client"
+)
+
+// stalledAfter is how long transfers may wait with none committing before that is a problem.
+const stalledAfter = time.Minute
+
+// health is what keeps the sender from making progress. It logs each problem once.
+type health struct {
+	log *slog.Logger
+
+	mu         sync.Mutex
+	progressAt time.Time
+	noContact  error // from the last question to the cluster
+	rejection  error // of a write, since the last commit
+}
+
+func (h *health) noteCommit() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.noContact != nil || h.rejection != nil {
+		h.log.Info("transfers are committing again")
+	}
+	h.progressAt, h.noContact, h.rejection = time.Now(), nil, nil
+}
+
+// noteContact takes nil if the cluster has answered.
+func (h *health) noteContact(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err != nil && h.noContact == nil {
+		h.log.Warn("cannot reach the log; transfers will wait here", "error", err)
+	}
+	h.noContact = err
+}
+
+func (h *health) noteRejection(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.rejection == nil {
+		h.log.Error("the cluster rejects this gateway's writes; transfers will wait here", "error", err)
+	}
+	h.rejection = err
+}
+
+func (h *health) rejected() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.rejection != nil
+}
+
+func (h *health) problem(held *summary, attempts client.Stats) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	stalled := min(time.Since(h.progressAt), held.oldestAge())
+	switch {
+	case h.rejection != nil && held.Waiting > 0:
+		return fmt.Errorf("the cluster rejects this gateway's writes: %w", h.rejection)
+	case h.noContact != nil:
+		return fmt.Errorf("cannot reach the log: %w", h.noContact)
+	case stalled > stalledAfter:
+		return fmt.Errorf("nothing has committed for %s; the last setback was %q", stalled.Round(time.Second), attempts.LastSetback.Reason)
+	}
+	return nil
+}

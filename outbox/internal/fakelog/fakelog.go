@@ -1,0 +1,116 @@
+// Package fakelog is a log in memory, which the outbox's tests can refuse, cut off and restore.
+package fakelog
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// Key is a gateway's, for tests that need any.
+var Key = client.Key{Gateway: "shop", Secret: [api.KeyBytes]byte{7}}
+
+// Log is a client.Transport that takes writes of one gateway.
+type Log struct {
+	client.Transport // the calls that an outbox never makes
+
+	mu      sync.Mutex
+	info    api.Info
+	records []api.Write
+	down    bool
+	judge   func(api.Write) api.Result
+}
+
+// New returns an empty log that commits every write.
+func New() *Log {
+	return &Log{info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}}
+}
+
+// Cluster is the configuration of a client for the log.
+func (l *Log) Cluster() client.Config { return client.Config{Transports: []client.Transport{l}} }
+
+// SetDown makes the log unreachable, or brings it back.
+func (l *Log) SetDown(down bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.down = down
+}
+
+// Judge has every write answered by judge, unless that returns the zero Result.
+// A write whose outcome is unknown commits all the same.
+func (l *Log) Judge(judge func(api.Write) api.Result) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.judge = judge
+}
+
+// Restore begins a new epoch that has only the first records.
+func (l *Log) Restore(kept int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.records = l.records[:kept]
+	l.info.Recoveries = append(slices.Clone(l.info.Recoveries), api.Recovery{Epoch: l.info.Epoch + 1, FromEpoch: l.info.Epoch, KeptThrough: uint64(kept)})
+	l.info.Epoch++
+}
+
+// Payloads lists the log.
+func (l *Log) Payloads() (payloads []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, record := range l.records {
+		payloads = append(payloads, string(record.Payload))
+	}
+	return payloads
+}
+
+// Close does nothing, so that the log outlasts its clients.
+func (l *Log) Close() error { return nil }
+
+// Info is part of client.Transport.
+func (l *Log) Info(context.Context) (api.Info, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down {
+		return api.Info{}, client.ErrUnreachable
+	}
+	return l.info, nil
+}
+
+// Write is part of client.Transport.
+func (l *Log) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down {
+		return nil, 0, client.ErrUnreachable
+	}
+	for _, w := range writes {
+		var result api.Result
+		if l.judge != nil {
+			result = l.judge(w)
+		}
+		switch result.Outcome {
+		case "":
+			result = l.commit(w)
+		case api.Unknown:
+			l.commit(w)
+		}
+		results = append(results, result)
+	}
+	return results, l.info.Epoch, nil
+}
+
+func (l *Log) commit(w api.Write) api.Result {
+	i := slices.IndexFunc(l.records, func(record api.Write) bool { return record.ID == w.ID })
+	switch {
+	case i < 0:
+		l.records = append(l.records, w)
+		return api.Result{Outcome: api.Committed, Position: uint64(len(l.records))}
+	case !bytes.Equal(l.records[i].Payload, w.Payload):
+		return api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: uint64(i + 1)}
+	}
+	return api.Result{Outcome: api.Committed, Position: uint64(i + 1), Duplicate: true}
+}

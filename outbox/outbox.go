@@ -1,0 +1,271 @@
+// Package outbox keeps a gateway's transfers on its own disk until they are in the
+// log, and gets each there exactly once through crashes, refusals, outages and
+// restores. The program that uses it names each transfer by a reference of its own:
+//
+//	box, err := outbox.Open(outbox.Config{Dir: "outbox", Cluster: cluster, Key: key})
+//	defer box.Close()
+//
+//	transfer, err := box.Put("sale-1042", payload) // now it is safe
+//	transfer, err = box.Wait(ctx, "sale-1042")     // now it is in the log
+//
+// A refusal is an *api.Error, whose reason [client.HasReason] tests. Package
+// outboxhttp serves an Outbox to programs in other languages.
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// What a Config that sets none gets.
+const (
+	DefaultMaxBytes   = 16 << 30
+	DefaultKeep       = 7 * 24 * time.Hour
+	DefaultCheckEvery = 30 * time.Second
+)
+
+// Config says where an outbox is, and what it writes to.
+type Config struct {
+	// Dir is made if it is missing. It then belongs to one gateway and one log for good.
+	Dir string
+	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
+	Cluster client.Config
+	Key     client.Key
+
+	// MaxBytes limits all that the outbox holds: payloads, and about 200 bytes for
+	// each reference. Past it, Put refuses.
+	MaxBytes int64
+	// Keep is how long a payload stays after its commit, so that it can be sent again
+	// after a restore. It should be longer than the log's backups are apart.
+	Keep time.Duration
+	// CheckEvery is how often the outbox asks whether the log has been restored, which
+	// an idle one would not otherwise hear, and then drops the payloads older than Keep.
+	CheckEvery time.Duration
+	// Log is slog.Default() if nil.
+	Log *slog.Logger
+
+	fs vfs.FS // tests cut its power
+}
+
+// Outbox is an open folder, and the goroutines that empty it. It is safe for
+// concurrent use.
+type Outbox struct {
+	cfg      Config
+	store    *store
+	sender   *sender
+	watchers watchers
+	diskFree atomic.Uint64
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	close   func() error
+}
+
+// Open locks the folder and starts to send what is waiting there. It does not need
+// the cluster to be up. The caller must Close the outbox.
+func Open(cfg Config) (*Outbox, error) {
+	if cfg.Dir == "" || cfg.MaxBytes < 0 || cfg.Keep < 0 || cfg.CheckEvery < 0 {
+		return nil, errors.New("the outbox's configuration has no folder, or has a negative limit")
+	}
+	cfg.MaxBytes, cfg.Keep = cmp.Or(cfg.MaxBytes, DefaultMaxBytes), cmp.Or(cfg.Keep, DefaultKeep)
+	cfg.CheckEvery, cfg.Log = cmp.Or(cfg.CheckEvery, DefaultCheckEvery), cmp.Or(cfg.Log, slog.Default())
+	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
+	o := &Outbox{cfg: cfg}
+	if err := o.open(); err != nil {
+		return nil, fmt.Errorf("outbox %s: %w", cfg.Dir, err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	o.stop = stop
+	o.running.Go(func() { o.sender.run(ctx) })
+	o.running.Go(func() { o.sender.watchLog(ctx) })
+	o.running.Go(func() { o.watchDisk(ctx) })
+	o.close = sync.OnceValue(func() error {
+		o.stop()
+		o.running.Wait()
+		return cmp.Or(o.store.close(), o.sender.client.Close())
+	})
+	return o, nil
+}
+
+func (o *Outbox) open() (err error) {
+	dir, err := filepath.Abs(filepath.Join(o.cfg.Dir, "store"))
+	if err != nil {
+		return err
+	}
+	if err := o.cfg.fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := syncFolder(o.cfg.fs, filepath.Dir(filepath.Dir(dir))); err != nil { // Pebble syncs the two below it
+		return err
+	}
+	if o.store, err = openStore(o.cfg.fs, dir, o.cfg.Log, o.watchers.wake); err != nil {
+		return err
+	}
+	if err = o.adopt(); err != nil {
+		return errors.Join(err, o.store.close())
+	}
+	o.measureDisk()
+	return nil
+}
+
+func syncFolder(fs vfs.FS, path string) error {
+	folder, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// adopt checks that the folder is this gateway's and this log's. IDs are scoped to
+// both, so under another of either, a transfer in doubt could commit a second time.
+func (o *Outbox) adopt() (err error) {
+	stored, cluster, gateway := o.store.summary(), o.cfg.Cluster, o.cfg.Key.Gateway
+	if stored.Gateway != "" && stored.Gateway != gateway {
+		return fmt.Errorf("it belongs to gateway %q, but the key is for %q", stored.Gateway, gateway)
+	}
+	cluster.LogID, cluster.Epoch = cmp.Or(cluster.LogID, stored.LogID), stored.Epoch
+	if stored.LogID != (api.LogID{}) && stored.LogID != cluster.LogID {
+		return fmt.Errorf("it belongs to log %s, not to %s", stored.LogID, cluster.LogID)
+	}
+	if o.sender, err = newSender(o.store, cluster, &o.cfg); err != nil {
+		return err
+	}
+	return o.store.do(func(t *tx) { t.Gateway = gateway })
+}
+
+// Close stops sending and unlocks the folder. It returns the error with which the
+// store failed, if it did. Nothing is lost if a program ends without it.
+func (o *Outbox) Close() error { return o.close() }
+
+// Done is closed when the outbox has been closed, or its store has failed.
+func (o *Outbox) Done() <-chan struct{} { return o.store.done }
+
+// Put returns once the transfer is on disk. Repeating it is harmless, and returns
+// the transfer's present state. Another payload under the same reference is an
+// api.Conflict.
+func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
+	if err := cmp.Or(checkReference(reference), checkPayload(payload)); err != nil {
+		return Transfer{}, err
+	}
+	given := row{Transfer: Transfer{Reference: reference, State: Waiting}, digest: digestOf(payload), payloadBytes: len(payload)}
+	var revived bool
+	transfer, err := o.ask(func(t *tx) (row, error) {
+		old, found := t.find(reference)
+		next := given
+		switch {
+		case !found:
+			if err := o.checkRoom(&t.summary, next.size()); err != nil {
+				return row{}, err
+			}
+			t.LastID = idAfter(t.LastID)
+			next.ID, next.AcceptedAt = t.LastID, t.now
+		case old.digest != given.digest:
+			return old, api.Errorf(api.Conflict, "reference %q already has another payload", reference)
+		case old.State == Cancelled: // so that a late copy of the first request cannot revive it
+			return old, api.Errorf(WasCancelled, "reference %q was cancelled; a new transfer needs a new reference", reference)
+		case old.State == Lost:
+			if err := o.checkRoom(&t.summary, int64(len(payload))); err != nil {
+				return old, err
+			}
+			next.ID, next.AcceptedAt, next.exposure, revived = old.ID, old.AcceptedAt, sent, true
+		default:
+			return old, nil
+		}
+		t.set(payloads.key(next.ID[:]), payload)
+		t.replace(old, next)
+		return next, nil
+	})
+	if revived {
+		notify(o.sender.rewind)
+	}
+	notify(o.sender.news)
+	return transfer, err
+}
+
+// Get returns a transfer's present state, or api.NotFound.
+func (o *Outbox) Get(reference string) (Transfer, error) {
+	return o.askOf(reference, func(_ *tx, r row) (row, error) { return r, nil })
+}
+
+// Wait is Get, once the transfer has stopped waiting. If ctx ends first, it returns
+// the waiting transfer and no error.
+func (o *Outbox) Wait(ctx context.Context, reference string) (Transfer, error) {
+	for {
+		settled, forget := o.watchers.watch(reference)
+		transfer, err := o.Get(reference)
+		if err != nil || transfer.State != Waiting || ctx.Err() != nil {
+			forget()
+			return transfer, err
+		}
+		select {
+		case <-settled:
+		case <-ctx.Done():
+		case <-o.Done():
+		}
+		forget()
+	}
+}
+
+// Cancel makes sure that a transfer never commits. If it has been sent, and so is
+// in the log or may yet be, the error is AlreadySent.
+func (o *Outbox) Cancel(reference string) (Transfer, error) {
+	var withSender bool
+	cancel := func() (Transfer, error) {
+		return o.askOf(reference, func(t *tx, r row) (row, error) {
+			if r.State == Cancelled {
+				return r, nil
+			}
+			if withSender = r.exposure == claimed; r.exposure != unsent {
+				return r, api.Errorf(AlreadySent, "reference %q has been sent and is now %s, so it cannot be cancelled", reference, r.State)
+			}
+			next := r.in(Cancelled)
+			next.payloadBytes = 0
+			t.replace(r, next)
+			return next, nil
+		})
+	}
+	transfer, err := cancel()
+	if withSender {
+		// Only the sender knows whether it has left, or is still waiting for its turn.
+		defer o.sender.pause()()
+		return cancel()
+	}
+	return transfer, err
+}
+
+// ask runs a step that answers with one transfer, or with a refusal.
+func (o *Outbox) ask(run func(*tx) (row, error)) (Transfer, error) {
+	var (
+		answer  row
+		refusal error
+	)
+	if err := o.store.do(func(t *tx) { answer, refusal = run(t) }); err != nil {
+		return Transfer{}, err
+	}
+	return answer.Transfer, refusal
+}
+
+// askOf is ask about a reference that must exist.
+func (o *Outbox) askOf(reference string, run func(*tx, row) (row, error)) (Transfer, error) {
+	if err := checkReference(reference); err != nil {
+		return Transfer{}, err
+	}
+	return o.ask(func(t *tx) (row, error) {
+		if r, found := t.find(reference); found {
+			return run(t, r)
+		}
+		return row{}, api.Errorf(api.NotFound, "the outbox has no reference %q", reference)
+	})
+}

@@ -1,0 +1,263 @@
+// Package outboxhttp serves an outbox over HTTP, as openapi.yaml in this folder describes.
+package outboxhttp
+
+import (
+	"context"
+	"crypto/subtle"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/outbox"
+)
+
+// OpenAPI describes the interface.
+//
+//go:embed openapi.yaml
+var OpenAPI []byte
+
+// MaxWait is the longest that one request may wait for a commit.
+const MaxWait = time.Minute
+
+const transferPrefix = "/v1/outbox/"
+
+type handler struct {
+	box   *outbox.Outbox
+	token []byte
+	// routes holds the methods of each path. A ServeMux would clean a reference such
+	// as "a//b" into another transfer's.
+	routes map[string]map[string]route
+}
+
+type route struct {
+	serve      func(w http.ResponseWriter, r *http.Request, query url.Values) error
+	parameters []string
+	open       bool // needs no token
+}
+
+// Handler serves box to those who have the token. Loopback alone is no protection,
+// since every local user and every page in a browser can reach it.
+func Handler(box *outbox.Outbox, token string) http.Handler {
+	h := &handler{box: box, token: []byte(token)}
+	h.routes = map[string]map[string]route{
+		transferPrefix: {
+			http.MethodPut:    {serve: h.put, parameters: []string{"wait"}},
+			http.MethodGet:    {serve: h.get, parameters: []string{"wait"}},
+			http.MethodDelete: {serve: h.cancel},
+		},
+		"/v1/outbox":    {http.MethodGet: {serve: h.list, parameters: []string{"state", "after"}}},
+		"/v1/prune":     {http.MethodPost: {serve: h.prune, parameters: []string{"before", "lost"}}},
+		"/v1/status":    {http.MethodGet: {serve: h.status}},
+		"/metrics":      {http.MethodGet: {serve: serveWith(metrics(box))}},
+		"/healthz":      {http.MethodGet: {serve: h.alive, open: true}},
+		"/readyz":       {http.MethodGet: {serve: h.ready, open: true}},
+		"/openapi.yaml": {http.MethodGet: {serve: describe, open: true}},
+	}
+	return h
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	if err := h.serve(w, r); err != nil {
+		refuse(w, err)
+	}
+}
+
+func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
+	path := r.URL.Path
+	if strings.HasPrefix(path, transferPrefix) {
+		path = transferPrefix
+	}
+	route, known := h.routes[path][r.Method]
+	if !route.open && !h.admits(r) {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		return api.Errorf(api.Unauthorized, `send the outbox's token, which is in its token file, as "Authorization: Bearer TOKEN"`)
+	}
+	if !known {
+		return api.Errorf(api.Malformed, "the outbox has no %s %s; /openapi.yaml lists what it has", r.Method, r.URL.EscapedPath())
+	}
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return api.Errorf(api.Malformed, "the query: %v", err)
+	}
+	for name := range query {
+		if !slices.Contains(route.parameters, name) {
+			return api.Errorf(api.Malformed, "this request takes no parameter %q; a ? in a reference is written %%3F", name)
+		}
+	}
+	return route.serve(w, r, query)
+}
+
+func (h *handler) admits(r *http.Request) bool {
+	given := bearer.Token(r.Header.Get("Authorization"))
+	return given != "" && subtle.ConstantTimeCompare([]byte(given), h.token) == 1
+}
+
+func referenceOf(r *http.Request) string { return strings.TrimPrefix(r.URL.Path, transferPrefix) }
+
+func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) error {
+	wait, err := waitOf(query)
+	if err != nil {
+		return err
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return badField("Content-Encoding", "the body is stored as it is, so it cannot be sent as %q", encoding)
+	}
+	payload, err := io.ReadAll(io.LimitReader(r.Body, api.MaxPayloadBytes+1)) // which Put refuses
+	if err != nil {
+		return badField("payload", "the body did not arrive whole: %v", err)
+	}
+	transfer, err := h.box.Put(referenceOf(r), payload)
+	if err == nil && wait > 0 && transfer.State == outbox.Waiting {
+		transfer, err = h.wait(r, wait)
+	}
+	switch {
+	case err != nil:
+		return err
+	case transfer.State == outbox.Cancelled:
+		return api.Errorf(outbox.WasCancelled, "reference %q was cancelled", transfer.Reference)
+	case transfer.State == outbox.Committed:
+		return answer(w, http.StatusOK, transfer)
+	}
+	return answer(w, http.StatusAccepted, transfer)
+}
+
+func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) error {
+	wait, err := waitOf(query)
+	if err != nil {
+		return err
+	}
+	transfer, err := h.wait(r, wait)
+	if err != nil {
+		return err
+	}
+	return answer(w, http.StatusOK, transfer)
+}
+
+func (h *handler) wait(r *http.Request, wait time.Duration) (outbox.Transfer, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	return h.box.Wait(ctx, referenceOf(r))
+}
+
+func waitOf(query url.Values) (time.Duration, error) {
+	if !query.Has("wait") {
+		return 0, nil
+	}
+	wait, err := time.ParseDuration(query.Get("wait"))
+	if err != nil || wait < 0 || wait > MaxWait {
+		return 0, badField("wait", "want a time with its unit, such as 500ms or 30s, of at most %.0fs", MaxWait.Seconds())
+	}
+	return wait, nil
+}
+
+func (h *handler) cancel(w http.ResponseWriter, r *http.Request, _ url.Values) error {
+	transfer, err := h.box.Cancel(referenceOf(r))
+	if err != nil {
+		return err
+	}
+	return answer(w, http.StatusOK, transfer)
+}
+
+func (h *handler) list(w http.ResponseWriter, _ *http.Request, query url.Values) error {
+	var after api.ID
+	if query.Has("after") && after.UnmarshalText([]byte(query.Get("after"))) != nil {
+		return badField("after", "want the id of the last transfer on the page before")
+	}
+	transfers, err := h.box.List(outbox.State(query.Get("state")), after)
+	if err != nil {
+		return err
+	}
+	return answer(w, http.StatusOK, map[string][]outbox.Transfer{"transfers": transfers})
+}
+
+func (h *handler) prune(w http.ResponseWriter, r *http.Request, query url.Values) (err error) {
+	var which outbox.Pruning
+	if which.Before, err = time.Parse(time.RFC3339, query.Get("before")); err != nil {
+		return badField("before", "want a time such as 2027-01-31T00:00:00Z; a + in a query is written %%2B")
+	}
+	if query.Has("lost") {
+		if which.Lost, err = strconv.ParseBool(query.Get("lost")); err != nil {
+			return badField("lost", "want true or false")
+		}
+	}
+	pruned, err := h.box.Prune(r.Context(), which)
+	if err != nil {
+		return err
+	}
+	return answer(w, http.StatusOK, map[string]int{"pruned": pruned})
+}
+
+func (h *handler) status(w http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return answer(w, http.StatusOK, h.box.Status())
+}
+
+// alive and ready ignore the cluster: an outage is when the outbox is needed most.
+func (h *handler) alive(w http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	select {
+	case <-h.box.Done():
+		return api.Errorf(outbox.Stopped, "the outbox has stopped")
+	default:
+		return answer(w, http.StatusOK, struct{}{})
+	}
+}
+
+func (h *handler) ready(w http.ResponseWriter, r *http.Request, query url.Values) error {
+	if h.box.Status().Full {
+		return api.Errorf(outbox.Full, "the outbox is full; /v1/status says why") // to those who have the token
+	}
+	return h.alive(w, r, query)
+}
+
+func describe(w http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(OpenAPI)
+	return nil
+}
+
+func serveWith(inner http.Handler) func(http.ResponseWriter, *http.Request, url.Values) error {
+	return func(w http.ResponseWriter, r *http.Request, _ url.Values) error {
+		inner.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// answer returns nil, since a caller that has gone cannot be told anything else.
+func answer(w http.ResponseWriter, status int, body any) error {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body)
+	return nil
+}
+
+func badField(field, format string, args ...any) error {
+	err := api.Errorf(api.Malformed, format, args...)
+	err.Field = field
+	return err
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	refusal, ok := errors.AsType[*api.Error](err)
+	if !ok { // the request's context has ended
+		refusal = api.Errorf(outbox.Stopped, "the outbox is stopping: %v", err)
+	}
+	status := refusal.Reason.HTTPStatus()
+	switch refusal.Reason {
+	case outbox.WasCancelled, outbox.AlreadySent:
+		status = http.StatusConflict
+	case outbox.Full, outbox.Stopped:
+		status = http.StatusServiceUnavailable
+		w.Header().Set("Retry-After", "1")
+	}
+	_ = answer(w, status, refusal)
+}

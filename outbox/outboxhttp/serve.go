@@ -1,0 +1,90 @@
+package outboxhttp
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/weirlog/weir/outbox"
+)
+
+const (
+	// maxConnections bounds the requests in memory. Further callers wait to connect.
+	maxConnections = 4096
+	minTokenBytes  = 16
+	stopWithin     = 5 * time.Second
+)
+
+// Serve answers on the listener until ctx ends or the outbox stops. It does not
+// close the outbox.
+func Serve(ctx context.Context, listener net.Listener, box *outbox.Outbox, token string) error {
+	ctx, stop := context.WithCancel(ctx) // which also ends the requests that wait
+	defer stop()
+	server := &http.Server{
+		Handler:           Handler(box, token),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       MaxWait + 10*time.Second,
+		MaxHeaderBytes:    16 << 10,
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	case <-box.Done():
+	}
+	stop()
+	patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopWithin)
+	defer cancel()
+	_ = server.Shutdown(patience) // a caller that is cut off asks again
+	return server.Close()
+}
+
+// LoadToken returns the token in a file. If there is no such file, it makes one
+// that only its owner can read.
+func LoadToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		token := rand.Text()
+		return token, saveToken(path, token)
+	} else if err != nil {
+		return "", err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	if info.Mode().Perm()&0o006 != 0 {
+		return "", fmt.Errorf("every user of this machine has access to %s; run chmod o-rw on it", path)
+	}
+	token := strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
+	if len(token) < minTokenBytes || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", fmt.Errorf("%s must hold one word of at least %d ASCII characters; delete it to have a token made", path, minTokenBytes)
+	}
+	return token, nil
+}
+
+// saveToken makes the file appear whole or not at all.
+func saveToken(path, token string) error {
+	draft := path + "." + rand.Text()
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(token + "\n")
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(draft))
+	}
+	return os.Rename(draft, path)
+}

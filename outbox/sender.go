@@ -1,0 +1,100 @@
+package outbox
+
+import (
+	"context"
+	"time"
+
+	"github.com/weirlog/weir/client"
+)
+
+// retryAfterError is how long the sender rests after an error that the client does
+// not retry by itself, such as a key that is not registered yet.
+const retryAfterError = 2 * time.Second
+
+// sender moves waiting transfers to the log, in one pass over them after another.
+// A pass lasts until something calls for a fresh look from the oldest.
+type sender struct {
+	cfg     *Config
+	store   *store
+	client  *client.Client
+	gateway *client.Gateway
+	health  health
+
+	news    chan struct{} // a transfer has been added or has committed
+	rewind  chan struct{} // ends the pass
+	pauses  chan chan struct{}
+	stopped chan struct{}
+}
+
+func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error) {
+	s := &sender{
+		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()},
+		news: make(chan struct{}, 1), rewind: make(chan struct{}, 1), pauses: make(chan chan struct{}), stopped: make(chan struct{}),
+	}
+	var err error
+	if s.client, err = client.New(cluster); err != nil {
+		return nil, err
+	}
+	if s.gateway, err = s.client.Gateway(cfg.Key); err != nil {
+		_ = s.client.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *sender) run(ctx context.Context) {
+	defer close(s.stopped)
+	for {
+		passCtx, endPass := context.WithCancel(ctx)
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			if err := s.pass(passCtx); err != nil {
+				sleep(passCtx, retryAfterError)
+			}
+		}()
+		var paused chan struct{}
+		select {
+		case <-ended:
+		case <-s.rewind:
+		case paused = <-s.pauses:
+		}
+		endPass()
+		<-ended
+		if paused != nil {
+			paused <- struct{}{}
+			<-paused
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// pause returns once the sender has given back all its claims. It takes no more until resume.
+func (s *sender) pause() (resume func()) {
+	paused := make(chan struct{})
+	select {
+	case s.pauses <- paused:
+		<-paused
+	case <-s.stopped:
+	}
+	return func() { close(paused) }
+}
+
+func (s *sender) pass(ctx context.Context) error {
+	if err := s.followEpoch(ctx); err != nil {
+		if ctx.Err() == nil {
+			s.health.noteContact(err)
+		}
+		return err
+	}
+	return newPass(s).run(ctx)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,103 @@
+package outbox
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// MaxListed is the most transfers that one call of List returns.
+const MaxListed = 1000
+
+// Status is the state of a whole outbox.
+type Status struct {
+	Gateway string `json:"gateway"`
+	// LogID and Epoch are zero until the outbox has first reached the cluster.
+	LogID api.LogID `json:"log_id,omitzero"`
+	Epoch uint64    `json:"epoch,omitempty"`
+
+	// These count the references that it remembers, by their state.
+	Waiting   int64 `json:"waiting"`
+	Committed int64 `json:"committed"`
+	Cancelled int64 `json:"cancelled"`
+	Lost      int64 `json:"lost"`
+	// OldestWaitingMS is how long ago the oldest waiting transfer was accepted.
+	OldestWaitingMS int64 `json:"oldest_waiting_ms"`
+
+	Bytes    int64 `json:"bytes"`
+	MaxBytes int64 `json:"max_bytes"`
+	// Full is whether the outbox or its disk has no room for a large transfer.
+	Full bool `json:"full"`
+	// Pace is the cluster's latest limit in writes a second, or zero for none.
+	Pace float64 `json:"pace"`
+
+	// Problems is empty if the outbox is healthy. Being paced is no problem.
+	Problems []string `json:"problems"`
+	// Attempts counts what the cluster has answered since the outbox was opened.
+	Attempts client.Stats `json:"-"`
+}
+
+// Status does not wait for the disk or the cluster.
+func (o *Outbox) Status() Status {
+	held, attempts := o.store.summary(), o.sender.gateway.Stats()
+	status := Status{
+		Gateway: held.Gateway, LogID: held.LogID, Epoch: held.Epoch,
+		Waiting: held.Waiting, Committed: held.Committed, Cancelled: held.Cancelled, Lost: held.Lost,
+		OldestWaitingMS: held.oldestAge().Milliseconds(),
+		Bytes:           held.Bytes, MaxBytes: o.cfg.MaxBytes, Pace: attempts.Pace,
+		Problems: []string{}, Attempts: attempts,
+	}
+	report := func(problem error) {
+		if problem != nil {
+			status.Problems = append(status.Problems, problem.Error())
+		}
+	}
+	select {
+	case <-o.Done():
+		report(o.store.stopped())
+	default:
+	}
+	report(o.sender.health.problem(held, attempts))
+	noRoom := o.checkRoom(held, min(api.MaxPayloadBytes, o.cfg.MaxBytes/16))
+	status.Full = noRoom != nil
+	report(noRoom)
+	if held.Lost > 0 {
+		report(fmt.Errorf("a recovery undid %d transfers whose payloads were no longer kept; put them again", held.Lost))
+	}
+	return status
+}
+
+func (s *summary) oldestAge() time.Duration {
+	if s.Waiting == 0 {
+		return 0
+	}
+	return max(time.Since(s.OldestAt), 0)
+}
+
+// List returns the first MaxListed transfers that are Waiting, or Lost, and whose
+// IDs are above after. They are in the order of their acceptance.
+func (o *Outbox) List(state State, after api.ID) ([]Transfer, error) {
+	index, listed := map[State]table{Waiting: waiting, Lost: lost}[state]
+	if !listed {
+		return nil, badField(api.Malformed, "state", "only the transfers that are %s or %s can be listed", Waiting, Lost)
+	}
+	list := []Transfer{}
+	err := o.store.do(func(t *tx) {
+		for id := range t.scan(index, t.startAfter(index, after)) {
+			if list = append(list, t.row(api.ID(id)).Transfer); len(list) == MaxListed {
+				break
+			}
+		}
+	})
+	return list, err
+}
+
+// startAfter returns the key from which to scan an index for the IDs above after.
+func (t *tx) startAfter(index table, after api.ID) []byte {
+	if index == waiting && later(t.Oldest, after) {
+		return t.Oldest[:]
+	}
+	return append(after[:], 0)
+}

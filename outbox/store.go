@@ -1,0 +1,205 @@
+package outbox
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/weirlog/weir/api"
+)
+
+// The store's memory, whatever it holds. See journal/outbox.md.
+const (
+	cacheBytes    = 48 << 20 // which includes the memory tables
+	memTableBytes = 8 << 20
+	// groupBytes ends a transaction early, so that it stays well within one memory table.
+	groupBytes = 2 << 20
+	groupSteps = 1024
+)
+
+// ErrLocked means that another outbox has the folder open.
+var ErrLocked = errors.New("another outbox is using this folder")
+
+// store runs steps one at a time, and commits those that arrive together with one
+// sync. Reads are steps too: Pebble shows a change before it is synced, and nobody
+// may act on one that a power cut could undo.
+type store struct {
+	db   *pebble.DB
+	lock *pebble.Lock
+
+	steps   chan step // unbuffered, so the only queue is of callers that wait
+	quit    chan struct{}
+	done    chan struct{}
+	err     error // why it stopped by itself; set before done is closed
+	durable atomic.Pointer[summary]
+	// onSettled hears of the references that have stopped waiting, once that is on disk.
+	onSettled func(references []string)
+}
+
+type step struct {
+	run    func(*tx)
+	synced chan error
+}
+
+func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)) (*store, error) {
+	lock, err := pebble.LockDirectory(dir, fs)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, ErrLocked
+	} else if err != nil {
+		return nil, err
+	}
+	options := &pebble.Options{
+		FS: fs, Lock: lock, Logger: storeLog{log},
+		// This format tells damage in the write-ahead log from an unfinished write.
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		CacheSize:                  cacheBytes,
+		MemTableSize:               memTableBytes,
+		L0StopWritesThreshold:      24,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and so for every level; most references are new
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	s := &store{db: db, lock: lock, steps: make(chan step), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
+	if err := s.loadSummary(); err != nil {
+		return nil, errors.Join(err, db.Close(), lock.Close())
+	}
+	go s.loop()
+	return s, nil
+}
+
+func (s *store) loadSummary() error {
+	loaded := &summary{Format: formatVersion}
+	s.durable.Store(loaded)
+	text, closer, err := s.db.Get(summaryTable.key(nil))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if err := json.Unmarshal(text, loaded); err != nil {
+		return err
+	}
+	if loaded.Format != formatVersion {
+		return fmt.Errorf("it has format %d, and this release reads format %d", loaded.Format, formatVersion)
+	}
+	return nil
+}
+
+// summary returns the last one that is on disk.
+func (s *store) summary() *summary { return s.durable.Load() }
+
+// do returns once what run did, and all that it saw, is on disk.
+func (s *store) do(run func(*tx)) error {
+	synced := make(chan error, 1)
+	select {
+	case s.steps <- step{run, synced}:
+		return <-synced
+	case <-s.done:
+		return s.stopped()
+	}
+}
+
+// repeat does a long job in short steps, so that others get their turn.
+func (s *store) repeat(run func(*tx) (more bool)) (err error) {
+	for more := true; more && err == nil; {
+		err = s.do(func(t *tx) { more = run(t) })
+	}
+	return err
+}
+
+func (s *store) stopped() error {
+	if s.err != nil {
+		return api.Errorf(Stopped, "the outbox's store has failed: %v", s.err)
+	}
+	return api.Errorf(Stopped, "the outbox is closed")
+}
+
+// loop stops at the first error, since after a failed sync only a restart can tell what is on disk.
+func (s *store) loop() {
+	defer close(s.done)
+	for s.err == nil {
+		select {
+		case first := <-s.steps:
+			s.runGroup(first)
+		case <-s.quit:
+			return
+		}
+	}
+}
+
+func (s *store) runGroup(first step) {
+	t := &tx{summary: *s.summary(), batch: s.db.NewIndexedBatch(), now: time.Now().UTC().Truncate(time.Millisecond)}
+	first.run(t)
+	group := []step{first}
+	for more := true; more && len(group) < groupSteps && t.batch.Len() < groupBytes; {
+		select {
+		case next := <-s.steps:
+			next.run(t)
+			group = append(group, next)
+		default:
+			more = false
+		}
+	}
+	var answer error
+	if s.err = s.commit(t); s.err != nil {
+		answer = s.stopped()
+	}
+	for _, step := range group {
+		step.synced <- answer
+	}
+}
+
+func (s *store) commit(t *tx) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			fatal, ok := cause.(storeFailure)
+			if !ok {
+				panic(cause)
+			}
+			err = fatal
+		}
+	}()
+	t.findOldest()
+	if changed := !t.batch.Empty() || t.summary != *s.summary(); changed && t.err == nil {
+		text, err := json.Marshal(t.summary)
+		t.fail(err)
+		if t.set(summaryTable.key(nil), text); t.err == nil {
+			t.fail(t.batch.Commit(pebble.Sync))
+		}
+	}
+	if err := cmp.Or(t.err, t.batch.Close()); err != nil {
+		return err
+	}
+	s.durable.Store(new(t.summary))
+	s.onSettled(t.settled)
+	return nil
+}
+
+func (s *store) close() error {
+	close(s.quit)
+	<-s.done
+	return cmp.Or(s.err, s.db.Close(), s.lock.Close())
+}
+
+// storeLog keeps Pebble's routine messages out of the log.
+type storeLog struct{ *slog.Logger }
+
+// storeFailure is the panic with which Fatalf ends, since Pebble does not allow it to return.
+type storeFailure struct{ error }
+
+func (l storeLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l storeLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+func (storeLog) Fatalf(format string, args ...any)   { panic(storeFailure{fmt.Errorf(format, args...)}) }

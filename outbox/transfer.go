@@ -1,0 +1,112 @@
+package outbox
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// State is how far a transfer has got.
+type State string
+
+// The states of a transfer.
+const (
+	// Waiting is on the local disk, and not known to be in the log.
+	Waiting State = "waiting"
+	// Committed is in the log. Only a recovery can undo that.
+	Committed State = "committed"
+	// Cancelled is not in the log, and never will be.
+	Cancelled State = "cancelled"
+	// Lost was undone by a recovery after the outbox had dropped its payload.
+	// Putting it again sends it again.
+	Lost State = "lost"
+)
+
+// Reasons that the outbox gives in an *api.Error, beside those of package api.
+const (
+	// Full refuses a transfer for which there is no room.
+	Full api.Reason = "outbox_full"
+	// WasCancelled refuses a transfer whose reference has been cancelled.
+	WasCancelled api.Reason = "cancelled"
+	// AlreadySent refuses to cancel a transfer that is in the log, or may yet be.
+	AlreadySent api.Reason = "already_sent"
+	// Stopped answers any call once the outbox has been closed or its disk has failed.
+	Stopped api.Reason = "stopped"
+)
+
+// MaxReferenceBytes is the longest that a reference may be.
+const MaxReferenceBytes = 200
+
+// Transfer is what the outbox knows of one reference.
+type Transfer struct {
+	Reference string `json:"reference"`
+	// ID is the one that the transfer has in the log.
+	ID         api.ID    `json:"id"`
+	State      State     `json:"state"`
+	AcceptedAt time.Time `json:"accepted_at"`
+
+	// The rest are zero unless State is Committed. CommittedAt is when the outbox heard of it.
+	Position    uint64    `json:"position,omitempty"`
+	Epoch       uint64    `json:"epoch,omitempty"`
+	CommittedAt time.Time `json:"committed_at,omitzero"`
+}
+
+// digest tells a repeated payload from another, after the payload itself is gone.
+type digest [16]byte
+
+func digestOf(payload []byte) digest {
+	sum := sha256.Sum256(payload)
+	return digest(sum[:])
+}
+
+func checkReference(reference string) error {
+	if reference == "" || len(reference) > MaxReferenceBytes || !utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl) {
+		return badField(api.Malformed, "reference", "a reference is 1 to %d bytes of UTF-8, with no control characters", MaxReferenceBytes)
+	}
+	return nil
+}
+
+func checkPayload(payload []byte) error {
+	switch {
+	case len(payload) == 0: // far more often a forgotten body than a transfer
+		return badField(api.Malformed, "payload", "the payload is empty")
+	case len(payload) > api.MaxPayloadBytes:
+		return errPayloadTooLarge
+	}
+	return nil
+}
+
+var errPayloadTooLarge = badField(api.TooLarge, "payload", "a payload is at most %d bytes", api.MaxPayloadBytes)
+
+func badField(reason api.Reason, field, format string, args ...any) *api.Error {
+	err := api.Errorf(reason, format, args...)
+	err.Field = field
+	return err
+}
+
+// idAfter returns a new UUIDv7 above last, even if the clock has been set back.
+func idAfter(last api.ID) api.ID {
+	const (
+		// The first half is 48 bits of milliseconds, the version, and 12 bits of a millisecond.
+		fractionMask = 0x0fff
+		version      = 0x7000
+	)
+	id := client.NewID()
+	if head := binary.BigEndian.Uint64(last[:]); binary.BigEndian.Uint64(id[:]) <= head {
+		if head&fractionMask == fractionMask {
+			head = (head>>16+1)<<16 | version
+		} else {
+			head++
+		}
+		binary.BigEndian.PutUint64(id[:], head)
+	}
+	return id
+}
+
+func later(a, b api.ID) bool { return string(a[:]) > string(b[:]) }
