@@ -82,7 +82,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8, 0}
+	return file_peer_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Fetch_Piece int32
@@ -134,7 +134,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12, 0}
+	return file_peer_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -154,6 +154,7 @@ type Message struct {
 	ThinAppend     *ThinAppend            `protobuf:"bytes,12,opt,name=thin_append,json=thinAppend,proto3" json:"thin_append,omitempty"`
 	Relayed        *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Missing        *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
+	Beat           *Beat                  `protobuf:"bytes,30,opt,name=beat,proto3" json:"beat,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -286,6 +287,67 @@ func (x *Message) GetMissing() *Missing {
 	return nil
 }
 
+func (x *Message) GetBeat() *Beat {
+	if x != nil {
+		return x.Beat
+	}
+	return nil
+}
+
+// Beat measures the delay of the bulk lane. It holds the sender's clock, and the
+// one in the last beat that it received.
+type Beat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClockMicros   int64                  `protobuf:"varint,1,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	EchoMicros    int64                  `protobuf:"varint,2,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Beat) Reset() {
+	*x = Beat{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Beat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Beat) ProtoMessage() {}
+
+func (x *Beat) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Beat.ProtoReflect.Descriptor instead.
+func (*Beat) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Beat) GetClockMicros() int64 {
+	if x != nil {
+		return x.ClockMicros
+	}
+	return 0
+}
+
+func (x *Beat) GetEchoMicros() int64 {
+	if x != nil {
+		return x.EchoMicros
+	}
+	return 0
+}
+
 // Pulse is all that a validator says of itself. It is the first message on a
 // link and is then repeated, so losing one loses nothing.
 type Pulse struct {
@@ -326,7 +388,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +400,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +413,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Pulse) GetLogId() []byte {
@@ -568,7 +630,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +642,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +655,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Expired) GetSeconds() int64 {
@@ -621,7 +683,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +695,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +708,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Open) GetSession() uint64 {
@@ -673,7 +735,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +747,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +760,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Close) GetSession() uint64 {
@@ -727,7 +789,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +801,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +814,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Forward) GetSession() uint64 {
@@ -829,7 +891,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +903,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +916,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Amount) GetWrites() int64 {
@@ -898,7 +960,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +972,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +985,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetSession() uint64 {
@@ -1058,7 +1120,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1132,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1145,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -1125,7 +1187,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1199,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1212,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -1178,7 +1240,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1252,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1265,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -1231,7 +1293,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1305,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1318,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -1286,7 +1348,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1360,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1373,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1359,7 +1421,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1433,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1446,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1454,7 +1516,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1528,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1541,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -1511,7 +1573,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1585,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1598,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -1587,7 +1649,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\x82\x05\n" +
+	"raft.proto\x1a\fstored.proto\"\xa7\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
@@ -1604,7 +1666,12 @@ const file_peer_proto_rawDesc = "" +
 	"\vthin_append\x18\f \x01(\v2\x15.weir.wire.ThinAppendR\n" +
 	"thinAppend\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\"\xa2\a\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
+	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\"J\n" +
+	"\x04Beat\x12!\n" +
+	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
+	"\vecho_micros\x18\x02 \x01(\x03R\n" +
+	"echoMicros\"\xa2\a\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1755,75 +1822,77 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
 	(*Message)(nil),        // 2: weir.wire.Message
-	(*Pulse)(nil),          // 3: weir.wire.Pulse
-	(*Expired)(nil),        // 4: weir.wire.Expired
-	(*Open)(nil),           // 5: weir.wire.Open
-	(*Close)(nil),          // 6: weir.wire.Close
-	(*Forward)(nil),        // 7: weir.wire.Forward
-	(*Amount)(nil),         // 8: weir.wire.Amount
-	(*Grant)(nil),          // 9: weir.wire.Grant
-	(*Receipt)(nil),        // 10: weir.wire.Receipt
-	(*ThinAppend)(nil),     // 11: weir.wire.ThinAppend
-	(*Relayed)(nil),        // 12: weir.wire.Relayed
-	(*Missing)(nil),        // 13: weir.wire.Missing
-	(*Fetch)(nil),          // 14: weir.wire.Fetch
-	(*Fetched)(nil),        // 15: weir.wire.Fetched
-	(*CommandRequest)(nil), // 16: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),  // 17: weir.wire.CommandAnswer
-	(*raftpb.Message)(nil), // 18: raftpb.Message
-	(*Note)(nil),           // 19: weir.wire.Note
-	(*Roster)(nil),         // 20: weir.wire.Roster
-	(*Mark)(nil),           // 21: weir.wire.Mark
-	(*raftpb.Entry)(nil),   // 22: raftpb.Entry
-	(*Checkpoint)(nil),     // 23: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 24: weir.wire.GatewayPage
-	(*Command)(nil),        // 25: weir.wire.Command
+	(*Beat)(nil),           // 3: weir.wire.Beat
+	(*Pulse)(nil),          // 4: weir.wire.Pulse
+	(*Expired)(nil),        // 5: weir.wire.Expired
+	(*Open)(nil),           // 6: weir.wire.Open
+	(*Close)(nil),          // 7: weir.wire.Close
+	(*Forward)(nil),        // 8: weir.wire.Forward
+	(*Amount)(nil),         // 9: weir.wire.Amount
+	(*Grant)(nil),          // 10: weir.wire.Grant
+	(*Receipt)(nil),        // 11: weir.wire.Receipt
+	(*ThinAppend)(nil),     // 12: weir.wire.ThinAppend
+	(*Relayed)(nil),        // 13: weir.wire.Relayed
+	(*Missing)(nil),        // 14: weir.wire.Missing
+	(*Fetch)(nil),          // 15: weir.wire.Fetch
+	(*Fetched)(nil),        // 16: weir.wire.Fetched
+	(*CommandRequest)(nil), // 17: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),  // 18: weir.wire.CommandAnswer
+	(*raftpb.Message)(nil), // 19: raftpb.Message
+	(*Note)(nil),           // 20: weir.wire.Note
+	(*Roster)(nil),         // 21: weir.wire.Roster
+	(*Mark)(nil),           // 22: weir.wire.Mark
+	(*raftpb.Entry)(nil),   // 23: raftpb.Entry
+	(*Checkpoint)(nil),     // 24: weir.wire.Checkpoint
+	(*GatewayPage)(nil),    // 25: weir.wire.GatewayPage
+	(*Command)(nil),        // 26: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	18, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
-	3,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
-	5,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
-	7,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
-	9,  // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
-	6,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	14, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	15, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	16, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	17, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	11, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	12, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	13, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
-	19, // 13: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	20, // 14: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	21, // 15: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	21, // 16: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	21, // 17: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	4,  // 18: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	8,  // 19: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	10, // 20: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	8,  // 21: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	8,  // 22: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	8,  // 23: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 24: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	18, // 25: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	22, // 26: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 27: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	23, // 28: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	21, // 29: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	21, // 30: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	24, // 31: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	22, // 32: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	25, // 33: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	4,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
+	6,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
+	8,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
+	10, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
+	7,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
+	15, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	16, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	17, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	18, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	12, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	13, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	14, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	3,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
+	20, // 14: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	21, // 15: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	22, // 16: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	22, // 17: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	22, // 18: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	5,  // 19: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	9,  // 20: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	11, // 21: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	9,  // 22: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	9,  // 23: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	9,  // 24: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 25: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	19, // 26: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	23, // 27: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 28: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	24, // 29: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	22, // 30: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	22, // 31: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	25, // 32: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	23, // 33: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	26, // 34: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1838,7 +1907,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

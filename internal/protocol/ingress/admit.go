@@ -98,6 +98,9 @@ func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result
 			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size()})
 		case !current:
 			results[i] = refusal(api.CatchingUp, outageWait, 0)
+			in.mu.Lock()
+			results[i].Scope = in.closedScope
+			in.mu.Unlock()
 		case g == nil:
 			results[i] = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered")
 		default:
@@ -152,9 +155,10 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 	session, number := in.session, c.gateway.Number
 	var reason api.Reason
 	var wait time.Duration
+	var scope api.Scope
 	switch {
-	case session == nil || in.draining:
-		reason, wait = in.closedReason, in.gate.Jitter(in.outage.wait(now, number))
+	case session == nil || in.closed:
+		reason, scope, wait = in.closedReason, in.closedScope, in.gate.Jitter(in.outage.wait(now, number))
 	case session.grant.Stop == string(api.NoSpace):
 		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
 	case session.grant.Stop != "":
@@ -168,6 +172,7 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 		return true
 	}
 	results[c.at] = refusal(reason, wait, in.gate.Pace(weighted(c.size, c.gateway)))
+	results[c.at].Scope = scope
 	in.tally.refused.note(number)
 	return false
 }

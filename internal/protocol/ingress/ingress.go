@@ -41,10 +41,11 @@ type Ingress struct {
 	session *session // nil while there is none
 	// closedReason is why writes are refused while there is no session.
 	closedReason api.Reason
+	closedScope  api.Scope
 	outage       outage
 	// behind is set while the local log is too old to charge gateways from.
-	behind   bool
-	draining bool
+	behind bool
+	closed bool
 	// unresolved was held when the last session died. It counts until a leader
 	// says what is left of it.
 	unresolved  record.Amount
@@ -67,7 +68,7 @@ type request struct {
 // New returns an Ingress that refuses everything until it has a session.
 func New(o Options) *Ingress {
 	return &Ingress{
-		Options: o, gate: flow.NewGate(o.Random), closedReason: api.CatchingUp,
+		Options: o, gate: flow.NewGate(o.Random), closedReason: api.CatchingUp, closedScope: api.ScopeValidator,
 		tally: tally{failed: map[api.Reason]uint64{}},
 	}
 }
@@ -104,7 +105,7 @@ func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(byte
 func (in *Ingress) Ready() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.session != nil && !in.draining
+	return in.session != nil && !in.closed
 }
 
 // Limiting reports whether the cluster is holding gateways to their shares.

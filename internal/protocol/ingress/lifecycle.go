@@ -28,10 +28,11 @@ type Situation struct {
 	Leader Leader
 	// Reason is what to refuse with while there is no session.
 	Reason api.Reason
+	Scope  api.Scope
 	// Behind is set while the local log is far behind the cluster's.
 	Behind bool
-	// Draining stops new writes, ahead of a shutdown.
-	Draining bool
+	// Closed stops new writes, though the session goes on.
+	Closed bool
 	// Timeout is the election timeout.
 	Timeout time.Duration
 }
@@ -49,7 +50,7 @@ type opening struct {
 func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) {
 	in.mu.Lock()
 	defer in.unlock()
-	in.closedReason, in.behind, in.draining = situation.Reason, situation.Behind, situation.Draining
+	in.closedReason, in.closedScope, in.behind, in.closed = situation.Reason, situation.Scope, situation.Behind, situation.Closed
 	in.tally.refused.age(now)
 
 	s := in.session
@@ -236,12 +237,15 @@ func (in *Ingress) end() {
 			continue
 		}
 		in.gate.Release(w.gateway, w.charge)
+		var result api.Result
 		if i < s.forwarded {
 			in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))
-			in.answer(w, in.unknown(api.LeaderLost))
+			result = in.unknown(api.LeaderLost)
 		} else {
-			in.answer(w, refusal(api.NoLeader, in.gate.Jitter(outageWait), in.gate.Pace(w.charge)))
+			result = refusal(api.NoLeader, in.gate.Jitter(outageWait), in.gate.Pace(w.charge))
 		}
+		result.Scope = in.closedScope
+		in.answer(w, result)
 	}
 }
 

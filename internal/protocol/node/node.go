@@ -99,19 +99,21 @@ type Node struct {
 	phase   phase
 	err     error
 
-	identity  identity
-	lineage   lineage
-	recovery  recovery
-	leading   *leader.Leader // nil unless it leads
-	commands  leader.Forwarder
-	transfers transfers
-	upkeep    *upkeep.Upkeep
-	expiry    expiry
-	progress  progress
+	identity   identity
+	lineage    lineage
+	recovery   recovery
+	leading    *leader.Leader // nil unless it leads
+	commands   leader.Forwarder
+	transfers  transfers
+	upkeep     *upkeep.Upkeep
+	expiry     expiry
+	progress   progress
+	congestion congestion
 
 	// Decided at each tick.
 	candidacy   consensus.Candidacy
 	holdEntries bool
+	scope       api.Scope // of refusals
 
 	// loopback holds messages between the leader's own ingress and its sequencer.
 	loopback []*wire.Message
@@ -310,6 +312,8 @@ func (n *Node) tick(now time.Time) {
 	n.compareClocks(now)
 	n.tendRetention(now)
 	n.measureProgress(now)
+	n.watchLink(now)
+	n.scope = n.refusalScope(now)
 	n.tendIdentity(now)
 	n.learnMembers()
 	n.commands.Expire(now)
@@ -341,9 +345,10 @@ func (n *Node) knownLeader() ingress.Leader {
 func (n *Node) situation() ingress.Situation {
 	situation := ingress.Situation{
 		Leader: n.knownLeader(), Reason: api.NoLeader, Timeout: n.peers.Timeout(),
-		Behind: n.progress.behind(n.applied.Index), Draining: !n.stopping.IsZero(),
+		Behind: n.progress.behind(n.applied.Index), Closed: !n.stopping.IsZero() || n.congestion.congested,
+		Scope: n.scope,
 	}
-	if !n.running() || n.identity.wantsIn {
+	if !n.running() || n.identity.wantsIn || n.congestion.congested {
 		situation.Reason = api.CatchingUp
 	}
 	return situation
@@ -353,7 +358,7 @@ func (n *Node) situation() ingress.Situation {
 // over if it leads.
 func (n *Node) Shutdown() {
 	if n.stopping.IsZero() {
-		n.stopping = n.options.Now()
+		n.stopping, n.scope = n.options.Now(), api.ScopeValidator
 	}
 }
 

@@ -31,6 +31,7 @@ type Peer struct {
 	heard     [2]time.Time // by lane
 	bulkWorks bool
 	pulseAt   time.Time
+	lastBeat  *wire.Beat
 	// Distrust says why the peer's messages are ignored, if they are.
 	Distrust string
 }
@@ -213,6 +214,7 @@ func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Me
 	}
 	p.heard[lane] = now
 	p.bulkWorks = p.bulkWorks || lane == wire.Bulk
+	p.lastBeat = cmp.Or(m.Beat, p.lastBeat)
 	if m.Pulse != nil {
 		forgot = t.onPulse(now, p, m.Pulse)
 	}
@@ -286,7 +288,7 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 	if p.Pulse != nil {
 		pulse.EchoMicros = p.Pulse.ClockMicros + now.Sub(p.pulseAt).Microseconds()
 	}
-	t.Send(p.Name, wire.Bulk, &wire.Message{})
+	t.Send(p.Name, wire.Bulk, p.beat(pulse.ClockMicros))
 	t.Send(p.Name, wire.Control, &wire.Message{Pulse: pulse})
 }
 

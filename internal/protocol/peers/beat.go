@@ -1,0 +1,22 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// beat is the message that goes with each pulse, on the bulk lane.
+func (p *Peer) beat(clockMicros int64) *wire.Message {
+	return &wire.Message{Beat: &wire.Beat{ClockMicros: clockMicros, EchoMicros: p.lastBeat.GetClockMicros()}}
+}
+
+// BulkLag is the age of the newest beat that has been to a peer and back. It is the
+// round trip, what is queued on the bulk lane either way, and up to two gaps between
+// pulses. It is not known on a new link, or for a peer of release 0.1.0.
+func (t *Table) BulkLag(now time.Time, p *Peer) (lag time.Duration, known bool) {
+	if p == nil || p.lastBeat.GetEchoMicros() == 0 {
+		return 0, false
+	}
+	return now.Sub(t.origin) - time.Duration(p.lastBeat.EchoMicros)*time.Microsecond, true
+}
