@@ -73,7 +73,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	r.readers = newReaders(r, last+1)
 	r.readBacks = newReadBacks(r, ledger)
 	r.generator, err = load.New(load.Options{
-		Population: population, LogID: r.site.info.LogID, Endpoints: r.site.endpoints,
+		Population: population, LogID: r.site.info.LogID, Endpoints: r.site.endpoints, Direct: r.site.direct,
 		Connections: connectionBudget(r.scenario), Ledger: ledger, Observer: observer{r.readers, r.readBacks},
 	})
 	if err != nil {

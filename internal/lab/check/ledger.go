@@ -45,6 +45,8 @@ type Attempt struct {
 	Purpose Purpose
 	// Retry is true if an earlier attempt with this purpose failed.
 	Retry bool
+	// Resent is true if a proxy said that it sent this attempt twice.
+	Resent bool
 	// Position is where the write was acknowledged, for Resend and Conflict.
 	Position uint64
 	Digest   uint64
@@ -163,7 +165,7 @@ func (l *Ledger) answered(a *Attempt, r *api.Result) {
 	f := h.get(a.Seq) &^ inFlight
 	switch r.Outcome {
 	case api.Committed:
-		if r.Duplicate && a.Retry && f&doubted == 0 {
+		if r.Duplicate && a.Retry && !a.Resent && f&doubted == 0 {
 			l.report(CommittedRefusal, a.Key, "had only been refused, but a retry found it at %d", r.Position)
 		}
 		if r.Position == 0 {

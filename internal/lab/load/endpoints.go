@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -59,5 +60,12 @@ func (e *endpoints) pick(via []int, turn int) (endpoint int, ok bool) {
 func (e *endpoints) shun(endpoint int, took time.Duration) {
 	if e.shunned[endpoint].CompareAndSwap(false, true) {
 		time.AfterFunc(shunFor+4*min(took, dialTimeout), func() { e.shunned[endpoint].Store(false) })
+	}
+}
+
+// leave shuns a validator that said that another would do better, if there is another.
+func (e *endpoints) leave(via []int, endpoint int) {
+	if slices.ContainsFunc(e.among(via), func(other int) bool { return other != endpoint && !e.shunned[other].Load() }) {
+		e.shun(endpoint, 0)
 	}
 }

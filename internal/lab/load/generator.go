@@ -39,6 +39,8 @@ type Options struct {
 	Population *Population
 	LogID      api.LogID
 	Endpoints  []Endpoint
+	// Direct says that each endpoint is one validator, and not a proxy.
+	Direct bool
 	// Connections is the most HTTP connections to hold at once, and the most
 	// requests that one shard has out.
 	Connections int

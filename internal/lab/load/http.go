@@ -69,6 +69,10 @@ func (c *codec) parse(answer []byte) bool {
 // finish gives a request the results in the answer just parsed. An answer that
 // is not a validator's, such as a proxy's 502 or 504, leaves the outcome unknown.
 func (c *codec) finish(r *request) {
+	resent := string(c.response.Header.Peek(api.HeaderProxy)) == api.ProxyResent
+	for i := range r.writes {
+		r.writes[i].Resent = resent
+	}
 	if len(r.writes) == 1 || c.response.StatusCode() != fasthttp.StatusOK {
 		result := &r.results[0]
 		if _, err := json.Parse(c.response.Body(), result, json.ZeroCopy); err != nil {

@@ -157,6 +157,9 @@ func (r *request) finish() {
 			s.options.Ledger.Answered(&r.writes[i].Attempt, &r.results[i])
 		}
 	}
+	if s.options.Direct && r.results[0].Scope == api.ScopeValidator {
+		s.endpoints.leave(r.group.Via, r.endpoint)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.lane.inFlight--

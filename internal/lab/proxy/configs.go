@@ -37,7 +37,7 @@ func nginxConfig(listen string, upstreams []string) string {
 		edit{`(?:^ *server \S+\.example\.com:7401(?P<options>.*\n))+`, servers.String()},
 		edit{`listen 443 ssl`, "listen " + listen + " reuseport"},
 		edit{`^ *(proxy_)?ssl_.*\n`, ""},
-		edit{`https://weir`, "http://weir"},
+		edit{`https://`, "http://"},
 		// The lab starts each worker itself: they would outlive a master that is killed.
 		edit{`^worker_processes .*`, "daemon off;\nmaster_process off;"},
 		edit{`^http \{\n`, "${0}" + temps.String()},

@@ -156,32 +156,26 @@ func TestRefusedConnectionGoesToTheNextUpstream(t *testing.T) {
 	})
 }
 
-func TestNothingIsResentAndNoUpstreamIsShunned(t *testing.T) {
+func TestNoRefusalIsResentAndNoUpstreamIsShunnedForOne(t *testing.T) {
 	eachKind(t, func(t *testing.T, kind Kind) {
-		handle := func(w http.ResponseWriter, r *http.Request) {
-			switch body, _ := io.ReadAll(r.Body); string(body) {
-			case "die":
-				panic(http.ErrAbortHandler)
-			case "refuse":
-				w.Header().Set("Retry-After", "3")
+		refuse := func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Retry-After", "3")
+			if body, _ := io.ReadAll(r.Body); string(body) == "full" || r.Header.Get(api.HeaderProxy) == api.ProxyReroutes {
+				w.WriteHeader(http.StatusTooManyRequests)
+			} else {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
+			fmt.Fprint(w, "refused")
 		}
-		a, b := newFake(t, handle), newFake(t, handle)
-		p := start(t, Options{Kind: kind, Upstreams: []string{a.address, b.address}})
-		const rounds = 4
-		for range rounds {
-			if status, _, header := post(p.Addr(), "refuse"); status != http.StatusServiceUnavailable || header.Get("Retry-After") != "3" {
-				t.Errorf("a refusal came back as %d %v", status, header)
+		a, b := newFake(t, refuse), newFake(t, refuse)
+		p := start(t, Options{Kind: kind, Upstreams: []string{a.address, b.address}, Threads: 1})
+		for _, cause := range []string{"full", "full", "election", "election", "full", "election"} {
+			if status, answer, header := post(p.Addr(), cause); answer != "refused" || header.Get("Retry-After") != "3" {
+				t.Errorf("a refusal came back as %d %q %v", status, answer, header)
 			}
-			// HAProxy may pass a closed connection on as just that.
-			if status, _, _ := post(p.Addr(), "die"); status != http.StatusBadGateway && (kind != HAProxy || status != 0) {
-				t.Errorf("a dead upstream came back as %d", status)
-			}
-			expectEcho(t, p.Addr(), "")
 		}
-		if got := a.requests.Load() + b.requests.Load(); got != 3*rounds {
-			t.Errorf("the upstreams got %d requests for %d", got, 3*rounds)
+		if a.requests.Load() != 3 || b.requests.Load() != 3 {
+			t.Errorf("the upstreams got %d and %d requests, of 6", a.requests.Load(), b.requests.Load())
 		}
 	})
 }

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
 )
 
 var (
@@ -51,6 +54,9 @@ func (l *loop) takeAnswer(b *conn, data []byte) {
 	if err != nil {
 		l.drop(b, err)
 		return
+	}
+	if bytes.HasPrefix(answer, []byte("HTTP/1.1 503")) && bytes.Contains(answer, []byte(`"scope":"`+api.ScopeValidator+`"`)) {
+		b.upstream.outUntil = time.Now().Add(outFor)
 	}
 	l.answer(c, answer, closes)
 	b.peer, b.unread = nil, nil

@@ -18,6 +18,8 @@ const (
 	dialTimeout = 2 * time.Second
 	// skipFor is how long an upstream is left alone after it took no connection.
 	skipFor = 100 * time.Millisecond
+	// outFor is how long one is left alone after it said that another would do better.
+	outFor = time.Second
 	// maxDials bounds one loop's dials in progress to one upstream. A dial costs
 	// several requests' worth of CPU at both ends. With no bound, one stall sets
 	// off thousands, which delay every answer, which calls for more.
@@ -33,6 +35,7 @@ type upstream struct {
 	waiting   []waiter // oldest first, at most one for each client
 	dialing   int
 	skipUntil time.Time
+	outUntil  time.Time // zero while it is in the rotation
 }
 
 // waiter is a request that waits for a connection.
@@ -41,11 +44,23 @@ type waiter struct {
 	request []byte
 }
 
+func (u *upstream) out() bool {
+	if !u.outUntil.IsZero() && time.Now().After(u.outUntil) {
+		u.outUntil = time.Time{}
+	}
+	return !u.outUntil.IsZero()
+}
+
+func (u *upstream) usable() bool { return !u.out() && time.Now().After(u.skipUntil) }
+
 // route sends a request to the next upstream in turn that is not being skipped.
 func (l *loop) route(c *conn, request []byte) {
 	for range l.upstreams {
 		l.turn = (l.turn + 1) % len(l.upstreams)
 		u := l.upstreams[l.turn]
+		if u.out() && slices.ContainsFunc(l.upstreams, (*upstream).usable) {
+			continue
+		}
 		if last := len(u.idle) - 1; last >= 0 {
 			b := u.idle[last]
 			u.idle = u.idle[:last]
