@@ -127,6 +127,15 @@ func TestAReadThatResumesInsideABatchDoesNotFetchItAgain(t *testing.T) {
 	s.scanCosts(11, 20, 1) // a batch that was read to its end is not worth keeping
 }
 
+func TestAReplayReadsAheadAndALonePageDoesNot(t *testing.T) {
+	s := newScript(t, DefaultCacheBytes)
+	s.holds(10, 10, 0, 10, 10, 10)
+	s.scanCosts(1, 7, 1)
+	s.scanCosts(8, 14, 1)
+	s.scanCosts(15, 30, 0)
+	s.scanCosts(31, 50, 0)
+}
+
 func TestTheCacheIsBoundedInBytesAndDropsTheLeastRecentlyUsed(t *testing.T) {
 	s := newScript(t, 25*payloadBytes)
 	s.applies(10, 10)
