@@ -74,7 +74,8 @@ func continueBackup(t *testing.T, set string) {
 
 	weir(t, "backup", t.TempDir(), "--profile", c.ProfilePath())
 	awaitStatus(t, connect(t, c, 0), func(status api.Status) bool { return status.BackedUp == records })
-	weir(t, "backup", backup, "--profile", c.ProfilePath())
+	// From the second level on, the log names its backup's folder, and the sample has moved.
+	weir(t, "backup", backup, "--profile", c.ProfilePath(), fmt.Sprint("--rely=", filepath.Base(set) != "v1"))
 	awaitStatus(t, connect(t, c, 0), func(status api.Status) bool { return status.BackedUp == records+1 })
 	weir(t, "verify", backup)
 }
@@ -145,7 +146,9 @@ func writeSamples(t *testing.T, set string) {
 	awaitStatus(t, reader, func(status api.Status) bool { return status.Storage.LogBytes < before.Storage.LogBytes*3/4 })
 
 	must(t, os.RemoveAll(set))
-	weir(t, "backup", filepath.Join(set, "backup"), "--profile", c.ProfilePath())
+	backup := t.TempDir() // the log records this path
+	weir(t, "backup", backup, "--profile", c.ProfilePath())
+	must(t, os.CopyFS(filepath.Join(set, "backup"), os.DirFS(backup)))
 	must(t, c.Stop(ctx, 0))
 	reserved, err := filepath.Glob(filepath.Join(c.DataDir(0), reserve.Prefix+"*"))
 	must(t, err)
