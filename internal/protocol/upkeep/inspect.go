@@ -39,7 +39,8 @@ func (u *Upkeep) inspect(now time.Time, s *Situation) {
 	dropAside := s.MayDropAside && !i.asideDropped
 	trimThrough := u.trimmable(s)
 	if u.index != nil {
-		u.indexing.share = max(leastShare, float64(u.index.Stats().BytesOwed)/payoffBytes)
+		stats := u.index.Stats()
+		u.indexing.share, u.indexing.runs = float64(stats.BytesOwed)/payoffBytes, stats.Runs
 	}
 	u.run("inspecting the log", func() (err error) {
 		if trimThrough != 0 {

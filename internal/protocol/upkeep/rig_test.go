@@ -28,7 +28,7 @@ const (
 	syncDelay    = 2 * time.Millisecond
 	payloadBytes = 160
 	segmentBytes = 1 << 20
-	span         = 1 << 14
+	span         = 1 << 16
 )
 
 // rig is upkeep over a real log and index, on a disk that counts what upkeep
@@ -54,8 +54,8 @@ type rig struct {
 
 // cost is what upkeep has taken from the disk.
 type cost struct {
-	busy, longestStep     time.Duration
-	logRead, indexWritten int
+	busy                                time.Duration
+	logRead, indexWritten, largestWrite int
 }
 
 type rigFile struct {
@@ -90,6 +90,9 @@ func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 
 func (f rigFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.charge(len(p), "ids-", &f.rig.cost.indexWritten)
+	if f.rig.inStep {
+		f.rig.cost.largestWrite = max(f.rig.cost.largestWrite, len(p))
+	}
 	return f.File.WriteAt(p, offset)
 }
 
@@ -137,7 +140,7 @@ func (r *rig) start(_ host.Worker, work, done func()) {
 	work()
 	r.inStep = false
 	took := r.cost.busy - before
-	r.step, r.stepEnds, r.cost.longestStep = done, r.now.Add(took), max(r.cost.longestStep, took)
+	r.step, r.stepEnds = done, r.now.Add(took)
 }
 
 // run passes time, and returns what upkeep cost meanwhile.
@@ -175,9 +178,9 @@ func (r *rig) commit() {
 	r.must(r.log.Sync())
 	_, err := r.options.State.Apply(e)
 	r.must(err)
-	r.index.BoundReplay(len(data), segmentBytes)
+	r.index.BoundReplay(len(data), r.options.ReplayBytes)
 	r.reader.Publish(s.Applied)
-	r.OnApplied(len(data))
+	r.OnApplied(len(data), uint32(r.writesPerTick))
 
 	s.NeededByPeers = s.Applied.Index
 	limits := Limits{MaxBytes: r.retainBytes, Needed: s.Applied.Position}

@@ -14,10 +14,6 @@ const (
 	scrubLead      = 2
 	// scrubSavings is how long it may save that allowance up.
 	scrubSavings = 50 * time.Millisecond
-
-	leastScrubStep = 4 << 10
-	// quickStep is a step too short to notice, however fast the log's syncs are.
-	quickStep = 2 * time.Millisecond
 )
 
 // scrub is the job that reads the log to find damage before anyone needs the entry.
@@ -30,7 +26,7 @@ type scrub struct {
 
 	applied           int // bytes, since the last step
 	steppedAt, nextAt time.Time
-	stepBytes         int
+	size              stepSize
 	// wentLast is set if no step of the index has come since the scrub's last.
 	wentLast bool
 }
@@ -56,18 +52,13 @@ func (u *Upkeep) stepScrub(now time.Time, s *Situation) {
 	}
 	rate := max(leastScrubRate, float64(log.Bytes())/scrubPass.Seconds())
 	allowed := int(rate*min(now.Sub(c.steppedAt), scrubSavings).Seconds()) + scrubLead*c.applied
-	bytes, cursor, writing := max(min(c.stepBytes, allowed), leastScrubStep), c.cursor, c.applied > 0
+	bytes, cursor, writing := max(min(c.size.bytes(), allowed), leastStep), c.cursor, now.Sub(u.appliedAt) < quietAfter
 	c.applied, c.steppedAt, c.wentLast = 0, now, true
-	usual := max(s.SyncDelay, quickStep)
+	syncDelay := s.SyncDelay
 	u.run("scrubbing the log", func() error { return log.Scrub(&cursor, bytes) }, func(ok bool) {
 		ended := u.options.Now()
 		took := ended.Sub(now)
-		// A step should hold the disk for about as long as one of the log's syncs.
-		if took > 2*usual {
-			c.stepBytes = bytes / 2
-		} else if took < usual {
-			c.stepBytes = min(2*bytes, largestStep)
-		}
+		c.size.fit(bytes, took, syncDelay)
 		if writing {
 			u.rest(ended, took)
 		} else {

@@ -28,6 +28,8 @@ const (
 	longestRest = 500 * time.Millisecond
 	// calmAfter keeps a lull in a rush from passing for spare time.
 	calmAfter = time.Second
+	// quietAfter is how long after the last entry the jobs may have the disk to themselves.
+	quietAfter = 100 * time.Millisecond
 )
 
 // Options is what upkeep works on, and how it reaches its validator.
@@ -97,6 +99,9 @@ type Upkeep struct {
 	working   bool
 	restUntil time.Time
 	rushedAt  time.Time
+	// appliedAt is the tick at which applied, the last entry's index, was first seen.
+	applied   uint64
+	appliedAt time.Time
 
 	inspections inspections
 	checkpoints checkpoints
@@ -117,11 +122,12 @@ func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
 	u.checkpoints.saved, u.index = saved, index
 }
 
-// OnApplied takes the stored size of an entry that has been applied.
-func (u *Upkeep) OnApplied(bytes int) {
+// OnApplied takes the stored size of an entry that has been applied, and its number of records.
+func (u *Upkeep) OnApplied(bytes int, records uint32) {
 	u.checkpoints.unsavedBytes += bytes
 	u.scrub.applied += bytes
-	u.indexing.earned += u.indexing.share * float64(bytes)
+	u.indexing.applied += bytes
+	u.indexing.earned += u.indexing.share*float64(bytes) + u.indexing.perRecord*float64(records)
 }
 
 // Trouble is the failure of a job that has not succeeded since, or nil.
@@ -134,6 +140,13 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 	}
 	if s.Rush {
 		u.rushedAt = now
+	}
+	if u.applied != s.Applied.Index {
+		u.applied, u.appliedAt = s.Applied.Index, now
+	}
+	if u.index != nil {
+		u.planSealing(now, &s)
+		u.dropIdleSavings(now)
 	}
 	if u.working || s.Replaying { // scrubbing and loading filters would compete with it for the disk
 		return

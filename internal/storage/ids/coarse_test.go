@@ -20,7 +20,7 @@ func (n *node) writeCoarseRun(e extent) {
 	}
 	j := &job{shape: shape{coarse, e}, temp: "flush", entries: streamOf(entries, func(e entry) entry { return e }), summary: t.summary}
 	for j != nil {
-		_, err := n.advance(&j, 1<<20)
+		_, err := n.advance(&j, Budget{Write: 1 << 20, Read: scanStepBytes})
 		must(n.t, err)
 	}
 }

@@ -15,6 +15,7 @@ package ids
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,11 +78,13 @@ type Index struct {
 	saved savedTops // as Open found them
 	shift uint64    // a table ends where position+shift is a multiple of span
 
-	active *table                // the loop's own; nil until the next Add
-	tops   tops                  // the loop's own
-	spare  atomic.Pointer[table] // empty, for the next span
-	added  atomic.Uint64         // the last position put in a table
-	target atomic.Uint64         // the highest position that Seal asked for
+	active      *table                // the loop's own; nil until the next Add
+	tops        tops                  // the loop's own
+	spare       atomic.Pointer[table] // empty, for the next span
+	added       atomic.Uint64         // the last position put in a table
+	target      atomic.Uint64         // the highest position that Seal asked for
+	aheadWrites atomic.Uint64         // as SealAhead last set it
+	aheadStatus atomic.Pointer[aheadStatus]
 	// vainReads counts the runs that Find has read for nothing since the last merge or load.
 	vainReads atomic.Uint64
 
@@ -120,6 +123,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 		v.groups = groups{}.reach(v.chain.within(extent{1, x.saved.through}), x.span)
 		v.groups = v.groups.reachApart(v.chain, x.span)
 	})
+	x.publishAhead()
 	return x, nil
 }
 
@@ -225,5 +229,6 @@ func (x *Index) Stats() Stats {
 func (x *Index) Close() error {
 	x.working.Lock()
 	defer x.working.Unlock()
+	x.dropAheadThrough(math.MaxUint64)
 	return x.worker.close()
 }

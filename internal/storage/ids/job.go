@@ -11,7 +11,7 @@ import (
 // Bounds on the steps that write little or nothing.
 const (
 	scanWrites    = 4096    // records in one Scan
-	scanStepBytes = 8 << 20 // of log
+	scanStepBytes = 8 << 20 // of log, unless a Budget says otherwise
 	stepEntries   = 1 << 19 // read from runs
 )
 
@@ -20,7 +20,8 @@ type job struct {
 	shape
 	temp string
 	// gather, if set, is called once a step until it has set entries.
-	gather  func() error
+	gather  func(maxBytes int) (read int, err error)
+	next    uint64 // the first position that gather has yet to read
 	entries stream
 	summary // of a derived run
 	writer  *writer
@@ -37,9 +38,9 @@ func abandon(slot **job) {
 }
 
 // advance does one step of a job, and empties its slot when it ends or fails.
-func (x *Index) advance(slot **job, maxBytes int) (int, error) {
+func (x *Index) advance(slot **job, b Budget) (Spent, error) {
 	j := *slot
-	written, err := x.stepJob(j, maxBytes)
+	spent, err := x.stepJob(j, b)
 	if err == nil && j.writer != nil && j.writer.done() {
 		if err = j.writer.commit(); err == nil {
 			x.install(j.writer.run)
@@ -49,35 +50,36 @@ func (x *Index) advance(slot **job, maxBytes int) (int, error) {
 	if err != nil {
 		abandon(slot)
 	}
-	return written, err
+	return spent, err
 }
 
-func (x *Index) stepJob(j *job, maxBytes int) (written int, err error) {
+func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 	if j.entries == nil {
-		if err := j.gather(); err != nil || j.entries == nil {
-			return 0, err
+		if spent.Read, err = j.gather(b.Read); err != nil || j.entries == nil {
+			return spent, err
 		}
 	}
 	if j.writer == nil {
 		if j.writer, err = x.createWriter(j.shape, filePrefix+j.temp+tempSuffix); err != nil {
-			return 0, err
+			return spent, err
 		}
 		j.writer.summary = j.summary
 	}
 	w := j.writer
-	for n := 0; n < stepEntries && !w.ended && len(w.pending) < maxBytes; n++ {
+	for n := 0; n < stepEntries && !w.ended && len(w.pending) < b.Write; n++ {
 		switch e, wanted, ok := j.entries.next(); {
 		case wanted:
 			w.add(e)
 		case !ok && j.entries.err() != nil:
-			return 0, j.entries.err()
+			return spent, j.entries.err()
 		case !ok && w.entries != j.count():
-			return 0, &damageError{j.sources[0].run, "or a neighbour has the wrong number of entries"}
+			return spent, &damageError{j.sources[0].run, "or a neighbour has the wrong number of entries"}
 		case !ok:
 			w.end()
 		}
 	}
-	return w.flush(maxBytes)
+	spent.Written, err = w.flush(b.Write)
+	return spent, err
 }
 
 func (s *store) newMergeJob(sources chain) (*job, error) {
@@ -98,30 +100,33 @@ func (s *store) newMergeJob(sources chain) (*job, error) {
 	return j, nil
 }
 
-// newScanJob makes a run from the log's records.
+// newScanJob makes a run from the log's records. A sealed one may be given an
+// earlier end until they have all been gathered.
 func (x *Index) newScanJob(k kind, e extent) *job {
-	j := &job{shape: shape{k, e}, temp: "scan"}
+	j := &job{shape: shape{k, e}, temp: "scan", next: e.first}
 	var into collector = &sealedCollector{secret: &x.secret, extent: e}
 	if k == derived {
 		into = &derivedCollector{&x.secret, newTable(e.first, e.last)}
 	}
-	next := e.first
-	j.gather = func() error {
+	j.gather = func(maxBytes int) (read int, err error) {
 		// Starting small keeps a step short when the records are large.
-		for bytes, writes := 0, uint64(32); bytes < scanStepBytes && next <= e.last; writes = min(4*writes, scanWrites) {
-			part := extent{next, min(next+writes-1, e.last)}
+		for start, writes := j.next, uint64(32); read < maxBytes && j.next <= min(j.last, x.Covered()); {
+			part := extent{j.next, min(j.next+writes-1, j.last, x.Covered())}
 			if err := x.scan(part, func(position uint64, r *record.Record) {
 				into.add(position, r)
-				bytes += r.Size()
+				read += r.Size()
 			}); err != nil {
-				return err
+				return read, err
 			}
-			next = part.last + 1
+			j.next = part.last + 1
+			fit := uint64(max(maxBytes-read, 0)) * (j.next - start) / uint64(read)
+			writes = min(4*writes, scanWrites, fit+1)
 		}
-		if next > e.last {
+		if j.next > j.last {
 			j.entries, j.summary = into.finish()
+			j.gather = nil // and with it the collector's memory
 		}
-		return nil
+		return read, nil
 	}
 	return j
 }

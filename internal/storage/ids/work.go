@@ -13,7 +13,8 @@ type Urgency int
 const (
 	// Idle means that there is nothing to do.
 	Idle Urgency = iota
-	// Spare work, which is merging and most loading of filters, can wait until the disk has room.
+	// Spare work, which is merging, most loading of filters and sealing a gap that no trim
+	// has reached, can wait until the disk has room.
 	Spare
 	// Due work is flushing, sealing, repair, preparing the next table, and loading filters after Open.
 	Due
@@ -29,6 +30,7 @@ const pressingSpans = 4
 type worker struct {
 	flushing, scanning, merging *job
 	scanFailed                  bool // the last step of scanning failed
+	ahead                       ahead
 	loading                     *loader
 	incoming                    *incoming
 	// interrupted is a transfer whose file Open found.
@@ -64,92 +66,158 @@ func (x *Index) Urgency() Urgency {
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
 		min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
-	case flushDue, sealDue, v.broken.run != nil, x.loadDue(v), len(v.garbage) > 0, x.mergeDue(v), x.wantsSpare(v):
+	case flushDue, sealDue, v.broken.run != nil, x.loadDue(v), len(v.garbage) > 0, x.mergeDue(v), x.wantsSpare(v),
+		x.aheadUrgency(v) == Due:
 		return Due
 	case v.toMerge != nil, v.toLoad != nil:
 		return Spare
 	}
-	return Idle
+	return x.aheadUrgency(v)
 }
 
-// Work does one bounded step, which writes and syncs at most maxBytes. Steps
-// that only read write nothing, and need no pause after them. Merges run only
-// if spare is set or the runs are too many. After an error it can be called again.
+// Budget bounds one step.
+type Budget struct {
+	// Write is how many bytes it may write and sync.
+	Write int
+	// Read is about how many bytes of old records it may read, and ReadNew how many
+	// of those just added, which are likely to be in memory.
+	Read, ReadNew int
+	// Spare lets it do spare work.
+	Spare bool
+}
+
+// Spent is how much of its Budget a step used.
+type Spent struct{ Written, Read int }
+
+// Work is Step for a caller that need not limit reads.
 func (x *Index) Work(maxBytes int, spare bool) (written int, err error) {
+	spent, err := x.Step(Budget{Write: maxBytes, Read: scanStepBytes, ReadNew: scanStepBytes, Spare: spare})
+	return spent.Written, err
+}
+
+// Step does one bounded step of the most urgent work. Merges run only if there is
+// spare time or the runs are too many. After an error it can be called again.
+func (x *Index) Step(b Budget) (Spent, error) {
 	x.working.Lock()
 	defer x.working.Unlock()
+	defer x.publishAhead()
 	x.prepareTable()
 	x.abandonOvertaken()
-	written, err = x.step(max(maxBytes, 1), spare)
+	b.Write, b.Read, b.ReadNew = max(b.Write, 1), max(b.Read, 1), max(b.ReadNew, 1)
+	v := x.view.Load()
+	_, sealDue := x.toSeal(v)
+	j := x.worker.ahead.gathering
+	gatherErr := x.gatherAhead(b.ReadNew, sealDue && j != nil && j.first == v.sealed+1)
+	spent, err := x.step(b)
 	x.noteDamage(err)
 	// Tidying comes after the step too, since a full disk needs it most.
-	if err = errors.Join(err, x.tidy()); err != nil {
-		return written, fmt.Errorf("ID index: %w", err)
+	if err = errors.Join(err, gatherErr, x.tidy()); err != nil {
+		return spent, fmt.Errorf("ID index: %w", err)
 	}
-	return written, nil
+	return spent, nil
 }
 
-func (x *Index) step(maxBytes int, spare bool) (int, error) {
+func (x *Index) step(b Budget) (Spent, error) {
 	w, v := &x.worker, x.view.Load()
 	if len(v.garbage) > 0 || v.frozen > 0 && v.tables[0].last <= v.chain.end() {
-		return 0, nil // tidy first: a new job could reuse a name that is to be removed
+		return Spent{}, nil // tidy first: a new job could reuse a name that is to be removed
 	}
-	seal, sealDue := x.toSeal(v)
-	if w.scanning == nil {
-		switch {
-		case v.broken.run != nil:
-			k := v.broken.run.kind
-			if k == coarse {
-				k = derived
-			}
-			w.scanning = x.newScanJob(k, extent{v.broken.first, min(v.broken.last, x.boundary(v.broken.first))})
-			w.scanning.repairs = v.broken.run
-		case sealDue:
-			w.scanning = x.newScanJob(sealed, x.fitToSpace(seal))
-		}
+	if waiting := w.ahead.waiting; len(waiting) > 0 && waiting[0].first == v.sealed+1 {
+		return Spent{}, x.installWaiting()
 	}
+	_, sealDue := x.toSeal(v)
+	sealsAhead, scanDue := x.sealsAhead(), sealDue || v.broken.run != nil
+	x.planScan(v, sealDue || sealsAhead && b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.
-	if c, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || w.scanning.last < c.last || w.scanFailed) {
+	if c, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < c.last || w.scanFailed) {
 		w.flushing = newFlushJob(c, v.chain.end()+1)
 	}
-	switch {
+	switch ahead := w.ahead.writing; {
 	case w.flushing != nil:
-		return x.advance(&w.flushing, maxBytes)
+		return x.advance(&w.flushing, b)
 	case x.loadDue(v):
-		return 0, x.load(v, stepEntries)
-	case w.scanning != nil:
-		written, err := x.advance(&w.scanning, maxBytes)
-		w.scanFailed = err != nil
-		return written, err
-	case v.toLoad != nil && spare:
+		return Spent{}, x.load(v, stepEntries)
+	case ahead != nil && (sealsAhead || sealDue && ahead.first == v.sealed+1):
+		// This goes before a scan, or it would fall behind and leave the next gap.
+		return x.writeAheadBesideScan(b, scanDue || b.Spare)
+	case w.scanning != nil && scanDue:
+		return x.advanceScan(b)
+	case v.toLoad != nil && b.Spare:
 		// Nothing waits for this, so it is paced as if it wrote what it reads.
-		return maxBytes, x.load(v, maxBytes/int(v.chain.overlapping(v.toLoad.extent)[0].run.kind.estimate(1))+1)
-	case v.toMerge != nil && spare, x.mergeDue(v):
-		return x.advanceMerge(v, maxBytes)
+		return Spent{Written: b.Write}, x.load(v, b.Write/int(v.chain.overlapping(v.toLoad.extent)[0].run.kind.estimate(1))+1)
+	case w.scanning != nil && sealsAhead && b.Spare:
+		return x.advanceScan(b)
+	case v.toMerge != nil && b.Spare, x.mergeDue(v):
+		return x.advanceMerge(v, b)
 	}
-	return 0, nil
+	return Spent{}, nil
 }
 
-func (x *Index) advanceMerge(v *view, maxBytes int) (int, error) {
+// planScan starts a repair if one is needed, or else the next sealed run if that is wanted.
+func (x *Index) planScan(v *view, seal bool) {
+	w := &x.worker
+	if w.scanning != nil && (v.broken.run == nil || w.scanning.repairs != nil) {
+		return
+	}
+	if v.broken.run != nil {
+		abandon(&w.scanning)
+		k := v.broken.run.kind
+		if k == coarse {
+			k = derived
+		}
+		w.scanning = x.newScanJob(k, extent{v.broken.first, min(v.broken.last, x.boundary(v.broken.first))})
+		w.scanning.repairs = v.broken.run
+		return
+	}
+	e, _ := x.toSeal(v)
+	if held, any := w.ahead.held(); any {
+		e.last = min(e.last, held.first-1)
+	}
+	if seal && e.first <= e.last {
+		if e = x.fitToSpace(e); e.first <= e.last {
+			w.scanning = x.newScanJob(sealed, e)
+		}
+	}
+}
+
+func (x *Index) advanceScan(b Budget) (Spent, error) {
+	spent, err := x.advance(&x.worker.scanning, b)
+	x.worker.scanFailed = err != nil
+	return spent, err
+}
+
+// writeAheadBesideScan gives a step's writes to sealing ahead, and its reads to any scan that may run.
+func (x *Index) writeAheadBesideScan(b Budget, scan bool) (Spent, error) {
+	spent, err := x.writeAhead(b)
+	if j := x.worker.scanning; err == nil && j != nil && j.entries == nil && scan {
+		if spent.Read, err = j.gather(b.Read); err != nil {
+			abandon(&x.worker.scanning)
+		}
+		x.worker.scanFailed = err != nil
+	}
+	return spent, err
+}
+
+func (x *Index) advanceMerge(v *view, b Budget) (Spent, error) {
 	w := &x.worker
 	if w.merging == nil {
 		free, err := x.fs.Free()
 		if err != nil {
-			return 0, err
+			return Spent{}, err
 		}
 		if free < 2*v.toMerge.bytes() { // a merge must not be what fills the disk
 			x.update(func(v *view) { v.cramped = true })
-			return 0, nil
+			return Spent{}, nil
 		}
 		if w.merging, err = x.newMergeJob(v.toMerge); err != nil {
-			return 0, err
+			return Spent{}, err
 		}
 	}
-	written, err := x.advance(&w.merging, maxBytes)
+	spent, err := x.advance(&w.merging, b)
 	if w.merging == nil {
 		x.vainReads.Store(0)
 	}
-	return written, err
+	return spent, err
 }
 
 // fitToSpace stops sealing ahead on a nearly full disk, where only a trim can
@@ -165,6 +233,7 @@ func (x *Index) fitToSpace(e extent) extent {
 // abandonOvertaken ends the jobs that another job or a transfer has made useless.
 func (x *Index) abandonOvertaken() {
 	w, v := &x.worker, x.view.Load()
+	x.dropAheadThrough(v.sealed)
 	if j := w.flushing; j != nil && j.last <= v.chain.end() {
 		abandon(&w.flushing)
 	}

@@ -2,7 +2,6 @@ package ids
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -129,10 +128,17 @@ func (w *writer) done() bool { return w.ended && len(w.pending) == 0 }
 
 // commit durably gives a finished file its name.
 func (w *writer) commit() error {
-	if err := errors.Join(w.file.Close(), w.store.fs.Rename(w.temp, w.run.name)); err != nil {
+	if err := w.file.Close(); err != nil {
 		return err
 	}
-	return w.store.fs.SyncDir()
+	return w.store.publish(w.temp, w.run.name)
+}
+
+func (s *store) publish(temp, name string) error {
+	if err := s.fs.Rename(temp, name); err != nil {
+		return err
+	}
+	return s.fs.SyncDir()
 }
 
 // discard gives back the space. A file that cannot be removed now is harmless,
