@@ -29,7 +29,11 @@ func eachSeed(t *testing.T, leftOut []string, script func(*world), mustReach ...
 	t.Helper()
 	const share = 10 // of the seeds of TestSeeds
 	reached := map[string]int{}
-	for i := range max(*seedCount/share, 1) {
+	// So few seeds can miss a path by chance, so more are played until each is reached.
+	missed := func() bool {
+		return *seedCount >= quickSeeds && slices.ContainsFunc(mustReach, func(path string) bool { return reached[path] == 0 })
+	}
+	for i, least := uint64(0), max(*seedCount/share, 1); i < least || i < 3*least && missed(); i++ {
 		seed := *firstSeed + i
 		cryptotest.SetGlobalRandom(t, seed)
 		random := newRandom(seed)
