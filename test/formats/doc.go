@@ -6,4 +6,5 @@
 //	go test ./test/formats -write NAME
 //
 // That runs a validator, and saves its folder and a backup as testdata/NAME.
+// It needs another try if a lookup has let one write overtake another in its batch.
 package formats
