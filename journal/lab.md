@@ -60,3 +60,23 @@ The bench now probes every proxy and validator 20 times a second, and counts onl
   for any second, and merges across machines.
 - On a slow disk the first second of a run had a p99 of 300 ms when it began 0.3 s after the gateways were registered, and 18 ms when it began after 2 s. It now waits.
 - Nine validators used 3 cores at 4% of the month-end load, and three used 1.2. The built-in run therefore starts three on a machine with under 8 cores.
+
+## Records that do not flatter compression
+
+The lab's IDs held a write's number in plain sight, and kept 18 more bits fixed for each gateway. A packed format could have saved bytes there that no real client gives it.
+The number is still in the ID, so the checker still needs no table, but it is masked by a hash of the ID's other bits. The rest follows the Go client: 12 bits of the fraction of a millisecond, and random bits.
+
+The generated transfers never repeat a customer, which real ones do, and draw names from syllables instead of a list. With 1,000 merchants, zstd at its fastest gave these payload bytes:
+
+| Kind | Raw | In batches of 20 | Of 200 |
+| --- | --- | --- | --- |
+| `json` | 205 | 60 | 46 |
+| `iso20022` | 992 | 177 | 140 |
+| `binary` | 72 | 44 | 35 |
+
+A file's lines go to writes by one counter for the whole group. Drawing a line from each write's own seed would put the same line twice in a batch, and starting every gateway at the first line would be far worse.
+
+## Who is light while outboxes drain
+
+After a rush more is acknowledged than is offered, so the fair share came out infinite and every gateway counted as light. A small run showed first tries of 0.66 where the light gateways' own were 1.0.
+Leaving out every gateway with an old write would have hidden a light gateway that starves. So only one whose rate fell while it held writes is left out, until its outbox empties, and it counts as taking a whole share.

@@ -1,0 +1,65 @@
+# Where a capped disk's other 30% went
+
+**Problem.** On separate machines whose disks were capped at 11 MiB/s, Weir committed 31,000 writes a second. A probe of large synced appends got the bytes for 44,400, and the lab's disk of the same rate gave 42,600.
+
+The machines were virtual, with 2 cores each. The data folder was ext4 with a journal, in a loop file on the capped device. Each figure is one run unless it says otherwise.
+
+## What a sync costs
+
+A probe wrote 100 KB and called `fdatasync`, over and over, and read the device's counters. "Extra" is the bytes beyond the probe's own.
+
+| Way to write | Device writes a sync | Extra a sync | Under 11 MiB/s | Syncs a second under 300 IOPS (of 300 KB) |
+| --- | --- | --- | --- | --- |
+| Append | 9.1 | 41 KB | 7.8 MiB/s | 30 |
+| Append, then rename the counter's file (as the log does) | 9.0 | 45 KB | 7.6 | 33 |
+| Into space from `fallocate` | 9.1 | 45 KB | 7.7 | 31 |
+| The same, with `FALLOC_FL_KEEP_SIZE` | 9.1 | 45 KB | 7.6 | |
+| Append with `O_DIRECT` | 8.7 | 44 KB | 7.7 | 30 |
+| `fallocate` and `O_DIRECT` | 7.2 | 37 KB | 8.0 | |
+| Over blocks that were written before | 2.3 | 5 KB | 10.4 | 137 |
+| Append on ext4 with no journal and no loop file | 3.1 | 8 KB | 10.1 | 74 |
+
+A sync that changes a file's size or its extents commits the file system's journal. That was 25 to 29 KB, and the loop file added the rest.
+The first guesses were wrong: preallocation only swaps a change of size for a change of extents, the rename costs one block, and the rewritten last block another.
+
+The device was never idle. Weir had it at 11.0 MiB/s, and wrote 368 bytes for each record of 246, in 63 to 79 syncs a second with 48 to 60 KB extra in each.
+So many syncs come from the throttle, which passes requests at once until its quota is spent and then stalls for about 100 ms. After a stall, one sync takes what gathered.
+The next six or so take 2 ms each, hold 2 ms of records, and spend the rest of the quota on the journal.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A wider window (`target_delay: 400ms`) | 44,000 a second in 10 syncs, but at a p99 of 262 ms. Normal load is unchanged. |
+| Fill the next segment with zeros | Not built. It writes every byte twice, which halves a disk that is capped by bytes. |
+| Write over trimmed segments | Not built. By the probe it would cut a sync's cost to a ninth, and gain up to 10% more. But it helps only once retention trims, it keeps trimmed records on the disk, and a segment's size would no longer mark its end. |
+| Rename less often | Not built. It gains 1% at 24 syncs a second, and weakens the evidence of a restored folder. |
+| **Keep syncs apart while the disk stalls** | Chosen. It changes no file and no guarantee. |
+
+## Spacing
+
+The writer leaves a gap from one sync's start to the next: twice the sum of the squared deviations of the last second's sync times, over one second, and at most 50 ms.
+That sum is how much longer than the mean is the sync that a write typically arrives in. It is near zero on a disk that is steady, however slow, so such a disk is left alone.
+A lone stall of 100 ms on a fast disk does cost something: a gap of 20 ms that fades over a few seconds. A megabyte that is waiting is never held.
+
+On three machines capped at 11 MiB/s, with 25,000 and then 90,000 writes a second offered:
+
+| Rule | Controller | In the rush | Its p99 | Syncs a second | Device bytes a record | p50 and p99 at 25,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 0.1.0's | 31,600 | 95 ms | 63 to 79 | 366 | 35, 76 ms |
+| Variance | 0.1.0's | 41,800 | 116 ms | 23 to 25 | 277 | 15, 43 ms |
+| None | A draft of the new one | 33,900 | 98 ms | 56 | 342 | 40, 88 ms |
+| Variance | That draft | 41,900 | 133 ms | 24 | 276 | 13, 33 ms |
+| The squares themselves, once | That draft | 41,800 | 455 ms | 23 | 276 | 13, 44 ms |
+
+The last rule was the first idea. On a steady disk its gap comes close to a sync's own time, so it can leave that disk idle.
+
+## The lab's disk
+
+The reference disk is unchanged. Its 2 ms for each sync is the time of 23 KB, which is about what ext4's journal takes, and charging for the journal too would count it twice.
+What the lab lacked was the throttle, so `syncs_per_s`, `cap_mib_per_s` and `sync_bytes` were added. With 0.1.0's controller and no spacing, on the same three machines:
+
+| Disk | Default settings | `target_delay: 400ms` |
+| --- | --- | --- |
+| Capped at 300 IOPS: 6.3 to 8.9 device writes a sync | 7,100 a second, p50 57 ms | 90,100, p50 75 ms, p99 178 ms |
+| `{sync: 2ms, syncs_per_s: 33}` | 5,500 a second, p50 63 ms | 90,000, p50 73 ms, p99 133 ms |
