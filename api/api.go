@@ -8,6 +8,8 @@ const (
 	PathWrite  = "/v1/write"  // POST Write, answered by a Result under Result.HTTPStatus
 	PathWrites = "/v1/writes" // POST Batch, answered by 200 and BatchResult
 
+	PathOwnLookup = "/v1/lookup/own" // POST OwnLookup, answered by Record
+
 	PathRecords = "/v1/records" // read: GET ?from=&limit=&min_position=, answered by Page
 	PathLookup  = "/v1/lookup"  // read: GET ?gateway=&id=&min_position=, answered by Record
 	PathTail    = "/v1/tail"    // read: GET ?from=&min_position=, one Record a line; an empty line is a keep-alive
@@ -18,10 +20,11 @@ const (
 	PathReady   = "/readyz"  // GET: 200 while the validator can take writes, full or not
 	PathMetrics = "/metrics" // GET: Prometheus text
 
-	PathAdmin    = "/v1/admin"          // admin: POST Command, answered by CommandResult
-	PathGateways = "/v1/admin/gateways" // admin: GET ?after=&limit=&name=, answered by GatewayPage
-	PathFetch    = "/v1/admin/fetch"    // admin: POST, opaque bytes both ways, for backups
-	PathLab      = "/v1/lab"            // admin: POST Faults; only in a cluster founded as a lab
+	PathAdmin    = "/v1/admin"                // admin: POST Command, answered by CommandResult
+	PathGateways = "/v1/admin/gateways"       // admin: GET ?after=&limit=&name=, answered by GatewayPage
+	PathMatch    = "/v1/admin/gateways/match" // admin: POST GatewayMatch, answered by GatewayPage
+	PathFetch    = "/v1/admin/fetch"          // admin: POST, opaque bytes both ways, for backups
+	PathLab      = "/v1/lab"                  // admin: POST Faults; only in a cluster founded as a lab
 )
 
 // HeaderEpoch is on every answer of a founded cluster. The epoch rises only

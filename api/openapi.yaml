@@ -94,6 +94,27 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
+  /v1/lookup/own:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    post:
+      operationId: lookupOwn
+      summary: Find one of a gateway's own writes, with a signature in place of a token
+      description: The key must not be retired. The answers are those of /v1/lookup, and always linearizable.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OwnLookup"}}}
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Failed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/Failed"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
   /v1/tail:
     parameters: [{$ref: "#/components/parameters/log"}]
     get:
@@ -211,6 +232,23 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/admin/gateways/match:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    post:
+      operationId: matchGateways
+      summary: Find gateways by their names and keys (admin token)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/GatewayMatch"}}}
+      responses:
+        "200":
+          description: The gateways of those names, and the first two that have or had each key, in the order of their registration.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GatewayPage"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/admin/fetch:
@@ -340,6 +378,33 @@ components:
       required: [writes]
       properties:
         writes: {type: array, maxItems: 4096, items: {$ref: "#/components/schemas/Write"}}
+        order:
+          type: object
+          additionalProperties: false
+          description: >-
+            Makes the request ordered, even if it is empty. The writes must be of one gateway, and only a prefix of them
+            can commit, in the order given.
+          properties:
+            sequence: {type: string, format: uuid, description: A random UUID that joins requests which are under way at once.}
+            offset:
+              {type: integer, format: int64, minimum: 0, maximum: 4294967295,
+              description: How many writes of the sequence come before these. None of these commits unless all of those do.}
+            epoch: {type: integer, format: int64, minimum: 0, description: The only epoch in which the request may commit. Absent or 0 is any.}
+    OwnLookup:
+      type: object
+      additionalProperties: false
+      required: [gateway, id, signature]
+      properties:
+        gateway: {$ref: "#/components/schemas/Name"}
+        id: {$ref: "#/components/schemas/UUID"}
+        signature: {type: string, format: byte, description: "64 bytes, over the bytes that docs/api.md gives for a lookup."}
+        key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
+    GatewayMatch:
+      type: object
+      additionalProperties: false
+      properties:
+        names: {type: array, maxItems: 10000, items: {type: string}}
+        keys: {type: array, maxItems: 10000, items: {type: string, format: byte, description: A public key of 32 bytes.}}
     Result:
       type: object
       required: [outcome]
@@ -352,7 +417,7 @@ components:
           description: >-
             An open list, to which later releases add. Act on the outcome if the reason is new to you.
           x-extensible-enum: [over_capacity, over_share, lookups_busy, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
-            malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
+            out_of_order, wrong_epoch, upgrade_needed, malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
         retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
         pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}
         scope: &scope

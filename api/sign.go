@@ -27,12 +27,14 @@ const signingDomain = "weir-write-v1\x00"
 // AppendSigned appends the bytes that a signature covers. Every part but the
 // last has a fixed or stated length, so no two writes share them.
 func AppendSigned(dst []byte, log LogID, gateway string, id ID, payload []byte) []byte {
-	dst = append(dst, signingDomain...)
+	return append(appendWriteName(append(dst, signingDomain...), log, gateway, id), payload...)
+}
+
+func appendWriteName(dst []byte, log LogID, gateway string, id ID) []byte {
 	dst = append(dst, log[:]...)
 	dst = append(dst, byte(len(gateway)))
 	dst = append(dst, gateway...)
-	dst = append(dst, id[:]...)
-	return append(dst, payload...)
+	return append(dst, id[:]...)
 }
 
 // Signer signs with one gateway key.

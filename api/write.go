@@ -25,6 +25,8 @@ type Write struct {
 // Batch is many writes in one request. Each has its own outcome.
 type Batch struct {
 	Writes []Write `json:"writes"`
+	// Order, if set, makes them commit in the order given, or not at all.
+	Order *Order `json:"order,omitempty"`
 }
 
 // BatchResult answers a Batch, in the same order.
@@ -87,9 +89,9 @@ const (
 // HTTPStatus is the status code that carries r.
 func (r Reason) HTTPStatus() int {
 	switch r {
-	case OverCapacity, OverShare, LookupsBusy:
+	case OverCapacity, OverShare, LookupsBusy, OutOfOrder:
 		return http.StatusTooManyRequests
-	case NoLeader, NoSpace, CatchingUp, WrongLog, Repairing:
+	case NoLeader, NoSpace, CatchingUp, WrongLog, WrongEpoch, UpgradeNeeded, Repairing:
 		return http.StatusServiceUnavailable
 	case LeaderLost, TimedOut:
 		return http.StatusGatewayTimeout

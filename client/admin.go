@@ -53,6 +53,12 @@ func (c *Client) Gateways(ctx context.Context) iter.Seq2[api.Gateway, error] {
 	}
 }
 
+// MatchGateways finds gateways by their names and keys, however many there are.
+func (c *Client) MatchGateways(ctx context.Context, match api.GatewayMatch) ([]api.Gateway, error) {
+	page, err := control[api.GatewayPage](ctx, c, api.PathMatch, match)
+	return page.Gateways, err
+}
+
 // FindGateway returns one gateway's keys and weight, or an api.NotFound error.
 func (c *Client) FindGateway(ctx context.Context, name string) (api.Gateway, error) {
 	page, err := control[api.GatewayPage](ctx, c, withQuery(api.PathGateways, "name", name), nil)

@@ -40,6 +40,18 @@ type outgoing struct {
 
 func (o outgoing) size() int { return base64.StdEncoding.EncodedLen(len(o.Payload)) + envelopeBytes }
 
+// take gives the entry the result of an attempt in an epoch.
+func (o *outgoing) take(result api.Result, epoch uint64) {
+	if o.record(result); o.Committed() {
+		if o.Epoch = epoch; o.OnCommit != nil {
+			o.OnCommit(o.Entry)
+		}
+	} else if wait, alone := pace.Alone(&result, o.attempts); alone {
+		o.due = time.Now().Add(wait)
+	}
+	o.attempts++
+}
+
 // fitRequest returns how many of the first entries fit in one request.
 func fitRequest(waiting []outgoing) int {
 	waiting = waiting[:min(len(waiting), maxRequestWrites)]
@@ -170,17 +182,9 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 		}
 		writes[i] = *o.signed
 	}
-	results, epoch, err := f.gateway.client.submit(ctx, writes)
+	results, epoch, err := f.gateway.client.submit(ctx, nil, writes)
 	for i := range group {
-		o := &group[i]
-		if o.record(results[i]); o.Committed() {
-			if o.Epoch = epoch; o.OnCommit != nil {
-				o.OnCommit(o.Entry)
-			}
-		} else if wait, alone := pace.Alone(&results[i], o.attempts); alone {
-			o.due = time.Now().Add(wait)
-		}
-		o.attempts++
+		group[i].take(results[i], epoch)
 	}
 	if err == nil && ctx.Err() != nil && !allSettled(group) {
 		// One caller's giving up is no reason to pause the others.
@@ -195,9 +199,10 @@ func allSettled(group []outgoing) bool {
 	return !slices.ContainsFunc(group, func(o outgoing) bool { return !o.settled() })
 }
 
-// submit gives writes to the first validator that can be reached. It always
-// returns one result for each; the error is an *EpochError.
-func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+// submit gives writes to the first validator that can be reached, as an ordered
+// request unless order is nil. It always returns one result for each; the error is
+// an *EpochError.
+func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	route := c.data
 	if len(writes) == maxRequestWrites {
 		route = c.bulk[c.bulkTurn.Add(1)%uint64(len(c.bulk))]
@@ -205,7 +210,11 @@ func (c *Client) submit(ctx context.Context, writes []api.Write) (results []api.
 	first := route.turn.Load()
 	for i := range uint64(len(route.endpoints)) {
 		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
-			results, epoch, err = t.Write(ctx, writes)
+			if order != nil {
+				results, epoch, err = t.WriteOrdered(ctx, *order, writes)
+			} else {
+				results, epoch, err = t.Write(ctx, writes)
+			}
 			if err == nil && len(results) > 0 && results[0].Reason == api.WrongLog { // as gRPC says it
 				return strangerError{results[0].Message}
 			}

@@ -44,13 +44,7 @@ func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
 // unless all have, since then the caller must be asking whether that still holds.
 func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 	fresh := g.prepare(entries)
-	log, err := g.logID(ctx, fresh)
-	for err != nil && !permanent(err) {
-		if err = pauseAfterRound(ctx); err != nil {
-			break
-		}
-		log, err = g.logID(ctx, fresh)
-	}
+	log, err := g.awaitLogID(ctx, fresh)
 	flight := newFlight(g, log)
 	for err == nil && len(fresh)+len(flight.again)+len(flight.aside)+flight.requests > 0 {
 		flight.recallDue()
@@ -92,11 +86,18 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 		}
 	}
 	err = cmp.Or(err, flight.landAll())
-	delayMS := g.throttle.delay().Milliseconds() + 1
-	for _, o := range slices.Concat(flight.again, flight.aside, fresh) {
-		o.Result.RetryAfterMS = max(o.Result.RetryAfterMS, delayMS)
-	}
+	g.hint(slices.Concat(flight.again, flight.aside, fresh))
 	return firstFailure(entries, err)
+}
+
+// hint tells the entries that may be tried again when the gateway may next send.
+func (g *Gateway) hint(left []outgoing) {
+	delayMS := g.throttle.delay().Milliseconds() + 1
+	for _, o := range left {
+		if !o.settled() {
+			o.Result.RetryAfterMS = max(o.Result.RetryAfterMS, delayMS)
+		}
+	}
 }
 
 // prepare returns the entries to send, each marked as not sent yet.
@@ -125,6 +126,19 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 		}
 	}
 	return fresh
+}
+
+// awaitLogID is logID, but waits out whatever may pass.
+func (g *Gateway) awaitLogID(ctx context.Context, waiting []outgoing) (api.LogID, error) {
+	for {
+		log, err := g.logID(ctx, waiting)
+		if err == nil || permanent(err) {
+			return log, err
+		}
+		if err = pauseAfterRound(ctx); err != nil {
+			return log, err
+		}
+	}
 }
 
 // logID returns the log to sign for. If it cannot, it tells the entries why.

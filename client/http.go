@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -38,9 +39,32 @@ func (t *httpTransport) Info(ctx context.Context) (info api.Info, err error) {
 }
 
 func (t *httpTransport) Write(ctx context.Context, writes []api.Write) ([]api.Result, uint64, error) {
-	answer := api.BatchResult{Results: make([]api.Result, 0, len(writes))}
-	epoch, err := t.Call(ctx, api.PathWrites, api.Batch{Writes: writes}, &answer)
+	return t.submit(ctx, api.Batch{Writes: writes})
+}
+
+func (t *httpTransport) WriteOrdered(ctx context.Context, order api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	results, epoch, err := t.submit(ctx, api.Batch{Writes: writes, Order: &order})
+	return results, epoch, t.unlessTooOld(err, "order")
+}
+
+func (t *httpTransport) submit(ctx context.Context, batch api.Batch) ([]api.Result, uint64, error) {
+	answer := api.BatchResult{Results: make([]api.Result, 0, len(batch.Writes))}
+	epoch, err := t.Call(ctx, api.PathWrites, batch, &answer)
 	return answer.Results, epoch, err
+}
+
+// unlessTooOld returns err, unless that is how release 0.1.0 turns down a field
+// that it does not know or, with no field, a route. Another validator may be newer.
+func (t *httpTransport) unlessTooOld(err error, field string) error {
+	if answer, ok := errors.AsType[*api.Error](err); ok && answer.Reason == api.Malformed && answer.Field == field {
+		return api.Errorf(api.UpgradeNeeded, "the validator at %s is too old for this request: %v", t.URL, err)
+	}
+	return err
+}
+
+func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error) {
+	epoch, err = t.Call(ctx, api.PathOwnLookup, request, &record)
+	return record, epoch, t.unlessTooOld(err, "")
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {

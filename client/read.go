@@ -61,6 +61,20 @@ func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record 
 	return record, nil
 }
 
+// Lookup is Client.Lookup for the gateway's own writes, and needs no token. The key
+// must not be retired, and finds what the gateway's earlier keys wrote as well.
+func (g *Gateway) Lookup(ctx context.Context, id api.ID) (record api.Record, err error) {
+	err = g.client.read(ctx, 0, func(ctx context.Context, t Transport) (epoch uint64, err error) {
+		signature := g.signer.Sign(api.AppendSignedLookup(nil, g.client.logID(), g.key.Gateway, id))
+		record, epoch, err = t.LookupOwn(ctx, api.OwnLookup{Gateway: g.key.Gateway, ID: id, Signature: signature[:], KeyVersion: g.key.Version})
+		return epoch, err
+	})
+	if err != nil {
+		return api.Record{}, err
+	}
+	return record, nil
+}
+
 func (c *Client) read(ctx context.Context, from uint64, request func(context.Context, Transport) (epoch uint64, err error)) error {
 	if _, err := c.Identity(ctx); err != nil {
 		return err

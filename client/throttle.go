@@ -144,6 +144,20 @@ func (t *throttle) answer(results []api.Result) {
 			t.stats.LastSetback, t.heldUntil = *result, t.pacer.Next()
 		}
 	}
+	t.wake()
+}
+
+// skip ends the flight of writes whose results say nothing of the cluster.
+func (t *throttle) skip(writes int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for range writes {
+		t.pacer.Skip()
+	}
+	t.wake()
+}
+
+func (t *throttle) wake() {
 	select {
 	case t.changed <- struct{}{}:
 	default:

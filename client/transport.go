@@ -14,8 +14,10 @@ import (
 type Transport interface {
 	Info(ctx context.Context) (api.Info, error)
 	Write(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error)
+	WriteOrdered(ctx context.Context, order api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error)
 	Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error)
 	Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, epoch uint64, err error)
+	LookupOwn(ctx context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error)
 	// Tail delivers records until something fails, deliver included, and returns
 	// that error.
 	Tail(ctx context.Context, from uint64, deliver func(record api.Record, epoch uint64) error) error

@@ -405,6 +405,87 @@ func (x *WriteRequest) GetWrites() []*Write {
 	return nil
 }
 
+type OrderedWriteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any number that the client likes. The answer repeats it.
+	Tag    uint64   `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Writes []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Empty, or 16 random bytes that join requests which are under way at once.
+	Sequence []byte `protobuf:"bytes,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// How many writes of the sequence come before these. None of these commits
+	// unless all of those do.
+	Offset uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If set, the only epoch in which the request may commit.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderedWriteRequest) Reset() {
+	*x = OrderedWriteRequest{}
+	mi := &file_weir_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderedWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderedWriteRequest) ProtoMessage() {}
+
+func (x *OrderedWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderedWriteRequest.ProtoReflect.Descriptor instead.
+func (*OrderedWriteRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OrderedWriteRequest) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *OrderedWriteRequest) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *OrderedWriteRequest) GetSequence() []byte {
+	if x != nil {
+		return x.Sequence
+	}
+	return nil
+}
+
+func (x *OrderedWriteRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *OrderedWriteRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -417,7 +498,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +510,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +523,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{5}
+	return file_weir_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteResponse) GetTag() uint64 {
@@ -491,7 +572,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +584,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +597,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{6}
+	return file_weir_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -597,7 +678,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +690,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +703,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{7}
+	return file_weir_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -657,7 +738,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +750,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +763,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{8}
+	return file_weir_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookupRequest) GetGateway() string {
@@ -706,6 +787,76 @@ func (x *LookupRequest) GetMinPosition() uint64 {
 	return 0
 }
 
+type OwnLookupRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Id      []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// 64 bytes, over the bytes that docs/api.md gives for a lookup.
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Names the gateway key that signed, which must not be retired. Zero means 1.
+	KeyVersion    uint32 `protobuf:"varint,4,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnLookupRequest) Reset() {
+	*x = OwnLookupRequest{}
+	mi := &file_weir_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnLookupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnLookupRequest) ProtoMessage() {}
+
+func (x *OwnLookupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnLookupRequest.ProtoReflect.Descriptor instead.
+func (*OwnLookupRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OwnLookupRequest) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *OwnLookupRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *OwnLookupRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *OwnLookupRequest) GetKeyVersion() uint32 {
+	if x != nil {
+		return x.KeyVersion
+	}
+	return 0
+}
+
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the oldest record held.
@@ -717,7 +868,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +880,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +893,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{9}
+	return file_weir_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -776,7 +927,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +939,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +952,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{10}
+	return file_weir_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -868,7 +1019,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1031,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1044,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{11}
+	return file_weir_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -939,7 +1090,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1102,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1115,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{12}
+	return file_weir_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Error) GetReason() string {
@@ -1034,7 +1185,13 @@ const file_weir_proto_rawDesc = "" +
 	"keyVersion\"H\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
-	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\"b\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\"\x99\x01\n" +
+	"\x13OrderedWriteRequest\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\fR\bsequence\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"b\n" +
 	"\rWriteResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12)\n" +
 	"\aresults\x18\x02 \x03(\v2\x0f.weir.v1.ResultR\aresults\x12\x14\n" +
@@ -1056,7 +1213,13 @@ const file_weir_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12!\n" +
-	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\"D\n" +
+	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\"{\n" +
+	"\x10OwnLookupRequest\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vkey_version\x18\x04 \x01(\rR\n" +
+	"keyVersion\"D\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\xc1\x01\n" +
@@ -1085,13 +1248,15 @@ const file_weir_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_INVALID\x10\x042\xc4\x02\n" +
+	"\x0fOUTCOME_INVALID\x10\x042\xc3\x03\n" +
 	"\x04Weir\x123\n" +
 	"\x04Info\x12\x14.weir.v1.InfoRequest\x1a\x15.weir.v1.InfoResponse\x126\n" +
 	"\x05Write\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse\x12@\n" +
-	"\vWriteStream\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse(\x010\x01\x12+\n" +
+	"\vWriteStream\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse(\x010\x01\x12D\n" +
+	"\fWriteOrdered\x12\x1c.weir.v1.OrderedWriteRequest\x1a\x16.weir.v1.WriteResponse\x12+\n" +
 	"\x04Read\x12\x14.weir.v1.ReadRequest\x1a\r.weir.v1.Page\x121\n" +
-	"\x06Lookup\x12\x16.weir.v1.LookupRequest\x1a\x0f.weir.v1.Record\x12-\n" +
+	"\x06Lookup\x12\x16.weir.v1.LookupRequest\x1a\x0f.weir.v1.Record\x127\n" +
+	"\tLookupOwn\x12\x19.weir.v1.OwnLookupRequest\x1a\x0f.weir.v1.Record\x12-\n" +
 	"\x04Tail\x12\x14.weir.v1.TailRequest\x1a\r.weir.v1.Page0\x01BL\n" +
 	"\x19io.github.weirlog.weir.v1B\tWeirProtoP\x01Z\"github.com/weirlog/weir/api/weirpbb\x06proto3"
 
@@ -1108,46 +1273,53 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_weir_proto_goTypes = []any{
-	(Outcome)(0),          // 0: weir.v1.Outcome
-	(*InfoRequest)(nil),   // 1: weir.v1.InfoRequest
-	(*InfoResponse)(nil),  // 2: weir.v1.InfoResponse
-	(*Recovery)(nil),      // 3: weir.v1.Recovery
-	(*Write)(nil),         // 4: weir.v1.Write
-	(*WriteRequest)(nil),  // 5: weir.v1.WriteRequest
-	(*WriteResponse)(nil), // 6: weir.v1.WriteResponse
-	(*Result)(nil),        // 7: weir.v1.Result
-	(*ReadRequest)(nil),   // 8: weir.v1.ReadRequest
-	(*LookupRequest)(nil), // 9: weir.v1.LookupRequest
-	(*TailRequest)(nil),   // 10: weir.v1.TailRequest
-	(*Record)(nil),        // 11: weir.v1.Record
-	(*Page)(nil),          // 12: weir.v1.Page
-	(*Error)(nil),         // 13: weir.v1.Error
+	(Outcome)(0),                // 0: weir.v1.Outcome
+	(*InfoRequest)(nil),         // 1: weir.v1.InfoRequest
+	(*InfoResponse)(nil),        // 2: weir.v1.InfoResponse
+	(*Recovery)(nil),            // 3: weir.v1.Recovery
+	(*Write)(nil),               // 4: weir.v1.Write
+	(*WriteRequest)(nil),        // 5: weir.v1.WriteRequest
+	(*OrderedWriteRequest)(nil), // 6: weir.v1.OrderedWriteRequest
+	(*WriteResponse)(nil),       // 7: weir.v1.WriteResponse
+	(*Result)(nil),              // 8: weir.v1.Result
+	(*ReadRequest)(nil),         // 9: weir.v1.ReadRequest
+	(*LookupRequest)(nil),       // 10: weir.v1.LookupRequest
+	(*OwnLookupRequest)(nil),    // 11: weir.v1.OwnLookupRequest
+	(*TailRequest)(nil),         // 12: weir.v1.TailRequest
+	(*Record)(nil),              // 13: weir.v1.Record
+	(*Page)(nil),                // 14: weir.v1.Page
+	(*Error)(nil),               // 15: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
 	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
 	4,  // 1: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
-	7,  // 2: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
-	0,  // 3: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
-	11, // 4: weir.v1.Page.records:type_name -> weir.v1.Record
-	1,  // 5: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
-	5,  // 6: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
-	5,  // 7: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
-	8,  // 8: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
-	9,  // 9: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
-	10, // 10: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	2,  // 11: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	6,  // 12: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	6,  // 13: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	12, // 14: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	11, // 15: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	12, // 16: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	4,  // 2: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
+	8,  // 3: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
+	0,  // 4: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
+	13, // 5: weir.v1.Page.records:type_name -> weir.v1.Record
+	1,  // 6: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
+	5,  // 7: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
+	5,  // 8: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
+	6,  // 9: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
+	9,  // 10: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
+	10, // 11: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
+	11, // 12: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
+	12, // 13: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	2,  // 14: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	7,  // 15: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	7,  // 16: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	7,  // 17: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	14, // 18: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	13, // 19: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	13, // 20: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	14, // 21: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_weir_proto_init() }
@@ -1161,7 +1333,7 @@ func file_weir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,12 +22,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Weir_Info_FullMethodName        = "/weir.v1.Weir/Info"
-	Weir_Write_FullMethodName       = "/weir.v1.Weir/Write"
-	Weir_WriteStream_FullMethodName = "/weir.v1.Weir/WriteStream"
-	Weir_Read_FullMethodName        = "/weir.v1.Weir/Read"
-	Weir_Lookup_FullMethodName      = "/weir.v1.Weir/Lookup"
-	Weir_Tail_FullMethodName        = "/weir.v1.Weir/Tail"
+	Weir_Info_FullMethodName         = "/weir.v1.Weir/Info"
+	Weir_Write_FullMethodName        = "/weir.v1.Weir/Write"
+	Weir_WriteStream_FullMethodName  = "/weir.v1.Weir/WriteStream"
+	Weir_WriteOrdered_FullMethodName = "/weir.v1.Weir/WriteOrdered"
+	Weir_Read_FullMethodName         = "/weir.v1.Weir/Read"
+	Weir_Lookup_FullMethodName       = "/weir.v1.Weir/Lookup"
+	Weir_LookupOwn_FullMethodName    = "/weir.v1.Weir/LookupOwn"
+	Weir_Tail_FullMethodName         = "/weir.v1.Weir/Tail"
 )
 
 // WeirClient is the client API for Weir service.
@@ -46,10 +48,16 @@ type WeirClient interface {
 	// that does not read its answers is cut off. When a stream breaks, the
 	// outcome of every unanswered write is unknown.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteRequest, WriteResponse], error)
+	// WriteOrdered is Write for one gateway's writes, of which only a prefix can
+	// commit, in the order given. It is a method of its own so that a validator
+	// that cannot keep an order fails the call.
+	WriteOrdered(ctx context.Context, in *OrderedWriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Read returns a stretch of the log.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*Page, error)
 	// Lookup finds a write by its gateway and ID.
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*Record, error)
+	// LookupOwn is Lookup for the gateway itself. It needs no token.
+	LookupOwn(ctx context.Context, in *OwnLookupRequest, opts ...grpc.CallOption) (*Record, error)
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
 	// call it again from the last page's next.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
@@ -96,6 +104,16 @@ func (c *weirClient) WriteStream(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_WriteStreamClient = grpc.BidiStreamingClient[WriteRequest, WriteResponse]
 
+func (c *weirClient) WriteOrdered(ctx context.Context, in *OrderedWriteRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Weir_WriteOrdered_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *weirClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*Page, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Page)
@@ -110,6 +128,16 @@ func (c *weirClient) Lookup(ctx context.Context, in *LookupRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Record)
 	err := c.cc.Invoke(ctx, Weir_Lookup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *weirClient) LookupOwn(ctx context.Context, in *OwnLookupRequest, opts ...grpc.CallOption) (*Record, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Record)
+	err := c.cc.Invoke(ctx, Weir_LookupOwn_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -151,10 +179,16 @@ type WeirServer interface {
 	// that does not read its answers is cut off. When a stream breaks, the
 	// outcome of every unanswered write is unknown.
 	WriteStream(grpc.BidiStreamingServer[WriteRequest, WriteResponse]) error
+	// WriteOrdered is Write for one gateway's writes, of which only a prefix can
+	// commit, in the order given. It is a method of its own so that a validator
+	// that cannot keep an order fails the call.
+	WriteOrdered(context.Context, *OrderedWriteRequest) (*WriteResponse, error)
 	// Read returns a stretch of the log.
 	Read(context.Context, *ReadRequest) (*Page, error)
 	// Lookup finds a write by its gateway and ID.
 	Lookup(context.Context, *LookupRequest) (*Record, error)
+	// LookupOwn is Lookup for the gateway itself. It needs no token.
+	LookupOwn(context.Context, *OwnLookupRequest) (*Record, error)
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
 	// call it again from the last page's next.
 	Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error
@@ -177,11 +211,17 @@ func (UnimplementedWeirServer) Write(context.Context, *WriteRequest) (*WriteResp
 func (UnimplementedWeirServer) WriteStream(grpc.BidiStreamingServer[WriteRequest, WriteResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
 }
+func (UnimplementedWeirServer) WriteOrdered(context.Context, *OrderedWriteRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteOrdered not implemented")
+}
 func (UnimplementedWeirServer) Read(context.Context, *ReadRequest) (*Page, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
 }
 func (UnimplementedWeirServer) Lookup(context.Context, *LookupRequest) (*Record, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
+}
+func (UnimplementedWeirServer) LookupOwn(context.Context, *OwnLookupRequest) (*Record, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookupOwn not implemented")
 }
 func (UnimplementedWeirServer) Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error {
 	return status.Error(codes.Unimplemented, "method Tail not implemented")
@@ -250,6 +290,24 @@ func _Weir_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_WriteStreamServer = grpc.BidiStreamingServer[WriteRequest, WriteResponse]
 
+func _Weir_WriteOrdered_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OrderedWriteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WeirServer).WriteOrdered(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Weir_WriteOrdered_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WeirServer).WriteOrdered(ctx, req.(*OrderedWriteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Weir_Read_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadRequest)
 	if err := dec(in); err != nil {
@@ -286,6 +344,24 @@ func _Weir_Lookup_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Weir_LookupOwn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OwnLookupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WeirServer).LookupOwn(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Weir_LookupOwn_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WeirServer).LookupOwn(ctx, req.(*OwnLookupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Weir_Tail_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(TailRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -313,12 +389,20 @@ var Weir_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Weir_Write_Handler,
 		},
 		{
+			MethodName: "WriteOrdered",
+			Handler:    _Weir_WriteOrdered_Handler,
+		},
+		{
 			MethodName: "Read",
 			Handler:    _Weir_Read_Handler,
 		},
 		{
 			MethodName: "Lookup",
 			Handler:    _Weir_Lookup_Handler,
+		},
+		{
+			MethodName: "LookupOwn",
+			Handler:    _Weir_LookupOwn_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -15,10 +15,12 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -133,6 +135,27 @@ func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result
 	return answer.APIResults(), answer.GetEpoch(), nil
 }
 
+func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	if err := t.connect(ctx); err != nil {
+		return nil, 0, err
+	}
+	answer, err := t.weir.WriteOrdered(naming(ctx, client.LogOf(ctx)), &weirpb.OrderedWriteRequest{
+		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
+	})
+	if err != nil {
+		return nil, 0, t.failure(err)
+	}
+	return answer.APIResults(), answer.GetEpoch(), nil
+}
+
+// failure is the error of a method that release 0.1.0 lacks. Another validator may be newer.
+func (t *transport) failure(err error) error {
+	if status.Code(err) == codes.Unimplemented {
+		return api.Errorf(api.UpgradeNeeded, "the validator at %s is too old for this request: %v", t.conn.Target(), err)
+	}
+	return weirpb.APIError(err)
+}
+
 func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uint64, error) {
 	if query.Limit < 0 || query.Limit > api.MaxPageRecords {
 		return api.Page{}, 0, api.Errorf(api.Malformed, "a limit is from 0 to %d, not %d", api.MaxPageRecords, query.Limit)
@@ -150,17 +173,30 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 }
 
 func (t *transport) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, uint64, error) {
+	return t.lookUp(ctx, func(trailer grpc.CallOption) (*weirpb.Record, error) {
+		return t.weir.Lookup(t.authorized(ctx), &weirpb.LookupRequest{Gateway: gateway, Id: id[:]}, trailer)
+	})
+}
+
+func (t *transport) LookupOwn(ctx context.Context, r api.OwnLookup) (api.Record, uint64, error) {
+	return t.lookUp(ctx, func(trailer grpc.CallOption) (*weirpb.Record, error) {
+		request := &weirpb.OwnLookupRequest{Gateway: r.Gateway, Id: r.ID[:], Signature: r.Signature, KeyVersion: r.KeyVersion}
+		return t.weir.LookupOwn(naming(ctx, client.LogOf(ctx)), request, trailer)
+	})
+}
+
+func (t *transport) lookUp(ctx context.Context, call func(trailer grpc.CallOption) (*weirpb.Record, error)) (api.Record, uint64, error) {
 	if err := t.connect(ctx); err != nil {
 		return api.Record{}, 0, err
 	}
 	var trailer metadata.MD
-	answer, err := t.weir.Lookup(t.authorized(ctx), &weirpb.LookupRequest{Gateway: gateway, Id: id[:]}, grpc.Trailer(&trailer))
+	answer, err := call(grpc.Trailer(&trailer))
 	var epoch uint64
 	if stated := trailer.Get(api.HeaderEpoch); len(stated) == 1 {
 		epoch, _ = strconv.ParseUint(stated[0], 10, 64)
 	}
 	if err != nil {
-		return api.Record{}, epoch, weirpb.APIError(err)
+		return api.Record{}, epoch, t.failure(err)
 	}
 	record, err := answer.API()
 	return record, epoch, err

@@ -53,6 +53,12 @@ var cases = []struct {
 	{name: "a reader that resumes after a recovery is stopped", cluster: single, run: readerAfterRecovery},
 	{name: "an ID from the caller may have been sent", cluster: single, run: suppliedID},
 	{name: "an address passes to a stranger", cluster: single, run: addressPasses},
+	{name: "order outlasts overtaking and loss", run: orderThroughOvertaking},
+	{name: "order outlasts refusals and the leader", cluster: narrow, run: orderThroughRefusalsAndALeaderChange},
+	{name: "order ends at an invalid write", cluster: single, run: orderEndsAtAnInvalidWrite},
+	{name: "order passes over a validator that is too old", cluster: single, run: orderSkipsAnOldValidator},
+	{name: "order commits nothing after an unseen recovery", cluster: single, run: orderAfterARecovery},
+	{name: "a gateway looks up its own writes", run: ownLookups},
 	{name: "it talks only to whom it expects", run: strangers},
 }
 

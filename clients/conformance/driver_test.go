@@ -18,6 +18,10 @@ const (
 	opTail        op = "tail" // until it has Limit records
 	opAcceptEpoch op = "accept_epoch"
 	opKeptThrough op = "kept_through" // answered in Last
+
+	opWriteOrdered    op = "write_ordered"
+	opTryWriteOrdered op = "try_write_ordered"
+	opLookupOwn       op = "lookup_own"
 )
 
 type request struct {

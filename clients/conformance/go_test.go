@@ -49,6 +49,14 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		return d.write(ctx, d.gateway.Write, r, answer)
 	case opTryWrite:
 		return d.write(ctx, d.gateway.TryWrite, r, answer)
+	case opWriteOrdered:
+		return d.write(ctx, d.gateway.WriteOrdered, r, answer)
+	case opTryWriteOrdered:
+		return d.write(ctx, d.gateway.TryWriteOrdered, r, answer)
+	case opLookupOwn:
+		record, err := d.gateway.Lookup(ctx, r.ID)
+		answer.Records = []api.Record{record}
+		return err
 	case opRead:
 		page, err := d.client.Read(ctx, client.Query{From: r.From, Limit: r.Limit, MinPosition: r.MinPosition})
 		answer.Records, answer.Next, answer.Last = page.Records, page.Next, page.Last

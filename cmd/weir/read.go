@@ -49,29 +49,33 @@ func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.R
 func newReadCommand() *cobra.Command {
 	var (
 		reader      readerFlags
-		id, gateway string
+		signing     cli.Signing
+		id          string
 		minPosition uint64
 	)
 	cmd := &cobra.Command{
 		Use:   "read",
 		Short: "Print records, or look one up by its ID",
 		Long: `Print records in the log's order, up to its present end. Every write acknowledged
-before the command began is there. The columns are position, gateway, ID and payload.`,
+before the command began is there. The columns are position, gateway, ID and payload.
+
+With --id it looks up one write. That needs no token if you have the gateway's key.`,
 		Example: `  weir read
   weir read --last 10
   weir read --from 5000 --limit 100 --json
-  weir read --gateway shop-17 --id 019a3f5e-7c20-7000-8000-000000000001`,
+  weir read --gateway shop-17 --id 019a3f5e-7c20-7000-8000-000000000001
+  weir read --key shop-17.key --id 019a3f5e-7c20-7000-8000-000000000001`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if gateway != "" && id == "" {
-				return cli.Usagef("--gateway goes with --id")
+			if signing != (cli.Signing{}) && id == "" {
+				return cli.Usagef("--gateway, --key and --key-version go with --id")
 			}
 			if cmd.Flags().Changed("last") && reader.last == 0 {
 				return nil // and not the whole log
 			}
 			return reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) error {
 				if id != "" {
-					return reader.lookUp(cmd.Context(), c, printer, gateway, id)
+					return reader.lookUp(cmd.Context(), c, printer, &signing, id)
 				}
 				return reader.readRange(cmd, c, printer, minPosition)
 			})
@@ -80,7 +84,7 @@ before the command began is there. The columns are position, gateway, ID and pay
 	reader.declare(cmd, "0")
 	flags := cmd.Flags()
 	flags.StringVar(&id, "id", "", "look up the write with this `UUID`")
-	flags.StringVar(&gateway, "gateway", "", "`name` of the gateway that wrote --id (default that of the key that weir write uses)")
+	signing.Flags(flags)
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
 	for _, other := range []string{"from", "last", "limit", "min-position", "epoch", "rewind"} {
 		cmd.MarkFlagsMutuallyExclusive("id", other)
@@ -89,19 +93,12 @@ before the command began is there. The columns are position, gateway, ID and pay
 	return cmd
 }
 
-func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, gateway, text string) error {
+func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, signing *cli.Signing, text string) error {
 	id, err := bulk.ParseID(text)
 	if err != nil {
 		return cli.Usage(err)
 	}
-	if gateway == "" {
-		key, err := new(cli.Signing).Key(&r.connection)
-		if err != nil {
-			return cli.Usagef("an ID belongs to one gateway; name it with --gateway")
-		}
-		gateway = key.Gateway
-	}
-	record, err := c.Lookup(ctx, gateway, id)
+	record, err := signing.Lookup(ctx, &r.connection, c, id)
 	if err != nil {
 		return err
 	}

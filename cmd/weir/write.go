@@ -75,7 +75,7 @@ Lines may commit in any order unless you give --ordered.`,
 	writer.declare(cmd, "`UUID` of the first write; later ones count up from it, and repeating it is harmless")
 	writer.connection.GRPCFlag(flags)
 	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")
-	flags.BoolVar(&job.Ordered, "ordered", false, "keep the input's order, by sending one write at a time")
+	flags.BoolVar(&job.Ordered, "ordered", false, "commit the lines in the input's order, and none after one that fails")
 	flags.Var((*idList)(&job.Resume), "resume", "continue this unfinished `run`, even if the input has changed")
 	flags.Var((*idList)(&job.ApartFrom), "apart-from", "this is another job than this unfinished `run`, so lines that they share are new")
 	flags.BoolVar(&job.Fresh, "fresh", false, "as --apart-from for every unfinished run that was begun without --fresh")

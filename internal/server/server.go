@@ -70,7 +70,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer l.stop()
 	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
-	v := &validator{loop: l, foundingToken: foundingToken}
+	v := &validator{loop: l, foundingToken: foundingToken, runChecks: checks.Run}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Host: l, Now: time.Now, Random: secureRandom(), Log: log,

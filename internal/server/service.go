@@ -25,6 +25,8 @@ type validator struct {
 	*reader.Reader
 	foundingToken []byte
 	tokens        tokenList
+	ownLookups    lookupBudget
+	runChecks     func(count int, check func(i int)) (fullness float64)
 	setFaults     func(api.Faults) // nil outside a lab
 }
 
@@ -43,6 +45,10 @@ func (v *validator) Status() api.Status {
 
 func (v *validator) Submit(writes []api.Write, results []api.Result, done func()) {
 	v.node.Ingress.Submit(writes, results, done)
+}
+
+func (v *validator) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
+	v.node.Ingress.SubmitOrdered(order, writes, results, done)
 }
 
 func (l *loop) barrier(ctx context.Context, wait time.Duration) bool {
@@ -97,12 +103,19 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 	if err := v.Await(ctx, 0); err != nil {
 		return api.Record{}, err
 	}
+	return v.lookupCurrent(gateway, id)
+}
+
+var errUnknownGateway = &api.Error{Reason: api.UnknownGateway, Field: "gateway", Message: "no gateway of this name is registered"}
+
+// lookupCurrent is for a caller that has passed a read barrier.
+func (v *validator) lookupCurrent(gateway string, id api.ID) (api.Record, error) {
 	found, ok, err := v.Reader.Lookup(gateway, id)
 	switch {
 	case ok || err != nil:
 		return found, err
 	case v.node.State.Gateways.ByName(gateway) == nil:
-		return found, &api.Error{Reason: api.UnknownGateway, Field: "gateway", Message: "no gateway of this name is registered"}
+		return found, errUnknownGateway
 	}
 	return found, api.Errorf(api.NotFound, "no write with this gateway and ID has committed so far; an attempt whose "+
 		"outcome was unknown still may, so send it again under this ID for a final answer")
@@ -157,6 +170,13 @@ func (v *validator) Gateways(ctx context.Context, name string, after uint32, lim
 		page.Gateways = append(page.Gateways, g.Public())
 	}
 	return page, nil
+}
+
+func (v *validator) MatchGateways(ctx context.Context, match *api.GatewayMatch) (page api.GatewayPage, err error) {
+	if err = v.Await(ctx, 0); err == nil {
+		page.Gateways, err = v.node.State.Gateways.Match(match)
+	}
+	return page, err
 }
 
 func (v *validator) Fetch(ctx context.Context, encoded []byte) ([]byte, error) {

@@ -83,6 +83,12 @@ export interface Page {
   last: number;
 }
 
+export interface OrderJson {
+  sequence: string;
+  offset: number;
+  epoch: number;
+}
+
 export type InfoJson = Omit<Info, "logId" | "recoveries"> & {
   log_id: string;
   recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];

@@ -2,7 +2,7 @@ import type { ConnectionOptions } from "node:tls";
 import { type Info, type LogRecord, type Page, type PageJson, parseUuid, toPage, toRecord } from "./api.js";
 import { Cluster } from "./cluster.js";
 import { Endpoint, type Request } from "./endpoint.js";
-import { ApiError } from "./errors.js";
+import { absent } from "./errors.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
 import { Ring, shuffled } from "./ring.js";
@@ -125,12 +125,7 @@ export class Client {
    * writing it again gives a final answer. A name that no gateway has is an ApiError, "unknown_gateway".
    */
   async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
-    try {
-      return await this.#read(0, { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, signal }, toRecord);
-    } catch (error) {
-      if (error instanceof ApiError && error.reason === "not_found") return undefined;
-      throw error;
-    }
+    return this.#read(0, { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, signal }, toRecord).catch(absent);
   }
 
   /**

@@ -84,7 +84,25 @@ const describe = (...parts: (string | undefined)[]) => parts.filter(Boolean).joi
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
 /** The status is not enough: a proxy's 503 may be JSON with a reason too, and may follow a write that got through. */
-const REFUSALS = new Set(["over_capacity", "over_share", "no_leader", "no_space", "catching_up", "repairing"]);
+const REFUSALS = new Set([
+  "over_capacity",
+  "over_share",
+  "lookups_busy",
+  "no_leader",
+  "no_space",
+  "catching_up",
+  "repairing",
+  "upgrade_needed",
+]);
+
+/**
+ * Returns an error as it is, unless that is how release 0.1.0 turns down a field that
+ * it does not know or, with no field, a route. Another validator may be newer.
+ */
+export function unlessTooOld(error: unknown, field: string | undefined): unknown {
+  if (!(error instanceof ApiError && error.reason === "malformed" && error.field === field)) return error;
+  return new ApiError(503, { reason: "upgrade_needed", message: `the validator is too old for this request: ${error.message}` });
+}
 
 /** What an error for a whole request means for each write in it. */
 export function outcomeOf(error: unknown): Result {
@@ -98,6 +116,12 @@ export function outcomeOf(error: unknown): Result {
   const detail = { reason, field, retryAfterMs, message: error.detail, ...(scope && { scope }) };
   if (REFUSALS.has(reason)) return { outcome: "refused", ...detail };
   return { outcome: status < 500 && status !== 408 && status !== 429 ? "invalid" : "unknown", ...detail };
+}
+
+/** Turns a lookup's "not found" into undefined. */
+export function absent(error: unknown): undefined {
+  if (error instanceof ApiError && error.reason === "not_found") return undefined;
+  throw error;
 }
 
 /** Whether the log is not the one that the caller believes it to be. */

@@ -1,19 +1,19 @@
-import type { WriteJson } from "./api.js";
+import type { OrderJson, Result, WriteJson } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Entry } from "./entry.js";
 import { EpochError } from "./errors.js";
 import type { Key } from "./key.js";
 import { waitAloneMs } from "./pacer.js";
-import { submit } from "./submit.js";
+import { type Attempt, submit } from "./submit.js";
 import type { Throttle } from "./throttle.js";
 
 // What one call may have in flight, and one request may hold. A request stays
 // under the 1 MiB that proxies commonly allow, and is small beside a
 // validator's credit, which a larger one would overrun in a lump.
-const MAX_REQUESTS_IN_FLIGHT = 256;
+export const MAX_REQUESTS_IN_FLIGHT = 256;
 const MAX_WRITES_IN_FLIGHT = 8192;
-const MAX_BYTES_IN_FLIGHT = 16 << 20;
-const MAX_REQUEST_WRITES = 64;
+export const MAX_BYTES_IN_FLIGHT = 16 << 20;
+export const MAX_REQUEST_WRITES = 64;
 const MAX_REQUEST_BYTES = 1_000_000;
 /** The most JSON around one payload. */
 const ENVELOPE_BYTES = 300;
@@ -21,7 +21,7 @@ const ENVELOPE_BYTES = 300;
 const RECALL_EVERY_MS = 20;
 
 /** An entry within one call, which signs it only once. */
-interface Outgoing {
+export interface Outgoing {
   entry: Entry;
   signed?: string;
   attempts: number;
@@ -36,6 +36,47 @@ export interface Sender {
 }
 
 const sizeOf = ({ entry }: Outgoing) => 4 * Math.ceil(entry.payload.length / 3) + ENVELOPE_BYTES;
+
+/** A request's part of MAX_BYTES_IN_FLIGHT, which so bounds the writes as well. */
+export const weightOf = (group: Outgoing[]): number =>
+  group.reduce((sum, outgoing) => sum + Math.max(sizeOf(outgoing), MAX_BYTES_IN_FLIGHT / MAX_WRITES_IN_FLIGHT), 0);
+
+/** How many of the first of at most MAX_REQUEST_WRITES entries fit in one request. */
+export function fitRequest(next: Outgoing[]): number {
+  let bytes = 0;
+  const overflow = next.findIndex((outgoing) => (bytes += sizeOf(outgoing)) > MAX_REQUEST_BYTES);
+  return overflow < 0 ? next.length : overflow;
+}
+
+/** Makes one request, which is ordered if it has an order. */
+export function send(
+  { cluster, key }: Sender,
+  logId: string,
+  group: Outgoing[],
+  order: OrderJson | undefined,
+  signal: AbortSignal | undefined,
+): Promise<Attempt> {
+  const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, logId, outgoing.entry)));
+  const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
+  return submit(cluster, ring, { writes, order }, signal);
+}
+
+function sign(key: Key, logId: string, { id, payload }: Entry): string {
+  return JSON.stringify({
+    gateway: key.gateway,
+    id,
+    payload: payload.toString("base64"),
+    signature: key.sign(logId, id, payload).toString("base64"),
+    key_version: key.version,
+  } satisfies WriteJson);
+}
+
+/** Gives an entry the result of an attempt in an epoch. */
+export function take(outgoing: Outgoing, result: Result, epoch: number | undefined): void {
+  outgoing.entry.record(result, epoch);
+  const waitMs = waitAloneMs(result, outgoing.attempts++);
+  if (waitMs > 0) outgoing.due = performance.now() + waitMs;
+}
 
 /** The entries of one call: those still to send, and the requests under way. */
 export class Flight {
@@ -95,10 +136,7 @@ export class Flight {
 
   /** How many of the next entries fit in one request. */
   fit(): number {
-    const next = this.#waiting.slice(-MAX_REQUEST_WRITES).reverse();
-    let bytes = 0;
-    const overflow = next.findIndex((outgoing) => (bytes += sizeOf(outgoing)) > MAX_REQUEST_BYTES);
-    return overflow < 0 ? next.length : overflow;
+    return fitRequest(this.#waiting.slice(-MAX_REQUEST_WRITES).reverse());
   }
 
   /** Sends the next n entries, which the throttle has let through. */
@@ -140,29 +178,11 @@ export class Flight {
   }
 
   async #attempt(group: Outgoing[]): Promise<void> {
-    const writes = group.map((outgoing) => (outgoing.signed ??= this.#sign(outgoing.entry)));
-    const { cluster } = this.sender;
-    const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
-    const { results, epoch, error } = await submit(cluster, ring, writes, this.signal);
-    group.forEach((outgoing, i) => {
-      outgoing.entry.record(results[i]!, epoch);
-      const waitMs = waitAloneMs(results[i]!, outgoing.attempts++);
-      if (waitMs > 0) outgoing.due = performance.now() + waitMs;
-    });
+    const { results, epoch, error } = await send(this.sender, this.logId, group, undefined, this.signal);
+    group.forEach((outgoing, i) => take(outgoing, results[i]!, epoch));
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.
     this.sender.throttle.answer(error && this.signal?.aborted ? results.map(() => undefined) : results);
     if (error instanceof EpochError) throw error;
-  }
-
-  #sign({ id, payload }: Entry): string {
-    const { key } = this.sender;
-    return JSON.stringify({
-      gateway: key.gateway,
-      id,
-      payload: payload.toString("base64"),
-      signature: key.sign(this.logId, id, payload).toString("base64"),
-      key_version: key.version,
-    } satisfies WriteJson);
   }
 }

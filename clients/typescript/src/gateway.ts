@@ -1,9 +1,10 @@
-import { MAX_PAYLOAD_BYTES, type Result } from "./api.js";
+import { type LogRecord, MAX_PAYLOAD_BYTES, parseUuid, type RecordJson, type Result, toRecord } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import { Entry } from "./entry.js";
-import { ApiError, EpochError, logChanged, outcomeOf, permanent, WriteError } from "./errors.js";
+import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, unlessTooOld, WriteError } from "./errors.js";
 import { Flight, type Sender } from "./flight.js";
 import type { Key } from "./key.js";
+import { OrderedCall, OUT_OF_ORDER } from "./ordered.js";
 import { type Stats, Throttle } from "./throttle.js";
 import { type CallOptions, pauseAfterRound } from "./wait.js";
 
@@ -50,11 +51,54 @@ export class Gateway {
   async tryWrite(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
     const cause = await this.#sendOnce(this.#prepare(all), signal).catch((error: unknown) => error);
+    this.#hint(all);
+    throwFirstFailure(all, cause);
+  }
+
+  /**
+   * As write, for entries that must commit in the order given. At every moment, those
+   * that have committed are a prefix. An invalid entry ends the call, and those after
+   * it are refused as "out_of_order".
+   *
+   * Many requests are under way at once, so a call should have all the entries that are
+   * ready. A later call follows an earlier one that has resolved. After a recovery it
+   * commits nothing and throws an EpochError, since the writes that it should follow
+   * may be lost. An entry that was in the log before keeps its position.
+   */
+  async writeOrdered(entries: Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
+    const all = listOf(entries);
+    throwFirstFailure(all, await this.#sendInOrder(all, true, signal).catch((error: unknown) => error));
+  }
+
+  /** Is to writeOrdered as tryWrite is to write. */
+  async tryWriteOrdered(entries: Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
+    const all = listOf(entries);
+    const cause = await this.#sendInOrder(all, false, signal).catch((error: unknown) => error);
+    this.#hint(all);
+    throwFirstFailure(all, cause);
+  }
+
+  /**
+   * As Client.lookup for the gateway's own writes, and needs no token. The key must not
+   * be retired, and finds what the gateway's earlier keys wrote as well.
+   */
+  async lookup(id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
+    const { cluster, key } = this.#sender;
+    const { logId } = await cluster.identity(signal);
+    const signature = key.signLookup(logId, id).toString("base64");
+    const body = JSON.stringify({ gateway: key.gateway, id: parseUuid(id), signature, key_version: key.version });
+    const request = { path: "/v1/lookup/own", body, logId, timeoutMs: cluster.ring.timeoutMs, signal, onEpoch: cluster.checkEpoch };
+    return cluster.ring
+      .ask(signal, (endpoint) => endpoint.call<RecordJson>(request).catch((error: unknown) => Promise.reject(unlessTooOld(error, undefined))))
+      .then(toRecord, absent);
+  }
+
+  /** Tells the entries that may be tried again when the gateway may next send. */
+  #hint(all: Entry[]): void {
     const delayMs = Math.floor(this.#sender.throttle.delayMs()) + 1;
     for (const entry of all.filter(({ settled }) => !settled)) {
       entry.record({ ...entry.result, retryAfterMs: Math.max(entry.result.retryAfterMs ?? 0, delayMs) });
     }
-    throwFirstFailure(all, cause);
   }
 
   /** Returns the entries to send, each marked as not sent yet. */
@@ -71,15 +115,7 @@ export class Gateway {
   }
 
   async #sendUntilSettled(entries: Entry[], signal: AbortSignal | undefined): Promise<void> {
-    let flight: Flight | undefined;
-    while (!flight) {
-      try {
-        flight = await this.#begin(entries, signal);
-      } catch (error) {
-        if (permanent(error)) throw error;
-        await pauseAfterRound(signal);
-      }
-    }
+    const flight = new Flight(this.#sender, await this.#awaitLogId(entries, signal), entries, signal);
     try {
       while (!flight.failed && flight.waiting + flight.aside + flight.requests > 0) {
         if (flight.waiting === 0 || flight.full) await flight.landOrRecall();
@@ -92,7 +128,7 @@ export class Gateway {
   }
 
   async #sendOnce(entries: Entry[], signal: AbortSignal | undefined): Promise<void> {
-    const flight = await this.#begin(entries, signal);
+    const flight = new Flight(this.#sender, await this.#logId(entries, signal), entries, signal);
     while (!flight.failed && !signal?.aborted && flight.waiting > 0) {
       const n = this.#sender.throttle.try(flight.fit());
       if (n === 0) break;
@@ -103,12 +139,35 @@ export class Gateway {
     signal?.throwIfAborted();
   }
 
+  async #sendInOrder(all: Entry[], patient: boolean, signal: AbortSignal | undefined): Promise<void> {
+    const entries = this.#prepare(all);
+    const bad = all.findIndex(({ result }) => result.outcome === "invalid");
+    if (bad >= 0) {
+      const ahead = all.slice(0, bad).filter(({ committed }) => !committed).length;
+      for (const entry of entries.splice(ahead)) entry.record(OUT_OF_ORDER);
+    }
+    const logId = await (patient ? this.#awaitLogId(entries, signal) : this.#logId(entries, signal));
+    await new OrderedCall(this.#sender, logId, entries, patient, signal).run();
+  }
+
+  /** As #logId, but waits out whatever may pass. */
+  async #awaitLogId(entries: Entry[], signal: AbortSignal | undefined): Promise<string> {
+    for (;;) {
+      try {
+        return await this.#logId(entries, signal);
+      } catch (error) {
+        if (permanent(error)) throw error;
+        await pauseAfterRound(signal);
+      }
+    }
+  }
+
   /** Finds the log to sign for. If it cannot, it tells the entries why. */
-  async #begin(entries: Entry[], signal: AbortSignal | undefined): Promise<Flight> {
+  async #logId(entries: Entry[], signal: AbortSignal | undefined): Promise<string> {
     const { cluster, key } = this.#sender;
     try {
       const { logId, signatures } = await cluster.identity(signal);
-      if (signatures === key.scheme) return new Flight(this.#sender, logId, entries, signal);
+      if (signatures === key.scheme) return logId;
       const message = `the log takes ${signatures} signatures, and this key makes ${key.scheme} ones`;
       throw new ApiError(401, { reason: "bad_signature", message });
     } catch (error) {

@@ -14,6 +14,7 @@ export interface KeyName {
 }
 
 const SECRET_BYTES = 32;
+const LOOKUP_DOMAIN = Buffer.from("weir-lookup-v1\0");
 const SIGNING_DOMAIN = Buffer.from("weir-write-v1\0");
 /** What comes before an Ed25519 seed in PKCS#8 (RFC 8410). */
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
@@ -92,8 +93,17 @@ export class Key {
 
   /** Signs one write for one log. */
   sign(logId: string, id: string, payload: Uint8Array): Buffer {
+    return this.#sign(SIGNING_DOMAIN, logId, id, payload);
+  }
+
+  /** Signs a lookup of one of the gateway's own writes. */
+  signLookup(logId: string, id: string): Buffer {
+    return this.#sign(LOOKUP_DOMAIN, logId, id, Buffer.of());
+  }
+
+  #sign(domain: Buffer, logId: string, id: string, payload: Uint8Array): Buffer {
     const signed = Buffer.concat([
-      SIGNING_DOMAIN,
+      domain,
       uuidBytes(logId),
       Buffer.of(this.gateway.length),
       Buffer.from(this.gateway),

@@ -1,12 +1,18 @@
 // One attempt at a group of writes.
 
-import { type Result, type ResultJson, toResult } from "./api.js";
+import { type OrderJson, type Result, type ResultJson, toResult } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
-import { EpochError, outcomeOf, UnreachableError } from "./errors.js";
+import { EpochError, outcomeOf, unlessTooOld, UnreachableError } from "./errors.js";
 import type { Ring } from "./ring.js";
 
-const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy"]);
+const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy", "out_of_order"]);
+
+export interface Batch {
+  /** Each as JSON text. */
+  writes: string[];
+  order: OrderJson | undefined;
+}
 
 export interface Attempt {
   /** One for each write, whatever went wrong. */
@@ -16,16 +22,16 @@ export interface Attempt {
   error?: unknown;
 }
 
-/** Gives writes, each as JSON text, to the first validator that can be reached. */
+/** Gives a batch to the first validator that can be reached. */
 export async function submit(
   cluster: Cluster,
   ring: Ring<Endpoint>,
-  writes: string[],
+  batch: Batch,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   let attempt: Attempt = { results: [] };
   for (const { endpoint, turn } of ring.round()) {
-    attempt = await submitTo(cluster, endpoint, writes, signal);
+    attempt = await submitTo(cluster, endpoint, batch, signal);
     if (attempt.error instanceof EpochError || signal?.aborted) break;
     const fault = validatorFault(attempt);
     if (fault) ring.leave(turn, attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
@@ -46,7 +52,7 @@ function validatorFault({ results, error }: Attempt): Result | undefined {
 async function submitTo(
   cluster: Cluster,
   endpoint: Endpoint,
-  writes: string[],
+  { writes, order }: Batch,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   const failed = (error: unknown): Attempt => ({ results: writes.map(() => outcomeOf(error)), error });
@@ -55,7 +61,7 @@ async function submitTo(
   try {
     const { results } = await endpoint.call<{ results: ResultJson[] }>({
       path: "/v1/writes",
-      body: `{"writes":[${writes.join(",")}]}`,
+      body: `{${order ? `"order":${JSON.stringify(order)},` : ""}"writes":[${writes.join(",")}]}`,
       logId: cluster.logId,
       timeoutMs: cluster.ring.timeoutMs,
       signal,
@@ -66,7 +72,7 @@ async function submitTo(
     }
     attempt = { results: results.map(toResult), epoch };
   } catch (error) {
-    attempt = failed(error);
+    attempt = failed(unlessTooOld(error, "order"));
   }
 
   try {

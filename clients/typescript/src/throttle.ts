@@ -95,6 +95,12 @@ export class Throttle {
     this.#serve();
   }
 
+  /** Ends the flight of writes whose results say nothing of the cluster. */
+  skip(writes: number): void {
+    for (let i = 0; i < writes; i++) this.#pacer.skip();
+    this.#serve();
+  }
+
   #take(waiting: number): number {
     const now = performance.now();
     const n = this.#pacer.take(now, waiting, Math.random());

@@ -22,7 +22,9 @@ export function onAbort(signal: AbortSignal | undefined, listener: () => void): 
 }
 
 /** Waits about 200 ms, as after every endpoint has failed once. */
-export function pauseAfterRound(signal: AbortSignal | undefined): Promise<void> {
+export const pauseAfterRound = (signal: AbortSignal | undefined): Promise<void> => sleep(100 + 200 * Math.random(), signal);
+
+export function sleep(ms: number, signal: AbortSignal | undefined): Promise<void> {
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
     const forget = onAbort(signal, () => {
@@ -32,6 +34,6 @@ export function pauseAfterRound(signal: AbortSignal | undefined): Promise<void> 
     const timer = setTimeout(() => {
       forget();
       resolve();
-    }, 100 + 200 * Math.random());
+    }, ms);
   });
 }

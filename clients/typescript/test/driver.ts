@@ -38,6 +38,8 @@ interface Response {
   last?: number;
 }
 
+const WRITES = { write: "write", try_write: "tryWrite", write_ordered: "writeOrdered", try_write_ordered: "tryWriteOrdered" } as const;
+
 let key: weir.Key;
 let client: weir.Client;
 let gateway: weir.Gateway;
@@ -64,9 +66,11 @@ async function call(request: Request, response: Response): Promise<void> {
       return;
     }
     case "write":
-    case "try_write": {
+    case "try_write":
+    case "write_ordered":
+    case "try_write_ordered": {
       const entries = request.entries.map(toEntry);
-      return gateway[op === "write" ? "write" : "tryWrite"](entries, options).finally(() => {
+      return gateway[WRITES[op]](entries, options).finally(() => {
         response.entries = entries.map(entryJson);
       });
     }
@@ -75,8 +79,9 @@ async function call(request: Request, response: Response): Promise<void> {
       Object.assign(response, page, { records: page.records.map(recordJson) });
       return;
     }
-    case "lookup": {
-      const record = await client.lookup(key.gateway, request.id, options);
+    case "lookup":
+    case "lookup_own": {
+      const record = await (op === "lookup" ? client.lookup(key.gateway, request.id, options) : gateway.lookup(request.id, options));
       if (record) response.records.push(recordJson(record));
       else response.failure = "not_found";
       return;

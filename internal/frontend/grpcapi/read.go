@@ -39,6 +39,29 @@ func (c *call) lookup() error {
 	return c.stream.SendMsg(weirpb.FromRecord(&record))
 }
 
+func (c *call) lookupOwn() error {
+	if cause := c.checkLog(false); cause != nil {
+		return cause
+	}
+	var request weirpb.OwnLookupRequest
+	if err := c.stream.RecvMsg(&request); err != nil {
+		return err
+	}
+	id, cause := weirpb.ParseID("id", request.GetId())
+	if cause != nil {
+		return cause
+	}
+	ctx, cancel := c.context()
+	defer cancel()
+	record, err := c.svc.LookupOwn(ctx, &api.OwnLookup{
+		Gateway: request.GetGateway(), ID: id, Signature: request.GetSignature(), KeyVersion: request.GetKeyVersion(),
+	})
+	if err != nil {
+		return err
+	}
+	return c.stream.SendMsg(weirpb.FromRecord(&record))
+}
+
 // read lets a failure after the first record only shorten the page. It meets
 // the next read.
 func (c *call) read() error {

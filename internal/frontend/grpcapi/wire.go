@@ -16,6 +16,8 @@ import (
 // The field numbers of weir.proto. Tests hold this file to the generated code.
 const (
 	requestTag, requestWrites = 1, 2
+	// An OrderedWriteRequest has these as well.
+	orderSequence, orderOffset, orderEpoch = 3, 4, 5
 
 	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion = 1, 2, 3, 4, 5
 
@@ -107,6 +109,22 @@ func parseRequest(message []byte, writes int) *submit.Batch {
 		}
 	}
 	return batch
+}
+
+// parseOrder parses an OrderedWriteRequest that surveyRequest has passed.
+func parseOrder(message []byte) (order *api.Order, cause *api.Error) {
+	order = new(api.Order)
+	for f := (fields{rest: message}); cause == nil && f.next(); {
+		switch {
+		case f.isBytes(orderSequence) && len(f.bytes) > 0:
+			order.Sequence, cause = weirpb.ParseID("sequence", f.bytes)
+		case f.isVarint(orderOffset):
+			order.Offset = uint32(f.varint)
+		case f.isVarint(orderEpoch):
+			order.Epoch = f.varint
+		}
+	}
+	return order, cause
 }
 
 func parseWrite(message []byte, w *api.Write) (cause *api.Error) {

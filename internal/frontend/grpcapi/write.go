@@ -41,6 +41,24 @@ func (c *call) write() error {
 	if err != nil {
 		return err
 	}
+	return c.submit(r, nil)
+}
+
+func (c *call) writeOrdered() error {
+	r, err := c.receiveWrites(new(rawMessage))
+	if err != nil {
+		return err
+	}
+	order, cause := parseOrder(*r.message)
+	if cause != nil {
+		limits.PutBuffer(r.message)
+		return cause
+	}
+	return c.submit(r, order)
+}
+
+// submit answers a call of one request.
+func (c *call) submit(r request, order *api.Order) error {
 	if cause := c.checkLog(true); cause != nil {
 		limits.PutBuffer(r.message)
 		return c.refuse(r, cause)
@@ -53,6 +71,7 @@ func (c *call) write() error {
 	}
 
 	batch, answered := parseRequest(*r.message, r.writes), make(chan struct{})
+	batch.Order = order
 	batch.Submit(c.svc, &c.Metrics.Acks, func() { close(answered) })
 	limits.PutBuffer(r.message)
 	lease.Shrink(size)

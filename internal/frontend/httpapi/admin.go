@@ -57,6 +57,18 @@ func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
 	return answerJSON(ctx, page)
 }
 
+func (s *Server) matchGateways(ctx *fasthttp.RequestCtx) error {
+	var match api.GatewayMatch
+	if err := s.decodeBody(ctx, &match); err != nil {
+		return err
+	}
+	page, err := s.svc.MatchGateways(s.running, &match)
+	if err != nil {
+		return err
+	}
+	return answerJSON(ctx, page)
+}
+
 func (s *Server) fetch(ctx *fasthttp.RequestCtx) error {
 	lease := s.Budget.Bytes.Lease()
 	defer lease.Release()

@@ -73,7 +73,7 @@ func TestSpecListsEveryRoute(t *testing.T) {
 func TestSpecHasEveryField(t *testing.T) {
 	for _, value := range []any{
 		api.Batch{}, api.BatchResult{}, api.Page{}, api.Error{}, api.Status{},
-		api.Command{}, api.CommandResult{}, api.GatewayPage{}, api.Faults{},
+		api.Command{}, api.CommandResult{}, api.GatewayPage{}, api.Faults{}, api.OwnLookup{}, api.GatewayMatch{},
 	} {
 		typ := reflect.TypeOf(value)
 		compareFields(t, typ.Name(), typ, spec(t).Components.Schemas[typ.Name()].Value)

@@ -46,8 +46,10 @@ func (p *parser) batch() {
 	found := false
 	for name := range p.members() {
 		switch {
+		case string(name) == "order":
+			p.order()
 		case string(name) != "writes":
-			p.fail(malformed(clip(name), `is not a field of a batch, which has only "writes"`))
+			p.fail(malformed(clip(name), `is not a field of a batch, which has "writes" and "order"`))
 		case found:
 			p.fail(malformed("writes", "is given twice"))
 		case p.token.Delim != '[':
@@ -133,12 +135,9 @@ func (p *parser) value(field int, w *api.Write) (problem string) {
 	case p.token.Value.Null() && (field == fieldPayload || field == fieldKeyVersion):
 		return "" // how many encoders write no bytes and no number
 	case field == fieldKeyVersion:
-		version, err := strconv.ParseUint(alias(p.token.Value), 10, 32)
-		if err != nil {
-			return "must be a whole number from 0 to " + strconv.Itoa(math.MaxUint32)
-		}
+		version, problem := p.wholeNumber(math.MaxUint32)
 		w.KeyVersion = uint32(version)
-		return ""
+		return problem
 	case !p.atString():
 		return "must be a string"
 	}

@@ -29,9 +29,26 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	ctx.SetContentType(typeJSON)
-	ctx.Response.SetBodyRaw(append(appendRecord(make([]byte, 0, 512), &record), '\n'))
+	answerRecord(ctx, &record)
 	return nil
+}
+
+func (s *Server) lookupOwn(ctx *fasthttp.RequestCtx) error {
+	var request api.OwnLookup
+	if err := s.decodeBody(ctx, &request); err != nil {
+		return err
+	}
+	record, err := s.svc.LookupOwn(s.running, &request)
+	if err != nil {
+		return err
+	}
+	answerRecord(ctx, &record)
+	return nil
+}
+
+func answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) {
+	ctx.SetContentType(typeJSON)
+	ctx.Response.SetBodyRaw(append(appendRecord(make([]byte, 0, 512), record), '\n'))
 }
 
 // records reads its first piece before it answers, so that a failure gets its

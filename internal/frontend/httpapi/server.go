@@ -87,6 +87,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: post, path: api.PathWrites, handle: s.writeBatch, writes: true},
 		{method: get, path: api.PathRecords, handle: s.records, role: api.RoleRead},
 		{method: get, path: api.PathLookup, handle: s.lookup, role: api.RoleRead},
+		{method: post, path: api.PathOwnLookup, handle: s.lookupOwn},
 		{method: get, path: api.PathTail, handle: s.tail, role: api.RoleRead},
 		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead},
 		{method: get, path: api.PathInfo, handle: s.info},
@@ -95,6 +96,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: get, path: api.PathMetrics, handle: infallible(scrape), probe: true},
 		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleAdmin},
 		{method: get, path: api.PathGateways, handle: s.gateways, role: api.RoleAdmin},
+		{method: post, path: api.PathMatch, handle: s.matchGateways, role: api.RoleAdmin},
 		{method: post, path: api.PathFetch, handle: s.fetch, role: api.RoleAdmin},
 		{method: post, path: api.PathLab, handle: s.setFaults, role: api.RoleAdmin},
 	} {
@@ -209,7 +211,7 @@ func (r *route) allows(ctx *fasthttp.RequestCtx) bool {
 // admit checks the log before the token, so that a stranger passes no judgment on
 // that. The other public routes are how a client finds out whom it has reached.
 func (s *Server) admit(ctx *fasthttp.RequestCtx, r *route) error {
-	if r.writes || r.role != "" {
+	if r.method == http.MethodPost || r.role != "" {
 		if cause := s.checkLog(ctx, r.writes); cause != nil {
 			return cause
 		}

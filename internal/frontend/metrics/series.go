@@ -13,7 +13,10 @@ var phases = []api.Phase{
 // failures lists every way for a write to fail, so that each series exists from
 // the start and rate() sees its first rise.
 var failures = map[api.Outcome][]api.Reason{
-	api.Refused: {api.OverCapacity, api.OverShare, api.LookupsBusy, api.NoLeader, api.NoSpace, api.CatchingUp},
+	api.Refused: {
+		api.OverCapacity, api.OverShare, api.LookupsBusy, api.NoLeader, api.NoSpace, api.CatchingUp,
+		api.OutOfOrder, api.WrongEpoch, api.UpgradeNeeded,
+	},
 	api.Unknown: {api.LeaderLost, api.TimedOut},
 	api.Invalid: {
 		api.Malformed, api.TooLarge, api.UnknownGateway, api.UnknownKey,

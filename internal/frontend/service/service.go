@@ -23,6 +23,8 @@ type Service interface {
 	// within the write timeout: before it returns if nothing was accepted, and
 	// otherwise from the validator's loop, so done must not block.
 	Submit(writes []api.Write, results []api.Result, done func())
+	// SubmitOrdered is Submit for an ordered request.
+	SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func())
 
 	// Await returns once a read may go ahead. With minPosition zero that is when
 	// the validator has applied every write acknowledged before the call;
@@ -37,6 +39,9 @@ type Service interface {
 	// it answers locally if it has the write; it reports api.NotFound only after
 	// a linearizable read.
 	Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error)
+	// LookupOwn is a linearizable Lookup that checks every field of the request, and
+	// its signature in place of a token.
+	LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error)
 	// Applied returns the last position applied, and a channel that is closed once
 	// there is a later one.
 	Applied() (last uint64, more <-chan struct{})
@@ -46,6 +51,8 @@ type Service interface {
 	Admin(ctx context.Context, command *api.Command, caller Caller) (api.CommandResult, error)
 	// Gateways lists up to limit gateways after a cursor, or the named one alone.
 	Gateways(ctx context.Context, name string, after uint32, limit int) (api.GatewayPage, error)
+	// MatchGateways checks the request's fields too.
+	MatchGateways(ctx context.Context, match *api.GatewayMatch) (api.GatewayPage, error)
 	// Fetch answers one request of a backup.
 	Fetch(ctx context.Context, request []byte) ([]byte, error)
 	// SetFaults reports api.NotFound unless the cluster was founded as a lab.

@@ -19,6 +19,8 @@ const bytesPerWrite = 512
 // Batch is the writes of one request.
 type Batch struct {
 	Writes []api.Write
+	// Order is nil unless the request is ordered.
+	Order *api.Order
 	// Results is complete once Submit has called done.
 	Results []api.Result
 
@@ -79,7 +81,11 @@ func (b *Batch) Submit(svc service.Service, acks *metrics.Histogram, done func()
 		return
 	}
 	b.acks, b.started, b.done = acks, time.Now(), done
-	svc.Submit(b.Writes, b.Results, b.finishFunc)
+	if b.Order != nil {
+		svc.SubmitOrdered(*b.Order, b.Writes, b.Results, b.finishFunc)
+	} else {
+		svc.Submit(b.Writes, b.Results, b.finishFunc)
+	}
 }
 
 func (b *Batch) finish() {
@@ -104,6 +110,7 @@ func (b *Batch) Release() {
 	clear(b.Results)
 	clear(b.rejected)
 	b.Writes, b.Results, b.rejected, b.done = b.Writes[:0], b.Results[:0], b.rejected[:0], nil
+	b.Order = nil
 	pools[classOf(cap(b.Writes))].Put(b)
 }
 

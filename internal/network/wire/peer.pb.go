@@ -34,6 +34,7 @@ const (
 	Receipt_NOT_PROPOSED Receipt_Verdict = 4
 	Receipt_NOT_CHECKED  Receipt_Verdict = 5 // the leader cannot check the ID or the key just now
 	Receipt_LOOKUPS_BUSY Receipt_Verdict = 6 // the ID needs a lookup, and too many are waiting
+	Receipt_OUT_OF_ORDER Receipt_Verdict = 7 // a write before it in its sequence has not gone through
 )
 
 // Enum value maps for Receipt_Verdict.
@@ -46,6 +47,7 @@ var (
 		4: "NOT_PROPOSED",
 		5: "NOT_CHECKED",
 		6: "LOOKUPS_BUSY",
+		7: "OUT_OF_ORDER",
 	}
 	Receipt_Verdict_value = map[string]int32{
 		"COMMITTED":    0,
@@ -55,6 +57,7 @@ var (
 		"NOT_PROPOSED": 4,
 		"NOT_CHECKED":  5,
 		"LOOKUPS_BUSY": 6,
+		"OUT_OF_ORDER": 7,
 	}
 )
 
@@ -82,7 +85,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9, 0}
+	return file_peer_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Fetch_Piece int32
@@ -134,7 +137,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13, 0}
+	return file_peer_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -783,6 +786,7 @@ type Forward struct {
 	Held          *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	Fullness      float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
 	HeavyBytes    int64                  `protobuf:"varint,9,opt,name=heavy_bytes,json=heavyBytes,proto3" json:"heavy_bytes,omitempty"` // the part of wanted_bytes from gateways near the fair rate
+	Chains        []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                           // in the order of the records; only at level 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +884,82 @@ func (x *Forward) GetHeavyBytes() int64 {
 	return 0
 }
 
+func (x *Forward) GetChains() []*Chain {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+// Chain marks records of a Forward as consecutive writes of an ordered request.
+type Chain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            uint32                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"` // how many records of the Forward come before them
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sequence      []byte                 `protobuf:"bytes,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"` // how many writes of the sequence come before them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chain) Reset() {
+	*x = Chain{}
+	mi := &file_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chain) ProtoMessage() {}
+
+func (x *Chain) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chain.ProtoReflect.Descriptor instead.
+func (*Chain) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Chain) GetAt() uint32 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Chain) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Chain) GetSequence() []byte {
+	if x != nil {
+		return x.Sequence
+	}
+	return nil
+}
+
+func (x *Chain) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // Amount is a quantity of work.
 type Amount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -891,7 +971,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +983,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +996,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Amount) GetWrites() int64 {
@@ -960,7 +1040,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1052,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1065,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetSession() uint64 {
@@ -1120,7 +1200,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1212,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1225,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -1187,7 +1267,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1279,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1292,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -1240,7 +1320,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1332,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1345,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -1293,7 +1373,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1385,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1398,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -1348,7 +1428,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1440,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1453,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1421,7 +1501,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1513,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1526,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1516,7 +1596,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1608,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1621,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -1573,7 +1653,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1665,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1678,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -1714,7 +1794,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\x9e\x02\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\xc8\x02\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -1726,7 +1806,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x04held\x18\a \x01(\v2\x11.weir.wire.AmountR\x04held\x12\x1a\n" +
 	"\bfullness\x18\b \x01(\x02R\bfullness\x12\x1f\n" +
 	"\vheavy_bytes\x18\t \x01(\x03R\n" +
-	"heavyBytes\"6\n" +
+	"heavyBytes\x12(\n" +
+	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\"a\n" +
+	"\x05Chain\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\rR\x02at\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\fR\bsequence\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xda\x04\n" +
@@ -1751,12 +1837,12 @@ const file_peer_proto_rawDesc = "" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
-	"\x05slack\x18\x0f \x01(\bR\x05slack\"\x84\x02\n" +
+	"\x05slack\x18\x0f \x01(\bR\x05slack\"\x97\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
 	"\averdict\x18\x03 \x01(\x0e2\x1a.weir.wire.Receipt.VerdictR\averdict\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"{\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\x8d\x01\n" +
 	"\aVerdict\x12\r\n" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tDUPLICATE\x10\x01\x12\f\n" +
@@ -1764,7 +1850,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vRETIRED_KEY\x10\x03\x12\x10\n" +
 	"\fNOT_PROPOSED\x10\x04\x12\x0f\n" +
 	"\vNOT_CHECKED\x10\x05\x12\x10\n" +
-	"\fLOOKUPS_BUSY\x10\x06\"M\n" +
+	"\fLOOKUPS_BUSY\x10\x06\x12\x10\n" +
+	"\fOUT_OF_ORDER\x10\a\"M\n" +
 	"\n" +
 	"ThinAppend\x12'\n" +
 	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
@@ -1822,7 +1909,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
@@ -1833,66 +1920,68 @@ var file_peer_proto_goTypes = []any{
 	(*Open)(nil),           // 6: weir.wire.Open
 	(*Close)(nil),          // 7: weir.wire.Close
 	(*Forward)(nil),        // 8: weir.wire.Forward
-	(*Amount)(nil),         // 9: weir.wire.Amount
-	(*Grant)(nil),          // 10: weir.wire.Grant
-	(*Receipt)(nil),        // 11: weir.wire.Receipt
-	(*ThinAppend)(nil),     // 12: weir.wire.ThinAppend
-	(*Relayed)(nil),        // 13: weir.wire.Relayed
-	(*Missing)(nil),        // 14: weir.wire.Missing
-	(*Fetch)(nil),          // 15: weir.wire.Fetch
-	(*Fetched)(nil),        // 16: weir.wire.Fetched
-	(*CommandRequest)(nil), // 17: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),  // 18: weir.wire.CommandAnswer
-	(*raftpb.Message)(nil), // 19: raftpb.Message
-	(*Note)(nil),           // 20: weir.wire.Note
-	(*Roster)(nil),         // 21: weir.wire.Roster
-	(*Mark)(nil),           // 22: weir.wire.Mark
-	(*raftpb.Entry)(nil),   // 23: raftpb.Entry
-	(*Checkpoint)(nil),     // 24: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 25: weir.wire.GatewayPage
-	(*Command)(nil),        // 26: weir.wire.Command
+	(*Chain)(nil),          // 9: weir.wire.Chain
+	(*Amount)(nil),         // 10: weir.wire.Amount
+	(*Grant)(nil),          // 11: weir.wire.Grant
+	(*Receipt)(nil),        // 12: weir.wire.Receipt
+	(*ThinAppend)(nil),     // 13: weir.wire.ThinAppend
+	(*Relayed)(nil),        // 14: weir.wire.Relayed
+	(*Missing)(nil),        // 15: weir.wire.Missing
+	(*Fetch)(nil),          // 16: weir.wire.Fetch
+	(*Fetched)(nil),        // 17: weir.wire.Fetched
+	(*CommandRequest)(nil), // 18: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),  // 19: weir.wire.CommandAnswer
+	(*raftpb.Message)(nil), // 20: raftpb.Message
+	(*Note)(nil),           // 21: weir.wire.Note
+	(*Roster)(nil),         // 22: weir.wire.Roster
+	(*Mark)(nil),           // 23: weir.wire.Mark
+	(*raftpb.Entry)(nil),   // 24: raftpb.Entry
+	(*Checkpoint)(nil),     // 25: weir.wire.Checkpoint
+	(*GatewayPage)(nil),    // 26: weir.wire.GatewayPage
+	(*Command)(nil),        // 27: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	19, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	20, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	4,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	6,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	8,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
-	10, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
+	11, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
 	7,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	15, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	16, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	17, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	18, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	12, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	13, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	14, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	16, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	17, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	18, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	19, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	13, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	14, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	15, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
 	3,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
-	20, // 14: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	21, // 15: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	22, // 16: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	22, // 17: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	22, // 18: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	21, // 14: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	22, // 15: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	23, // 16: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	23, // 17: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	23, // 18: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
 	5,  // 19: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	9,  // 20: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	11, // 21: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	9,  // 22: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	9,  // 23: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	9,  // 24: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 25: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	19, // 26: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	23, // 27: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 28: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	24, // 29: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	22, // 30: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	22, // 31: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	25, // 32: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	23, // 33: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	26, // 34: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	10, // 20: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	9,  // 21: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	12, // 22: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	10, // 23: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	10, // 24: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	10, // 25: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 26: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	20, // 27: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	24, // 28: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 29: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	25, // 30: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	23, // 31: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	23, // 32: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	26, // 33: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	24, // 34: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	27, // 35: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1907,7 +1996,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

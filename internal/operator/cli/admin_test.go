@@ -165,7 +165,9 @@ func TestSettingsAndTrim(t *testing.T) {
 	u.ok("retention", "--max-age", "30d")
 	u.prints("beyond 2.0 TiB or 30d", "retention", "--max-bytes", "2TiB")
 
-	u.expect(0, "one\ntwo\nthree\n", "write", "--ordered", "--id", someID)
+	u.ok("write", "--id", someID, "one")
+	u.ok("write", "two")
+	u.ok("write", "three") // in a batch of its own, since a trim takes whole batches
 	u.prints("position 3", "trim", "--through", "2", "--yes")
 	u.fails(cli.ExitNotFound, "--from 3", "read", "--from", "1")
 	u.prints("three\n", "read", "--last", "10", "--raw")

@@ -29,6 +29,7 @@ type candidate struct {
 
 // scratch is the working memory of one Submit.
 type scratch struct {
+	order      *api.Order // nil unless the request is ordered
 	candidates []candidate
 	starved    demand // within its share, but without credit
 }
@@ -48,19 +49,27 @@ var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 // check, so that a refusal is cheap, and after it, so that an unverified write
 // holds no credit and charges no gateway.
 func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func()) {
+	in.submit(nil, writes, results, done)
+}
+
+func (in *Ingress) submit(order *api.Order, writes []api.Write, results []api.Result, done func()) {
 	s := scratchPool.Get().(*scratch)
+	s.order = order
 	clear(results)
 	in.identify(s, writes, results)
 	identified := len(s.candidates)
 
 	in.mu.Lock()
+	in.screenOrder(s, results)
 	in.screen(s, results)
+	s.keepPrefix(results)
 	waiting, genuine := false, in.checks.genuinePart()
 	if screened := len(s.candidates); screened > 0 {
 		in.mu.Unlock()
 		fullness := in.verify(s, results)
 		in.mu.Lock()
 		genuine = in.onVerified(s, results, screened, fullness)
+		s.keepPrefix(results)
 		waiting = in.accept(s, results, done)
 	}
 	in.reportStarved(s.starved, genuine)
@@ -211,6 +220,10 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 	for i := range s.candidates {
 		c := &s.candidates[i]
 		if !in.admits(now, c, ahead{}, results, &s.starved) {
+			if s.order != nil {
+				refuseOutOfOrder(s.candidates[i+1:], results)
+				break
+			}
 			continue
 		}
 		if r == nil {
@@ -222,6 +235,9 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 		in.gate.Hold(c.gateway.Number, charge)
 		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: charge}) {
 			in.Wake()
+		}
+		if s.order != nil {
+			in.chain(s.order, c.at)
 		}
 		in.tally.accepted++
 		in.tally.peak = max(in.tally.peak, in.session.backlog().Writes)

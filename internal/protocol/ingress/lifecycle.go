@@ -178,6 +178,8 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, pace fl
 		return refusal(api.NoLeader, in.gate.Jitter(outageWait), pace)
 	case wire.Receipt_NOT_CHECKED:
 		return refusal(api.CatchingUp, in.gate.Jitter(outageWait), pace)
+	case wire.Receipt_OUT_OF_ORDER:
+		return refusal(api.OutOfOrder, outOfOrderWait, pace)
 	case wire.Receipt_LOOKUPS_BUSY:
 		return refusal(api.LookupsBusy, in.gate.Jitter(lookupsBusyWait), pace)
 	}

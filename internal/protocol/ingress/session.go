@@ -69,6 +69,7 @@ type slot struct {
 type batch struct {
 	records []byte
 	count   int
+	chains  []*wire.Chain
 }
 
 // backlog is what counts against the validator's ceiling.
@@ -156,7 +157,7 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 		s.unsent = s.unsent[1:]
 	}
 	message = &wire.Forward{
-		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records,
+		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records, Chains: next.chains,
 		GrantSeen: s.grant.Number, WantedBytes: s.wanted.bytes, StarvedBytes: s.starved, HeavyBytes: s.wanted.heavy,
 		Held:     wire.AmountOf(s.held),
 		Fullness: float32(s.fullness()),

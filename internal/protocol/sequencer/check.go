@@ -10,6 +10,7 @@ import (
 // write is a forwarded write that is not yet both sealed and indexed.
 type write struct {
 	session      *session
+	chain        *chain // nil unless it is ordered
 	number       uint64
 	encoded      []byte
 	key          record.Key
@@ -17,8 +18,10 @@ type write struct {
 	keyVersion   uint32
 	payloadBytes uint32
 
-	// aside is set while it waits for a lookup, and so holds no credit.
-	aside    bool
+	// aside is set while it waits for a lookup or its turn, and so holds no credit.
+	aside bool
+	// isNew is set once the ID of a chain's write has passed its check.
+	isNew    bool
 	verdict  wire.Receipt_Verdict
 	position uint64
 	index    uint64 // of the entry that holds it, once that is proposed
@@ -61,7 +64,16 @@ func (s *Sequencer) check(w *write) {
 	}
 }
 
+// gather takes a write whose ID has proved to be new.
 func (s *Sequencer) gather(w *write) {
+	if w.chain != nil {
+		s.holdForOrder(w)
+	} else {
+		s.enqueue(w)
+	}
+}
+
+func (s *Sequencer) enqueue(w *write) {
 	s.gathered = append(s.gathered, w)
 	s.gatheredBytes += len(w.encoded)
 }

@@ -86,7 +86,7 @@ func (s *Sequencer) proposePacked(now time.Time) {
 func (s *Sequencer) sift(p *packing) bool {
 	before := len(p.writes)
 	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool {
-		switch w.verdict = s.judge(w); w.verdict {
+		switch w.verdict = w.keepOrder(s.judge(w)); w.verdict {
 		case wire.Receipt_COMMITTED:
 			return false
 		case wire.Receipt_RETIRED_KEY:
@@ -111,7 +111,7 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 	}
 	if len(e.writes)+len(e.riders) > 0 && (p.err != nil || !s.append(now, data, e)) {
 		for _, w := range append(e.riders, e.writes...) {
-			w.verdict = wire.Receipt_NOT_PROPOSED
+			w.verdict = w.keepOrder(wire.Receipt_NOT_PROPOSED)
 			w.seal()
 		}
 		p.dropped, e.writes = append(p.dropped, e.writes...), nil

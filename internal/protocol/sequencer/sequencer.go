@@ -54,6 +54,7 @@ type Sequencer struct {
 	pending  pendingSet
 	waiting  map[record.Key][]*write
 	lookups  lookups
+	chains   chains
 	gathered []*write // for the next entry
 	// gatheredBytes is the size of the records in gathered.
 	gatheredBytes int
@@ -79,6 +80,7 @@ func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
 		Options: o, date: o.State.Date(),
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
+		chains:  chains{byKey: map[sequenceKey]*sequence{}},
 		lookups: lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime, now: now},
 		credit: credit{
 			window: window, fair: flow.NewFairRate(o.Inherited.GetFairRate()), steeredAt: now,
@@ -106,6 +108,7 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	s.onApplied(situation.Applied)
 	s.closeSilent(now, situation.Timeout)
 	s.advanceLookups(now)
+	s.advanceChains(now)
 	next = s.propose(now)
 	s.grant(now, situation)
 	return next

@@ -107,6 +107,9 @@ func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 		return
 	}
 	writes, err := s.cutWrites(session, f)
+	if err == nil {
+		err = linkChains(now, writes, f.Chains)
+	}
 	if err != nil || f.First > session.next {
 		s.close(session.account) // a batch is missing, and would never get its receipt
 		return
@@ -117,7 +120,11 @@ func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 	session.heard = now
 	s.onReport(now, session, f)
 	for w := range s.pending.prefetched(writes) {
-		s.check(w)
+		if w.chain == nil {
+			s.check(w)
+		} else if w == w.chain.writes[0] {
+			s.admitChain(w.chain)
+		}
 	}
 }
 

@@ -36,6 +36,8 @@ type Fake struct {
 	Revoked atomic.Bool
 	// Stuck makes Healthy false.
 	Stuck atomic.Bool
+	// Order is that of the last ordered request.
+	Order atomic.Pointer[api.Order]
 	// OnSubmit, if set before serving begins, runs at the start of Submit.
 	OnSubmit func()
 
@@ -98,6 +100,12 @@ func (f *Fake) Hold() (release func()) {
 			done()
 		}
 	}
+}
+
+// SubmitOrdered implements service.Service. It only notes the order.
+func (f *Fake) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
+	f.Order.Store(&order)
+	f.Submit(writes, results, done)
 }
 
 // Submit implements service.Service.
@@ -203,6 +211,11 @@ func (f *Fake) Lookup(ctx context.Context, gateway string, id api.ID, minPositio
 	return api.Record{}, api.Errorf(api.NotFound, "no such write")
 }
 
+// LookupOwn implements service.Service.
+func (f *Fake) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
+	return f.Lookup(ctx, request.Gateway, request.ID, 0)
+}
+
 // Applied implements service.Service.
 func (f *Fake) Applied() (last uint64, more <-chan struct{}) {
 	f.mu.RLock()
@@ -233,6 +246,11 @@ func (f *Fake) Gateways(_ context.Context, name string, after uint32, limit int)
 		page.Gateways = []api.Gateway{{Name: name, Weight: 1, Keys: [][]byte{make([]byte, api.KeyBytes)}}}
 	}
 	return page, f.failure()
+}
+
+// MatchGateways implements service.Service. It finds none.
+func (f *Fake) MatchGateways(context.Context, *api.GatewayMatch) (api.GatewayPage, error) {
+	return api.GatewayPage{Gateways: []api.Gateway{}}, f.failure()
 }
 
 // Fetch implements service.Service. It echoes the request.

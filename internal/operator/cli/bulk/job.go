@@ -18,6 +18,8 @@ import (
 type Writer interface {
 	Write(context.Context, ...*client.Entry) error
 	TryWrite(context.Context, ...*client.Entry) error
+	WriteOrdered(context.Context, ...*client.Entry) error
+	TryWriteOrdered(context.Context, ...*client.Entry) error
 	Stats() client.Stats
 }
 
@@ -41,7 +43,7 @@ type Job struct {
 	Fresh    bool
 	StateDir string
 
-	// Ordered sends each write only once the one before has committed.
+	// Ordered commits the writes in the order of the input.
 	Ordered bool
 	// Patience is how long to go on while nothing commits. Zero means one attempt.
 	Patience time.Duration

@@ -20,6 +20,9 @@ const (
 	chunkWrites    = 512
 	chunkBytes     = 512 << 10
 	chunksInFlight = 16
+	// An ordered job makes one call at a time, of all the chunks that are ready. The
+	// more it may have, the less time its pipeline spends filling and emptying.
+	chunksInOrder = 64
 )
 
 // chunk is the writes of one call to the gateway.
@@ -45,6 +48,9 @@ func (j *Job) pump(ctx context.Context) (summary Summary, err error) {
 
 	// The reader is left behind if it is blocked on a pipe, so it touches only its channel.
 	chunks, launched := make(chan *chunk), make(chan *chunk, chunksInFlight-1)
+	if j.Ordered {
+		chunks = make(chan *chunk, chunksInOrder)
+	}
 	go j.read(reading, chunks)
 	go j.launch(reading, writing, chunks, launched, stopReading)
 	for c := range launched {
@@ -108,7 +114,7 @@ func (j *Job) read(ctx context.Context, chunks chan<- *chunk) {
 			break
 		}
 		current.items = append(current.items, next)
-		if current.bytes += len(next.payload); j.Ordered || len(current.items) == chunkWrites || current.bytes >= chunkBytes {
+		if current.bytes += len(next.payload); len(current.items) == chunkWrites || current.bytes >= chunkBytes {
 			flush()
 		}
 	}
@@ -126,7 +132,10 @@ func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, lau
 		launched <- c
 	}
 	for sent := uint64(0); ; {
-		var c *chunk
+		var (
+			c        *chunk
+			inputErr error // that follows c
+		)
 		select {
 		case c = <-chunks:
 		case <-reading.Done():
@@ -138,6 +147,9 @@ func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, lau
 		case c == nil:
 			return
 		case c.err == nil:
+			if j.Ordered && sent > 0 {
+				inputErr = c.absorb(chunks)
+			}
 			c.entries, c.err = j.entries(c.items, sent)
 		}
 		if c.err != nil {
@@ -157,7 +169,34 @@ func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, lau
 		if j.Ordered || sent == uint64(len(c.items)) {
 			<-c.done
 		}
+		if inputErr != nil {
+			fail(inputErr)
+			return
+		}
 	}
+}
+
+// absorb adds the items of the chunks that are ready, and returns the input's error if it meets one.
+func (c *chunk) absorb(ready <-chan *chunk) error {
+	for range len(ready) {
+		next := <-ready
+		if c.items = append(c.items, next.items...); next.err != nil {
+			return next.err
+		}
+	}
+	return nil
+}
+
+func (j *Job) call(ctx context.Context, entries []*client.Entry) error {
+	switch {
+	case j.Ordered && j.Patience == 0:
+		return j.Gateway.TryWriteOrdered(ctx, entries...)
+	case j.Ordered:
+		return j.Gateway.WriteOrdered(ctx, entries...)
+	case j.Patience == 0:
+		return j.Gateway.TryWrite(ctx, entries...)
+	}
+	return j.Gateway.Write(ctx, entries...)
 }
 
 func (j *Job) write(ctx context.Context, c *chunk) error {
@@ -167,11 +206,7 @@ func (j *Job) write(ctx context.Context, c *chunk) error {
 			return err
 		}
 	}
-	write := j.Gateway.Write
-	if j.Patience == 0 {
-		write = j.Gateway.TryWrite
-	}
-	err := write(ctx, c.entries...)
+	err := j.call(ctx, c.entries)
 	var failure *client.WriteError
 	if !errors.As(err, &failure) || j.Format == Whole {
 		return err

@@ -48,6 +48,17 @@ func (l *shakyLog) Write(ctx context.Context, entries ...*client.Entry) error {
 	return l.TryWrite(ctx, entries...)
 }
 
+func (l *shakyLog) WriteOrdered(ctx context.Context, entries ...*client.Entry) error {
+	return l.TryWriteOrdered(ctx, entries...)
+}
+
+func (l *shakyLog) TryWriteOrdered(ctx context.Context, entries ...*client.Entry) (err error) {
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = l.TryWrite(ctx, entries[i])
+	}
+	return err
+}
+
 func (l *shakyLog) TryWrite(_ context.Context, entries ...*client.Entry) (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -70,7 +70,7 @@ func (r *List) Compare(ctx context.Context, c *client.Client, progress io.Writer
 	}
 	p := new(Plan)
 	var clashes problems
-	for gateway, err := range c.Gateways(ctx) {
+	for gateway, err := range related(ctx, c, r.Rows) {
 		if err != nil {
 			return nil, err
 		}

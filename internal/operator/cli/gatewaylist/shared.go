@@ -42,7 +42,7 @@ func sharedKeyWarning(shared error) string {
 func RotationWarning(ctx context.Context, c *client.Client, name string, key []byte) (string, error) {
 	holders := holders{}
 	holders.watch(key)
-	for gateway, err := range c.Gateways(ctx) {
+	for gateway, err := range related(ctx, c, []Row{{NewGateway: api.NewGateway{Name: name, PublicKey: key}}}) {
 		if err != nil {
 			return "", err
 		}

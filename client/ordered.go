@@ -1,0 +1,222 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
+)
+
+// WriteOrdered is Write for entries that must commit in the order given. At every
+// moment, those that have committed are a prefix. An invalid entry ends the call,
+// and those after it are refused as api.OutOfOrder.
+//
+// Many requests are under way at once, so a call should have all the entries that
+// are ready. A later call follows an earlier one if that has returned nil. After a
+// recovery it commits nothing and returns an *EpochError, since the writes that it
+// should follow may be lost. An entry that was in the log before keeps its position.
+func (g *Gateway) WriteOrdered(ctx context.Context, entries ...*Entry) error {
+	return g.writeOrdered(ctx, entries, true)
+}
+
+// TryWriteOrdered is to WriteOrdered as TryWrite is to Write.
+func (g *Gateway) TryWriteOrdered(ctx context.Context, entries ...*Entry) error {
+	return g.writeOrdered(ctx, entries, false)
+}
+
+// orderedCall is one call of WriteOrdered or TryWriteOrdered.
+type orderedCall struct {
+	gateway *Gateway
+	log     api.LogID
+	epoch   uint64
+	patient bool
+
+	// waiting is the entries from the first that has not committed.
+	waiting    []outgoing
+	signatures []signature
+	requests   sync.WaitGroup
+}
+
+// signature is made once, though a request that was given up may overlap the next.
+type signature struct {
+	once  sync.Once
+	write api.Write
+}
+
+// orderedRequest has its results once answered is closed.
+type orderedRequest struct {
+	group    []outgoing
+	weight   int
+	answered chan struct{}
+	results  []api.Result
+	err      error // one that ends the call
+}
+
+var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
+
+func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bool) (err error) {
+	call := &orderedCall{gateway: g, patient: patient, waiting: g.prepare(entries)}
+	if bad := slices.IndexFunc(entries, (*Entry).invalid); bad >= 0 {
+		ahead := len(slices.DeleteFunc(slices.Clone(entries[:bad]), (*Entry).Committed))
+		refuseAll(call.waiting[ahead:], outOfOrder)
+		call.waiting = call.waiting[:ahead]
+	}
+	if patient {
+		call.log, err = g.awaitLogID(ctx, call.waiting)
+	} else {
+		call.log, err = g.logID(ctx, call.waiting)
+	}
+	if err == nil {
+		call.epoch, call.signatures = g.client.Epoch(), make([]signature, len(call.waiting))
+		err = call.run(ctx)
+	}
+	if !patient {
+		g.hint(call.waiting)
+	}
+	return firstFailure(entries, err)
+}
+
+func (e *Entry) invalid() bool { return e.Result.Outcome == api.Invalid }
+
+func refuseAll(group []outgoing, result api.Result) {
+	for _, o := range group {
+		o.record(result)
+	}
+}
+
+// run starts a new sequence after each failure.
+func (c *orderedCall) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.requests.Wait()
+	defer cancel()
+	for len(c.waiting) > 0 {
+		if now := c.gateway.client.Epoch(); now != c.epoch {
+			return &EpochError{Known: c.epoch, Now: now}
+		}
+		select {
+		case <-time.After(time.Until(c.waiting[0].due)):
+		case <-ctx.Done():
+		}
+		committed, err := c.sendSequence(ctx)
+		c.waiting, c.signatures = c.waiting[committed:], c.signatures[committed:]
+		if len(c.waiting) == 0 {
+			return err
+		}
+		if c.waiting[0].invalid() {
+			refuseAll(c.waiting[1:], outOfOrder)
+			return err
+		}
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil || !c.patient {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendSequence sends the waiting entries until one fails, and returns how many have committed.
+func (c *orderedCall) sendSequence(ctx context.Context) (committed int, err error) {
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	sent := make(chan *orderedRequest, maxRequestsInFlight)
+	go func() {
+		defer close(sent)
+		c.launchAll(ctx, sending, sent)
+	}()
+
+	behind := api.Result{Outcome: api.Unknown, Reason: NoAnswer}
+	for r := range sent {
+		<-r.answered
+		n := c.collect(ctx, r)
+		if committed, err = committed+n, r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
+			behind = outOfOrder
+		}
+		if n < len(r.group) || err != nil {
+			break
+		}
+	}
+	// The requests behind a failure share its fate, so nobody waits for their answers.
+	stop()
+	for r := range sent {
+		refuseAll(r.group, behind)
+		c.gateway.throttle.skip(len(r.group))
+	}
+	return committed, err
+}
+
+// weight is a request's part of maxBytesInFlight, which so bounds the writes as well.
+func weight(group []outgoing) (bytes int) {
+	for _, o := range group {
+		bytes += max(o.size(), maxBytesInFlight/maxWritesInFlight)
+	}
+	return bytes
+}
+
+// launchAll makes requests under ctx for as long as sending lasts.
+func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *orderedRequest) {
+	order := api.Order{Sequence: uuid.New(), Epoch: c.epoch}
+	var flying []*orderedRequest
+	for rest, bytes := c.waiting[:min(len(c.waiting), math.MaxInt32)], 0; len(rest) > 0; {
+		for ; bytes >= maxBytesInFlight; flying = flying[1:] {
+			select {
+			case <-flying[0].answered:
+				bytes -= flying[0].weight
+			case <-sending.Done():
+				return
+			}
+		}
+		n := 0
+		if c.patient {
+			n, _ = c.gateway.throttle.wait(sending, fitRequest(rest)) // it fails only when sending ends
+		} else if sending.Err() == nil {
+			n = c.gateway.throttle.try(fitRequest(rest), false)
+		}
+		if n == 0 {
+			return
+		}
+		r := c.launch(ctx, order, rest[:n])
+		flying, bytes = append(flying, r), bytes+r.weight
+		rest, order.Offset = rest[n:], order.Offset+uint32(n)
+		sent <- r
+	}
+}
+
+func (c *orderedCall) launch(ctx context.Context, order api.Order, group []outgoing) *orderedRequest {
+	g, signatures := c.gateway, c.signatures[order.Offset:]
+	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{})}
+	c.requests.Go(func() {
+		defer close(r.answered)
+		writes := make([]api.Write, len(group))
+		for i := range group {
+			s, e := &signatures[i], group[i].Entry
+			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e.ID, e.Payload) })
+			writes[i] = s.write
+		}
+		r.results, _, r.err = g.client.submit(ctx, &order, writes)
+	})
+	return r
+}
+
+// collect gives a request's results to its entries and the throttle, and returns
+// how many have committed.
+func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed int) {
+	for i := range r.group {
+		o := &r.group[i]
+		if o.take(r.results[i], c.epoch); committed == i && o.Committed() {
+			committed++
+		}
+	}
+	// Only the first failure says anything of the cluster, and not if the caller gave up.
+	telling := min(committed+1, len(r.results))
+	if ctx.Err() != nil {
+		telling = committed
+	}
+	c.gateway.throttle.answer(r.results[:telling])
+	c.gateway.throttle.skip(len(r.results) - telling)
+	return committed
+}

@@ -1,0 +1,117 @@
+// Writes that must commit in the order given.
+
+import { randomUUID } from "node:crypto";
+import type { OrderJson, Result } from "./api.js";
+import type { Entry } from "./entry.js";
+import { EpochError } from "./errors.js";
+import {
+  fitRequest,
+  MAX_BYTES_IN_FLIGHT,
+  MAX_REQUEST_WRITES,
+  MAX_REQUESTS_IN_FLIGHT,
+  type Outgoing,
+  type Sender,
+  send,
+  take,
+  weightOf,
+} from "./flight.js";
+import type { Attempt } from "./submit.js";
+import { onAbort, sleep } from "./wait.js";
+
+export const OUT_OF_ORDER: Result = Object.freeze({ outcome: "refused", reason: "out_of_order" });
+const UNANSWERED: Result = Object.freeze({ outcome: "unknown", reason: "no_answer" });
+
+/** One call of writeOrdered or tryWriteOrdered. */
+export class OrderedCall {
+  readonly #outgoing: Outgoing[];
+  readonly #epoch: number;
+  #committed = 0;
+
+  /** A patient call waits for its turns, and tries again after a failure. */
+  constructor(
+    private readonly sender: Sender,
+    private readonly logId: string,
+    entries: Entry[],
+    private readonly patient: boolean,
+    private readonly signal: AbortSignal | undefined,
+  ) {
+    this.#outgoing = entries.map((entry) => ({ entry, attempts: 0, due: 0 }));
+    this.#epoch = sender.cluster.epoch;
+  }
+
+  /** Starts a new sequence after each failure. */
+  async run(): Promise<void> {
+    for (let next = this.#outgoing[0]; next; next = this.#outgoing[this.#committed]) {
+      if (next.entry.settled) {
+        for (const { entry } of this.#outgoing.slice(this.#committed + 1)) entry.record(OUT_OF_ORDER);
+        return;
+      }
+      const { epoch } = this.sender.cluster;
+      if (epoch !== this.#epoch) throw new EpochError(this.#epoch, epoch);
+      this.signal?.throwIfAborted();
+      if (next.due > performance.now()) await sleep(next.due - performance.now(), this.signal);
+      await this.#sendSequence();
+      if (!this.patient && !this.#outgoing[this.#committed]?.entry.settled) return;
+    }
+  }
+
+  /** Sends the entries that have not committed, until one fails. */
+  async #sendSequence(): Promise<void> {
+    const { throttle } = this.sender;
+    const stop = new AbortController();
+    const forget = onAbort(this.signal, () => stop.abort());
+    const first = this.#committed;
+    const order = { sequence: randomUUID(), offset: 0, epoch: this.#epoch } satisfies OrderJson;
+    const sent: { collected: Promise<void>; weight: number }[] = [];
+    let weight = 0;
+    let behind: Result | undefined;
+    let error: unknown;
+
+    // The requests behind a failure share its fate, so nobody waits for their answers.
+    const collect = async (group: Outgoing[], answer: Promise<Attempt>) => {
+      if (behind) {
+        for (const { entry } of group) entry.record(behind);
+        return throttle.skip(group.length);
+      }
+      const attempt = await answer;
+      const failure = this.#collect(group, attempt);
+      if (attempt.error instanceof EpochError) error = attempt.error;
+      if (!failure && !error) return;
+      behind = failure && failure.outcome !== "unknown" ? OUT_OF_ORDER : UNANSWERED;
+      stop.abort();
+    };
+
+    let last = Promise.resolve();
+    while (first + order.offset < this.#outgoing.length) {
+      while (weight >= MAX_BYTES_IN_FLIGHT || sent.length >= MAX_REQUESTS_IN_FLIGHT) {
+        await sent[0]!.collected;
+        weight -= sent.shift()!.weight;
+      }
+      const next = this.#outgoing.slice(first + order.offset, first + order.offset + MAX_REQUEST_WRITES);
+      if (stop.signal.aborted) break;
+      const n = this.patient ? await throttle.wait(fitRequest(next), stop.signal).catch(() => 0) : throttle.try(fitRequest(next));
+      if (n === 0) break;
+      const group = next.slice(0, n);
+      const answer = send(this.sender, this.logId, group, { ...order }, this.signal);
+      last = last.then(() => collect(group, answer));
+      sent.push({ collected: last, weight: weightOf(group) });
+      weight += weightOf(group);
+      order.offset += n;
+    }
+    await last.finally(forget);
+    if (error) throw error;
+  }
+
+  /** Gives a request's results to its entries and the throttle, and returns its first failure. */
+  #collect(group: Outgoing[], { results, epoch }: Attempt): Result | undefined {
+    group.forEach((outgoing, i) => take(outgoing, results[i]!, epoch));
+    const failed = results.findIndex(({ outcome }) => outcome !== "committed");
+    const committed = failed < 0 ? results.length : failed;
+    this.#committed += committed;
+    // Only the first failure says anything of the cluster, and not if the caller gave up.
+    const telling = results.slice(0, this.signal?.aborted ? committed : committed + 1);
+    this.sender.throttle.answer(telling);
+    this.sender.throttle.skip(results.length - telling.length);
+    return results[committed];
+  }
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+var errLookupsBusy = &api.Error{
+	Reason: api.LookupsBusy, RetryAfterMS: 200,
+	Message: "this validator is spending all the time that it can spare on gateways' lookups",
+}
+
+// LookupOwn judges the key only on current knowledge, so a key opens nothing from
+// the moment that its retirement is acknowledged. A live key opens all of its
+// gateway's writes, whichever key signed them.
+func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
+	switch {
+	case !api.ValidName(request.Gateway):
+		return api.Record{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
+	case request.ID == api.ID{}:
+		return api.Record{}, &api.Error{Reason: api.Malformed, Field: "id", Message: "must be a UUID other than all zeros"}
+	case len(request.Signature) != api.SignatureBytes:
+		return api.Record{}, &api.Error{Reason: api.BadSignature, Field: "signature", Message: fmt.Sprintf("must be %d bytes", api.SignatureBytes)}
+	}
+	if err := v.Await(ctx, 0); err != nil {
+		return api.Record{}, err
+	}
+	g := v.node.State.Gateways.ByName(request.Gateway)
+	if err := v.checkProof(g, request); err != nil {
+		return api.Record{}, err
+	}
+	turn := lookupTurn{g.Number, request.ID}
+	if !v.ownLookups.begin(time.Now(), turn) {
+		return api.Record{}, errLookupsBusy
+	}
+	defer func() { v.ownLookups.end(time.Now(), turn) }()
+	return v.lookupCurrent(request.Gateway, request.ID)
+}
+
+func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {
+	if g == nil {
+		return errUnknownGateway
+	}
+	version := max(request.KeyVersion, 1)
+	key := g.Key(version)
+	if key == nil {
+		return &api.Error{Reason: api.UnknownKey, Field: "key_version", Message: fmt.Sprintf("the gateway's newest key is version %d", g.Versions())}
+	}
+	info, genuine := v.Info(), false
+	signed := api.AppendSignedLookup(nil, info.LogID, g.Name, request.ID)
+	fullness := v.runChecks(1, func(int) { genuine = api.Verify(info.Signatures, key, signed, request.Signature) })
+	switch {
+	case fullness >= 1:
+		return errLookupsBusy
+	case !genuine:
+		return &api.Error{Reason: api.BadSignature, Field: "signature",
+			Message: "is not that of a lookup of this ID, by this gateway in this log, under that key version"}
+	case version <= g.Retired:
+		return &api.Error{Reason: api.RetiredKey, Field: "key_version", Message: "this key has been retired or revoked; sign with the gateway's newest"}
+	}
+	return nil
+}
