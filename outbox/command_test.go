@@ -1,0 +1,52 @@
+package outbox_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+func TestTheCommandGuardsItsFolderAndItsAddress(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	socket := filepath.Join(t.TempDir(), "s")
+	m.listen = "unix:" + socket
+	m.start()
+	m.listen = "localhost"
+	m.http.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }}
+	m.status()
+
+	fresh := filepath.Join(t.TempDir(), "fresh")
+	for why, flags := range map[string][]string{
+		"another outbox is using this folder": {"--dir", m.dir, "--listen", "127.0.0.1:0"},
+		"address already in use":              {"--dir", fresh, "--listen", "unix:" + socket},
+		"--allow-remote":                      {"--dir", fresh, "--listen", ":0"},
+		"--dir":                               {"--listen", "127.0.0.1:0"},
+		"above zero":                          {"--dir", fresh, "--listen", "127.0.0.1:0", "--keep", "0"},
+	} {
+		if output, err := m.weir(append([]string{"outbox"}, flags...)...).CombinedOutput(); err == nil || !strings.Contains(string(output), why) {
+			t.Errorf("%q ended with %v: %s\nwant %q", flags, err, output, why)
+		}
+	}
+	for _, path := range []string{fresh, filepath.Join(fresh, "store"), filepath.Join(fresh, "token")} {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("other users have access to %s: %v", path, err)
+		}
+	}
+
+	m.kill() // which leaves the socket's file behind
+	m.start("--listen", "unix:"+socket)
+	if m.status(); m.call(http.MethodPut, "/v1/outbox/a?wait=60s", "pay", nil) != http.StatusOK {
+		t.Error("the transfer did not commit")
+	}
+	must(t, m.running.Process.Signal(syscall.SIGTERM))
+	must(t, m.running.Wait())
+	m.running = nil
+}
