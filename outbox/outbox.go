@@ -160,9 +160,9 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 		return Transfer{}, err
 	}
 	given := row{Transfer: Transfer{Reference: reference, State: Waiting}, digest: digestOf(payload), payloadBytes: len(payload)}
-	var revived bool
+	seen, revived := o.store.lookAhead(reference), false
 	transfer, err := o.ask(func(t *tx) (row, error) {
-		old, found := t.find(reference)
+		old, found := t.findAgain(seen)
 		next := given
 		switch {
 		case !found:

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,6 +37,12 @@ var ErrLocked = errors.New("another outbox is using this folder")
 type store struct {
 	db   *pebble.DB
 	lock *pebble.Lock
+	// closing guards the reads that are made outside the loop.
+	closing sync.RWMutex
+	closed  bool
+
+	transactions atomic.Uint64 // how many have committed
+	additions    additions
 
 	steps   chan step // unbuffered, so the only queue is of callers that wait
 	quit    chan struct{}
@@ -72,6 +80,7 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 		return nil, errors.Join(err, lock.Close())
 	}
 	s := &store{db: db, lock: lock, steps: make(chan step), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
+	s.additions.seed = maphash.MakeSeed()
 	if err := s.loadSummary(); err != nil {
 		return nil, errors.Join(err, db.Close(), lock.Close())
 	}
@@ -141,7 +150,10 @@ func (s *store) loop() {
 }
 
 func (s *store) runGroup(first step) {
-	t := &tx{summary: *s.summary(), batch: s.db.NewIndexedBatch(), now: time.Now().UTC().Truncate(time.Millisecond)}
+	t := &tx{
+		summary: *s.summary(), batch: s.db.NewIndexedBatch(), now: time.Now().UTC().Truncate(time.Millisecond),
+		number: s.transactions.Load() + 1, additions: &s.additions,
+	}
 	first.run(t)
 	group := []step{first}
 	for more := true; more && len(group) < groupSteps && t.batch.Len() < groupBytes; {
@@ -184,6 +196,7 @@ func (s *store) commit(t *tx) (err error) {
 		return err
 	}
 	s.durable.Store(new(t.summary))
+	s.transactions.Store(t.number)
 	s.onSettled(t.settled)
 	return nil
 }
@@ -191,6 +204,9 @@ func (s *store) commit(t *tx) (err error) {
 func (s *store) close() error {
 	close(s.quit)
 	<-s.done
+	s.closing.Lock()
+	defer s.closing.Unlock()
+	s.closed = true
 	return cmp.Or(s.err, s.db.Close(), s.lock.Close())
 }
 

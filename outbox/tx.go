@@ -17,9 +17,11 @@ import (
 // never commits, so that those who use it need not check each step.
 type tx struct {
 	summary
-	batch *pebble.Batch
-	now   time.Time
-	err   error
+	batch     *pebble.Batch
+	number    uint64
+	additions *additions
+	now       time.Time
+	err       error
 	// settled lists the references that have stopped waiting.
 	settled []string
 }
@@ -94,6 +96,7 @@ func (t *tx) replace(old, next row) {
 		t.delete(references.key([]byte(old.Reference)))
 	case old.State == "":
 		t.set(references.key([]byte(next.Reference)), next.ID[:])
+		*t.additions.of(next.Reference) = t.number
 		fallthrough
 	default:
 		t.set(rows.key(next.ID[:]), next.encode())
