@@ -116,9 +116,14 @@ func (p *process) startJobs() {
 		}
 		next := ws.queued[worker][0]
 		ws.queued[worker], ws.busy[worker] = ws.queued[worker][1:], true
+		readsBefore := p.drive.readUntil
 		p.spawn(worker == host.LogWriter, next.work, func() {
 			ws.busy[worker] = false
-			p.after(0, func() { p.onLoop(next.done) })
+			ends := p.now
+			if worker == host.Upkeep && p.drive.readUntil != readsBefore {
+				ends = p.drive.readUntil // upkeep paces itself by how long its reads take
+			}
+			p.at(ends, func() { p.onLoop(next.done) })
 			p.after(p.between(0, ms/10), func() { p.do(p.startJobs) })
 		})
 	}
