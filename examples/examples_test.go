@@ -21,6 +21,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/ports"
+	"github.com/weirlog/weir/outbox"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
@@ -51,11 +52,8 @@ type site struct {
 	running *exec.Cmd
 }
 
-func newSite(t *testing.T, example string, options cluster.Options) *site {
+func newSite(t *testing.T, options cluster.Options) *site {
 	s := &site{t: t, dir: t.TempDir(), cluster: clustertest.Start(t, options), key: client.GenerateKey()}
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", filepath.Join(s.dir, "example"), "./"+example).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
 	s.key.Gateway = "shop"
 	must(t, client.SaveKey(filepath.Join(s.dir, "gateway.key"), s.key))
 	must(t, s.cluster.AddGateways(t.Context(), []api.NewGateway{{Name: "shop", PublicKey: s.key.PublicKey()}}))
@@ -64,6 +62,12 @@ func newSite(t *testing.T, example string, options cluster.Options) *site {
 	must(t, err)
 	t.Cleanup(s.kill)
 	return s
+}
+
+func (s *site) build(example string) {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", filepath.Join(s.dir, "example"), "./"+example).CombinedOutput(); err != nil {
+		s.t.Fatalf("%v\n%s", err, output)
+	}
 }
 
 // restart kills the example if it is running, and starts it.
@@ -93,7 +97,8 @@ func (s *site) killLeader() {
 func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 	const transfers, crashes = 300, 12
 	// Slow syncs mean that a kill usually finds writes in flight.
-	s := newSite(t, "gateway", cluster.Options{Lab: true, Disk: cluster.Disk{Sync: 20 * time.Millisecond}})
+	s := newSite(t, cluster.Options{Lab: true, Disk: cluster.Disk{Sync: 20 * time.Millisecond}})
+	s.build("gateway")
 	var reserved ports.Set
 	defer reserved.Release()
 	port, err := reserved.Reserve(0)
@@ -131,14 +136,22 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 	}
 	s.restart("-listen", ports.Address(port))
 	waitFor(t, "the till", func() bool { return accepted.Load() == transfers })
-	waitFor(t, "an empty outbox", func() bool {
-		files, err := os.ReadDir(filepath.Join(s.dir, "outbox", "pending"))
-		return err == nil && len(files) == 0
-	})
 	waitFor(t, "a repeated transfer to be accepted", func() bool { return put("sale-0", 100) == http.StatusAccepted })
 	if status := put("sale-0", 999); status != http.StatusConflict {
 		t.Errorf("a reused reference got status %d", status)
 	}
+
+	waitFor(t, "the example to send them all", func() bool {
+		page, err := s.client.Read(t.Context(), client.Query{Limit: 1})
+		return err == nil && page.Last >= transfers
+	})
+
+	// If its outbox still held a double, this would send it.
+	s.kill()
+	box, err := outbox.Open(outbox.Config{Dir: filepath.Join(s.dir, "outbox"), Cluster: client.Config{Endpoints: s.cluster.URLs()}, Key: s.key})
+	must(t, err)
+	waitFor(t, "an empty outbox", func() bool { return box.Status().Waiting == 0 })
+	must(t, box.Close())
 
 	page, err := s.client.Read(t.Context(), client.Query{})
 	must(t, err)
@@ -155,7 +168,8 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 
 func TestSettlementAppliesEachTransferOnceWhenKilled(t *testing.T) {
 	const rounds, perRound = 10, 200
-	s := newSite(t, "settlement", cluster.Options{})
+	s := newSite(t, cluster.Options{})
+	s.build("settlement")
 	gateway, err := s.client.Gateway(s.key)
 	must(t, err)
 	var books struct {

@@ -2,11 +2,11 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
-	"log"
 	"net/http"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/outbox"
 )
 
 const maxTransferBytes = 4 << 10
@@ -21,7 +21,7 @@ type transfer struct {
 
 // tillHandler takes a transfer under the till's own reference, so that a till
 // that got no answer can send it again.
-func tillHandler(box *outbox) http.Handler {
+func tillHandler(box *outbox.Outbox) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /transfers/{reference}", func(w http.ResponseWriter, r *http.Request) {
 		var t transfer
@@ -30,20 +30,17 @@ func tillHandler(box *outbox) http.Handler {
 			http.Error(w, `want {"from": NAME, "to": NAME, "cents": a whole number above zero}`, http.StatusBadRequest)
 			return
 		}
-		if t.Reference = r.PathValue("reference"); !api.ValidName(t.Reference) {
-			http.Error(w, "a reference is "+api.NameRule, http.StatusBadRequest)
-			return
-		}
-		switch err := box.add(t); {
+		t.Reference = r.PathValue("reference")
+		payload, _ := json.Marshal(t) // the same bytes for the same transfer, however the till spaced it
+		switch _, err := box.Put(t.Reference, payload); {
 		case err == nil:
 			w.WriteHeader(http.StatusAccepted)
-		case errors.Is(err, errReused):
+		case client.HasReason(err, api.Malformed):
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		case client.HasReason(err, api.Conflict):
 			http.Error(w, err.Error(), http.StatusConflict)
-		case errors.Is(err, errFull):
+		default: // full, or stopped
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		default:
-			// After a failed sync, what is on disk is known only by reading it again.
-			log.Fatal(err)
 		}
 	})
 	return mux

@@ -1,0 +1,58 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Hands one transfer to `weir outbox`, and waits until it is in the log.
+ *
+ * <pre>java Pay.java http://127.0.0.1:8400 outbox/token sale-1042 '{"from": "ann", "to": "shop-17", "cents": 1250}'</pre>
+ *
+ * Running it again, even after killing it, never makes a second transfer. It goes by
+ * the status code alone, so it needs no JSON library.
+ */
+public class Pay {
+    public static void main(String[] args) throws IOException, InterruptedException {
+        if (args.length != 4) {
+            System.err.println("usage: java Pay.java ADDRESS TOKEN_FILE REFERENCE PAYLOAD");
+            System.exit(2);
+        }
+        String token = Files.readString(Path.of(args[1])).strip();
+        // URLEncoder is for forms, where a space is a plus sign. In a path it is %20.
+        String reference = URLEncoder.encode(args[2], UTF_8).replace("+", "%20");
+        HttpRequest put = HttpRequest.newBuilder(URI.create(args[0] + "/v1/outbox/" + reference + "?wait=30s"))
+                .header("Authorization", "Bearer " + token)
+                .timeout(Duration.ofSeconds(40))
+                .PUT(HttpRequest.BodyPublishers.ofString(args[3], UTF_8))
+                .build();
+
+        HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        while (true) {
+            try {
+                HttpResponse<String> answer = http.send(put, HttpResponse.BodyHandlers.ofString(UTF_8));
+                switch (answer.statusCode()) {
+                    case 200 -> {
+                        System.out.print("committed: " + answer.body());
+                        return;
+                    }
+                    case 202 -> System.err.println("safe in the outbox, and still waiting");
+                    case 503 -> System.err.print("will try again: " + answer.body()); // full, or stopping
+                    default -> {
+                        System.err.print(answer.body());
+                        System.exit(1);
+                    }
+                }
+            } catch (IOException error) {
+                System.err.println("will try again: " + error);
+            }
+            Thread.sleep(1000);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//go:build extras
+
+package examples_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/ports"
+	"github.com/weirlog/weir/outbox/outboxhttp"
+)
+
+func TestOtherLanguagesWriteThroughTheOutbox(t *testing.T) {
+	const reference, payload = "INV/2027 #7+é?", `{"from": "zoë", "to": "shop", "cents": 1250}`
+	for _, example := range []struct{ program, source, committed string }{
+		{"python3", "python/pay.py", "committed at position 1\n"},
+		{"java", "java/Pay.java", fmt.Sprintf(`committed: {"reference":%q`, reference)},
+	} {
+		t.Run(example.program, func(t *testing.T) {
+			s := newSite(t, cluster.Options{Validators: 1})
+			var reserved ports.Set
+			defer reserved.Release()
+			port, err := reserved.Reserve(0)
+			must(t, err)
+			tokenFile := filepath.Join(s.dir, "token")
+			_, err = outboxhttp.LoadToken(tokenFile)
+			must(t, err)
+			pay := func(payload string) *exec.Cmd {
+				cmd := exec.CommandContext(t.Context(), example.program, example.source, "http://"+ports.Address(port), tokenFile, reference, payload)
+				cmd.Env = append(cmd.Environ(), "LC_ALL=C.UTF-8")
+				return cmd
+			}
+
+			// The first run begins while the outbox is down.
+			var printed strings.Builder
+			first := pay(payload)
+			first.Stdout = &printed
+			complaints, err := first.StderrPipe()
+			must(t, err)
+			must(t, first.Start())
+			if line, err := bufio.NewReader(complaints).ReadString('\n'); !strings.HasPrefix(line, "will try again") {
+				t.Fatalf("it said %q, %v", line, err)
+			}
+			s.running = exec.Command(clustertest.Binary(t), "outbox", "--dir", s.dir, "--listen", ports.Address(port),
+				"--profile", s.cluster.ProfilePath(), "--key", filepath.Join(s.dir, "gateway.key"))
+			s.running.Stderr = t.Output()
+			must(t, s.running.Start())
+			_, _ = io.Copy(io.Discard, complaints)
+			must(t, first.Wait())
+
+			again, err := pay(payload).Output()
+			if err != nil || string(again) != printed.String() || !strings.HasPrefix(printed.String(), example.committed) {
+				t.Errorf("it printed %q, and then %q, %v", &printed, again, err)
+			}
+			if output, err := pay("another").CombinedOutput(); err == nil || !strings.Contains(string(output), "conflict") {
+				t.Errorf("another payload ended with %v: %s", err, output)
+			}
+			page, err := s.client.Read(t.Context(), client.Query{})
+			if must(t, err); page.Last != 1 || string(page.Records[0].Payload) != payload {
+				t.Errorf("the log holds %+v", page)
+			}
+		})
+	}
+}
