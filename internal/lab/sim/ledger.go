@@ -25,6 +25,8 @@ var payloadTag = []byte("\xf7weir\x9d")
 type write struct {
 	gateway *gateway
 	id      api.ID
+	// follows, if set, must be earlier in the log.
+	follows *content
 	// position is zero until something shows that the ID has committed. Winner may
 	// be known only later.
 	position uint64
@@ -236,6 +238,7 @@ func (l *ledger) append(e *raftpb.Entry) {
 			l.w.failf("position %d is signed with key %d of %s, which was retired earlier in the log", position, r.KeyVersion, g.Name)
 		}
 		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload}, "the log")
+		l.checkOrder(l.at[position])
 		l.at[position].winner.proposed = l.proposed[logEnd{mark.Term, mark.Index}]
 	}
 	l.marks = append(l.marks, mark)

@@ -21,6 +21,7 @@ type gateway struct {
 	// randomIDs makes every write need a lookup in the ID index.
 	randomIDs bool
 	sequence  uint64
+	line      line
 }
 
 type key struct {
@@ -92,6 +93,8 @@ func (w *world) startLoad(until time.Duration) {
 	case p == nil:
 	case w.chance(0.2):
 		w.readLatest(p, func(bool) {})
+	case w.chance(0.15):
+		w.sendOrdered(pick(w.random, w.load.gateways...))
 	default:
 		attempts := make([]*attempt, pick(w.random, 1, 1, 2, 4, 12))
 		for i := range attempts {
@@ -116,10 +119,17 @@ func (w *world) drawAttempt() *attempt {
 	default: // a conflict, or a race between two payloads
 		c = w.ledger.newContent(pick(w.random, sent[pick(w.random, 0, max(len(sent)-8, 0)):]...).write, 0)
 	}
-	a := c.attempt()
+	if !c.mayGoAlone() {
+		c = w.newWrite(c.gateway)
+	}
+	return w.spoil(c.attempt())
+}
+
+// spoil gives some attempts an old key, an unknown key or a false signature.
+func (w *world) spoil(a *attempt) *attempt {
 	switch draw := w.random.IntN(100); {
 	case draw < 10:
-		a.key = pick(w.random, c.gateway.keys...)
+		a.key = pick(w.random, a.gateway.keys...)
 	case draw == 10:
 		a.forged = true
 	case draw == 11:
@@ -141,8 +151,13 @@ func (w *world) sign(a *attempt) api.Write {
 	return api.Write{Gateway: a.gateway.name, ID: a.id, Payload: a.payload, Signature: signature[:], KeyVersion: a.key.version}
 }
 
-// submit sends one request. If the process dies, its outcomes stay unknown.
 func (w *world) submit(p *process, attempts ...*attempt) {
+	w.request(p, nil, attempts, func([]api.Result) {})
+}
+
+// request sends one request, which is ordered unless order is nil. If the process
+// dies, its outcomes stay unknown.
+func (w *world) request(p *process, order *api.Order, attempts []*attempt, answered func([]api.Result)) {
 	writes, results := make([]api.Write, len(attempts)), make([]api.Result, len(attempts))
 	for i, a := range attempts {
 		writes[i] = w.sign(a)
@@ -154,15 +169,21 @@ func (w *world) submit(p *process, attempts ...*attempt) {
 		for i, a := range attempts {
 			w.onResult(p, a, results[i])
 		}
+		answered(results)
+	}
+	done := func() {
+		if !p.dead {
+			w.after(0, answer)
+		}
 	}
 	w.load.waiting[p]++
 	p.do(func() {
 		p.spawn(false, func() {
-			p.node.Ingress.Submit(writes, results, func() {
-				if !p.dead {
-					w.after(0, answer)
-				}
-			})
+			if order != nil {
+				p.node.Ingress.SubmitOrdered(*order, writes, results, done)
+			} else {
+				p.node.Ingress.Submit(writes, results, done)
+			}
 		}, func() { w.onSubmitted(p, attempts, results) })
 	})
 }
