@@ -25,8 +25,11 @@ import (
 var (
 	transfers = flag.Int64("transfers", 1_000_000, "how many the benchmarks put")
 	callers   = flag.Int("callers", 128, "how many put at once")
+	inOrder   = flag.Bool("ordered", false, "whether the benchmarks run the outbox with --ordered")
 	watch     = flag.Duration("watch", 10*time.Second, "how long to measure each drain")
 )
+
+func orderFlag() string { return fmt.Sprint("--ordered=", *inOrder) }
 
 // fill puts transfers of 250 random bytes under random references, which is the
 // hardest case for the store. It reports the rate of all, and of the last tenth.
@@ -136,14 +139,14 @@ func BenchmarkBacklog(b *testing.B) {
 
 	peak := 0.0
 	for _, pace := range []float64{100, 2000, 20_000} {
-		m.start("--endpoint", pacingValidator(b, m.LogID(), pace))
+		m.start(orderFlag(), "--endpoint", pacingValidator(b, m.LogID(), pace))
 		b.ReportMetric(m.drainRate(), fmt.Sprintf("paced-%.0f/s", pace))
 		peak = max(peak, m.peakMiB())
 		m.kill()
 	}
 	must(b, m.Restart(0, 1, 2))
 	must(b, m.WaitReady(b.Context()))
-	m.start()
+	m.start(orderFlag())
 	b.ReportMetric(m.drainRate(), "unpaced/s")
 	b.ReportMetric(max(peak, m.peakMiB()), "draining-MiB")
 }
@@ -151,7 +154,7 @@ func BenchmarkBacklog(b *testing.B) {
 // BenchmarkSteady puts transfers while the outbox sends them to a real cluster.
 func BenchmarkSteady(b *testing.B) {
 	m := newMerchant(b, cluster.Options{})
-	m.start()
+	m.start(orderFlag())
 	m.status()
 	start := time.Now()
 	m.fill(b, *transfers)

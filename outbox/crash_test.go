@@ -86,13 +86,14 @@ func (m *merchant) startDoomed(ordered bool, seed uint64) (cut func()) {
 // The full check is: go test ./outbox -run Crashes -crashes 100 -v
 func TestEveryAcceptedTransferIsInTheLogOnceThroughCrashes(t *testing.T) {
 	t.Run("unordered", func(t *testing.T) { testCrashes(t, false) })
+	t.Run("ordered", func(t *testing.T) { testCrashes(t, true) })
 }
 
 func testCrashes(t *testing.T, ordered bool) {
 	t.Parallel()
 	// Slow syncs mean that a crash usually finds writes in flight.
 	m := newMerchant(t, cluster.Options{Lab: true, Disk: cluster.Disk{Sync: 10 * time.Millisecond}})
-	flags := []string{"--check-every", "1s"}
+	flags := []string{"--check-every", "1s", fmt.Sprint("--ordered=", ordered)}
 	told := &receipts{ids: map[string]api.ID{}, cancelled: map[string]bool{}}
 	var (
 		open    sync.WaitGroup

@@ -43,6 +43,8 @@ type Config struct {
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
 	Cluster client.Config
 	Key     client.Key
+	// Ordered makes transfers commit in the order in which they were accepted.
+	Ordered bool
 
 	// MaxBytes limits all that the outbox holds: payloads, and about 200 bytes for
 	// each reference. Past it, Put refuses.

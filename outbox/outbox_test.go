@@ -282,6 +282,40 @@ func TestWhatARestoreLostIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestOrderSurvivesRefusalsCancellingAndARestore(t *testing.T) {
+	s := newShop(t, outbox.Config{Ordered: true, CheckEvery: time.Hour})
+	attempts := 0
+	s.log.Judge(func(w api.Write) (result api.Result) {
+		if attempts++; string(w.Payload) == "taken" {
+			result = api.Result{Outcome: api.Invalid, Reason: api.Conflict}
+		} else if attempts%7 == 0 {
+			result = api.Result{Outcome: api.Refused, Reason: api.OverCapacity, RetryAfterMS: 1}
+		}
+		return result
+	})
+	var want []string
+	putMore := func() {
+		for range 100 {
+			want = append(want, fmt.Sprintf("sale-%03d", len(want)))
+			s.put(want[len(want)-1])
+		}
+	}
+	putMore()
+	s.drain()
+	s.log.SetDown(true)
+	s.put("mistake", "taken")
+	putMore()
+	_, err := s.Cancel("mistake")
+	must(t, err)
+	s.log.Restore(50) // which the outbox hears of only by writing
+	s.log.SetDown(false)
+	putMore()
+	s.drain()
+	if got := s.log.Payloads(); !slices.Equal(got, want) {
+		t.Errorf("the log holds %q", got)
+	}
+}
+
 // awaitExpiry waits until the outbox holds only references, each of one byte.
 func (s *shop) awaitExpiry() {
 	waitFor(s.t, "the payloads to go", func() bool {

@@ -10,16 +10,23 @@ import (
 	"github.com/weirlog/weir/client"
 )
 
-// What the sender holds in memory. Several calls are under way at once, so that
-// the gateway never misses a turn while the store is read or written.
-const (
-	maxCalls      = 16
-	maxCallWrites = 512
-	maxCallBytes  = 512 << 10
-	// claimSeconds of the cluster's pace are claimed at most, since after a crash
-	// what was claimed can no longer be cancelled.
-	claimSeconds = 2
+// window is what the sender holds in memory: so many calls of the client, each of
+// so many writes and bytes at most.
+type window struct{ calls, writes, bytes int }
+
+var (
+	// Several calls are under way at once, so that the gateway never misses a turn
+	// while the store is read or written.
+	unorderedWindow = window{calls: 16, writes: 512, bytes: 512 << 10}
+	// One call is under way, and the next is ready to follow it.
+	orderedWindow = window{calls: 2, writes: 4096, bytes: 4 << 20}
+	// One write is enough to learn whether the cluster still rejects the gateway.
+	probeWindow = window{calls: 1, writes: 1, bytes: 1}
 )
+
+// claimSeconds of the cluster's pace are claimed at most, since after a crash what
+// was claimed can no longer be cancelled.
+const claimSeconds = 4
 
 // claim is a transfer that the sender has taken. Nobody else changes its row meanwhile.
 type claim struct {
@@ -39,12 +46,18 @@ type pass struct {
 	after api.ID // the last that was claimed
 	calls int
 	ended chan call
+	// lastEnd gives the error of the latest call to the one that follows it in order.
+	lastEnd chan error
 
 	mu      sync.Mutex
 	commits []*claim // not yet stored
 }
 
-func newPass(s *sender) *pass { return &pass{sender: s, ended: make(chan call, maxCalls)} }
+func newPass(s *sender) *pass {
+	p := &pass{sender: s, ended: make(chan call, unorderedWindow.calls), lastEnd: make(chan error)}
+	close(p.lastEnd)
+	return p
+}
 
 // run returns with every claim given back. Its error is one to rest after.
 func (p *pass) run(ctx context.Context) (failure error) {
@@ -67,8 +80,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 		if failure = cmp.Or(failure, err); err != nil {
 			stop()
 		} else if len(claims) > 0 {
-			p.calls++
-			go p.send(ctx, claims)
+			p.send(ctx, claims)
 			continue
 		}
 		done := ctx.Done()
@@ -90,11 +102,9 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	commits := p.commits
 	p.commits = nil
 	p.mu.Unlock()
-	room := 0
-	if mayClaim && later(p.store.summary().LastID, p.after) {
-		room = p.room()
-	}
-	if len(commits)+len(ended)+room == 0 {
+	limits := p.window()
+	mayClaim = mayClaim && p.calls < limits.calls && later(p.store.summary().LastID, p.after)
+	if len(commits)+len(ended) == 0 && !mayClaim {
 		return nil, nil
 	}
 	if len(commits) > 0 {
@@ -109,28 +119,28 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 				p.giveBack(t, c)
 			}
 		}
-		if room > 0 {
-			claims = p.claim(t, room)
+		if mayClaim {
+			claims = p.claim(t, limits)
 		}
 	})
 	return claims, err
 }
 
-// room is how many transfers another call may take now.
-func (p *pass) room() int {
-	calls, writes := maxCalls, maxCallWrites
-	if p.health.rejected() { // one write is enough to learn whether that still holds
-		calls, writes = 1, 1
-	} else if pace := p.gateway.Stats().Pace; pace > 0 {
-		writes = int(min(pace*claimSeconds/maxCalls+1, maxCallWrites))
+func (p *pass) window() window {
+	if p.health.rejected() {
+		return probeWindow
 	}
-	if p.calls >= calls {
-		return 0
+	w := unorderedWindow
+	if p.cfg.Ordered {
+		w = orderedWindow
 	}
-	return writes
+	if pace := p.gateway.Stats().Pace; pace > 0 {
+		w.writes = int(min(pace*claimSeconds/float64(w.calls)+1, float64(w.writes)))
+	}
+	return w
 }
 
-func (p *pass) claim(t *tx, most int) (claims []*claim) {
+func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 	bytes := 0
 	for id := range t.scan(waiting, t.startAfter(waiting, p.after)) {
 		old := t.row(api.ID(id))
@@ -142,7 +152,7 @@ func (p *pass) claim(t *tx, most int) (claims []*claim) {
 		}
 		t.replace(old, c.row)
 		claims, bytes, p.after = append(claims, c), bytes+len(c.Payload), old.ID
-		if len(claims) == most || bytes >= maxCallBytes {
+		if len(claims) == limits.writes || bytes >= limits.bytes {
 			return claims
 		}
 	}
@@ -155,9 +165,20 @@ func (p *pass) send(ctx context.Context, claims []*claim) {
 	for i, c := range claims {
 		entries[i] = &c.Entry
 	}
-	err := p.gateway.Write(ctx, entries...)
-	p.ended <- call{claims, err}
-	notify(p.news)
+	previous, end := p.lastEnd, make(chan error, 1)
+	p.lastEnd = end
+	p.calls++
+	go func() {
+		var err error
+		if !p.cfg.Ordered {
+			err = p.gateway.Write(ctx, entries...)
+		} else if err = <-previous; err == nil {
+			err = p.gateway.WriteOrdered(ctx, entries...)
+		}
+		end <- err
+		p.ended <- call{claims, err}
+		notify(p.news)
+	}()
 }
 
 func (p *pass) noteCommit(c *claim) {

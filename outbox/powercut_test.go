@@ -73,7 +73,7 @@ func (d *doomed) run() error {
 }
 
 func (d *doomed) serve(disk vfs.FS, key client.Key) error {
-	cfg := outbox.Config{Dir: d.Dir, Key: key, Cluster: client.Config{Endpoints: d.Endpoints}, CheckEvery: time.Second}
+	cfg := outbox.Config{Dir: d.Dir, Key: key, Cluster: client.Config{Endpoints: d.Endpoints}, Ordered: d.Ordered, CheckEvery: time.Second}
 	box, err := outbox.Open(cfg.On(disk))
 	if err != nil {
 		return err

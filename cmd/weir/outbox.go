@@ -60,6 +60,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket")
 	flags.BoolVar(&o.allowRemote, "allow-remote", false, "listen beyond loopback, although the token and payloads travel in plain text")
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
+	flags.BoolVar(&o.config.Ordered, "ordered", false, "commit transfers in the order in which they were accepted")
 	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
 	flags.Var(&o.keep, "keep", "how long to keep a committed payload, to send it again after a restore")
 	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")

@@ -21,13 +21,14 @@ type Log struct {
 	mu      sync.Mutex
 	info    api.Info
 	records []api.Write
+	reached map[api.ID]uint32 // by ordered sequence
 	down    bool
 	judge   func(api.Write) api.Result
 }
 
 // New returns an empty log that commits every write.
 func New() *Log {
-	return &Log{info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}}
+	return &Log{info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}, reached: map[api.ID]uint32{}}
 }
 
 // Cluster is the configuration of a client for the log.
@@ -82,14 +83,26 @@ func (l *Log) Info(context.Context) (api.Info, error) {
 
 // Write is part of client.Transport.
 func (l *Log) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	return l.write(nil, writes)
+}
+
+// WriteOrdered is part of client.Transport. It refuses a request that has overtaken
+// another, where a real log would hold it.
+func (l *Log) WriteOrdered(_ context.Context, order api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	return l.write(&order, writes)
+}
+
+func (l *Log) write(order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.down {
 		return nil, 0, client.ErrUnreachable
 	}
-	for _, w := range writes {
+	for i, w := range writes {
 		var result api.Result
-		if l.judge != nil {
+		if order != nil && (order.Epoch != l.info.Epoch || l.reached[order.Sequence] != order.Offset+uint32(i)) {
+			result = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: 1}
+		} else if l.judge != nil {
 			result = l.judge(w)
 		}
 		switch result.Outcome {
@@ -97,6 +110,9 @@ func (l *Log) Write(_ context.Context, writes []api.Write) (results []api.Result
 			result = l.commit(w)
 		case api.Unknown:
 			l.commit(w)
+		}
+		if order != nil && result.Outcome == api.Committed {
+			l.reached[order.Sequence]++
 		}
 		results = append(results, result)
 	}
