@@ -22,7 +22,7 @@ func (x *Index) BoundReplay(bytes, limit int) {
 	if t == nil {
 		return
 	}
-	if t.uncutBytes += bytes; t.uncutBytes < max(limit, watermarkCost*len(t.watermarks)) {
+	if t.uncutBytes += bytes; t.uncutBytes < max(limit, watermarkCost*t.gateways) {
 		return
 	}
 	t.uncutBytes = 0

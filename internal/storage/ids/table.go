@@ -26,6 +26,7 @@ type table struct {
 	batched    int // how many in batch are not yet in the slots
 	last       uint64
 	uncutBytes int // of log, since the last cut
+	gateways   int // that have a watermark
 	// tops is the index's at the time when the table was frozen.
 	tops tops
 	summary
@@ -87,6 +88,9 @@ func (t *table) add(position uint64, p probe) {
 		t.settle()
 	}
 	t.last = position
+	if !t.watermarks.mayHold(p.gateway, 0) && p.cell < untimed {
+		t.gateways++
+	}
 	t.note(p.gateway, p.cell)
 }
 
