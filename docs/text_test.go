@@ -77,7 +77,7 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 
 // snippetFrame has what the Go blocks take for granted.
 const snippetFrame = `package snippet
-import ("context"; "crypto/tls"; "errors"; "fmt"; "github.com/weirlog/weir/api"; "github.com/weirlog/weir/client"; "github.com/weirlog/weir/client/grpctransport")
+import ("context"; "crypto/tls"; "errors"; "fmt"; "github.com/weirlog/weir/api"; "github.com/weirlog/weir/client"; "github.com/weirlog/weir/client/grpctransport"; "github.com/weirlog/weir/outbox")
 var (ctx context.Context; tlsConfig *tls.Config; urls []string; token string; payload []byte)
 var (weir *client.Client; id api.ID; logID api.LogID; err error; saved struct{Position uint64}; apply func(api.Record))
 func _() error {
