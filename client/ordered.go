@@ -3,9 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -40,7 +40,9 @@ type orderedCall struct {
 	// waiting is the entries from the first that has not committed.
 	waiting    []outgoing
 	signatures []signature
-	requests   sync.WaitGroup
+	// committed counts those of them that have since.
+	committed atomic.Int64
+	requests  sync.WaitGroup
 }
 
 // signature is made once, though a request that was given up may overlap the next.
@@ -103,7 +105,8 @@ func (c *orderedCall) run(ctx context.Context) error {
 		case <-time.After(time.Until(c.waiting[0].due)):
 		case <-ctx.Done():
 		}
-		committed, err := c.sendSequence(ctx)
+		err := c.sendUntilFailure(ctx)
+		committed := c.committed.Swap(0)
 		c.waiting, c.signatures = c.waiting[committed:], c.signatures[committed:]
 		if len(c.waiting) == 0 {
 			return err
@@ -119,8 +122,8 @@ func (c *orderedCall) run(ctx context.Context) error {
 	return nil
 }
 
-// sendSequence sends the waiting entries until one fails, and returns how many have committed.
-func (c *orderedCall) sendSequence(ctx context.Context) (committed int, err error) {
+// sendUntilFailure sends the waiting entries until one fails.
+func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	sent := make(chan *orderedRequest, maxRequestsInFlight)
@@ -133,7 +136,8 @@ func (c *orderedCall) sendSequence(ctx context.Context) (committed int, err erro
 	for r := range sent {
 		<-r.answered
 		n := c.collect(ctx, r)
-		if committed, err = committed+n, r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
+		c.committed.Add(int64(n))
+		if err = r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
 			behind = outOfOrder
 		}
 		if n < len(r.group) || err != nil {
@@ -146,7 +150,7 @@ func (c *orderedCall) sendSequence(ctx context.Context) (committed int, err erro
 		refuseAll(r.group, behind)
 		c.gateway.throttle.skip(len(r.group))
 	}
-	return committed, err
+	return err
 }
 
 // weight is a request's part of maxBytesInFlight, which so bounds the writes as well.
@@ -159,9 +163,11 @@ func weight(group []outgoing) (bytes int) {
 
 // launchAll makes requests under ctx for as long as sending lasts.
 func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *orderedRequest) {
-	order := api.Order{Sequence: uuid.New(), Epoch: c.epoch}
-	var flying []*orderedRequest
-	for rest, bytes := c.waiting[:min(len(c.waiting), math.MaxInt32)], 0; len(rest) > 0; {
+	var (
+		order  api.Order
+		flying []*orderedRequest
+	)
+	for next, bytes := 0, 0; next < len(c.waiting); {
 		for ; bytes >= maxBytesInFlight; flying = flying[1:] {
 			select {
 			case <-flying[0].answered:
@@ -170,7 +176,7 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 				return
 			}
 		}
-		n := 0
+		rest, n := c.waiting[next:], 0
 		if c.patient {
 			n, _ = c.gateway.throttle.wait(sending, fitRequest(rest)) // it fails only when sending ends
 		} else if sending.Err() == nil {
@@ -179,15 +185,19 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 		if n == 0 {
 			return
 		}
-		r := c.launch(ctx, order, rest[:n])
+		// With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
+		if c.committed.Load() == int64(next) {
+			order = api.Order{Sequence: uuid.New(), Epoch: c.epoch}
+		}
+		r := c.launch(ctx, order, rest[:n], c.signatures[next:])
 		flying, bytes = append(flying, r), bytes+r.weight
-		rest, order.Offset = rest[n:], order.Offset+uint32(n)
+		next, order.Offset = next+n, order.Offset+uint32(n)
 		sent <- r
 	}
 }
 
-func (c *orderedCall) launch(ctx context.Context, order api.Order, group []outgoing) *orderedRequest {
-	g, signatures := c.gateway, c.signatures[order.Offset:]
+func (c *orderedCall) launch(ctx context.Context, order api.Order, group []outgoing, signatures []signature) *orderedRequest {
+	g := c.gateway
 	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{})}
 	c.requests.Go(func() {
 		defer close(r.answered)

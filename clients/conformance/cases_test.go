@@ -55,6 +55,7 @@ var cases = []struct {
 	{name: "an address passes to a stranger", cluster: single, run: addressPasses},
 	{name: "order outlasts overtaking and loss", run: orderThroughOvertaking},
 	{name: "order outlasts refusals and the leader", cluster: narrow, run: orderThroughRefusalsAndALeaderChange},
+	{name: "order wastes no turn at a slow pace", cluster: single, run: orderAtASlowPace},
 	{name: "order ends at an invalid write", cluster: single, run: orderEndsAtAnInvalidWrite},
 	{name: "order passes over a validator that is too old", cluster: single, run: orderSkipsAnOldValidator},
 	{name: "order commits nothing after an unseen recovery", cluster: single, run: orderAfterARecovery},

@@ -141,3 +141,20 @@ func orderAfterARecovery(f *fixture) {
 	s.want(none, request{Op: opAcceptEpoch, Epoch: refund.Epoch})
 	f.wantOrder(s.want(none, request{Op: opWriteOrdered, Entries: append(charge, refund.Entries...)}).Entries)
 }
+
+func orderAtASlowPace(f *fixture) {
+	// Every gap is then at least a second, which is longer than the leader remembers a sequence.
+	tap := f.tap(0, edits{results: func(n int, results []api.Result) error {
+		if results[0].Pace = 0.5; n == 0 {
+			results[0] = api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 1, Pace: 0.5}
+		}
+		return nil
+	}})
+	s := f.open(tap.only())
+	f.wantOrder(s.want(none, request{Op: opWriteOrdered, Entries: transfers(2)}).Entries)
+	for _, e := range tap.seen() {
+		if e.results[0].Reason == api.OutOfOrder {
+			f.Fatal("a request followed one that had long been answered")
+		}
+	}
+}

@@ -50,18 +50,17 @@ export class OrderedCall {
       if (epoch !== this.#epoch) throw new EpochError(this.#epoch, epoch);
       this.signal?.throwIfAborted();
       if (next.due > performance.now()) await sleep(next.due - performance.now(), this.signal);
-      await this.#sendSequence();
+      await this.#sendUntilFailure();
       if (!this.patient && !this.#outgoing[this.#committed]?.entry.settled) return;
     }
   }
 
   /** Sends the entries that have not committed, until one fails. */
-  async #sendSequence(): Promise<void> {
+  async #sendUntilFailure(): Promise<void> {
     const { throttle } = this.sender;
     const stop = new AbortController();
     const forget = onAbort(this.signal, () => stop.abort());
-    const first = this.#committed;
-    const order = { sequence: randomUUID(), offset: 0, epoch: this.#epoch } satisfies OrderJson;
+    const order = { sequence: "", offset: 0, epoch: this.#epoch } satisfies OrderJson;
     const sent: { collected: Promise<void>; weight: number }[] = [];
     let weight = 0;
     let behind: Result | undefined;
@@ -82,21 +81,24 @@ export class OrderedCall {
     };
 
     let last = Promise.resolve();
-    while (first + order.offset < this.#outgoing.length) {
+    for (let at = this.#committed; at < this.#outgoing.length; ) {
       while (weight >= MAX_BYTES_IN_FLIGHT || sent.length >= MAX_REQUESTS_IN_FLIGHT) {
         await sent[0]!.collected;
         weight -= sent.shift()!.weight;
       }
-      const next = this.#outgoing.slice(first + order.offset, first + order.offset + MAX_REQUEST_WRITES);
+      const next = this.#outgoing.slice(at, at + MAX_REQUEST_WRITES);
       if (stop.signal.aborted) break;
       const n = this.patient ? await throttle.wait(fitRequest(next), stop.signal).catch(() => 0) : throttle.try(fitRequest(next));
       if (n === 0) break;
+      // With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
+      if (this.#committed === at) Object.assign(order, { sequence: randomUUID(), offset: 0 });
       const group = next.slice(0, n);
       const answer = send(this.sender, this.logId, group, { ...order }, this.signal);
       last = last.then(() => collect(group, answer));
       sent.push({ collected: last, weight: weightOf(group) });
       weight += weightOf(group);
       order.offset += n;
+      at += n;
     }
     await last.finally(forget);
     if (error) throw error;

@@ -16,10 +16,11 @@ const (
 	// sequence last moved, and never longer than longestEarly.
 	stalledSequence = 250 * time.Millisecond
 	longestEarly    = time.Second
-	// A sequence is remembered for so long after its last chain. Forgetting one is
-	// safe: its next chain is refused, and the gateway starts another.
-	sequenceMemory = time.Second
-	maxSequences   = 1 << 16
+	// A sequence is remembered for so long after its last write is settled, by when
+	// its gateway has heard and would start another. Forgetting one is always safe:
+	// its next chain is refused.
+	sequenceMemory = 500 * time.Millisecond
+	maxSequences   = 1 << 18
 )
 
 // chain is the writes of an ordered request that came in one batch. Their IDs are
@@ -41,6 +42,9 @@ type sequence struct {
 	key     sequenceKey
 	passed  uint64
 	movedAt time.Time
+	// last is the newest write to be checked, until a sweep finds it settled.
+	last      *write
+	settledAt time.Time
 	// early holds the chains that wait for passed to reach them. They hold no IDs, so
 	// the gateway's next attempt is not kept waiting by its last.
 	early []*chain
@@ -116,7 +120,7 @@ func (w *write) waitForOrder() {
 }
 
 func (s *Sequencer) startChain(c *chain) {
-	s.chains.checking = append(s.chains.checking, c)
+	s.chains.checking, c.sequence.last = append(s.chains.checking, c), c.writes[len(c.writes)-1]
 	for w := range s.pending.prefetched(c.writes) {
 		w.takeBack()
 		s.check(w)
@@ -155,7 +159,7 @@ func (s *Sequencer) advanceChains(now time.Time) {
 	}
 	all.checking = slices.DeleteFunc(all.checking, func(c *chain) bool { return len(c.writes) == 0 })
 	if len(all.sequences) > 0 && now.Sub(all.sweptAt) >= sweepEvery {
-		all.sweep(now)
+		all.sweep(now, s.commit)
 	}
 }
 
@@ -209,7 +213,7 @@ func (w *write) keepOrder(verdict wire.Receipt_Verdict) wire.Receipt_Verdict {
 	return verdict
 }
 
-func (all *chains) sweep(now time.Time) {
+func (all *chains) sweep(now time.Time, commit uint64) {
 	all.sweptAt = now
 	all.sequences = slices.DeleteFunc(all.sequences, func(q *sequence) bool {
 		idle := now.Sub(q.movedAt)
@@ -221,7 +225,10 @@ func (all *chains) sweep(now time.Time) {
 			}
 			return overdue
 		})
-		forgotten := len(q.early) == 0 && idle > sequenceMemory
+		if w := q.last; w != nil && (w.verdict != wire.Receipt_COMMITTED || w.index != 0 && w.index <= commit) {
+			q.last, q.settledAt = nil, now
+		}
+		forgotten := len(q.early) == 0 && q.last == nil && now.Sub(q.settledAt) > sequenceMemory
 		if forgotten {
 			delete(all.byKey, q.key)
 		}

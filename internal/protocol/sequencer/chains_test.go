@@ -57,9 +57,19 @@ func TestARequestWhoseTurnNeverComesIsRefusedAndForgotten(t *testing.T) {
 	c.expect("b", "#0 out_of_order")
 	c.expectLog("charge", "two")
 	c.expectDrained()
-	if c.wait(sequenceMemory + sweepEvery); len(c.s.chains.byKey)+len(c.s.chains.sequences) > 0 {
+	if c.wait(sequenceMemory + 3*sweepEvery); len(c.s.chains.byKey)+len(c.s.chains.sequences) > 0 {
 		t.Fatalf("it still knows %d sequences", len(c.s.chains.byKey))
 	}
+}
+
+func TestASequenceOutlastsASlowCommit(t *testing.T) {
+	c := newScript(t)
+	c.forwardChain("a", 1, 0, charge)
+	c.wait(4 * sequenceMemory)
+	c.forwardChain("a", 1, 1, refund)
+	c.wait(0)
+	c.commitAll()
+	c.expectLog("charge", "refund")
 }
 
 func TestASlowLookupHoldsBackOnlyItsOwnOrder(t *testing.T) {
