@@ -170,7 +170,7 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	if log := LogOf(ctx); log != "" {
 		request.Header.Set(api.HeaderLog, log)
 	}
-	if e.Token != "" && target != api.PathWrites && target != api.PathInfo {
+	if e.Token != "" && target != api.PathWrites && target != api.PathOwnLookup && target != api.PathInfo {
 		request.Header.Set("Authorization", "Bearer "+e.Token)
 	}
 	return request, nil

@@ -57,15 +57,19 @@ type oldSite struct {
 }
 
 func startOld(t *testing.T) *oldSite {
+	return startOldWith(t, cluster.Options{
+		Validators: 5, Lab: true, SegmentBytes: 128 << 10, IndexSpan: 4096,
+		Disk: cluster.Disk{Sync: 20 * time.Millisecond}, Bound: api.Bound{MaxBacklog: 200},
+	})
+}
+
+func startOldWith(t *testing.T, options cluster.Options) *oldSite {
 	s := &oldSite{
 		site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)},
 		old:  buildFirstRelease(t), installed: filepath.Join(t.TempDir(), "weir"),
 	}
 	s.install(s.old)
-	s.Cluster = clustertest.StartProgram(t, s.installed, cluster.Options{
-		Validators: 5, Lab: true, SegmentBytes: 128 << 10, IndexSpan: 4096,
-		Disk: cluster.Disk{Sync: 20 * time.Millisecond}, Bound: api.Bound{MaxBacklog: 200},
-	})
+	s.Cluster = clustertest.StartProgram(t, s.installed, options)
 	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
 	return s
 }
