@@ -22,7 +22,7 @@ func (s *sender) followEpoch(ctx context.Context) error {
 				continue
 			}
 		}
-		if err != nil || s.store.summary().Epoch != 0 {
+		if err != nil || s.store.summary().LogID == info.LogID {
 			return err
 		}
 		return s.store.do(func(t *tx) { t.LogID, t.Epoch = info.LogID, s.client.Epoch() })

@@ -3,8 +3,12 @@ package outbox_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -422,6 +426,28 @@ func TestAFailedSyncStopsTheOutboxAndSendsNothing(t *testing.T) {
 	<-s.Done()
 	if err := s.Close(); err == nil || len(s.log.Payloads()) != 1 {
 		t.Errorf("it closed with %v, and the log holds %q", err, s.log.Payloads())
+	}
+}
+
+func TestDamageStopsTheOutboxAndSendsNothing(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.SetDown(true)
+	payload := rand.Text() + rand.Text() + rand.Text()
+	_, err := s.Put("a", []byte(payload))
+	must(t, errors.Join(err, s.Close()))
+	s.open() // which moves the transfer from the write-ahead log to a table
+	must(t, s.Close())
+	tables, err := filepath.Glob(filepath.Join(s.cfg.Dir, "store", "*.sst"))
+	must(t, err)
+	for _, path := range tables {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		data[40] ^= 1
+		must(t, os.WriteFile(path, data, 0o600))
+	}
+	s.log.SetDown(false)
+	if box, err := outbox.Open(s.cfg); err == nil || !strings.Contains(err.Error(), "checksum") || len(s.log.Payloads()) > 0 {
+		t.Errorf("got %v, %v, and the log holds %q", box, err, s.log.Payloads())
 	}
 }
 

@@ -67,6 +67,10 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	}
 	options := &pebble.Options{
 		FS: fs, Lock: lock, Logger: storeLog{log},
+		// The default for damage is a panic. The read that met it also fails, which stops the store.
+		EventListener: &pebble.EventListener{DataCorruption: func(damage pebble.DataCorruptionInfo) {
+			log.Error("a file of the outbox is damaged", "path", damage.Path)
+		}},
 		// This format tells damage in the write-ahead log from an unfinished write.
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  cacheBytes,
