@@ -17,7 +17,8 @@ func (p *parser) order() {
 	}
 	order, seen := new(api.Order), map[string]bool{}
 	for name := range p.members() {
-		field, problem := "order."+clip(name), ""
+		field := "order." + clip(name)
+		var problem string
 		switch {
 		case seen[field]:
 			problem = "is given twice"

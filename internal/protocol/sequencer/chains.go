@@ -154,7 +154,7 @@ func (s *Sequencer) holdForOrder(w *write) {
 // advanceChains passes on the writes whose turn has come.
 func (s *Sequencer) advanceChains(now time.Time) {
 	all := &s.chains
-	for i := 0; i < len(all.checking); i++ { // a chain that ends may start others
+	for i := 0; i < len(all.checking); i++ { //nolint:intrange // a chain that ends may start others
 		s.advanceChain(now, all.checking[i])
 	}
 	all.checking = slices.DeleteFunc(all.checking, func(c *chain) bool { return len(c.writes) == 0 })

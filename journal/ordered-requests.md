@@ -1,0 +1,49 @@
+# Order for one gateway, at speed
+
+**Problem.** `seq 1000 | weir write` could put line 65 first, and the only cure was one write for each round trip.
+
+## What joins one request to the next
+
+Only the last of these was built. The others fell to a counterexample or a sum.
+
+| Option | Why not |
+| --- | --- |
+| Order within a request, and one request at a time | Signing, checking and committing would take turns, and one large request overruns a validator's credit in a lump. |
+| Each request names the ID before it, which must be in the log | If that ID is there by a conflict, or from an earlier unordered run, the next request passes the one before. It also costs a lookup for each request. |
+| A counter for each gateway in the replicated state | A new stored format, one order for each gateway for ever, and a counter that a restore rewinds. |
+| **A random sequence and an offset, known only to the leader** | Nothing is stored. Forgetting a sequence refuses its next request, which is safe. |
+
+The leader checks all the IDs of a request at once, so random IDs cost one round of lookups and not one for each write. Writes then pass in order into the queue for the next entry. Raft commits a prefix of a term's entries, which does the rest.
+A request that comes early holds no IDs, so two orders cannot wait for each other, and a gateway's next attempt never waits behind its last.
+
+A recovery is the one event that takes back an acknowledged write, so a request can name its epoch. An answer that reveals the new epoch comes too late: the refund would have committed without its charge.
+
+## After a failure the client starts again
+
+It could have sent again only the gap, under the same sequence. But the held requests would have filled the pacer's window while the gap waited for a turn, and the request would have needed a third number to survive a change of leader.
+Starting a new sequence wastes what was in flight. The client does not wait for those answers, since their fate follows from the first failure.
+
+## Old validators
+
+Release 0.1.0 rejects an unknown JSON member, but protobuf ignores an unknown field. So gRPC has a method of its own, and an ingress forwards chains only at level 2, when no old validator can lead.
+
+## Mistakes on the way
+
+- A flag that broke a whole sequence when one gathered write was dropped. An entry is judged again after it is packed again, so the writes before the dropped one would have been dropped too, at every retry. The sequence now keeps the offset of the break.
+- The leader first forgot a sequence one second after its last write had passed, and the client kept a sequence until a failure. At a slow pace every second request would have been refused, and charged to the gateway's share.
+
+## Does the simulation's check bite?
+
+Each of these faults was planted alone, and 100 seeds were run.
+
+| Planted | Seeds that failed |
+| --- | ---: |
+| A request does not wait for its offset | 90 |
+| The ingress forwards writes that follow one that it ruled out | 24 |
+| A chain goes on after a failed check | 12 |
+| A chain passes a write that is still being looked up | 12 |
+| Writes are proposed behind one that was dropped at the last moment | 1 |
+| Credit that goes during the signature check does not cut the request | 0 |
+| A duplicate after a failure is called committed | 0 |
+
+The last three have tests of their own in the sequencer and the ingress.
