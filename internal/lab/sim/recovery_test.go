@@ -8,6 +8,8 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -188,6 +190,25 @@ func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit 
 	return nil, 0
 }
 
+// batchAt describes the batch that holds a position, or none if the folder has trimmed it.
+func (l *ledger) batchAt(f *datafolder.Folder, position uint64) (d record.Description) {
+	if position <= f.Log.Base().Position {
+		return d
+	}
+	var entries []*raftpb.Entry
+	index, err := f.Log.IndexOf(position)
+	if err == nil {
+		entries, err = f.Log.Entries(index, index+1, 0)
+	}
+	if err == nil {
+		d, err = record.Describe(entries[0])
+	}
+	if err != nil {
+		l.w.failf("reading the recovered log: %v", err)
+	}
+	return d
+}
+
 // beginEpoch makes a recovered folder the truth. It must agree with the old truth
 // as far as it knew that to be committed. What it lacks may commit anew.
 func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end record.Mark) {
@@ -212,6 +233,9 @@ func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end recor
 			*c.write = write{gateway: c.gateway, id: c.id}
 		}
 		c.accepted, c.lost = nil, c.lost && c.position != 0
+	}
+	if l.lastBatch.Index > common.Index {
+		l.lastBatch = l.batchAt(f, common.Position)
 	}
 	l.state, l.last, l.quorum = &state.State{}, common.Position, 1
 	l.state.Restore(f.Snapshot)
