@@ -62,13 +62,18 @@ paths:
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/gateway"
         - $ref: "#/components/parameters/min_position"
       responses:
         "200":
-          description: A page, which may be shorter than the limit. The reader is current once next is above last.
+          description: |
+            A page, which may be shorter than the limit, and with a filter may be empty. The reader is current
+            once next is above last, and has the whole range once done is true.
           content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
         "400": {$ref: "#/components/responses/Malformed"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
+        "401": {$ref: "#/components/responses/Failed"}
         "410": {$ref: "#/components/responses/Trimmed"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -122,12 +127,17 @@ paths:
       summary: Follow the log (read token)
       parameters:
         - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/gateway"
         - $ref: "#/components/parameters/min_position"
       responses:
         "200":
           description: |
             One JSON value a line. An empty line is a keep-alive. A tail that fails ends with a line that
             holds an error. To resume, ask any validator for the position after the last whole record.
+            With a filter, lines that hold next and last say how far the validator has looked, and the tail
+            ends after one in which done is true.
           content:
             application/x-ndjson:
               schema:
@@ -136,8 +146,14 @@ paths:
                   - type: object
                     required: [error]
                     properties: {error: {$ref: "#/components/schemas/Error"}}
+                  - type: object
+                    required: [next, last]
+                    properties:
+                      next: {type: integer, format: int64}
+                      last: {type: integer, format: int64}
+                      done: {type: boolean}
         "400": {$ref: "#/components/responses/Malformed"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
+        "401": {$ref: "#/components/responses/Failed"}
         "410": {$ref: "#/components/responses/Trimmed"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -294,8 +310,23 @@ components:
     from:
       name: from
       in: query
-      description: The first position to read. Absent or 0 is the oldest record held.
+      description: The first position to read. Absent or 0 is the oldest record held. With a filter it is the start of the log, so the answer is 410 if a trimmed record may match.
       schema: {$ref: "#/components/schemas/Count"}
+    since:
+      name: since
+      in: query
+      description: The first instant wanted, as a date or an RFC 3339 time. One with no zone is UTC. A record with no time is included if it may belong to the range.
+      schema: {type: string, example: "2030-01-01"}
+    until:
+      name: until
+      in: query
+      description: The first instant that is no longer wanted, written like since.
+      schema: {type: string, example: "2030-02-01T00:00:00Z"}
+    gateway:
+      name: gateway
+      in: query
+      description: The only gateway whose records are wanted. A name that no gateway has gives 401 with the reason unknown_gateway.
+      schema: {$ref: "#/components/schemas/Name"}
     limit:
       name: limit
       in: query
@@ -436,6 +467,11 @@ components:
       required: [position, gateway, id, payload, signature]
       properties:
         position: {$ref: "#/components/schemas/Count"}
+        time:
+          type: string
+          format: date-time
+          nullable: true
+          description: When the record was given its position, in UTC with three decimals. It never goes back along the log. It is null for a record that has none.
         gateway: {$ref: "#/components/schemas/Name"}
         id: {$ref: "#/components/schemas/UUID"}
         key_version: {$ref: "#/components/schemas/Uint32"}
@@ -447,8 +483,9 @@ components:
       required: [records, next, last]
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
-        next: {type: integer, format: int64, description: The position to read from next.}
+        next: {type: integer, format: int64, description: "The position to read from next. With a filter, it says how far the validator has looked."}
         last: {type: integer, format: int64, description: The newest position that the validator had applied.}
+        done: {type: boolean, description: "The log has passed until, so no more records will ever match."}
     Error:
       type: object
       required: [reason, message]

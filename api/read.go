@@ -5,6 +5,7 @@ import "fmt"
 // Record is a committed write.
 type Record struct {
 	Position   uint64 `json:"position"`
+	Time       Time   `json:"time"`
 	Gateway    string `json:"gateway"`
 	ID         ID     `json:"id"`
 	KeyVersion uint32 `json:"key_version,omitempty"`
@@ -17,10 +18,13 @@ type Record struct {
 // Page is a stretch of the log.
 type Page struct {
 	Records []Record `json:"records"`
-	// Next is the position to read from next.
+	// Next is the position to read from next. With a Filter it says how far the validator
+	// has looked, which may be well past the last record, or not far enough to find one.
 	Next uint64 `json:"next"`
 	// Last is the newest position that the validator had applied.
 	Last uint64 `json:"last"`
+	// Done says that the log has passed the Filter's Until, so no more will ever match.
+	Done bool `json:"done,omitempty"`
 }
 
 // Error is the body of every failure other than a write's.

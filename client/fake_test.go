@@ -78,8 +78,8 @@ func (f *fake) Write(_ context.Context, writes []api.Write) (results []api.Resul
 	return results, f.epoch, nil
 }
 
-func (f *fake) Tail(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error {
-	return f.tail(ctx, from, deliver)
+func (f *fake) Tail(ctx context.Context, from uint64, _ api.Filter, deliver func(api.Page, uint64) error) error {
+	return f.tail(ctx, from, func(r api.Record, epoch uint64) error { return deliver(api.Page{Records: []api.Record{r}}, epoch) })
 }
 
 func connect(t *testing.T, cfg client.Config, validators ...*fake) (*client.Client, *client.Gateway) {

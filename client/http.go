@@ -68,9 +68,18 @@ func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (r
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {
-	target := withQuery(api.PathRecords, "from", query.From, "limit", query.Limit, "min_position", query.MinPosition)
+	target := withQuery(api.PathRecords, "from", query.From, "limit", query.Limit, "min_position", query.MinPosition,
+		"since", api.FormatTime(query.Filter.Since), "until", api.FormatTime(query.Filter.Until), "gateway", query.Filter.Gateway)
 	epoch, err = t.Call(ctx, target, nil, &page)
-	return page, epoch, err
+	return page, epoch, t.unlessFiltersUnknown(err)
+}
+
+// unlessFiltersUnknown is for a filter that has been checked already.
+func (t *httpTransport) unlessFiltersUnknown(err error) error {
+	for _, field := range [...]string{"since", "until", "gateway"} {
+		err = t.unlessTooOld(err, field)
+	}
+	return err
 }
 
 func (t *httpTransport) Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, epoch uint64, err error) {
@@ -78,10 +87,11 @@ func (t *httpTransport) Lookup(ctx context.Context, gateway string, id api.ID) (
 	return record, epoch, err
 }
 
-func (t *httpTransport) Tail(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error {
-	body, epoch, err := t.Open(ctx, withQuery(api.PathTail, "from", from), nil)
+func (t *httpTransport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) error {
+	body, epoch, err := t.Open(ctx, withQuery(api.PathTail, "from", from,
+		"since", api.FormatTime(filter.Since), "until", api.FormatTime(filter.Until), "gateway", filter.Gateway), nil)
 	if err != nil {
-		return err
+		return t.unlessFiltersUnknown(err)
 	}
 	defer body.Close()
 	lines := bufio.NewScanner(body)
@@ -90,16 +100,27 @@ func (t *httpTransport) Tail(ctx context.Context, from uint64, deliver func(api.
 		if len(lines.Bytes()) == 0 {
 			continue
 		}
-		var record api.Record
-		if err := json.Unmarshal(lines.Bytes(), &record); err != nil || record.Position == 0 {
+		page, ok := decodeLine(lines.Bytes())
+		if !ok {
 			// The stream was cut, or ends in an error that a new request will repeat.
 			break
 		}
-		if err := deliver(record, epoch); err != nil {
+		if err := deliver(page, epoch); err != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("%s: the tail ended: %w", t.URL, cmp.Or(lines.Err(), io.EOF))
+}
+
+// decodeLine reads a record, or a line that says how far a filtered tail has looked.
+func decodeLine(line []byte) (page api.Page, ok bool) {
+	records := make([]api.Record, 1)
+	if err := json.Unmarshal(line, &records[0]); err != nil || records[0].Position != 0 {
+		return api.Page{Records: records}, err == nil
+	}
+	var progress api.Page
+	err := json.Unmarshal(line, &progress)
+	return progress, err == nil && progress.Next != 0
 }
 
 // withQuery adds names and values to a path, leaving out those that are zero.

@@ -16,31 +16,32 @@ type Query struct {
 	// MinPosition, if set, lets any validator that has applied that position
 	// answer alone. Otherwise the read sees every write acknowledged before it.
 	MinPosition uint64
+	// With a Filter, a From of zero means the start of the log: if a trimmed record may
+	// match, the error is api.Trimmed, and its FirstPosition is where the rest begins.
+	Filter api.Filter
 }
 
 // Read returns one page of the log. It may be shorter than the limit even when
-// more follows: the reader is at the end once Next is past Last.
+// more follows: the reader is at the end once Next is past Last. With a filter, a
+// page may be empty, and the reader has the whole range once one is Done.
 //
 // A reader that resumes from a stored position gives its epoch in the Config.
 func (c *Client) Read(ctx context.Context, query Query) (page api.Page, err error) {
+	if err := query.Filter.Check(); err != nil {
+		return api.Page{}, err
+	}
 	err = c.read(ctx, query.From, func(ctx context.Context, t Transport) (epoch uint64, err error) {
-		if page, epoch, err = t.Read(ctx, query); err != nil {
-			return epoch, err
+		if page, epoch, err = t.Read(ctx, query); err == nil {
+			_, err = positionAfter(&page, query.From, query.Filter)
 		}
-		next := query.From
-		for i := range page.Records {
-			if err := advance(&next, page.Records[i].Position); err != nil {
-				return epoch, err
-			}
-		}
-		return epoch, nil
+		return epoch, err
 	})
 	if err != nil {
 		return api.Page{}, err
 	}
-	if n := len(page.Records); n > 0 {
+	if n := len(page.Records); n > 0 && query.Filter.IsZero() {
 		c.noteRead(page.Records[n-1].Position)
-	} else if query.From == 0 && page.Next > 0 { // all is trimmed
+	} else if (query.From == 0 || !query.Filter.IsZero()) && page.Next > 0 { // all is trimmed, or left out
 		c.noteRead(page.Next - 1)
 	}
 	return page, nil
@@ -95,11 +96,18 @@ func (c *Client) read(ctx context.Context, from uint64, request func(context.Con
 	})
 }
 
-// advance moves next past a position, which must be next itself unless that is zero.
-func advance(next *uint64, position uint64) error {
-	if *next != 0 && position != *next {
-		return fmt.Errorf("%w: position %d came where %d was due", ErrGap, position, *next)
+// positionAfter checks that a page starts where one is due, unless that is zero, and
+// returns where the next is due. Only a filter may skip positions.
+func positionAfter(page *api.Page, due uint64, filter api.Filter) (uint64, error) {
+	for i := range page.Records {
+		position := page.Records[i].Position
+		if position < due || position > due && due != 0 && filter.IsZero() {
+			return 0, fmt.Errorf("%w: position %d came where %d was due", ErrGap, position, due)
+		}
+		due = position + 1
 	}
-	*next = position + 1
-	return nil
+	if filter.IsZero() {
+		return due, nil
+	}
+	return max(due, page.Next), nil
 }

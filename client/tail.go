@@ -27,18 +27,47 @@ var (
 // A reader that resumes from a stored position gives its epoch in the Config.
 func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, error] {
 	return func(yield func(api.Record, error) bool) {
-		if err := c.tail(ctx, from, yield); !errors.Is(err, errStopped) {
-			yield(api.Record{}, err)
+		for page, err := range c.TailFiltered(ctx, from, api.Filter{}) {
+			for _, record := range page.Records {
+				if err = context.Cause(ctx); err != nil {
+					break
+				}
+				if !yield(record, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(api.Record{}, err)
+				return
+			}
 		}
 	}
 }
 
-func (c *Client) tail(ctx context.Context, next uint64, yield func(api.Record, error) bool) error {
+// TailFiltered is Tail for the records that a filter picks, with from as in a Query.
+// It yields pages, so that a reader of rare records can store how far it has looked:
+// a page may be empty, and its Next is the position to resume from.
+//
+// If the filter has an Until, the tail ends with a page that is Done, once the log holds
+// a record dated then or later. Nothing less proves that the range is complete.
+func (c *Client) TailFiltered(ctx context.Context, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
+	return func(yield func(api.Page, error) bool) {
+		err := filter.Check()
+		if err == nil {
+			err = c.tail(ctx, from, filter, yield)
+		}
+		if !errors.Is(err, errStopped) {
+			yield(api.Page{}, err)
+		}
+	}
+}
+
+func (c *Client) tail(ctx context.Context, next uint64, filter api.Filter, yield func(api.Page, error) bool) error {
 	endpoints := len(c.data.endpoints)
 	failures, gaps, strangers := 0, 0, 0
 	for turn := c.data.turn.Load(); ; turn++ {
 		before := next
-		err := asStranger(c.follow(ctx, c.data.at(turn), &next, yield))
+		err := asStranger(c.follow(ctx, c.data.at(turn), &next, filter, yield))
 		if next != before {
 			failures, gaps = 0, 0
 		}
@@ -70,7 +99,7 @@ func (c *Client) tail(ctx context.Context, next uint64, yield func(api.Record, e
 }
 
 // follow yields one validator's records for as long as it has any.
-func (c *Client) follow(ctx context.Context, t Transport, next *uint64, yield func(api.Record, error) bool) error {
+func (c *Client) follow(ctx context.Context, t Transport, next *uint64, filter api.Filter, yield func(api.Page, error) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	quiet := time.AfterFunc(c.timeout, func() { cancel(errQuiet) })
@@ -83,16 +112,17 @@ func (c *Client) follow(ctx context.Context, t Transport, next *uint64, yield fu
 	if err := c.checkStart(*next); err != nil {
 		return err
 	}
-	err := t.Tail(c.naming(ctx), *next, func(record api.Record, epoch uint64) error {
-		quiet.Stop() // a slow reader is not a quiet validator
+	err := t.Tail(c.naming(ctx), *next, filter, func(page api.Page, epoch uint64) (err error) {
 		if err := c.checkEpoch(epoch); err != nil {
 			return err
 		}
-		if err := advance(next, record.Position); err != nil {
-			return err
+		if page.Next, err = positionAfter(&page, *next, filter); err != nil || page.Next == *next && !page.Done {
+			return err // a keep-alive does not show that the validator is current
 		}
-		c.noteRead(record.Position)
-		if !yield(record, nil) {
+		quiet.Stop() // a slow reader is not a quiet validator
+		*next = page.Next
+		c.noteRead(page.Next - 1)
+		if !yield(page, nil) || page.Done {
 			return errStopped
 		}
 		quiet.Reset(c.timeout)

@@ -90,7 +90,7 @@ func (x *WriteResponse) APIResults() []api.Result {
 func FromRecord(r *api.Record) *Record {
 	return &Record{
 		Position: r.Position, Gateway: r.Gateway, Id: r.ID[:], KeyVersion: r.KeyVersion,
-		Payload: r.Payload, Signature: r.Signature, Trimmed: r.Trimmed,
+		Payload: r.Payload, Signature: r.Signature, Trimmed: r.Trimmed, TimeUnixMs: r.Time.Milliseconds(),
 	}
 }
 
@@ -102,13 +102,13 @@ func (x *Record) API() (api.Record, error) {
 	}
 	return api.Record{
 		Position: x.GetPosition(), Gateway: x.GetGateway(), ID: id, KeyVersion: x.GetKeyVersion(),
-		Payload: x.GetPayload(), Signature: x.GetSignature(), Trimmed: x.GetTrimmed(),
+		Payload: x.GetPayload(), Signature: x.GetSignature(), Trimmed: x.GetTrimmed(), Time: api.TimeOf(x.GetTimeUnixMs()),
 	}, nil
 }
 
 // API converts x. It fails if a record's ID is not 16 bytes.
 func (x *Page) API() (api.Page, error) {
-	page := api.Page{Records: make([]api.Record, len(x.GetRecords())), Next: x.GetNext(), Last: x.GetLast()}
+	page := api.Page{Records: make([]api.Record, len(x.GetRecords())), Next: x.GetNext(), Last: x.GetLast(), Done: x.GetDone()}
 	for i, record := range x.GetRecords() {
 		var err error
 		if page.Records[i], err = record.API(); err != nil {
@@ -116,6 +116,16 @@ func (x *Page) API() (api.Page, error) {
 		}
 	}
 	return page, nil
+}
+
+// FromFilter converts an api.Filter.
+func FromFilter(f api.Filter) *Filter {
+	return &Filter{Since: api.FormatTime(f.Since), Until: api.FormatTime(f.Until), Gateway: f.Gateway}
+}
+
+// API converts and checks x.
+func (x *Filter) API() (api.Filter, *api.Error) {
+	return api.ParseFilter(x.GetSince(), x.GetUntil(), x.GetGateway())
 }
 
 // ParseID converts the bytes of the named field, which must be 16.

@@ -910,6 +910,199 @@ func (x *TailRequest) GetMinPosition() uint64 {
 	return 0
 }
 
+// Filter picks records. A field that is empty leaves none out.
+type Filter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range includes since, and does not include until. Each is a date, such as
+	// "2030-01-31", or an RFC 3339 time. One with no zone is UTC.
+	Since         string `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         string `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	Gateway       string `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filter) Reset() {
+	*x = Filter{}
+	mi := &file_weir_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filter) ProtoMessage() {}
+
+func (x *Filter) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filter.ProtoReflect.Descriptor instead.
+func (*Filter) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Filter) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
+func (x *Filter) GetUntil() string {
+	if x != nil {
+		return x.Until
+	}
+	return ""
+}
+
+func (x *Filter) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+type FilteredReadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means the start of the log: the call fails if a trimmed record may match.
+	From          uint64  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Limit         uint32  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	MinPosition   uint64  `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	Filter        *Filter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilteredReadRequest) Reset() {
+	*x = FilteredReadRequest{}
+	mi := &file_weir_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilteredReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilteredReadRequest) ProtoMessage() {}
+
+func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilteredReadRequest.ProtoReflect.Descriptor instead.
+func (*FilteredReadRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FilteredReadRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FilteredReadRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *FilteredReadRequest) GetMinPosition() uint64 {
+	if x != nil {
+		return x.MinPosition
+	}
+	return 0
+}
+
+func (x *FilteredReadRequest) GetFilter() *Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+type FilteredTailRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in FilteredReadRequest.
+	From          uint64  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	MinPosition   uint64  `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	Filter        *Filter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilteredTailRequest) Reset() {
+	*x = FilteredTailRequest{}
+	mi := &file_weir_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilteredTailRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilteredTailRequest) ProtoMessage() {}
+
+func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilteredTailRequest.ProtoReflect.Descriptor instead.
+func (*FilteredTailRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FilteredTailRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FilteredTailRequest) GetMinPosition() uint64 {
+	if x != nil {
+		return x.MinPosition
+	}
+	return 0
+}
+
+func (x *FilteredTailRequest) GetFilter() *Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 // Record is a committed write.
 type Record struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -920,14 +1113,16 @@ type Record struct {
 	Payload    []byte                 `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	Signature  []byte                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Marks a lookup of a write whose bytes the log no longer holds.
-	Trimmed       bool `protobuf:"varint,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed bool `protobuf:"varint,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// When it was given its position, in milliseconds since 1970. Zero if it has no time.
+	TimeUnixMs    int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1134,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1147,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{12}
+	return file_weir_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -1004,6 +1199,13 @@ func (x *Record) GetTrimmed() bool {
 	return false
 }
 
+func (x *Record) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
 // Page is a stretch of the log.
 type Page struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1011,15 +1213,17 @@ type Page struct {
 	// The position to read from next.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The newest position that the validator had applied.
-	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Last  uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The log has passed the filter's until, so no more will ever match.
+	Done          bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1235,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1248,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{13}
+	return file_weir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -1075,6 +1279,13 @@ func (x *Page) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Page) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 // Error is the detail of a failed call.
 type Error struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1090,7 +1301,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1313,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1326,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{14}
+	return file_weir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Error) GetReason() string {
@@ -1222,7 +1433,20 @@ const file_weir_proto_rawDesc = "" +
 	"keyVersion\"D\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
-	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\xc1\x01\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"N\n" +
+	"\x06Filter\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\tR\x05until\x12\x18\n" +
+	"\agateway\x18\x03 \x01(\tR\agateway\"\x8b\x01\n" +
+	"\x13FilteredReadRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
+	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12'\n" +
+	"\x06filter\x18\x04 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"u\n" +
+	"\x13FilteredTailRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12'\n" +
+	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"\xe3\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x0e\n" +
@@ -1231,12 +1455,15 @@ const file_weir_proto_rawDesc = "" +
 	"keyVersion\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x18\n" +
-	"\atrimmed\x18\a \x01(\bR\atrimmed\"o\n" +
+	"\atrimmed\x18\a \x01(\bR\atrimmed\x12 \n" +
+	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
+	"timeUnixMs\"\x83\x01\n" +
 	"\x04Page\x12)\n" +
 	"\arecords\x18\x01 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9c\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\"\x9c\x01\n" +
 	"\x05Error\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
@@ -1248,7 +1475,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_INVALID\x10\x042\xc3\x03\n" +
+	"\x0fOUTCOME_INVALID\x10\x042\xbf\x04\n" +
 	"\x04Weir\x123\n" +
 	"\x04Info\x12\x14.weir.v1.InfoRequest\x1a\x15.weir.v1.InfoResponse\x126\n" +
 	"\x05Write\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse\x12@\n" +
@@ -1257,7 +1484,9 @@ const file_weir_proto_rawDesc = "" +
 	"\x04Read\x12\x14.weir.v1.ReadRequest\x1a\r.weir.v1.Page\x121\n" +
 	"\x06Lookup\x12\x16.weir.v1.LookupRequest\x1a\x0f.weir.v1.Record\x127\n" +
 	"\tLookupOwn\x12\x19.weir.v1.OwnLookupRequest\x1a\x0f.weir.v1.Record\x12-\n" +
-	"\x04Tail\x12\x14.weir.v1.TailRequest\x1a\r.weir.v1.Page0\x01BL\n" +
+	"\x04Tail\x12\x14.weir.v1.TailRequest\x1a\r.weir.v1.Page0\x01\x12;\n" +
+	"\fReadFiltered\x12\x1c.weir.v1.FilteredReadRequest\x1a\r.weir.v1.Page\x12=\n" +
+	"\fTailFiltered\x12\x1c.weir.v1.FilteredTailRequest\x1a\r.weir.v1.Page0\x01BL\n" +
 	"\x19io.github.weirlog.weir.v1B\tWeirProtoP\x01Z\"github.com/weirlog/weir/api/weirpbb\x06proto3"
 
 var (
@@ -1273,7 +1502,7 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_weir_proto_goTypes = []any{
 	(Outcome)(0),                // 0: weir.v1.Outcome
 	(*InfoRequest)(nil),         // 1: weir.v1.InfoRequest
@@ -1288,9 +1517,12 @@ var file_weir_proto_goTypes = []any{
 	(*LookupRequest)(nil),       // 10: weir.v1.LookupRequest
 	(*OwnLookupRequest)(nil),    // 11: weir.v1.OwnLookupRequest
 	(*TailRequest)(nil),         // 12: weir.v1.TailRequest
-	(*Record)(nil),              // 13: weir.v1.Record
-	(*Page)(nil),                // 14: weir.v1.Page
-	(*Error)(nil),               // 15: weir.v1.Error
+	(*Filter)(nil),              // 13: weir.v1.Filter
+	(*FilteredReadRequest)(nil), // 14: weir.v1.FilteredReadRequest
+	(*FilteredTailRequest)(nil), // 15: weir.v1.FilteredTailRequest
+	(*Record)(nil),              // 16: weir.v1.Record
+	(*Page)(nil),                // 17: weir.v1.Page
+	(*Error)(nil),               // 18: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
 	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
@@ -1298,28 +1530,34 @@ var file_weir_proto_depIdxs = []int32{
 	4,  // 2: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
 	8,  // 3: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
 	0,  // 4: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
-	13, // 5: weir.v1.Page.records:type_name -> weir.v1.Record
-	1,  // 6: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
-	5,  // 7: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
-	5,  // 8: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
-	6,  // 9: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
-	9,  // 10: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
-	10, // 11: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
-	11, // 12: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
-	12, // 13: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	2,  // 14: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	7,  // 15: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	7,  // 16: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	7,  // 17: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
-	14, // 18: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	13, // 19: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	13, // 20: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
-	14, // 21: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 5: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
+	13, // 6: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
+	16, // 7: weir.v1.Page.records:type_name -> weir.v1.Record
+	1,  // 8: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
+	5,  // 9: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
+	5,  // 10: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
+	6,  // 11: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
+	9,  // 12: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
+	10, // 13: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
+	11, // 14: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
+	12, // 15: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	14, // 16: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
+	15, // 17: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
+	2,  // 18: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	7,  // 19: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	7,  // 20: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	7,  // 21: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	17, // 22: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	16, // 23: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	16, // 24: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	17, // 25: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	17, // 26: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
+	17, // 27: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_weir_proto_init() }
@@ -1333,7 +1571,7 @@ func file_weir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,13 +30,15 @@ const (
 	Weir_Lookup_FullMethodName       = "/weir.v1.Weir/Lookup"
 	Weir_LookupOwn_FullMethodName    = "/weir.v1.Weir/LookupOwn"
 	Weir_Tail_FullMethodName         = "/weir.v1.Weir/Tail"
+	Weir_ReadFiltered_FullMethodName = "/weir.v1.Weir/ReadFiltered"
+	Weir_TailFiltered_FullMethodName = "/weir.v1.Weir/TailFiltered"
 )
 
 // WeirClient is the client API for Weir service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Read, Lookup and Tail need the metadata "authorization: Bearer TOKEN".
+// Read, Lookup, Tail and their filtered forms need the metadata "authorization: Bearer TOKEN".
 // A call that the validator fails carries an Error in its status details.
 type WeirClient interface {
 	// Info returns what a client must know before it can sign.
@@ -61,6 +63,12 @@ type WeirClient interface {
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
 	// call it again from the last page's next.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
+	// ReadFiltered and TailFiltered give only the records that a filter picks. A page
+	// may have none, and its next says how far the validator has looked. TailFiltered
+	// ends after a page that is done. They are methods of their own so that a validator
+	// that knows no filters fails the call.
+	ReadFiltered(ctx context.Context, in *FilteredReadRequest, opts ...grpc.CallOption) (*Page, error)
+	TailFiltered(ctx context.Context, in *FilteredTailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
 }
 
 type weirClient struct {
@@ -163,11 +171,40 @@ func (c *weirClient) Tail(ctx context.Context, in *TailRequest, opts ...grpc.Cal
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_TailClient = grpc.ServerStreamingClient[Page]
 
+func (c *weirClient) ReadFiltered(ctx context.Context, in *FilteredReadRequest, opts ...grpc.CallOption) (*Page, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Page)
+	err := c.cc.Invoke(ctx, Weir_ReadFiltered_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *weirClient) TailFiltered(ctx context.Context, in *FilteredTailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Weir_ServiceDesc.Streams[2], Weir_TailFiltered_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FilteredTailRequest, Page]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Weir_TailFilteredClient = grpc.ServerStreamingClient[Page]
+
 // WeirServer is the server API for Weir service.
 // All implementations must embed UnimplementedWeirServer
 // for forward compatibility.
 //
-// Read, Lookup and Tail need the metadata "authorization: Bearer TOKEN".
+// Read, Lookup, Tail and their filtered forms need the metadata "authorization: Bearer TOKEN".
 // A call that the validator fails carries an Error in its status details.
 type WeirServer interface {
 	// Info returns what a client must know before it can sign.
@@ -192,6 +229,12 @@ type WeirServer interface {
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
 	// call it again from the last page's next.
 	Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error
+	// ReadFiltered and TailFiltered give only the records that a filter picks. A page
+	// may have none, and its next says how far the validator has looked. TailFiltered
+	// ends after a page that is done. They are methods of their own so that a validator
+	// that knows no filters fails the call.
+	ReadFiltered(context.Context, *FilteredReadRequest) (*Page, error)
+	TailFiltered(*FilteredTailRequest, grpc.ServerStreamingServer[Page]) error
 	mustEmbedUnimplementedWeirServer()
 }
 
@@ -225,6 +268,12 @@ func (UnimplementedWeirServer) LookupOwn(context.Context, *OwnLookupRequest) (*R
 }
 func (UnimplementedWeirServer) Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error {
 	return status.Error(codes.Unimplemented, "method Tail not implemented")
+}
+func (UnimplementedWeirServer) ReadFiltered(context.Context, *FilteredReadRequest) (*Page, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadFiltered not implemented")
+}
+func (UnimplementedWeirServer) TailFiltered(*FilteredTailRequest, grpc.ServerStreamingServer[Page]) error {
+	return status.Error(codes.Unimplemented, "method TailFiltered not implemented")
 }
 func (UnimplementedWeirServer) mustEmbedUnimplementedWeirServer() {}
 func (UnimplementedWeirServer) testEmbeddedByValue()              {}
@@ -373,6 +422,35 @@ func _Weir_Tail_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_TailServer = grpc.ServerStreamingServer[Page]
 
+func _Weir_ReadFiltered_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FilteredReadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WeirServer).ReadFiltered(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Weir_ReadFiltered_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WeirServer).ReadFiltered(ctx, req.(*FilteredReadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Weir_TailFiltered_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FilteredTailRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(WeirServer).TailFiltered(m, &grpc.GenericServerStream[FilteredTailRequest, Page]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Weir_TailFilteredServer = grpc.ServerStreamingServer[Page]
+
 // Weir_ServiceDesc is the grpc.ServiceDesc for Weir service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -404,6 +482,10 @@ var Weir_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "LookupOwn",
 			Handler:    _Weir_LookupOwn_Handler,
 		},
+		{
+			MethodName: "ReadFiltered",
+			Handler:    _Weir_ReadFiltered_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -415,6 +497,11 @@ var Weir_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Tail",
 			Handler:       _Weir_Tail_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "TailFiltered",
+			Handler:       _Weir_TailFiltered_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/cli/bulk"
@@ -17,6 +18,7 @@ type readerFlags struct {
 	connection  cli.Connection
 	format      cli.RecordFormat
 	start       cli.Start
+	filter      api.Filter
 	last, limit uint64
 }
 
@@ -30,6 +32,20 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	flags.BoolVar(&r.start.Rewind, "rewind", false, "if a forced recovery has given positions out again since --epoch, go back to the first and do not stop")
 	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")
 	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records; 0 is no limit")
+	flags.String("since", "", "print only records from this `time` on; with no zone it is UTC")
+	flags.String("until", "", "print only records from before this `time`")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if r.filter, err = cli.ParseFilter(flags); err != nil {
+			return err
+		}
+		if flags.Changed("last") && !r.filter.IsZero() {
+			return cli.Usagef("--last counts all records, so it does not go with --since, --until or --gateway")
+		}
+		if !flags.Changed("time") {
+			r.format.Time = r.filter.HasRange() || cli.IsTerminal(cmd.OutOrStdout())
+		}
+		return nil
+	}
 	cmd.MarkFlagsMutuallyExclusive("from", "last")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "last")
 	cmd.MarkFlagsMutuallyExclusive("json", "raw")
@@ -50,28 +66,42 @@ func newReadCommand() *cobra.Command {
 	var (
 		reader      readerFlags
 		signing     cli.Signing
-		id          string
+		id, backup  string
 		minPosition uint64
 	)
 	cmd := &cobra.Command{
 		Use:   "read",
 		Short: "Print records, or look one up by its ID",
 		Long: `Print records in the log's order, up to its present end. Every write acknowledged
-before the command began is there. The columns are position, gateway, ID and payload.
+before the command began is there. The columns are position, gateway, ID and payload,
+with the time after the position if --time is on.
 
-With --id it looks up one write. That needs no token if you have the gateway's key.`,
+` + cli.TimesHelp + `
+If the range may reach into records that have been trimmed, the command fails.
+
+With --id it looks up one write. That needs no token if you have the gateway's key.
+With --backup it reads a backup folder, and needs no cluster.`,
 		Example: `  weir read
   weir read --last 10
   weir read --from 5000 --limit 100 --json
+  weir read --since 2030-01-01 --until 2030-02-01 --gateway shop-17
+  weir read --backup /mnt/backups/weir --since 2029-06-01 --until 2029-07-01
   weir read --gateway shop-17 --id 019a3f5e-7c20-7000-8000-000000000001
   weir read --key shop-17.key --id 019a3f5e-7c20-7000-8000-000000000001`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if signing != (cli.Signing{}) && id == "" {
-				return cli.Usagef("--gateway, --key and --key-version go with --id")
+			flags := cmd.Flags()
+			if (flags.Changed("key") || flags.Changed("key-version")) && id == "" {
+				return cli.Usagef("--key and --key-version go with --id")
 			}
-			if cmd.Flags().Changed("last") && reader.last == 0 {
+			if flags.Changed("id") && id == "" {
+				return cli.Usagef("--id is empty")
+			}
+			if flags.Changed("last") && reader.last == 0 {
 				return nil // and not the whole log
+			}
+			if flags.Changed("backup") {
+				return reader.readBackup(cmd, backup, id)
 			}
 			return reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) error {
 				if id != "" {
@@ -85,9 +115,14 @@ With --id it looks up one write. That needs no token if you have the gateway's k
 	flags := cmd.Flags()
 	flags.StringVar(&id, "id", "", "look up the write with this `UUID`")
 	signing.Flags(flags)
+	flags.Lookup("gateway").Usage = "print only the records of the gateway of this `name`"
+	flags.StringVar(&backup, "backup", "", "read this backup `folder`, and not the cluster")
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
-	for _, other := range []string{"from", "last", "limit", "min-position", "epoch", "rewind"} {
+	for _, other := range []string{"from", "last", "limit", "min-position", "epoch", "rewind", "since", "until"} {
 		cmd.MarkFlagsMutuallyExclusive("id", other)
+	}
+	for _, other := range []string{"min-position", "epoch", "rewind", "key", "key-version"} {
+		cmd.MarkFlagsMutuallyExclusive("backup", other)
 	}
 	cmd.MarkFlagsMutuallyExclusive("last", "min-position")
 	return cmd
@@ -105,16 +140,26 @@ func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli
 	return printer.Print(&record)
 }
 
-func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) (err error) {
+func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) error {
 	ctx := cmd.Context()
 	if err := r.start.InPresentEpoch(ctx, c, cmd.ErrOrStderr()); err != nil {
 		return err
 	}
-	query := client.Query{From: r.start.From, MinPosition: minPosition}
-	if r.last > 0 {
-		if query.From, err = cli.BeforeEnd(ctx, c, r.last); err != nil {
-			return err
-		}
+	query, limit, err := r.query(ctx, c.Read)
+	if err != nil {
+		return err
 	}
-	return cli.ReadRange(ctx, c, query, cmp.Or(r.limit, r.last, math.MaxUint64), printer.Print)
+	if query.MinPosition = minPosition; r.filter.IsZero() {
+		return cli.ReadRange(ctx, c, query, limit, printer.Print)
+	}
+	return cli.Search(ctx, c.Read, query, limit, cmd.ErrOrStderr(), printer.Print)
+}
+
+// query returns what the flags ask for, and the most records to print.
+func (r *readerFlags) query(ctx context.Context, read cli.Pages) (query client.Query, limit uint64, err error) {
+	query = client.Query{From: r.start.From, Filter: r.filter}
+	if r.last > 0 {
+		query.From, err = cli.BeforeEnd(ctx, read, r.last)
+	}
+	return query, cmp.Or(r.limit, r.last, math.MaxUint64), err
 }

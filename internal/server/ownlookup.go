@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
@@ -43,7 +44,7 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 
 func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {
 	if g == nil {
-		return errUnknownGateway
+		return reader.ErrUnknownGateway
 	}
 	version := max(request.KeyVersion, 1)
 	key := g.Key(version)

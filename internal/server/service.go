@@ -106,8 +106,6 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 	return v.lookupCurrent(gateway, id)
 }
 
-var errUnknownGateway = &api.Error{Reason: api.UnknownGateway, Field: "gateway", Message: "no gateway of this name is registered"}
-
 // lookupCurrent is for a caller that has passed a read barrier.
 func (v *validator) lookupCurrent(gateway string, id api.ID) (api.Record, error) {
 	found, ok, err := v.Reader.Lookup(gateway, id)
@@ -115,7 +113,7 @@ func (v *validator) lookupCurrent(gateway string, id api.ID) (api.Record, error)
 	case ok || err != nil:
 		return found, err
 	case v.node.State.Gateways.ByName(gateway) == nil:
-		return found, errUnknownGateway
+		return found, reader.ErrUnknownGateway
 	}
 	return found, api.Errorf(api.NotFound, "no write with this gateway and ID has committed so far; an attempt whose "+
 		"outcome was unknown still may, so send it again under this ID for a final answer")

@@ -81,9 +81,9 @@ func (v *validator) mayCommand() error {
 }
 
 // Scan checks before each piece, since a tail may take days over the history.
-func (v *validator) Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error) {
+func (v *validator) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
 	if err := v.mayRead(); err != nil {
-		return 0, 0, err
+		return api.Page{}, err
 	}
-	return v.Reader.Scan(from, limit, visit)
+	return v.Reader.Scan(from, limit, filter, visit)
 }

@@ -21,7 +21,7 @@ func TestAnOldListOfTokensAdmitsNobody(t *testing.T) {
 		"local read":        func() error { return v.Await(ctx, 1) },
 		"linearizable read": func() error { return v.Await(ctx, 0) },
 		"lookup":            func() error { _, err := v.Lookup(ctx, "shop", api.ID{1}, 1); return err },
-		"open tail":         func() error { _, _, err := v.Scan(0, 1, func(*api.Record) {}); return err },
+		"open tail":         func() error { _, err := v.Scan(0, 1, api.Filter{}, func(*api.Record) {}); return err },
 		"backup":            func() error { _, err := v.Fetch(ctx, nil); return err },
 		"command": func() error {
 			_, err := v.Admin(ctx, &api.Command{MoveLeader: &api.Named{}}, service.Caller{})

@@ -66,6 +66,8 @@ export interface Result {
 /** A committed write. */
 export interface LogRecord {
   position: number;
+  /** When it was given its position. It never goes back along the log, and is null for a record that has none. */
+  time: Date | null;
   gateway: string;
   id: string;
   keyVersion: number;
@@ -77,10 +79,12 @@ export interface LogRecord {
 
 export interface Page {
   records: LogRecord[];
-  /** The position to read from next. */
+  /** The position to read from next. With a filter, it says how far the validator has looked. */
   next: number;
   /** The newest position that the validator had applied. */
   last: number;
+  /** The log has passed the filter's until, so no more will ever match. */
+  done: boolean;
 }
 
 export interface OrderJson {
@@ -94,7 +98,7 @@ export type InfoJson = Omit<Info, "logId" | "recoveries"> & {
   recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];
 };
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
-export type PageJson = Omit<Page, "records"> & { records: RecordJson[] | null };
+export type PageJson = Omit<Page, "records" | "done"> & { records?: RecordJson[] | null; done?: boolean };
 
 export interface WriteJson {
   gateway: string;
@@ -106,6 +110,7 @@ export interface WriteJson {
 
 export interface RecordJson extends Omit<WriteJson, "payload" | "signature"> {
   position: number;
+  time?: string | null;
   payload: string | null;
   signature: string | null;
   trimmed?: boolean;
@@ -140,6 +145,7 @@ export function toRecord(json: RecordJson): LogRecord {
   if (!(json.position > 0)) throw new Error("the answer is not a record");
   return {
     position: json.position,
+    time: json.time ? new Date(json.time) : null,
     gateway: json.gateway,
     id: json.id,
     keyVersion: json.key_version || 1,
@@ -149,8 +155,8 @@ export function toRecord(json: RecordJson): LogRecord {
   };
 }
 
-export function toPage({ records, next, last }: PageJson): Page {
-  return { records: (records ?? []).map(toRecord), next, last };
+export function toPage({ records, next, last, done = false }: PageJson): Page {
+  return { records: (records ?? []).map(toRecord), next, last, done };
 }
 
 /** Checks a UUID, and returns it as the API spells it. */

@@ -3,10 +3,11 @@ import { type Info, type LogRecord, type Page, type PageJson, parseUuid, toPage,
 import { Cluster } from "./cluster.js";
 import { Endpoint, type Request } from "./endpoint.js";
 import { absent } from "./errors.js";
+import { type Filter, type FilterParameters, toParameters, unlessFiltersUnknown } from "./filter.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
 import { Ring, shuffled } from "./ring.js";
-import { advance, tail } from "./tail.js";
+import { positionAfter, recordsOf, tail } from "./tail.js";
 import type { CallOptions } from "./wait.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -40,8 +41,11 @@ export interface Config {
 }
 
 /** A stretch of the log. */
-export interface Query {
-  /** The first position wanted. The default is the oldest still held. */
+export interface Query extends Filter {
+  /**
+   * The first position wanted. The default is the oldest still held. With a filter it is the start of the log:
+   * if a trimmed record may match, the read fails with "trimmed", whose firstPosition is where the rest begins.
+   */
   from?: number;
   /** The most records wanted. */
   limit?: number;
@@ -107,17 +111,20 @@ export class Client {
 
   /**
    * Returns one page of the log. It may be shorter than the limit even when more
-   * follows: the reader is at the end once next is past last.
+   * follows: the reader is at the end once next is past last. With a filter, a page
+   * may be empty, and the reader has the whole range once one is done.
    */
-  async read({ from = 0, limit = 0, minPosition = 0 }: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
+  async read({ from = 0, limit = 0, minPosition = 0, ...picked }: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
     checkWhole({ from, limit, minPosition });
-    const query = { from, limit, min_position: minPosition };
-    return this.#read(from, { path: "/v1/records", query, signal }, (json: PageJson) => {
+    const filter = toParameters(picked);
+    const query = { from, limit, min_position: minPosition, ...filter };
+    const convert = (json: PageJson) => {
       const page = toPage(json);
-      page.records.reduce(advance, from);
-      if (from === 0 || page.records.length > 0) this.#cluster.noteRead(page.next - 1);
+      positionAfter(page, from, filter);
+      if (from === 0 || filter || page.records.length > 0) this.#cluster.noteRead(page.next - 1);
       return page;
-    });
+    };
+    return this.#read(from, { path: "/v1/records", query, signal }, convert, filter);
   }
 
   /**
@@ -140,16 +147,29 @@ export class Client {
    */
   tail(from = 0, { signal }: CallOptions = {}): AsyncIterableIterator<LogRecord> {
     checkWhole({ from });
-    return tail(this.#cluster, from, this.#token, signal);
+    return recordsOf(tail(this.#cluster, from, undefined, this.#token, signal));
   }
 
-  async #read<Json, Answer>(from: number, request: Request, convert: (json: Json) => Answer): Promise<Answer> {
+  /**
+   * As tail, for the records that a filter picks. It yields pages, so that a reader of rare records can
+   * store how far it has looked: a page may be empty, and its next is the position to resume from.
+   *
+   * With an until, it ends with a page that is done, once the log holds a record dated then or later.
+   * Nothing less proves that the range is complete.
+   */
+  tailFiltered({ from = 0, ...filter }: Filter & Pick<Query, "from">, { signal }: CallOptions = {}): AsyncIterableIterator<Page> {
+    checkWhole({ from });
+    return tail(this.#cluster, from, toParameters(filter), this.#token, signal);
+  }
+
+  async #read<Json, Answer>(from: number, request: Request, convert: (json: Json) => Answer, filter?: FilterParameters): Promise<Answer> {
     const { ring, checkEpoch } = this.#cluster;
     const info = await this.#cluster.identity(request.signal);
     this.#cluster.checkStart(info, from);
     // "Not found" from another epoch is no more to be believed than a record.
     const checked = { ...request, token: this.#token, logId: info.logId, timeoutMs: ring.timeoutMs, onEpoch: checkEpoch };
-    return ring.ask(request.signal, async (endpoint) => convert(await endpoint.call<Json>(checked)));
+    const explain = (error: unknown) => Promise.reject(unlessFiltersUnknown(error, filter));
+    return ring.ask(request.signal, (endpoint) => endpoint.call<Json>(checked).then(convert, explain));
   }
 }
 

@@ -1,23 +1,40 @@
-import { type LogRecord, type RecordJson, toRecord } from "./api.js";
+import { type LogRecord, type Page, type PageJson, type RecordJson, toPage, toRecord } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
+import { type FilterParameters, unlessFiltersUnknown } from "./filter.js";
 import { STRANGER_ROUNDS } from "./ring.js";
 import { onAbort, pauseAfterRound } from "./wait.js";
 
-/** Returns the position after a record, which must be the one due unless that is zero. */
-export function advance(due: number, { position }: LogRecord): number {
-  if (due !== 0 && position !== due) throw new GapError(`gap in the log: position ${position} came where ${due} was due`);
-  return position + 1;
+/** Checks that a page starts where one is due, unless that is zero, and returns where the next is. Only a filter may skip positions. */
+export function positionAfter(page: Page, due: number, filter: FilterParameters): number {
+  for (const { position } of page.records) {
+    if (position < due || (position > due && due !== 0 && !filter)) {
+      throw new GapError(`gap in the log: position ${position} came where ${due} was due`);
+    }
+    due = position + 1;
+  }
+  return filter ? Math.max(due, page.next) : due;
+}
+
+export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<LogRecord, void> {
+  for await (const page of pages) for (const record of page.records) yield record;
+}
+
+/** Reads a record, or a line that says how far a filtered tail has looked. */
+function parseLine(line: string): Page {
+  const json = JSON.parse(line) as RecordJson | PageJson;
+  return "next" in json ? toPage(json) : { records: [toRecord(json)], next: json.position + 1, last: json.position, done: false };
 }
 
 /** See Client.tail. */
 export async function* tail(
   cluster: Cluster,
   from: number,
+  filter: FilterParameters,
   token: string | undefined,
   signal: AbortSignal | undefined,
-): AsyncGenerator<LogRecord, never> {
+): AsyncGenerator<Page, void> {
   const round = cluster.ring.round();
   let next = from;
   let failures = 0;
@@ -26,11 +43,12 @@ export async function* tail(
   for (;;) {
     for (const { endpoint } of round) {
       try {
-        for await (const record of follow(cluster, endpoint, next, token, signal)) {
-          next = advance(next, record);
+        for await (const page of follow(cluster, endpoint, next, filter, token, signal)) {
+          next = page.next;
           failures = gaps = strangers = 0;
-          cluster.noteRead(record.position);
-          yield record;
+          cluster.noteRead(next - 1);
+          yield page;
+          if (page.done) return;
         }
         strangers = 0;
       } catch (error) {
@@ -50,9 +68,10 @@ async function* follow(
   cluster: Cluster,
   endpoint: Endpoint,
   from: number,
+  filter: FilterParameters,
   token: string | undefined,
   caller: AbortSignal | undefined,
-): AsyncGenerator<LogRecord, void> {
+): AsyncGenerator<Page, void> {
   // Positions mean nothing in another log, such as one founded at the same address.
   const info = await cluster.identify(endpoint, caller);
   cluster.checkStart(info, from);
@@ -65,16 +84,20 @@ async function* follow(
   let epoch = 0;
   const onEpoch = (stated: number) => cluster.checkEpoch((epoch = stated));
   try {
-    const request = { path: "/v1/tail", query: { from }, token, logId: info.logId, signal: stream.signal, onEpoch };
+    const request = { path: "/v1/tail", query: { from, ...filter }, token, logId: info.logId, signal: stream.signal, onEpoch };
     for await (const line of endpoint.lines(request)) {
-      clearTimeout(quiet); // a slow reader is not a quiet validator
       caller?.throwIfAborted();
       cluster.checkEpoch(epoch); // another call may have seen a newer one
-      yield toRecord(JSON.parse(line) as RecordJson);
+      const page = parseLine(line);
+      page.next = positionAfter(page, from, filter);
+      if (page.next === from && !page.done) continue; // a keep-alive does not show that the validator is current
+      from = page.next;
+      clearTimeout(quiet); // a slow reader is not a quiet validator
+      yield page;
       quiet = setTimeout(stop, cluster.ring.timeoutMs);
     }
   } catch (error) {
-    if (!stream.signal.aborted || caller?.aborted) throw error;
+    if (!stream.signal.aborted || caller?.aborted) throw unlessFiltersUnknown(error, filter);
   } finally {
     clearTimeout(quiet);
     forget();

@@ -6,6 +6,8 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -24,6 +26,9 @@ const (
 
 	// liveRecords is how far behind the end a reader still counts as live.
 	liveRecords = 8192
+
+	// searchTime is how long a filtered page looks for records before it says how far it got.
+	searchTime = 200 * time.Millisecond
 )
 
 // ErrStopping ends a read whose validator is shutting down.
@@ -33,6 +38,7 @@ var ErrStopping = &api.Error{Reason: api.NoLeader, Message: "this validator is s
 type Request struct {
 	From        uint64 // zero is the oldest record
 	MinPosition uint64 // zero makes the read linearizable
+	Filter      api.Filter
 	// Encode appends one record to a piece.
 	Encode func(piece []byte, r *api.Record) []byte
 }
@@ -41,6 +47,8 @@ type Request struct {
 type Reader struct {
 	// Next is the position after the last piece; Last is the newest one applied.
 	Next, Last uint64
+	// Done says that the log has passed the end of the filter's range.
+	Done bool
 
 	svc     service.Service
 	budget  *limits.Budget
@@ -49,6 +57,7 @@ type Reader struct {
 	step int
 	// What is left of a page.
 	recordsLeft, bytesLeft int
+	deadline               time.Time
 }
 
 // Open takes a reader's place in the budget, and waits until the read may go
@@ -58,12 +67,33 @@ func Open(ctx context.Context, svc service.Service, budget *limits.Budget, reque
 		return nil, limits.ErrReaders
 	}
 	r := &Reader{Next: request.From, svc: svc, budget: budget, request: request, step: pieceRecords}
-	if err := svc.Await(ctx, request.MinPosition); err != nil {
+	err := svc.Await(ctx, request.MinPosition)
+	if err == nil && !request.Filter.IsZero() {
+		err = r.seek(ctx)
+	}
+	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.UnknownGateway && request.MinPosition != 0 {
+		// The gateway may be new, so only a current validator may call it unknown.
+		if err = svc.Await(ctx, 0); err == nil {
+			err = r.seek(ctx)
+		}
+	}
+	if err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
+
+func (r *Reader) seek(ctx context.Context) (err error) {
+	r.Last, _ = r.svc.Applied()
+	if r.budget.History.Run(ctx, r.Last, func() { r.Next, err = r.svc.Seek(r.request.From, r.request.Filter) }) != nil {
+		return ErrStopping
+	}
+	return err
+}
+
+// Filtered reports whether the client needs Next to know how far the reader has looked.
+func (r *Reader) Filtered() bool { return !r.request.Filter.IsZero() }
 
 // Close frees the reader's place.
 func (r *Reader) Close() { r.budget.Readers.Give(1) }
@@ -75,26 +105,39 @@ func NewBuffer() *[]byte { return limits.GetBuffer(bufferBytes) }
 // zero, and about api.MaxPageBytes once encoded.
 func (r *Reader) StartPage(limit int) {
 	r.recordsLeft, r.bytesLeft = cmp.Or(limit, defaultLimit), api.MaxPageBytes
+	r.deadline = time.Now().Add(searchTime)
 }
 
 // AppendPage appends the page's next piece, and reports whether more follow.
 // After an error, the records before Next have still been appended.
 func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err error) {
-	before := len(*dst)
-	n, err := r.appendPiece(ctx, dst, r.recordsLeft)
-	r.recordsLeft -= n
-	r.bytesLeft -= len(*dst) - before
-	return err == nil && n > 0 && r.recordsLeft > 0 && r.bytesLeft > 0 && r.Next <= r.Last, err
+	// A search may find a record or none in a turn, so it takes as many as fill the piece.
+	for end := len(*dst) + pieceBytes; ; {
+		before, from := len(*dst), r.Next
+		n, err := r.takeTurn(ctx, dst, end, r.recordsLeft)
+		r.recordsLeft -= n
+		r.bytesLeft -= len(*dst) - before
+		more = err == nil && r.Next != from && r.recordsLeft > 0 && r.bytesLeft > 0 && r.Next <= r.Last && !r.Done
+		if !r.Filtered() {
+			return more, err
+		}
+		if more = more && time.Now().Before(r.deadline); !more || len(*dst) >= end-pieceBytes/2 {
+			return more, err
+		}
+	}
 }
 
-func (r *Reader) appendPiece(ctx context.Context, dst *[]byte, limit int) (n int, err error) {
+// takeTurn appends up to limit records, and none once dst has reached the length end.
+func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n int, err error) {
 	lane := r.budget.History
 	// Set now, as a page that a failure cuts short must not look like the end of the log.
 	r.Last, _ = r.svc.Applied()
 	if r.Next+liveRecords > r.Last {
 		lane = r.budget.Live
+	} else if r.request.Filter.Gateway != "" {
+		lane = r.budget.Search
 	}
-	if lane.Run(ctx, r.Last, func() { n, err = r.scan(dst, min(limit, r.step)) }) != nil {
+	if lane.Run(ctx, r.Last, func() { n, err = r.scan(dst, end, min(limit, r.step)) }) != nil {
 		return 0, ErrStopping
 	}
 	return n, err
@@ -102,9 +145,9 @@ func (r *Reader) appendPiece(ctx context.Context, dst *[]byte, limit int) (n int
 
 // scan cannot stop the service early, so it passes over the records that do not
 // fit, and asks for fewer next time.
-func (r *Reader) scan(dst *[]byte, limit int) (n int, err error) {
-	end, full := len(*dst)+pieceBytes, false
-	next, last, err := r.svc.Scan(r.Next, limit, func(record *api.Record) {
+func (r *Reader) scan(dst *[]byte, end, limit int) (n int, err error) {
+	full := false
+	page, err := r.svc.Scan(r.Next, limit, r.request.Filter, func(record *api.Record) {
 		if full = len(*dst) >= end; !full {
 			*dst = r.request.Encode(*dst, record)
 			r.Next = record.Position + 1
@@ -114,11 +157,11 @@ func (r *Reader) scan(dst *[]byte, limit int) (n int, err error) {
 	if err != nil {
 		return n, err
 	}
-	r.Last = last
+	r.Last = page.Last
 	if full {
 		r.step = n
 	} else {
-		r.Next, r.step = next, min(pieceRecords, r.step+r.step/8+1)
+		r.Next, r.Done, r.step = page.Next, page.Done, min(pieceRecords, r.step+r.step/8+1)
 	}
 	return n, nil
 }

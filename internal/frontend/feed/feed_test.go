@@ -47,9 +47,9 @@ func TestPiecesStaySmallWhateverTheRecords(t *testing.T) {
 // damaged fails each scan after its first record.
 type damaged struct{ *servicetest.Fake }
 
-func (d damaged) Scan(from uint64, _ int, visit func(*api.Record)) (next, last uint64, err error) {
-	_, _, err = d.Fake.Scan(from, 1, visit)
-	return 0, 0, errors.Join(err, api.Errorf(api.Repairing, "the next entry is damaged"))
+func (d damaged) Scan(from uint64, _ int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+	_, err := d.Fake.Scan(from, 1, filter, visit)
+	return api.Page{}, errors.Join(err, api.Errorf(api.Repairing, "the next entry is damaged"))
 }
 
 func TestAPageCutShortIsNotTheEndOfTheLog(t *testing.T) {

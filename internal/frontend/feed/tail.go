@@ -11,6 +11,8 @@ import (
 const (
 	// longestSilence is the longest that a tail stays silent.
 	longestSilence = 5 * time.Second
+	// progressEvery is how often a filtered tail that finds nothing says how far it has looked.
+	progressEvery = 500 * time.Millisecond
 
 	// A tail that is current pauses between sends, for longer the more readers
 	// there are, so that together they make a bounded number of system calls.
@@ -23,22 +25,24 @@ const (
 func (r *Reader) Piece(ctx context.Context) (*[]byte, error) {
 	piece := NewBuffer()
 	// An error that follows some records will come again with the next piece.
-	if n, err := r.appendPiece(ctx, piece, pieceRecords); err != nil && n == 0 {
+	if n, err := r.takeTurn(ctx, piece, pieceBytes, pieceRecords); err != nil && n == 0 {
 		limits.PutBuffer(piece)
 		return nil, err
 	}
 	return piece, nil
 }
 
-// Follow hands each further piece to send, until something fails or ctx ends.
+// Follow hands each further piece to send, until something fails or ctx ends, or
+// returns nil once it has sent the piece with which the reader is Done.
 // An empty piece is a keep-alive. The token is checked again now and then, so
 // that removing it ends the tail.
 func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]byte) error) error {
 	// Two ticks with nothing sent between them make a keep-alive.
 	ticker := time.NewTicker(longestSilence / 2)
 	defer ticker.Stop()
-	silent := false
-	for {
+	silent, sentAt := false, time.Now()
+	for !r.Done {
+		ticked := false
 		select {
 		case <-ctx.Done():
 			return ErrStopping
@@ -54,13 +58,18 @@ func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]by
 				silent = true
 				continue
 			}
+			ticked = true
 		}
 
 		piece, err := r.Piece(ctx)
 		if err != nil {
 			return err
 		}
-		keepAlive := len(*piece) == 0
+		keepAlive := ticked && len(*piece) == 0
+		if len(*piece) == 0 && !keepAlive && !r.Done && time.Since(sentAt) < progressEvery {
+			limits.PutBuffer(piece)
+			continue
+		}
 		if err := send(piece); err != nil {
 			return err
 		}
@@ -71,11 +80,12 @@ func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]by
 				return err
 			}
 		}
-		silent = false
+		silent, sentAt = false, time.Now()
 		if r.Next > r.Last {
 			time.Sleep(min(longestPause, pausePerReader*time.Duration(r.budget.Readers.Used()-1)))
 		}
 	}
+	return nil
 }
 
 var atOnce = func() <-chan struct{} {

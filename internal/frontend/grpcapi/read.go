@@ -62,19 +62,31 @@ func (c *call) lookupOwn() error {
 	return c.stream.SendMsg(weirpb.FromRecord(&record))
 }
 
-// read lets a failure after the first record only shorten the page. It meets
-// the next read.
 func (c *call) read() error {
 	var request weirpb.ReadRequest
 	if err := c.receiveRead(&request); err != nil {
 		return err
 	}
+	return c.sendPage(&weirpb.FilteredReadRequest{From: request.GetFrom(), Limit: request.GetLimit(), MinPosition: request.GetMinPosition()})
+}
+
+func (c *call) readFiltered() error {
+	var request weirpb.FilteredReadRequest
+	if err := c.receiveRead(&request); err != nil {
+		return err
+	}
+	return c.sendPage(&request)
+}
+
+// sendPage lets a failure after the first record only shorten the page. It meets
+// the next read.
+func (c *call) sendPage(request *weirpb.FilteredReadRequest) error {
 	if request.GetLimit() > api.MaxPageRecords {
 		return &api.Error{Reason: api.Malformed, Field: "limit", Message: fmt.Sprintf("must be at most %d", api.MaxPageRecords)}
 	}
 	ctx, cancel := c.context()
 	defer cancel()
-	reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition())
+	reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition(), request.GetFilter())
 	if err != nil {
 		return err
 	}
@@ -102,10 +114,22 @@ func (c *call) tail() error {
 	if err := c.receiveRead(&request); err != nil {
 		return err
 	}
+	return c.follow(&weirpb.FilteredTailRequest{From: request.GetFrom(), MinPosition: request.GetMinPosition()})
+}
+
+func (c *call) tailFiltered() error {
+	var request weirpb.FilteredTailRequest
+	if err := c.receiveRead(&request); err != nil {
+		return err
+	}
+	return c.follow(&request)
+}
+
+func (c *call) follow(request *weirpb.FilteredTailRequest) error {
 	return c.watch(limits.SendTimeout, func() error {
 		ctx, cancel := c.context()
 		defer cancel()
-		reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition())
+		reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition(), request.GetFilter())
 		if err != nil {
 			return err
 		}
@@ -126,10 +150,17 @@ func (c *call) tail() error {
 	})
 }
 
-func (c *call) open(ctx context.Context, from, minPosition uint64) (*feed.Reader, error) {
-	return feed.Open(ctx, c.svc, c.Budget, feed.Request{From: from, MinPosition: minPosition, Encode: appendRecord})
+func (c *call) open(ctx context.Context, from, minPosition uint64, picked *weirpb.Filter) (*feed.Reader, error) {
+	filter, cause := picked.API()
+	if cause != nil {
+		return nil, cause
+	}
+	return feed.Open(ctx, c.svc, c.Budget, feed.Request{From: from, MinPosition: minPosition, Filter: filter, Encode: appendRecord})
 }
 
 func (c *call) endPage(piece *[]byte, reader *feed.Reader) {
 	*piece = appendPageEnd(*piece, reader.Next, reader.Last, c.svc.Info().Epoch)
+	if reader.Done {
+		*piece = appendVarint(*piece, pageDone, 1)
+	}
 }

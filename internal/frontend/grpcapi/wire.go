@@ -29,8 +29,10 @@ const (
 
 	recordPosition, recordGateway, recordID          = 1, 2, 3
 	recordKeyVersion, recordPayload, recordSignature = 4, 5, 6
+	recordTime                                       = 8
 
 	pageRecords, pageNext, pageLast, pageEpoch = 1, 2, 3, 4
+	pageDone                                   = 5
 )
 
 var errNotProtobuf = api.Errorf(api.Malformed, "the message is not valid protobuf")
@@ -199,7 +201,8 @@ func appendResult(dst []byte, r *api.Result) []byte {
 
 // appendRecord appends a record to a Page.
 func appendRecord(dst []byte, r *api.Record) []byte {
-	size := sizeVarint(r.Position) + sizeBytes(len(r.Gateway)) + sizeBytes(len(r.ID)) +
+	committed := uint64(r.Time.Milliseconds())
+	size := sizeVarint(r.Position) + sizeVarint(committed) + sizeBytes(len(r.Gateway)) + sizeBytes(len(r.ID)) +
 		sizeVarint(uint64(r.KeyVersion)) + sizeBytes(len(r.Payload)) + sizeBytes(len(r.Signature))
 	dst = protowire.AppendVarint(protowire.AppendTag(dst, pageRecords, protowire.BytesType), uint64(size))
 	dst = appendVarint(dst, recordPosition, r.Position)
@@ -207,7 +210,7 @@ func appendRecord(dst []byte, r *api.Record) []byte {
 	dst = appendBytes(dst, recordID, r.ID[:])
 	dst = appendVarint(dst, recordKeyVersion, uint64(r.KeyVersion))
 	dst = appendBytes(dst, recordPayload, r.Payload)
-	return appendBytes(dst, recordSignature, r.Signature)
+	return appendVarint(appendBytes(dst, recordSignature, r.Signature), recordTime, committed)
 }
 
 func appendPageEnd(dst []byte, next, last, epoch uint64) []byte {

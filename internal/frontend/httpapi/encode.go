@@ -56,6 +56,7 @@ func appendError(dst []byte, e *api.Error) []byte {
 
 func appendRecord(dst []byte, r *api.Record) []byte {
 	dst = strconv.AppendUint(append(dst, `{"position":`...), r.Position, 10)
+	dst = r.Time.AppendJSON(append(dst, `,"time":`...))
 	dst = json.AppendEscape(append(dst, `,"gateway":`...), r.Gateway, json.EscapeHTML)
 	dst = append(appendUUID(append(dst, `,"id":"`...), &r.ID), '"')
 	dst = appendNumber(dst, `,"key_version":`, uint64(r.KeyVersion))

@@ -73,3 +73,23 @@ func (q *query) name(parameter string) string {
 	}
 	return name
 }
+
+// filter returns the parameters that pick records.
+func (q *query) filter() api.Filter {
+	optional := func(name string) string {
+		text := string(q.args.Peek(name))
+		if text == "" && q.args.Has(name) {
+			q.fail(name, "is empty") // and must not pick every record
+		}
+		return text
+	}
+	filter, failure := api.ParseFilter(optional("since"), optional("until"), optional("gateway"))
+	if failure == nil {
+		return filter
+	}
+	if failure.Field != "gateway" && strings.Contains(optional(failure.Field), " ") {
+		failure.Message += "; in a URL, a plus sign is written %2B"
+	}
+	q.fail(failure.Field, failure.Message)
+	return filter
+}

@@ -54,8 +54,8 @@ func answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) {
 // records reads its first piece before it answers, so that a failure gets its
 // status. One that comes later only shortens the page, and meets the next read.
 func (s *Server) records(ctx *fasthttp.RequestCtx) error {
-	q := newQuery(ctx, "from", "limit", "min_position")
-	request := feed.Request{From: q.position("from"), MinPosition: q.position("min_position")}
+	q := newQuery(ctx, "from", "limit", "min_position", "since", "until", "gateway")
+	request := feed.Request{From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter()}
 	limit := q.number("limit", api.MaxPageRecords)
 	if q.err != nil {
 		return q.err
@@ -103,15 +103,23 @@ func (s *Server) records(ctx *fasthttp.RequestCtx) error {
 }
 
 func appendPageEnd(dst []byte, reader *feed.Reader) []byte {
-	dst = strconv.AppendUint(append(dst, `],"next":`...), reader.Next, 10)
+	return appendProgress(append(dst, "],"...), reader)
+}
+
+// appendProgress ends an object, and its line, with how far the reader has looked.
+func appendProgress(dst []byte, reader *feed.Reader) []byte {
+	dst = strconv.AppendUint(append(dst, `"next":`...), reader.Next, 10)
 	dst = strconv.AppendUint(append(dst, `,"last":`...), reader.Last, 10)
+	if reader.Done {
+		dst = append(dst, `,"done":true`...)
+	}
 	return append(dst, "}\n"...)
 }
 
 func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
-	q := newQuery(ctx, "from", "min_position")
+	q := newQuery(ctx, "from", "min_position", "since", "until", "gateway")
 	request := feed.Request{
-		From: q.position("from"), MinPosition: q.position("min_position"),
+		From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter(),
 		Encode: func(piece []byte, r *api.Record) []byte { return append(appendRecord(piece, r), '\n') },
 	}
 	if q.err != nil {
@@ -132,7 +140,9 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 	s.answerStream(ctx, typeNDJSON, reader, func(w io.Writer) error {
 		send := func(piece *[]byte) error {
 			defer limits.PutBuffer(piece)
-			if len(*piece) == 0 {
+			if reader.Filtered() {
+				*piece = appendProgress(append(*piece, '{'), reader)
+			} else if len(*piece) == 0 {
 				*piece = append(*piece, '\n')
 			}
 			_, err := w.Write(*piece)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
@@ -27,6 +28,8 @@ type Budget struct {
 	// Live paces the readers near the end of the log and History the rest, so
 	// that a tail never waits behind a replay, and neither takes every core.
 	Live, History *Lane
+	// Search paces those who sift the history for one gateway's records.
+	Search *Lane
 
 	maxSurplus int
 }
@@ -35,10 +38,16 @@ type Budget struct {
 // in. Their sockets and garbage cost about as much again outside the lane.
 const historyShare = 16
 
+// briskSearch is some ten times what a search's turn takes from the page cache.
+const briskSearch = 2 * time.Millisecond
+
 // New returns a Budget for limits whose defaults have been filled in.
 func New(l config.Limits) *Budget {
 	cores := runtime.GOMAXPROCS(0)
 	slots := max(1, cores/4)
+	searchSlots := max(1, cores/historyShare)
+	search := newLane(searchSlots, max(0, historyShare*searchSlots/cores-1))
+	search.brisk = briskSearch
 	return &Budget{
 		Connections: Quota{limit: int64(l.Connections)},
 		Calls:       Quota{limit: int64(l.Connections)},
@@ -47,6 +56,7 @@ func New(l config.Limits) *Budget {
 		Readers:     Quota{limit: int64(l.Readers)},
 		Live:        newLane(slots, 0),
 		History:     newLane(slots, historyShare*slots/cores-1),
+		Search:      search,
 		maxSurplus:  math.MaxInt,
 	}
 }

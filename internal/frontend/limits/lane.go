@@ -11,6 +11,10 @@ const (
 	shortestRest = time.Millisecond
 	// quietAfter is how long the log must stand still before nobody rests.
 	quietAfter = 100 * time.Millisecond
+
+	// A slot rests for slowRest times what a turn overran, and for longestRest at most.
+	slowRest    = 9
+	longestRest = time.Second
 )
 
 // Lane bounds how many readers use a core at once. They take turns in the
@@ -19,6 +23,9 @@ type Lane struct {
 	// slots holds, for each free slot, the rest that it is owed.
 	slots chan time.Duration
 	rest  time.Duration
+	// brisk, if set, is the longest that a turn takes unless it waits for the disk. No
+	// client slows a search, so one that overruns must leave the disk to writes by itself.
+	brisk time.Duration
 
 	mu      sync.Mutex
 	waiting int
@@ -40,6 +47,7 @@ func newLane(n, rest int) *Lane {
 // Run waits for a turn and calls work, unless ctx ends first. Last is the log's
 // newest position, from which the lane tells whether writes are coming in.
 func (l *Lane) Run(ctx context.Context, last uint64, work func()) error {
+	joined := time.Now()
 	l.join(last)
 	select {
 	case <-ctx.Done():
@@ -48,8 +56,14 @@ func (l *Lane) Run(ctx context.Context, last uint64, work func()) error {
 	case owed := <-l.slots:
 		start := time.Now()
 		work()
-		if l.leave() {
-			owed += l.rest * time.Since(start)
+		took := time.Since(start)
+		crowded, grew := l.leave()
+		if crowded && time.Since(grew) < quietAfter {
+			owed += l.rest * took
+		}
+		// The lane hears of no write while a slow turn lasts, so it goes by what it knew before.
+		if l.brisk > 0 && took > l.brisk && joined.Sub(grew) < quietAfter {
+			owed += min(slowRest*(took-l.brisk), longestRest)
 		}
 		if owed < shortestRest {
 			l.slots <- owed
@@ -69,10 +83,10 @@ func (l *Lane) join(last uint64) {
 	}
 }
 
-// leave reports whether other readers and writes both want the cores.
-func (l *Lane) leave() (contended bool) {
+// leave reports whether other readers want the cores, and when the log last grew.
+func (l *Lane) leave() (crowded bool, grew time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting--
-	return l.waiting >= cap(l.slots) && time.Since(l.grew) < quietAfter
+	return l.waiting >= cap(l.slots), l.grew
 }

@@ -173,18 +173,18 @@ func (v *fakeValidator) Submit(writes []api.Write, results []api.Result, done fu
 	}
 }
 
-func (v *fakeValidator) Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error) {
+func (v *fakeValidator) Scan(from uint64, limit int, _ api.Filter, visit func(*api.Record)) (api.Page, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	from, last = max(from, 1), uint64(len(v.records))
+	from, last := max(from, 1), uint64(len(v.records))
 	if from > last {
-		return from, last, nil
+		return api.Page{Next: from, Last: last}, nil
 	}
-	next = min(from+uint64(limit), last+1)
+	next := min(from+uint64(limit), last+1)
 	for _, record := range v.serve(v.index, slices.Clone(v.records[from-1:next-1])) {
 		visit(&record)
 	}
-	return next, last, nil
+	return api.Page{Next: next, Last: last}, nil
 }
 
 func (v *fakeValidator) Lookup(_ context.Context, gateway string, id api.ID, _ uint64) (api.Record, error) {

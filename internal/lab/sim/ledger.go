@@ -276,7 +276,14 @@ func (l *ledger) checkRecord(r *api.Record, witness string) {
 // read checks a stretch of a validator's log, and returns the position after it.
 func (l *ledger) read(p *process, from uint64, limit int) (next uint64) {
 	next = from
-	_, _, err := p.node.Reader.Scan(from, limit, func(r *api.Record) {
+	var latest api.Time
+	_, err := p.node.Reader.Scan(from, limit, api.Filter{}, func(r *api.Record) {
+		if !r.Time.IsZero() {
+			if r.Time.Before(latest.Time) {
+				l.w.failf("%s dates position %d at %v, after one at %v", p, r.Position, r.Time, latest)
+			}
+			latest = r.Time
+		}
 		if r.Position != next {
 			l.w.failf("%s gives position %d in place of %d", p, r.Position, next)
 		}

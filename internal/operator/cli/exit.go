@@ -158,7 +158,7 @@ func adviceFor(err error) string {
 	case answer.Reason == api.UnknownGateway:
 		return "Check the gateway's name against `weir gateway list`."
 	case answer.Reason == api.Trimmed:
-		return fmt.Sprintf("The oldest record still held is at --from %d.", answer.FirstPosition)
+		return fmt.Sprintf("The oldest record still held is at --from %d. `weir read --backup DIR` reads what a backup holds.", answer.FirstPosition)
 	}
 	return advice[answer.Reason]
 }

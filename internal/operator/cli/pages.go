@@ -84,8 +84,8 @@ func fetchStretch(ctx context.Context, c *client.Client, from, through uint64, p
 }
 
 // BeforeEnd returns the position n records before the end, or the oldest held.
-func BeforeEnd(ctx context.Context, c *client.Client, n uint64) (uint64, error) {
-	page, err := c.Read(ctx, client.Query{Limit: 1})
+func BeforeEnd(ctx context.Context, read Pages, n uint64) (uint64, error) {
+	page, err := read(ctx, client.Query{Limit: 1})
 	oldest := page.Next - uint64(len(page.Records))
 	return max(oldest, page.Last+1-min(n, page.Last)), err
 }

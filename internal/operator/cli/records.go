@@ -53,11 +53,14 @@ func (l *Lines) Flush() error {
 type RecordFormat struct {
 	JSON bool
 	Raw  bool
+	// Time adds a column, which a script written for four would not expect.
+	Time bool
 }
 
 // Flags declares the flags.
 func (f *RecordFormat) Flags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.JSON, "json", false, "print each record as a line of JSON, with its bytes in base64")
+	flags.BoolVar(&f.Time, "time", false, "print each record's time after its position (default on a terminal, and with --since or --until)")
 	flags.BoolVar(&f.Raw, "raw", false, "print each payload and a line break, byte for byte unless to a terminal")
 }
 
@@ -90,6 +93,11 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 	line := p.line[:0]
 	if !p.format.Raw {
 		line = append(strconv.AppendUint(line, r.Position, 10), '\t')
+		if p.format.Time && r.Time.IsZero() {
+			line = append(line, "-\t"...)
+		} else if p.format.Time {
+			line = append(r.Time.AppendRFC3339(line), '\t')
+		}
 		line = append(appendPrintable(line, []byte(r.Gateway)), '\t')
 		line = append(append(line, r.ID.String()...), '\t')
 		if r.Trimmed {

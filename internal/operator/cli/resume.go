@@ -52,19 +52,23 @@ func (s *Start) lost(kept, now uint64) error {
 	return errors.New(text)
 }
 
-// Follow visits records from a start on as they commit, up to a limit unless that is zero.
-func Follow(ctx context.Context, c *client.Client, start Start, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
+// Follow visits the records that a filter picks as they commit, from a start on and up to
+// a limit unless that is zero.
+func Follow(ctx context.Context, c *client.Client, start Start, filter api.Filter, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
+	visit = notingUndated(filter, notes, visit)
 	visited := uint64(0)
 	follow := func() error {
-		for record, err := range c.Tail(ctx, start.From) {
+		for page, err := range c.TailFiltered(ctx, start.From, filter) {
 			if err != nil {
 				return err
 			}
-			start.From = record.Position + 1
-			visited++
-			if err := visit(&record); err != nil || visited == limit {
-				return err
+			for i := range page.Records {
+				visited++
+				if err := visit(&page.Records[i]); err != nil || visited == limit {
+					return err
+				}
 			}
+			start.From = page.Next
 		}
 		return nil
 	}

@@ -24,6 +24,8 @@ type Reader struct {
 	index   atomic.Pointer[ids.Index]
 
 	applied atomic.Pointer[progress]
+	// archive is set for a backup, which still holds records that the cluster has trimmed.
+	archive bool
 }
 
 type progress struct {
@@ -35,6 +37,14 @@ type progress struct {
 func New(log *logstore.Log, s *state.State) *Reader {
 	r := &Reader{log: log, batches: batches.New(log, batches.DefaultCacheBytes), state: s}
 	r.applied.Store(&progress{more: make(chan struct{})})
+	return r
+}
+
+// NewArchive returns a Reader of all that a backup holds.
+func NewArchive(log *logstore.Log, s *state.State) *Reader {
+	r := New(log, s)
+	r.archive = true
+	r.Publish(log.Last())
 	return r
 }
 
@@ -67,40 +77,10 @@ func (r *Reader) Applied() (last uint64, more <-chan struct{}) {
 
 // First is the oldest position that may be read.
 func (r *Reader) First() uint64 {
+	if r.archive {
+		return r.log.Base().Position + 1
+	}
 	return max(r.state.Cluster().GetTrim().GetPosition(), r.log.Base().Position) + 1
-}
-
-// Scan is service.Service's.
-func (r *Reader) Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error) {
-	last, first := r.applied.Load().Position, r.First()
-	if from == 0 {
-		from = first
-	}
-	if from < first {
-		return 0, 0, r.explain(logstore.ErrTrimmed)
-	}
-	if from > last || limit <= 0 {
-		return from, last, nil
-	}
-	var out api.Record
-	var gateway *state.Gateway
-	next, bytes := from, 0
-	err = r.batches.Scan(from, min(last, from+uint64(limit)-1), func(position uint64, stored *record.Record) bool {
-		if gateway == nil || gateway.Number != stored.Gateway {
-			gateway = r.state.Gateways.ByNumber(stored.Gateway)
-		}
-		out = api.Record{
-			Position: position, Gateway: gateway.Name, ID: stored.ID,
-			KeyVersion: stored.KeyVersion, Payload: stored.Payload, Signature: stored.Signature,
-		}
-		visit(&out)
-		next, bytes = position+1, bytes+stored.Size()
-		return bytes < api.MaxPageBytes
-	})
-	if err != nil && next == from {
-		return 0, 0, r.explain(err)
-	}
-	return next, last, nil
 }
 
 // Source is the log as the ID index reads it.
@@ -129,7 +109,7 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 	if match.Position == 0 {
 		return api.Record{}, false, nil
 	}
-	_, _, err = r.Scan(match.Position, 1, func(stored *api.Record) { found, ok = *stored, true })
+	_, err = r.Scan(match.Position, 1, api.Filter{}, func(stored *api.Record) { found, ok = *stored, true })
 	if failure, is := errors.AsType[*api.Error](err); is && failure.Reason == api.Trimmed {
 		return api.Record{Position: match.Position, Gateway: gateway, ID: id, Trimmed: true}, true, nil
 	}

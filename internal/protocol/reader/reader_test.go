@@ -93,17 +93,17 @@ func (s *script) commit(level record.Level, payloads ...string) {
 func (s *script) reads(from uint64, limit int, want ...string) {
 	s.t.Helper()
 	var got []string
-	next, last, err := s.Scan(from, limit, func(r *api.Record) {
+	page, err := s.Scan(from, limit, api.Filter{}, func(r *api.Record) {
 		got = append(got, fmt.Sprint(r.Position, " ", strings.TrimSpace(string(r.Payload))))
 	})
-	if s.must(err); !slices.Equal(append(got, fmt.Sprint(next, "/", last)), want) {
-		s.t.Errorf("reading from %d gave %q and %d/%d, want %q", from, got, next, last, want)
+	if s.must(err); !slices.Equal(append(got, fmt.Sprint(page.Next, "/", page.Last)), want) {
+		s.t.Errorf("reading from %d gave %q and %d/%d, want %q", from, got, page.Next, page.Last, want)
 	}
 }
 
 func (s *script) refuses(from uint64, want api.Reason) *api.Error {
 	s.t.Helper()
-	_, _, err := s.Scan(from, 10, func(r *api.Record) { s.t.Errorf("position %d was read", r.Position) })
+	_, err := s.Scan(from, 10, api.Filter{}, func(r *api.Record) { s.t.Errorf("position %d was read", r.Position) })
 	failure, ok := errors.AsType[*api.Error](err)
 	if !ok || failure.Reason != want {
 		s.t.Fatalf("reading from %d gave %v, want %s", from, err, want)
@@ -130,9 +130,9 @@ func TestAPageIsBoundedByRecordBytesHoweverWellTheyCompress(t *testing.T) {
 	for range fit + 2 {
 		s.commit(record.Level2, padded("", api.MaxPayloadBytes))
 	}
-	next, _, err := s.Scan(1, api.MaxPageRecords, func(*api.Record) {})
-	if s.must(err); next != fit+1 {
-		t.Errorf("the page held %d of the largest records, want %d", next-1, fit)
+	page, err := s.Scan(1, api.MaxPageRecords, api.Filter{}, func(*api.Record) {})
+	if s.must(err); page.Next != fit+1 {
+		t.Errorf("the page held %d of the largest records, want %d", page.Next-1, fit)
 	}
 }
 

@@ -17,6 +17,7 @@ const DefaultCacheBytes = 16 << 20
 type Log interface {
 	IndexOf(position uint64) (index uint64, err error)
 	Entries(lo, hi uint64, maxBytes int) ([]*raftpb.Entry, error)
+	EntriesIn(buffer []byte, lo, hi uint64) ([]*raftpb.Entry, error)
 }
 
 // Store reads committed entries only, so nothing that it keeps can go out of date.
@@ -49,7 +50,7 @@ func (s *Store) Admit(e *raftpb.Entry) (*record.Batch, error) {
 // Scan visits the records from one position through another, until visit returns
 // false. The Record is reused between turns.
 func (s *Store) Scan(from, through uint64, visit func(position uint64, r *record.Record) bool) error {
-	return (&cursor{Store: s, needsPayloads: true}).walk(from, through, func(batch *record.Batch) (uint64, error) {
+	return s.Read(from, through, func(batch *record.Batch) (uint64, error) {
 		records, err := batch.Records()
 		if err != nil {
 			return 0, err
@@ -63,12 +64,19 @@ func (s *Store) Scan(from, through uint64, visit func(position uint64, r *record
 	})
 }
 
-// GoOn is what a visitor returns to be given the next batch.
+// A Visitor returns GoOn to be given the next batch, or else the position at which it has stopped.
+type Visitor func(*record.Batch) (stoppedAt uint64, err error)
+
+// GoOn is no position.
 const GoOn = 0
 
 // Walk visits the batches that hold the records from one position through another.
-// A visitor that needs only their heads pays for no payload. It returns GoOn, or
-// the position at which it has stopped.
-func (s *Store) Walk(from, through uint64, visit func(*record.Batch) (stoppedAt uint64, err error)) error {
+// A visitor that needs only their heads pays for no payload.
+func (s *Store) Walk(from, through uint64, visit Visitor) error {
 	return (&cursor{Store: s}).walk(from, through, visit)
+}
+
+// Read is Walk for a visitor that needs the payloads, which it decompresses ahead.
+func (s *Store) Read(from, through uint64, visit Visitor) error {
+	return (&cursor{Store: s, needsPayloads: true}).walk(from, through, visit)
 }

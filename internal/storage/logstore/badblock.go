@@ -55,7 +55,7 @@ func readSegment(f disk.File, size int64) (data []byte, bad []int64, err error) 
 
 // readAround calls a block bad only if it fails after the disk has been seen to work.
 func (s *stretch) readAround(offset, size int64) (p []byte, bad []int64, err error) {
-	if p, err = readAt(s.file, offset, size); !disk.IsUnreadable(err) {
+	if p, err = readInto(s.buffer, s.file, offset, size); !disk.IsUnreadable(err) {
 		return p, nil, err
 	}
 	if err := disk.Outage(s.fs); err != nil {

@@ -122,7 +122,14 @@ func (h *header) createdAt() time.Time { return time.Unix(0, h.created) }
 
 // readAt reads size bytes into a new buffer, or as many as the file has.
 func readAt(f disk.File, offset, size int64) ([]byte, error) {
-	p := make([]byte, size)
+	return readInto(nil, f, offset, size)
+}
+
+func readInto(p []byte, f disk.File, offset, size int64) ([]byte, error) {
+	if int64(len(p)) < size {
+		p = make([]byte, size)
+	}
+	p = p[:size]
 	n, err := f.ReadAt(p, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

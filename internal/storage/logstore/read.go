@@ -69,6 +69,21 @@ func (l *Log) Entries(lo, hi uint64, maxBytes int) ([]*raftpb.Entry, error) {
 	return entries, nil // The caller meets any error when it reads on.
 }
 
+// EntriesIn is Entries for a caller that keeps nothing. It reads into buffer, unless
+// the first entry is larger than that, and stops at the end of a segment.
+func (l *Log) EntriesIn(buffer []byte, lo, hi uint64) ([]*raftpb.Entry, error) {
+	run, err := l.stretchFrom(lo, hi, int64(len(buffer)))
+	if err != nil {
+		return nil, err
+	}
+	run.buffer = buffer
+	entries, err := l.read(run, nil)
+	if len(entries) == 0 {
+		return nil, err
+	}
+	return entries, nil
+}
+
 func (l *Log) readStretches(lo, hi uint64, budget int64) (entries []*raftpb.Entry, err error) {
 	var overrides uint64
 	for next := lo; next < hi; {
@@ -97,6 +112,7 @@ type stretch struct {
 	slots       []slot
 	endsSegment bool
 	overrides   uint64
+	buffer      []byte // to read into, if it is large enough
 }
 
 func (s *stretch) offset() int64 { return int64(s.slots[0].offset) }

@@ -129,8 +129,8 @@ func (f *Fake) Submit(writes []api.Write, results []api.Result, done func()) {
 		}
 		results[i] = api.Result{Outcome: api.Committed, Position: uint64(len(f.records) + 1)}
 		f.records = append(f.records, api.Record{
-			Position: results[i].Position, Gateway: strings.Clone(w.Gateway), ID: w.ID, KeyVersion: max(1, w.KeyVersion),
-			Payload: append([]byte{}, w.Payload...), Signature: bytes.Clone(w.Signature),
+			Position: results[i].Position, Time: TimeOf(results[i].Position), Gateway: strings.Clone(w.Gateway), ID: w.ID,
+			KeyVersion: max(1, w.KeyVersion), Payload: append([]byte{}, w.Payload...), Signature: bytes.Clone(w.Signature),
 		})
 	}
 	close(f.more)
@@ -180,8 +180,11 @@ func (f *Fake) Await(_ context.Context, minPosition uint64) error {
 	return f.failure()
 }
 
-// Scan implements service.Service.
-func (f *Fake) Scan(from uint64, limit int, visit func(*api.Record)) (next, last uint64, err error) {
+// Seek implements service.Service. It skips nothing.
+func (f *Fake) Seek(from uint64, _ api.Filter) (uint64, error) { return max(from, 1), nil }
+
+// Scan implements service.Service. It looks at limit records, whether or not they match.
+func (f *Fake) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
 	f.mu.RLock()
 	records, first := f.records, f.trimmed+1
 	f.mu.RUnlock()
@@ -189,14 +192,23 @@ func (f *Fake) Scan(from uint64, limit int, visit func(*api.Record)) (next, last
 		from = first
 	}
 	if from < first {
-		return 0, 0, &api.Error{Reason: api.Trimmed, Message: "those records were trimmed", FirstPosition: first}
+		return api.Page{}, &api.Error{Reason: api.Trimmed, Message: "those records were trimmed", FirstPosition: first}
 	}
-	last = uint64(len(records))
-	for next = from; next <= last && next-from < uint64(limit); next++ {
-		visit(&records[next-1])
+	page := api.Page{Next: from, Last: uint64(len(records))}
+	for ; page.Next <= page.Last && page.Next-from < uint64(limit); page.Next++ {
+		r := &records[page.Next-1]
+		if page.Done = !filter.Until.IsZero() && !r.Time.Before(filter.Until); page.Done {
+			break
+		}
+		if !r.Time.Before(filter.Since) && (filter.Gateway == "" || filter.Gateway == r.Gateway) {
+			visit(r)
+		}
 	}
-	return next, last, nil
+	return page, nil
 }
+
+// TimeOf is the time that a Fake gives to the record at a position.
+func TimeOf(position uint64) api.Time { return api.TimeOf(1_896_000_000_000 + int64(position)) }
 
 // Lookup implements service.Service.
 func (f *Fake) Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {

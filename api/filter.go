@@ -1,0 +1,118 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Time is when a record was given its position, to the millisecond and in UTC. It
+// never goes back from one record to the next. It is zero, and null in JSON, for a
+// record of release 0.1.0 and for one committed while the validators' clocks disagreed.
+type Time struct{ time.Time }
+
+// TimeOf converts milliseconds since 1970, of which zero is no time.
+func TimeOf(unixMilli int64) Time {
+	if unixMilli == 0 {
+		return Time{}
+	}
+	return Time{time.UnixMilli(unixMilli).UTC()}
+}
+
+// Milliseconds is the inverse of TimeOf.
+func (t Time) Milliseconds() int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixMilli()
+}
+
+// AppendRFC3339 always writes three decimals, so that times sort as text. The time
+// package is several times slower with a layout that asks for them.
+func (t Time) AppendRFC3339(dst []byte) []byte {
+	dst, ms := t.UTC().AppendFormat(dst, time.RFC3339), t.Nanosecond()/1e6
+	return append(dst[:len(dst)-len("Z")], '.', '0'+byte(ms/100), '0'+byte(ms/10%10), '0'+byte(ms%10), 'Z')
+}
+
+// AppendJSON appends a string or null.
+func (t Time) AppendJSON(dst []byte) []byte {
+	if t.IsZero() {
+		return append(dst, "null"...)
+	}
+	return append(t.AppendRFC3339(append(dst, '"')), '"')
+}
+
+// MarshalJSON implements json.Marshaler.
+func (t Time) MarshalJSON() ([]byte, error) { return t.AppendJSON(make([]byte, 0, 32)), nil }
+
+// TimeRule is ParseTime in words, for error messages.
+const TimeRule = "a date such as 2030-01-31, or a time such as 2030-01-31T17:00:00+01:00; one with no zone is UTC"
+
+var errTooEarly = errors.New("must not be before 1970")
+
+// ParseTime reads a bound of a Filter. A date stands for its first instant.
+func ParseTime(text string) (time.Time, error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02 15:04:05Z07:00", time.DateTime, time.DateOnly} {
+		if t, err := time.Parse(layout, text); err == nil && t.Unix() < 0 {
+			return time.Time{}, errTooEarly // and the year 1 must not pass for no bound
+		} else if err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, errors.New("must be " + TimeRule)
+}
+
+// FormatTime is the inverse of ParseTime. It gives "" for no bound.
+func FormatTime(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format(time.RFC3339Nano)
+}
+
+// Filter picks records. A field that is zero leaves none out.
+//
+// A record with no Time is picked if it may belong to the range, which is when no
+// later record is dated before Since, and no earlier one at or after Until.
+type Filter struct {
+	// The range of times includes Since, and does not include Until.
+	Since, Until time.Time
+	Gateway      string
+}
+
+// ParseFilter reads and checks a filter's parameters, of which "" is absent.
+func ParseFilter(since, until, gateway string) (f Filter, failure *Error) {
+	bound := func(field, text string) (t time.Time) {
+		if text != "" && failure == nil {
+			var err error
+			if t, err = ParseTime(text); err != nil {
+				failure = &Error{Reason: Malformed, Field: field, Message: err.Error()}
+			}
+		}
+		return t
+	}
+	f = Filter{Since: bound("since", since), Until: bound("until", until), Gateway: gateway}
+	switch {
+	case failure != nil:
+	case gateway != "" && !ValidName(gateway):
+		failure = &Error{Reason: Malformed, Field: "gateway", Message: "must be " + NameRule}
+	case since != "" && until != "" && !f.Until.After(f.Since):
+		failure = &Error{Reason: Malformed, Field: "until", Message: fmt.Sprintf(
+			"must be later than since: the range ends just before %s, and so is empty", FormatTime(f.Until))}
+	}
+	return f, failure
+}
+
+// Check returns the error that a validator would give for a malformed filter.
+func (f Filter) Check() error {
+	if _, failure := ParseFilter(FormatTime(f.Since), FormatTime(f.Until), f.Gateway); failure != nil {
+		return failure
+	}
+	return nil
+}
+
+// HasRange reports whether the filter looks at times.
+func (f Filter) HasRange() bool { return !f.Since.IsZero() || !f.Until.IsZero() }
+
+// IsZero reports whether the filter picks every record.
+func (f Filter) IsZero() bool { return !f.HasRange() && f.Gateway == "" }

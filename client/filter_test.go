@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// serving returns a client of one validator, which answers reads by a script.
+func serving(t *testing.T, script http.HandlerFunc) *client.Client {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set(api.HeaderEpoch, "1"); r.URL.Path == api.PathInfo {
+			fmt.Fprintf(w, `{"log_id":%q,"epoch":1,"signatures":"ed25519"}`, testLog)
+		} else {
+			script(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	c, err := client.New(client.Config{Endpoints: []string{server.URL}, Timeout: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestAFilteredTailResumesWhereItHadLookedAndWaitsForANewValidator(t *testing.T) {
+	starts := make(chan string, 10)
+	c := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		switch starts <- r.URL.Query().Get("from"); len(starts) {
+		case 1:
+			fmt.Fprint(w, `{"position":7,"time":null}`+"\n"+`{"next":500,"last":900}`+"\n"+`{"next":6`)
+		case 2: // as release 0.1.0 does
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprint(w, `{"reason":"malformed","field":"gateway","message":"is not a parameter of this route"}`)
+		default:
+			fmt.Fprint(w, `{"next":500,"last":900}`+"\n"+`{"position":800}`+"\n"+`{"next":801,"last":900,"done":true}`+"\n")
+		}
+	})
+	var got []string
+	for page, err := range c.TailFiltered(t.Context(), 0, api.Filter{Gateway: "shop"}) {
+		got = append(got, fmt.Sprint(len(page.Records), page.Next, page.Done, err))
+	}
+	if want := []string{"1 8 false <nil>", "0 500 false <nil>", "1 801 false <nil>", "0 801 true <nil>"}; !slices.Equal(got, want) {
+		t.Errorf("it gave %q", got)
+	}
+	if asked := []string{<-starts, <-starts, <-starts}; !slices.Equal(asked, []string{"", "500", "500"}) {
+		t.Errorf("it asked from %q", asked)
+	}
+}
+
+func TestAFilteredReadTellsAnOldValidatorFromABadFilter(t *testing.T) {
+	c := serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(w, `{"reason":"malformed","field":"gateway","message":"is not a parameter of this route"}`)
+	})
+	for gateway, want := range map[string]api.Reason{"shop": api.UpgradeNeeded, "shop 17": api.Malformed} {
+		_, err := c.Read(t.Context(), client.Query{Filter: api.Filter{Gateway: gateway}})
+		if failure, ok := errors.AsType[*api.Error](err); !ok || failure.Reason != want {
+			t.Errorf("%q gave %v, want %s", gateway, err, want)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { connect, recordAt } from "./fake.js";
+
+const lines = (...values: unknown[]) => values.map((value) => `${JSON.stringify(value)}\n`).join("");
+const TOO_OLD = '{"reason":"malformed","field":"gateway","message":"is not a parameter of this route"}';
+
+test("a filtered page may skip positions, and its records have a time or null", async (t) => {
+  const records = [{ ...recordAt(3), time: null }, { ...recordAt(9), time: "2030-01-31T17:00:00.250Z" }];
+  const { client, seen } = await connect(t, () => ({ records, next: 20, last: 30, done: true }));
+  const page = await client.read({ since: new Date("2030-01-01"), until: new Date("2030-02-01"), gateway: "shop" });
+  assert.deepEqual(page.records.map((record) => record.time), [null, new Date("2030-01-31T17:00:00.250Z")]);
+  assert.deepEqual([page.next, page.done], [20, true]);
+  assert.deepEqual(Object.fromEntries(seen[0]!.url.searchParams), {
+    since: "2030-01-01T00:00:00.000Z",
+    until: "2030-02-01T00:00:00.000Z",
+    gateway: "shop",
+  });
+});
+
+test("a bad filter is told apart from a validator that knows no filters", async (t) => {
+  const { client } = await connect(t, (_, response) => void response.writeHead(400).end(TOO_OLD), { timeoutMs: 500 });
+  await assert.rejects(client.read({ gateway: "shop" }), { reason: "upgrade_needed" });
+  await assert.rejects(client.read({ gateway: "" }), TypeError);
+  await assert.rejects(client.read({ since: new Date("January") }), RangeError);
+  await assert.rejects(client.read({ since: new Date(5), until: new Date(5) }), RangeError);
+});
+
+test("a filtered tail resumes where it had looked, and ends with its range", async (t) => {
+  const { client, seen } = await connect(t, (_, response) => {
+    if (seen.length === 1) response.end(lines(recordAt(7), { next: 500, last: 900 }));
+    else if (seen.length === 2) response.writeHead(400).end(TOO_OLD);
+    else response.write(lines({ next: 500, last: 900 }, recordAt(800), { next: 801, last: 900, done: true }));
+  });
+  const pages = [];
+  for await (const { records, next, done } of client.tailFiltered({ gateway: "shop" })) pages.push(`${records.length} ${next} ${done}`);
+  assert.deepEqual(pages, ["1 8 false", "0 500 false", "1 801 false", "0 801 true"]);
+  assert.deepEqual(seen.map(({ url }) => url.searchParams.get("from")), [null, "500", "500"]);
+});

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/cli/bulk"
+	"github.com/weirlog/weir/internal/operator/folder"
+)
+
+// readBackup is `weir read --backup`.
+func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
+	dir, err := cli.OpenFolder(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	archive, err := folder.OpenArchive(cmd.Context(), dir)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	printer := r.format.Printer(cmd.OutOrStdout(), archive.Epoch)
+	if id != "" {
+		return cmp.Or(r.lookUpInBackup(cmd.Context(), archive, printer, id), printer.Flush())
+	}
+	pages := func(_ context.Context, query client.Query) (api.Page, error) {
+		return archive.Read(query.From, query.Limit, query.Filter)
+	}
+	query, limit, err := r.query(cmd.Context(), pages)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(cli.Search(cmd.Context(), pages, query, limit, cmd.ErrOrStderr(), printer.Print), printer.Flush())
+}
+
+func (r *readerFlags) lookUpInBackup(ctx context.Context, archive *folder.Archive, printer *cli.RecordPrinter, text string) error {
+	id, err := bulk.ParseID(text)
+	if err != nil {
+		return cli.Usage(err)
+	}
+	if r.filter.Gateway == "" {
+		return cli.Usagef("an ID belongs to one gateway; name it with --gateway")
+	}
+	record, err := archive.Lookup(ctx, r.filter.Gateway, id)
+	if err != nil {
+		return err
+	}
+	return printer.Print(&record)
+}

@@ -1,0 +1,43 @@
+package limits
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestASearchThatWaitsForTheDiskLeavesItToWrites(t *testing.T) {
+	const turns, slow = 10, briskSearch + 10*time.Millisecond
+	for name, c := range map[string]struct {
+		turn   time.Duration
+		writes uint64
+		rests  time.Duration
+	}{
+		"from the page cache": {briskSearch, 1, 0},
+		"from the disk":       {slow, 1, (turns - 1) * slowRest * (slow - briskSearch)},
+		"on an idle log":      {slow, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			lane, start := newLane(1, 0), time.Now()
+			lane.brisk = briskSearch
+			for i := range uint64(turns) {
+				_ = lane.Run(t.Context(), (i+1)*c.writes, func() { time.Sleep(c.turn) })
+			}
+			if rested := time.Since(start) - turns*c.turn; rested != c.rests {
+				t.Errorf("%s: it rested for %v of simulated time, want %v", name, rested, c.rests)
+			}
+		})
+	}
+}
+
+func TestASearchRestsAfterATurnThatOutlastsTheQuietTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := newLane(1, 0)
+		lane.brisk = briskSearch
+		_ = lane.Run(t.Context(), 1, func() { time.Sleep(2 * quietAfter) })
+		start := time.Now()
+		if _ = lane.Run(t.Context(), 2, func() {}); time.Since(start) != longestRest {
+			t.Errorf("it rested for %v of simulated time", time.Since(start))
+		}
+	})
+}

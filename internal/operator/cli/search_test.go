@@ -1,0 +1,139 @@
+package cli_test
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/cli"
+)
+
+// writeInTurn commits each payload for the gateway that its first word names, at a later
+// time than the one before, and returns those times.
+func (u *user) writeInTurn(payloads ...string) (times []string) {
+	u.t.Helper()
+	for _, payload := range payloads {
+		time.Sleep(5 * time.Millisecond)
+		u.ok("write", "--key", strings.Fields(payload)[0]+".key", payload)
+		r := u.records("--last", "1")[0]
+		if age := time.Since(r.Time.Time); age < 0 || age > time.Minute {
+			u.t.Fatalf("%q is dated %v", payload, r.Time)
+		}
+		times = append(times, api.FormatTime(r.Time.Time))
+	}
+	return times
+}
+
+func newShops(t *testing.T) *user {
+	u := newOperator(t, cluster.Options{Validators: 1, GRPC: true, Lab: true, SegmentBytes: 64 << 10})
+	u.ok("gateway", "keygen", "cafe")
+	u.ok("gateway", "add", "cafe", "--key", "cafe.key")
+	return u
+}
+
+func (u *user) printsOnly(want string, args ...string) {
+	u.t.Helper()
+	if got := u.ok(append(slices.Clone(args), "--raw")...); strings.ReplaceAll(got, "\n", ",") != want {
+		u.t.Errorf("weir %q printed %.200q, want %q", args, got, want)
+	}
+}
+
+func TestReadsByTimeAndGatewayAgreeEverywhere(t *testing.T) {
+	u := newShops(t)
+	at := u.writeInTurn("shop 1", "cafe 2", "shop 3", "cafe 4", "shop 5")
+	u.ok("backup", "saved")
+	for _, read := range [][]string{{"read"}, {"read", "--grpc"}, {"read", "--backup", "saved"}} {
+		with := func(args ...string) []string { return slices.Concat(read, args) }
+		u.printsOnly("cafe 2,cafe 4,", with("--gateway", "cafe")...)
+		u.printsOnly("cafe 2,shop 3,", with("--since", at[1], "--until", at[3])...)
+		u.printsOnly("shop 3,", with("--since", at[1], "--gateway", "shop", "--limit", "1")...)
+		u.printsOnly("shop 5,", with("--since", at[1], "--gateway", "shop", "--from", "4")...)
+		u.printsOnly("", with("--since", "2999-01-01")...)
+		u.printsOnly("shop 5,", with("--last", "1")...)
+		last := u.records(with("--last", "1")[1:]...)[0]
+		u.prints("5\t"+string(last.Time.AppendRFC3339(nil))+"\tshop\t", with("--gateway", "shop", "--id", last.ID.String(), "--time")...)
+		u.fails(0, "may not be complete", with("--until", "2999-01-01")...)
+		if _, notes := u.expect(0, "", with("--until", at[4])...); notes != "" {
+			t.Errorf("a whole range came with %q", notes)
+		}
+		u.fails(cli.ExitRejected, "unknown_gateway", with("--gateway", "cfae")...)
+		u.fails(cli.ExitNotFound, "not_found", with("--gateway", "cafe", "--id", last.ID.String())...)
+		u.fails(cli.ExitUsage, "no zone is UTC", with("--since", "January")...)
+		u.fails(cli.ExitUsage, "--gateway is empty", with("--gateway", "")...)
+	}
+	for query, want := range map[string]string{
+		"gateway=": `"field":"gateway"`, "since=2030-01-31T17:00:00+01:00": "%2B", "since=2030-01-31&until=2030-01-31": `"field":"until"`,
+		"until=1999-01-01": `{"records":[],"next":1,"last":5,"done":true}`,
+	} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, u.cluster.URL(0)+api.PathRecords+"?"+query, nil)
+		request.Header.Set("Authorization", "Bearer "+u.cluster.Token())
+		response, err := http.DefaultClient.Do(request)
+		u.must(err)
+		body, err := io.ReadAll(response.Body)
+		u.must(err, response.Body.Close())
+		wantText(t, string(body), want)
+	}
+}
+
+func TestATailByTimeEndsWhenItsRangeIsComplete(t *testing.T) {
+	u := newShops(t)
+	for _, tail := range [][]string{{"tail"}, {"tail", "--grpc"}} {
+		at := u.writeInTurn("cafe 1", "shop 2", "cafe 3")
+		u.printsOnly("cafe 1,", slices.Concat(tail, []string{"--since", at[0], "--until", at[2], "--gateway", "cafe"})...)
+		u.printsOnly("", slices.Concat(tail, []string{"--until", at[2]})...)
+		u.fails(cli.ExitRejected, "unknown_gateway", slices.Concat(tail, []string{"--gateway", "cfae"})...)
+
+		until := time.Now()
+		cmd := u.command(slices.Concat(tail, []string{"--since", at[1], "--until", api.FormatTime(until), "--gateway", "cafe", "--raw"})...)
+		stdout, _ := cmd.StdoutPipe()
+		u.start(cmd)
+		lines := bufio.NewScanner(stdout)
+		if !lines.Scan() || lines.Text() != "cafe 3" {
+			t.Fatalf("it began with %q", lines.Text())
+		}
+		if u.writeInTurn("cafe 4"); lines.Scan() || cmd.Wait() != nil {
+			t.Errorf("after its range it printed %q, and ended with %v", lines.Text(), cmd.ProcessState)
+		}
+	}
+}
+
+func TestATrimmedRangeIsRefusedAndABackupStillHasIt(t *testing.T) {
+	u := newShops(t)
+	u.ok("write", "--id", someID, "shop 1")
+	early := u.writeInTurn("cafe 2")[0]
+	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--ordered")
+	u.ok("backup", "saved")
+	u.ok("trim", "--through", "42", "--yes")
+	u.eventually("(trimmed)", "read", "--id", someID)
+	late := u.writeInTurn("shop 43", "cafe 44")[1]
+	u.ok("backup", "saved")
+
+	for _, args := range [][]string{{"read", "--since", early}, {"read", "--until", late}, {"read", "--grpc", "--since", early}, {"tail", "--since", early}} {
+		u.fails(cli.ExitNotFound, "weir read --backup", args...)
+	}
+	u.printsOnly("cafe 44,", "read", "--since", late)
+	u.printsOnly("cafe 44,", "read", "--gateway", "cafe")
+	u.fails(0, "have been trimmed", "read", "--gateway", "cafe")
+	u.must(u.cluster.Stop(t.Context(), 0))
+	u.printsOnly("cafe 2,cafe 44,", "read", "--backup", "saved", "--gateway", "cafe", "--since", early)
+	u.printsOnly("shop 1,", "read", "--backup", "saved", "--gateway", "shop", "--id", someID)
+	u.fails(cli.ExitFailure, "no backup", "read", "--backup", t.TempDir())
+
+	// A backup that has lost its end must not pass for a shorter log.
+	segments, err := filepath.Glob(filepath.Join(u.dir, "saved", "*log*"))
+	u.must(err)
+	newest := segments[len(segments)-1]
+	data, err := os.ReadFile(newest)
+	u.must(err, os.Truncate(newest, int64(strings.Index(string(data), "cafe 44"))))
+	for _, args := range [][]string{{}, {"--gateway", "cafe"}, {"--since", late}, {"--gateway", "cafe", "--id", someID}} {
+		u.fails(cli.ExitFailure, "the backup is damaged", append([]string{"read", "--backup", "saved"}, args...)...)
+	}
+}

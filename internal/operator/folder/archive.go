@@ -1,0 +1,113 @@
+package folder
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+// Archive reads a backup's records with the code that a validator reads its own with.
+type Archive struct {
+	*Folder
+	records *reader.Reader
+}
+
+// OpenArchive opens a backup, and changes nothing in it.
+func OpenArchive(ctx context.Context, dir disk.FS) (*Archive, error) {
+	f, err := Inspect(dir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := f.lastState(ctx)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	a := &Archive{Folder: f, records: reader.NewArchive(f.Log, s)}
+	a.records.SetIndex(f.index)
+	return a, nil
+}
+
+// lastState knows the gateways that a backup copied after its checkpoint, too.
+func (f *Folder) lastState(ctx context.Context) (*state.State, error) {
+	if f.Label.Kind != Backup {
+		// A validator's log may end in records that never committed.
+		return nil, errors.New("the folder is no backup; `weir backup` makes one")
+	}
+	if err := f.checkState(); err != nil {
+		return nil, err
+	}
+	s := &state.State{}
+	s.Restore(f.Snapshot)
+	return s, f.walk(ctx, s.Index()+1, func(entries []*raftpb.Entry) error { return applyAll(s, entries) }, func(index uint64) error {
+		return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, f.describeEntry(index))
+	})
+}
+
+// Epoch is that of the backup's records.
+func (a *Archive) Epoch() uint64 { return a.cluster().GetEpoch() }
+
+// Read returns a page of up to limit records, as a validator would.
+func (a *Archive) Read(from uint64, limit int, filter api.Filter) (page api.Page, err error) {
+	if !filter.IsZero() {
+		if from, err = a.records.Seek(from, filter); err != nil {
+			return api.Page{}, a.explain(err)
+		}
+	}
+	if last := a.Log.Last().Position; from > last && a.Broken() != nil {
+		return api.Page{}, fmt.Errorf("%w: %w", ErrDamaged, a.Broken())
+	}
+	var records []api.Record
+	page, err = a.records.Scan(from, limit, filter, func(r *api.Record) {
+		kept := *r
+		kept.Payload, kept.Signature = bytes.Clone(r.Payload), bytes.Clone(r.Signature)
+		records = append(records, kept)
+	})
+	if page.Records = records; a.Broken() != nil {
+		// A reader must come to the error above, and not to what looks like the end.
+		page.Last++
+	}
+	return page, a.explain(err)
+}
+
+// Lookup finds a write by its ID.
+func (a *Archive) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
+	found, ok, err := a.records.Lookup(gateway, id)
+	if ok || err != nil {
+		return found, a.explain(err)
+	}
+	// The newest IDs are in no index until a validator starts on a restored folder.
+	for from := max(a.index.Covered()+1, a.records.First()); ctx.Err() == nil; {
+		page, err := a.Read(from, api.MaxPageRecords, api.Filter{Gateway: gateway})
+		if err != nil {
+			return api.Record{}, err
+		}
+		for _, r := range page.Records {
+			if r.ID == id {
+				return r, nil
+			}
+		}
+		if from = page.Next; from > page.Last {
+			if err := a.checkSealed(); err != nil {
+				return api.Record{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+			}
+			return api.Record{}, api.Errorf(api.NotFound, "the backup, which ends at position %d, holds no write with this gateway and ID", page.Last)
+		}
+	}
+	return api.Record{}, ctx.Err()
+}
+
+// explain replaces the advice to ask another validator.
+func (a *Archive) explain(err error) error {
+	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.Repairing {
+		return fmt.Errorf("%w: a part of it cannot be read; `weir verify` says which, and `weir backup` mends it", ErrDamaged)
+	}
+	return err
+}

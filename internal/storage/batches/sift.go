@@ -1,0 +1,54 @@
+package batches
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// siftBuffers are small enough to stay in the processor's cache from the read to the
+// checksum. They are used again, since a sift reads gigabytes a second, and collecting
+// that much garbage would delay writes.
+var siftBuffers = sync.Pool{New: func() any { return new([readAhead]byte) }}
+
+// Sift is Walk for a reader of one gateway's records. A batch that holds none of them
+// may have no Heads. Each is valid only during its visit, and none enters the cache.
+func (s *Store) Sift(from, through uint64, gateway uint32, visit Visitor) error {
+	index, err := s.log.IndexOf(from)
+	if err != nil {
+		return err
+	}
+	buffer := siftBuffers.Get().(*[readAhead]byte)
+	defer siftBuffers.Put(buffer)
+	goOn := func(batch *record.Batch) bool {
+		if index++; batch.Count == 0 {
+			return true
+		}
+		var stoppedAt uint64
+		stoppedAt, err = visit(batch)
+		return err == nil && stoppedAt == GoOn && batch.Last() < through
+	}
+	for {
+		readable := s.readable.Load()
+		if index > readable {
+			return fmt.Errorf("position %d has not been applied", through)
+		}
+		if batch := s.cache.get(index); batch != nil {
+			if !goOn(batch) {
+				return err
+			}
+			continue
+		}
+		entries, failure := s.log.EntriesIn(buffer[:], index, readable+1)
+		if failure != nil {
+			return failure
+		}
+		for _, e := range entries {
+			var batch *record.Batch
+			if batch, err = record.OpenFor(e, gateway); err != nil || !goOn(batch) {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package record
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+)
+
+// OpenFor is Open for a reader of one gateway's records. A packed batch that holds
+// none of them comes back with no Heads, for the price of reading one column.
+func OpenFor(e *raftpb.Entry, gateway uint32) (*Batch, error) {
+	if d, err := Describe(e); err == nil && d.Level == Level2 && lacksGateway(e.Data, d.Count, gateway) {
+		return &Batch{Description: d}, nil
+	}
+	return Open(e)
+}
+
+// lacksGateway is false for a malformed batch too, which Open then reports.
+func lacksGateway(data []byte, count, gateway uint32) bool {
+	columnsAt := packedHeaderBytes + int64(count)*api.SignatureBytes
+	if columnsAt > int64(len(data)) {
+		return false
+	}
+	var gateways column // the first of them
+	if _, err := gateways.cut(data[columnsAt:], count); err != nil {
+		return false
+	}
+	var room [64]uint64
+	for first := 0; first < int(count); first += len(room) {
+		values := room[:min(len(room), int(count)-first)]
+		if gateways.read(values, first) > fieldLimits[fieldGateway] || slices.Contains(values, uint64(gateway)) {
+			return false
+		}
+	}
+	return true
+}
