@@ -146,6 +146,7 @@ func (v *fakeValidator) Status() api.Status {
 	}
 }
 
+func (*fakeValidator) Healthy() bool                       { return true }
 func (*fakeValidator) Ready() bool                         { return true }
 func (*fakeValidator) Authorize(string, api.Role) error    { return nil }
 func (*fakeValidator) Await(context.Context, uint64) error { return nil }
