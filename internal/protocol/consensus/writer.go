@@ -42,10 +42,11 @@ type Writer struct {
 	local   []byte // to go out with the next sync
 	unsaved []byte // what the sync under way took of that
 
-	lastDelay  time.Duration
-	finishedAt time.Time
-	syncs      uint64
-	err        error
+	lastDelay time.Duration
+	// startedAt and finishedAt are those of the last write that succeeded.
+	startedAt, finishedAt time.Time
+	syncs                 uint64
+	err                   error
 
 	holdEntries bool
 	// onDurable is the running Raft's, if there is one.
@@ -99,7 +100,10 @@ func (w *Writer) Stalled() time.Duration {
 }
 
 // Delay is how long a change takes to become durable, at present.
-func (w *Writer) Delay() time.Duration { return max(w.lastDelay, w.Stalled()) }
+// A backlog does not count beyond one sync: that of a catch-up says nothing of the disk.
+func (w *Writer) Delay() time.Duration {
+	return max(w.lastDelay, min(w.Stalled(), w.now().Sub(w.startedAt)))
+}
 
 // SetLocal has local saved by the next sync, whatever causes that.
 func (w *Writer) SetLocal(local []byte) { w.local = local }
@@ -249,6 +253,7 @@ func (w *Writer) nextGroup() (count int, entries []*raftpb.Entry, promise bool) 
 // and are tried again; any other failure is final.
 func (w *Writer) run(count int, work func() error, succeeded func()) {
 	w.writing = count
+	startedAt := w.now()
 	var err error
 	w.host.Go(host.LogWriter, func() { err = work() }, func() {
 		w.writing = 0
@@ -264,19 +269,19 @@ func (w *Writer) run(count int, work func() error, succeeded func()) {
 			w.err = err
 		default:
 			succeeded()
-			w.finish(count)
+			w.finish(count, startedAt)
 		}
 	})
 }
 
 // finish says what the first count changes have made true.
-func (w *Writer) finish(count int) {
+func (w *Writer) finish(count int, startedAt time.Time) {
 	done := slices.Clone(w.queue[:count])
 	w.queue = slices.Delete(w.queue, 0, count)
 	// It falls no faster than time passes: a short sync after a long one does not make a fast disk.
 	now := w.now()
-	w.lastDelay = max(now.Sub(done[0].queuedAt), min(w.lastDelay, delayMemory)-now.Sub(w.finishedAt))
-	w.finishedAt = now
+	w.lastDelay = max(min(now.Sub(done[0].queuedAt), now.Sub(w.startedAt)), min(w.lastDelay, delayMemory)-now.Sub(w.finishedAt))
+	w.startedAt, w.finishedAt = startedAt, now
 	w.writeNext() // the disk is the limit, so it gets its next work first
 
 	var entries []*raftpb.Entry
