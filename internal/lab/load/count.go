@@ -95,7 +95,8 @@ func (s *shard) countAnswer(r *request, w *write, result *api.Result, now time.D
 		t.Ack.AddWait(now - w.due)
 		if w.Purpose == check.Honest {
 			s.countAck(r, w, result, now)
-		} else if w.Purpose == check.Resend {
+		}
+		if w.Purpose == check.Resend {
 			s.tally(r.group, now).Resend.AddWait(now - w.resentAt)
 		}
 		return
