@@ -1,0 +1,63 @@
+# Coming back
+
+## After a power cut
+
+With cold reads charged, three validators at 11 MiB/s took 11 s from a restart to a commit, and ran at half their rate for the next 20 s. Three seconds allow about 25 MiB of reading.
+
+| What read | Before | Now |
+| --- | --- | --- |
+| The last segment | All of it, up to 64 MiB | From its last waypoint, up to 16 MiB |
+| A summary that the last segment does not have | Up to the whole file again, when its last bytes looked like a length | Nothing |
+| The replay | 64 MiB, and most of another 64 while the flush was paced | 16 MiB, and a flush that is written four times as fast |
+| The ID index's filters | Up to 250 MB, on every validator at once | Only those after the saved tops; the rest wait for spare capacity |
+
+Together they took the same run to a commit after 1.8 s, and 90% of the rate for good after 6 s. They were not timed one by one.
+
+### The last segment
+
+| Option | Why not |
+| --- | --- |
+| Segments of 16 MiB | Start-up reads two blocks of every segment. It wins below 64 GB of log, and loses above: a short test would pass, and a day's log would start three times slower. |
+| Reading only the frames' headers | Thousands of small reads, one after another, which is slower on a disk that rations operations. |
+| A file beside the segment | It needs a sync of its own, and can disagree with the segment after a restore. |
+| **A waypoint in the segment** | Chosen. It rides on a sync that happens anyway, and release 0.1.0 reads it as a plain state frame. |
+
+Only the last was built, and the figures for the others are arithmetic. Eight waypoints to a segment broke the bound of 64 bytes of framing for each entry, so there are four.
+
+### The replay
+
+A flush of the index and a checkpoint every 16 MiB cost about half a percent of a rush on the reference disk, by arithmetic, and leave four times as many runs to merge afterwards.
+A fast disk would pay that many times a second for nothing, so the interval is a time, 1.5 s, held between 16 and 64 MiB.
+
+### The filters
+
+After a restart, every ID older than the restart needed a lookup until the filters had loaded. In a rush that is every outbox.
+
+Loading the watermarks first would not have been enough. They count in steps of a second, and a heavy gateway's next ID is nearly always in the same second as its last. So each gateway's exact highest ID is saved after every table.
+
+### On separate machines
+
+Nine 2-core validators with disks capped at 11 MiB/s and a log of about 4 GB, in a rush. Power was cut to all, and the page caches dropped. Each row is one run.
+
+| Build | Gateways registered | From the restart to a leader |
+| --- | --- | --- |
+| Waypoints, saved tops and the shorter interval, but flushes paced at 2% of the log | 70,000 | 7.9 s |
+| And flushes paced at 8% | 105,000 | 5.9 s |
+| And flushes spaced by the gateways that write, not by the highest number | 140,000 | 2.5 s |
+
+In each run 35,000 gateways wrote. In the last, each validator read 27 to 34 MiB. Commits resumed within 3 s, and passed 37,000 a second for good within 7 s; a steady rush makes about 41,000 there.
+
+## Hints in an outage
+
+With no leader, hints stayed at 150 ms, and 35,000 waiting gateways made 170,000 attempts a second.
+
+A hint that only grows with time would also hold a lone gateway for seconds after a long outage, or after meeting one validator that is cut off. So it is the lesser of half the outage's age and a queue that spaces returns at 2,000 a second for each validator.
+
+## A wiped validator
+
+On a disk of 0.3 MiB/s, one sync of a catch-up takes 13 s. The validator's rate was averaged over 2 s, so it read as nothing, then as a burst, and slack came and went with it.
+It is now measured from one step of its position to another. Slack ends only when the validator is current, or when its lag has stopped reaching new lows.
+
+Smaller syncs would have smoothed the steps. But sizing them by time starves a disk whose syncs are slow whatever their size.
+
+Its sync time read 69 s, because that counted the wait behind 16 MiB of backlog. It now counts at most the sync before.
