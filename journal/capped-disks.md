@@ -54,6 +54,17 @@ On three machines capped at 11 MiB/s, with 25,000 and then 90,000 writes a secon
 
 The last rule was the first idea. On a steady disk its gap comes close to a sync's own time, so it can leave that disk idle.
 
+On nine machines of 4 cores, with packed batches and 0.1.0's controller, one build was run with the gain at 0 and at 2. The rush lasted 12 s:
+
+| Disk | Without spacing | With it |
+| --- | --- | --- |
+| Capped at 11 MiB/s | 21,500 a second, p99 80 ms, in 147 syncs a second | 42,500 and 42,800, p99 96 and 111 ms, in 23 |
+| Capped at 300 IOPS | Not run | All 90,000, p99 85 ms |
+| The reference disk, modelled | 40,900, p99 93 ms | 41,500, p99 92 ms |
+| Not capped, with 400,000 offered | 283,000, p99 133 ms | 304,000, p99 141 ms |
+
+The last two rows show no harm, and single runs cannot show more. Under the cap the device now takes 270 bytes for a record of 237, and the difference is still mostly the journal.
+
 ## The lab's disk
 
 The reference disk is unchanged. Its 2 ms for each sync is the time of 23 KB, which is about what ext4's journal takes, and charging for the journal too would count it twice.
