@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -95,4 +96,28 @@ func BenchmarkReadPage(b *testing.B) {
 
 func reportRate(b *testing.B, each int, unit string) {
 	b.ReportMetric(float64(b.N*each)/b.Elapsed().Seconds(), unit)
+}
+
+// BenchmarkBareExchange is the roofline for a refusal: the same client and the same
+// bytes, and a server that only reads and writes them.
+func BenchmarkBareExchange(b *testing.B) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(b, err)
+	defer listener.Close()
+	body := appendResult(nil, &refused)
+	answer := fmt.Appendf(nil, "HTTP/1.1 429 Too Many Requests\r\nDate: Wed, 06 Jan 2027 07:00:00 GMT\r\nContent-Type: %s\r\n"+
+		"Content-Length: %d\r\nRetry-After: 1\r\nWeir-Epoch: 1\r\n\r\n%s", typeJSON, len(body), body)
+	go func() {
+		c, err := listener.Accept()
+		for request := make([]byte, maxHeaderBytes); err == nil; {
+			if _, err = c.Read(request); err == nil {
+				_, err = c.Write(answer)
+			}
+		}
+	}()
+	d := &door{t: b, addr: listener.Addr().String()}
+	exchange := d.exchanger(api.PathWrite, marshal(b, servicetest.Writes(1, payloadBytes)[0]), refused.HTTPStatus())
+	for b.Loop() {
+		exchange()
+	}
 }
