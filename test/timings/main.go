@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -30,6 +31,8 @@ type settings struct {
 	// A cell is the median of at least leastRuns, and of as many as fit in perCell.
 	leastRuns int
 	perCell   time.Duration
+	// only, unless nil, picks the rows.
+	only *regexp.Regexp
 }
 
 func main() {
@@ -37,6 +40,10 @@ func main() {
 	flag.IntVar(&s.validators, "validators", 3, "how many validators to start")
 	flag.Float64Var(&s.scale, "scale", 1, "factor for the large inputs")
 	flag.IntVar(&s.leastRuns, "runs", 3, "the fewest runs of each cell")
+	flag.Func("only", "time only the rows that match this `regexp`", func(text string) (err error) {
+		s.only, err = regexp.Compile(text)
+		return err
+	})
 	flag.Parse()
 	if err := buildAndRun(s); err != nil {
 		fmt.Fprintln(os.Stderr, "timings:", err)
@@ -96,6 +103,9 @@ func run(ctx context.Context, s settings, c *cluster.Cluster, binary, dir string
 		s.validators, runtime.GOOS, runtime.GOARCH, runtime.NumCPU(), s.leastRuns)
 	fmt.Fprintf(out, "| Operation | %s |\n| --- |%s\n", strings.Join(wayNames[:], " | "), strings.Repeat(" ---: |", ways))
 	for _, r := range rows {
+		if s.only != nil && !s.only.MatchString(r.operation) {
+			continue
+		}
 		line := "| " + r.operation + " |"
 		for way, prepare := range r.cells {
 			if prepare == nil {

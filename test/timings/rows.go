@@ -35,11 +35,15 @@ func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
 	const ordinary = 160
 	scaled := func(n int) int { return max(int(float64(n)*scale), 100) }
 	many, bulky := load{scaled(100_000), ordinary}, load{scaled(20_000) / 100, api.MaxPayloadBytes}
-	small, err := s.fill(ctx, many)
+	small, err := s.fill(ctx, s.key, many)
 	if err != nil {
 		return nil, err
 	}
-	large, err := s.fill(ctx, bulky)
+	searches, err := s.searches(ctx, small)
+	if err != nil {
+		return nil, err
+	}
+	large, err := s.fill(ctx, s.key, bulky)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +53,7 @@ func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
 		s.read(hundred), s.read(small), s.read(large),
 		s.tail(hundred), s.tail(small), s.tail(large),
 	}
-	rows = slices.Concat(rows, s.upkeep(ctx, many.records+bulky.records, many.records*many.bytes+bulky.records*bulky.bytes))
+	rows = slices.Concat(rows, searches, s.upkeep(ctx, rareRecords+many.records+bulky.records, (rareRecords+many.records)*many.bytes+bulky.records*bulky.bytes))
 	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, many, bulky} {
 		rows = append(rows, s.write(l))
 	}

@@ -18,7 +18,7 @@ func TestEveryOperationWorksInEveryWay(t *testing.T) {
 	if err := run(t.Context(), settings{validators: c.Size(), scale: 0.01, leastRuns: 1}, c, clustertest.Binary(t), t.TempDir(), &table); err != nil {
 		t.Fatalf("%v, after\n%s", err, &table)
 	}
-	for _, operation := range []string{"Look up", "Read", "Tail", "Write"} {
+	for _, operation := range []string{"Look up", "Read", "Tail", "Read a gateway", "Tail through a gateway", "Write"} {
 		if !regexp.MustCompile(`(?m)^\| ` + operation + `[^|]*\|( [0-9.]+ m?s \|){5}$`).MatchString(table.String()) {
 			t.Errorf("no row times %q in all five ways:\n%s", operation, &table)
 		}

@@ -29,8 +29,8 @@ func (l load) entries() []*client.Entry {
 }
 
 // fill writes a load for the reads to find.
-func (s *site) fill(ctx context.Context, l load) (stretch, error) {
-	gateway, err := s.clients[clientHTTP].Gateway(s.key)
+func (s *site) fill(ctx context.Context, key client.Key, l load) (stretch, error) {
+	gateway, err := s.clients[clientHTTP].Gateway(key)
 	if err != nil {
 		return stretch{}, err
 	}

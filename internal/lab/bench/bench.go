@@ -100,7 +100,7 @@ func connectionBudget(s *scenario.Scenario) int {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return least
 	}
-	return max(int(min(limit.Cur, most))-own-s.Readers-s.ReplayReaders-s.StalledReaders, least)
+	return max(int(min(limit.Cur, most))-own-s.Readers-s.ReplayReaders-s.SearchReaders-s.StalledReaders, least)
 }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }

@@ -67,6 +67,7 @@ name: mixed
 interface: %s
 readers: 2
 replay_readers: 1
+search_readers: 1
 stalled_readers: 1
 gateways:
   - {name: plain, count: 50, zipf: 0.9, timeout: 1m, read_back: 0.2, conflicts: 0.1, resend: {fraction: 0.2, after: 50ms}}
@@ -89,6 +90,9 @@ func TestAnHonestClusterPasses(t *testing.T) {
 			rush := r.Phases["rush"]
 			if rush.Refused == 0 || r.Settle == nil || r.ReadBacks == 0 {
 				t.Errorf("refused %v a second, settled in %v, read back %d", rush.Refused, r.Settle, r.ReadBacks)
+			}
+			if r.SearchPerSecond == 0 || log.searched.Load() == nil || *log.searched.Load() != "plain-50" {
+				t.Errorf("searched %v records a second, or not for the last plain gateway", r.SearchPerSecond)
 			}
 			if forgers := rush.Groups["forgers"]; forgers.Invalid == 0 || forgers.Goodput > 0 {
 				t.Errorf("forgers: %+v", forgers)

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,8 @@ type writeKey struct {
 // fakeLog is a cluster in memory, behind the real front ends. Its hooks plant
 // the bugs that a real cluster, with luck, does not have.
 type fakeLog struct {
+	searched atomic.Pointer[string] // the gateway of the latest search
+
 	id       api.LogID
 	capacity *rate.Limiter
 
@@ -172,6 +175,11 @@ func (v *fakeValidator) Submit(writes []api.Write, results []api.Result, done fu
 			results[i] = api.Result{Outcome: api.Invalid, Reason: api.BadSignature}
 		}
 	}
+}
+
+func (v *fakeValidator) Seek(from uint64, filter api.Filter) (uint64, error) {
+	v.searched.Store(&filter.Gateway)
+	return from, nil
 }
 
 func (v *fakeValidator) Scan(from uint64, limit int, _ api.Filter, visit func(*api.Record)) (api.Page, error) {

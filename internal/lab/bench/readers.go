@@ -25,17 +25,18 @@ const (
 	timedSlots = 1 << 18
 )
 
-// readers is the scenario's readers, of all three kinds.
+// readers is the scenario's readers, of every kind.
 type readers struct {
 	*run
 	first uint64
 
 	workers     sync.WaitGroup
 	cancel      context.CancelFunc
-	cancelExtra context.CancelFunc // ends the replaying and stalled ones
+	cancelExtra context.CancelFunc // ends the replaying, searching and stalled ones
 	tails       []*tailReader
 	replayed    atomic.Int64
 	replayRate  float64
+	searchers   searchers
 
 	highestAck atomic.Uint64
 	acks       []ackTime
@@ -93,6 +94,9 @@ func (r *readers) start(ctx context.Context) {
 	r.cancelExtra = cancel
 	for i := range r.scenario.ReplayReaders {
 		r.workers.Go(func() { r.replay(extra, i) })
+	}
+	for i := range r.scenario.SearchReaders {
+		r.workers.Go(func() { r.search(extra, i) })
 	}
 	for i := range r.scenario.StalledReaders {
 		r.workers.Go(func() { r.stall(extra, i) })
@@ -204,6 +208,7 @@ func (r *readers) stop() {
 // fill must follow stop.
 func (r *readers) fill(m *report.Run) {
 	m.Counts.ReplayPerSecond = r.replayRate
+	m.Counts.SearchPerSecond = math.Round(r.searchers.rate())
 	for _, t := range r.tails {
 		m.TailDelay.Merge(&t.delay)
 	}

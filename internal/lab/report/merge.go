@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -132,6 +133,7 @@ func (r *Run) add(other *Run) {
 	r.Counts.UncheckedRecords += other.Counts.UncheckedRecords
 	r.Counts.RereadRecords += other.Counts.RereadRecords
 	r.Counts.ReplayPerSecond += other.Counts.ReplayPerSecond
+	r.Counts.SearchPerSecond = cmp.Or(r.Counts.SearchPerSecond, other.Counts.SearchPerSecond)
 	r.Counts.GeneratorCPU += other.Counts.GeneratorCPU
 	r.Counts.ProxyCPU += other.Counts.ProxyCPU
 }

@@ -121,6 +121,7 @@ type Counts struct {
 	UncheckedRecords     uint64  `json:"unchecked_records"`
 	RereadRecords        int64   `json:"reread_records"`
 	ReplayPerSecond      float64 `json:"replay_records_per_s"`
+	SearchPerSecond      float64 `json:"search_records_per_s"`
 	GeneratorCPU         float64 `json:"generator_cpu_s"`
 	ProxyCPU             float64 `json:"proxy_cpu_s"`
 }

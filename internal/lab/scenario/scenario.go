@@ -24,6 +24,7 @@ type Scenario struct {
 	Interface      Interface `yaml:"interface"`
 	Readers        int       `yaml:"readers"`
 	ReplayReaders  int       `yaml:"replay_readers"`
+	SearchReaders  int       `yaml:"search_readers"`
 	StalledReaders int       `yaml:"stalled_readers"`
 	Gateways       []Group   `yaml:"gateways"`
 	Phases         []Phase   `yaml:"phases"`

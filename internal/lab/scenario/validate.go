@@ -83,6 +83,7 @@ func (s *Scenario) validate(root *yaml.Node) error {
 	oneOf(top.key("interface"), s.Interface, HTTP, GRPC)
 	within(top.key("readers"), s.Readers, 0, maxReaders)
 	within(top.key("replay_readers"), s.ReplayReaders, 0, maxReaders)
+	within(top.key("search_readers"), s.SearchReaders, 0, maxReaders)
 	within(top.key("stalled_readers"), s.StalledReaders, 0, maxReaders)
 
 	groups := top.key("gateways")

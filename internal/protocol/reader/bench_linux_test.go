@@ -1,0 +1,171 @@
+package reader
+
+import (
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+var (
+	benchRecords = flag.Uint64("records", 1_000_000, "the length of the benchmarks' log, at some 240 bytes of disk a record")
+	benchFolder  = flag.String("folder", "", "where to keep that log for later runs")
+)
+
+// As in a rush: a batch holds 8 ms of records from some of 4,000 gateways.
+const benchBatch, benchGateways, benchStep = 340, 4000, 8
+
+func succeed(b *testing.B, errs ...error) {
+	b.Helper()
+	if err := errors.Join(errs...); err != nil {
+		b.Fatal(err)
+	}
+}
+
+// fillLog gives gateway 1 a record in every batch, and gateway 2 one in every 128.
+func fillLog(b *testing.B, dir disk.FS, records uint64, payload func(*rand.ChaCha8) []byte) {
+	log, _, err := logstore.Open(dir, logstore.Options{})
+	succeed(b, err)
+	noise := rand.NewChaCha8([32]byte{})
+	drafts := make([]record.Draft, 128)
+	for i := range drafts {
+		rows := make([][]byte, benchBatch)
+		for j := range rows {
+			r := record.Record{Signature: randomBytes(noise, api.SignatureBytes), Payload: payload(noise)}
+			r.Key = record.Key{Gateway: 3 + uint32(noise.Uint64()%(benchGateways-2)), ID: api.ID(randomBytes(noise, 16))}
+			if j == benchBatch/2 || i == 0 && j == 0 {
+				r.Gateway = 2 - uint32(min(j, 1))
+			}
+			rows[j] = r.Append(nil)
+		}
+		drafts[i], err = record.Pack(record.Level2, rows, record.Quick)
+		succeed(b, err)
+	}
+	for last := log.Last(); last.Position < records; last = log.Last() {
+		entries := make([]*raftpb.Entry, len(drafts))
+		for i, draft := range drafts {
+			index := last.Index + 1 + uint64(i)
+			data := draft.Place(last.Position+1+uint64(i)*benchBatch, record.Date{UnixMilli: int64(index) * benchStep, Known: true})
+			entries[i] = &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data}
+		}
+		succeed(b, log.Append(entries, logstore.State{Term: 1}), log.Sync())
+	}
+	succeed(b, log.Close())
+}
+
+func randomBytes(noise *rand.ChaCha8, n int) []byte {
+	p := make([]byte, n)
+	_, _ = noise.Read(p) // it never fails
+	return p
+}
+
+func noisePayload(noise *rand.ChaCha8) []byte { return randomBytes(noise, 160) }
+
+func textPayload(noise *rand.ChaCha8) []byte {
+	return fmt.Appendf(nil, `{"reference":"%x","debtor":"DE%020d","creditor":"FR%020d","amount":"%d.00","currency":"EUR","purpose":"settlement","channel":"card"}`,
+		randomBytes(noise, 8), noise.Uint64(), noise.Uint64(), noise.Uint64()%1e4)
+}
+
+// benchLog returns a way to open a log afresh, and to drop it from the page cache.
+func benchLog(b *testing.B, name string, records uint64, payload func(*rand.ChaCha8) []byte) (open func() *Reader, evict func()) {
+	path := filepath.Join(cmp.Or(*benchFolder, b.TempDir()), name)
+	dir, err := disk.OpenDir(path)
+	succeed(b, err)
+	b.Cleanup(func() { succeed(b, dir.Close()) })
+	fillLog(b, dir, records, payload)
+
+	snapshot, err := state.Found(state.Founding{Members: []*wire.Member{{Name: "a", Voter: 1}}})
+	gateways := &wire.GatewayPage{}
+	for i := range benchGateways {
+		gateways.Gateways = append(gateways.Gateways, &wire.GatewayPage_Gateway{Name: fmt.Sprint("shop-", i+1)})
+	}
+	page, pageErr := state.DecodePage(0, gateways)
+	succeed(b, err, pageErr)
+	s := &state.State{}
+	s.Restore(state.Snapshot{Checkpoint: snapshot.Checkpoint, Pages: []*state.Page{page}})
+	open = func() *Reader {
+		log, _, err := logstore.OpenReadOnly(dir, logstore.Options{})
+		succeed(b, err)
+		return NewArchive(log, s)
+	}
+	return open, func() {
+		names, err := dir.List()
+		succeed(b, err)
+		for _, name := range names {
+			f, err := os.Open(filepath.Join(path, name))
+			succeed(b, err)
+			succeed(b, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
+		}
+	}
+}
+
+// BenchmarkSeek finds random times, and reads the first record of each.
+func BenchmarkSeek(b *testing.B) {
+	open, evict := benchLog(b, "noise", *benchRecords, noisePayload)
+	for _, cold := range []bool{false, true} {
+		b.Run(fmt.Sprint("cold=", cold), func(b *testing.B) {
+			r, random := open(), rand.New(rand.NewPCG(1, 2))
+			var slowest time.Duration
+			for b.Loop() {
+				if cold {
+					b.StopTimer()
+					succeed(b, r.log.Close())
+					r = open()
+					evict()
+					b.StartTimer()
+				}
+				batch, began := random.Uint64N(r.log.Last().Index), time.Now()
+				filter := api.Filter{Since: time.UnixMilli(int64(batch+1) * benchStep)}
+				from, err := r.Seek(0, filter)
+				succeed(b, err)
+				if _, err := r.Scan(from, 1, filter, func(*api.Record) {}); err != nil || from != batch*benchBatch+1 {
+					b.Fatalf("batch %d is said to start at %d: %v", batch, from, err)
+				}
+				slowest = max(slowest, time.Since(began))
+			}
+			b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
+			succeed(b, r.log.Close())
+		})
+	}
+}
+
+// BenchmarkSift searches up to five million records in the page cache for a gateway's.
+func BenchmarkSift(b *testing.B) {
+	records := min(*benchRecords, 5_000_000)
+	for name, payload := range map[string]func(*rand.ChaCha8) []byte{"noise": noisePayload, "text": textPayload} {
+		open, _ := benchLog(b, name, records, payload)
+		r := open()
+		for kind, gateway := range map[string]string{"busy": "shop-1", "rare": "shop-2"} {
+			b.Run(name+"/"+kind, func(b *testing.B) {
+				sift := func() {
+					for from := uint64(1); from <= records; {
+						page, err := r.Scan(from, 512, api.Filter{Gateway: gateway}, func(*api.Record) {})
+						from = page.Next
+						succeed(b, err)
+					}
+				}
+				b.ReportAllocs()
+				for sift(); b.Loop(); {
+					sift()
+				}
+				b.ReportMetric(float64(records)*float64(b.N)/b.Elapsed().Seconds()/1e6, "Mrecords/s")
+			})
+		}
+		succeed(b, r.log.Close())
+	}
+}
