@@ -18,7 +18,7 @@ security:
 
 paths:
   /v1/write:
-    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
     post:
       operationId: write
       summary: Submit one signed write
@@ -36,7 +36,7 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/writes:
-    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
     post:
       operationId: writeBatch
       summary: Submit many signed writes
@@ -168,6 +168,25 @@ paths:
           description: The status. Counters run from the start of the process.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Later"}
+  /v1/status/outbox:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    get:
+      operationId: outbox
+      summary: One gateway's latest report of the writes that wait with it (read token)
+      parameters:
+        - {name: gateway, in: query, required: true, schema: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "200":
+          description: The report.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GatewayOutbox"}}}
+        "400":
+          description: The name is missing or malformed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404":
+          description: No gateway of this name is registered.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/Later"}
   /v1/info:
     get:
@@ -307,6 +326,11 @@ components:
       in: header
       description: The log_id of the log that is meant. A validator of another log answers 503 with the reason wrong_log.
       schema: {$ref: "#/components/schemas/UUID"}
+    outbox:
+      name: Weir-Outbox
+      in: header
+      description: For the status page, how many writes the first write's gateway has yet to send, and the age of its oldest unacknowledged one. A report that cannot be read is ignored, and the answer's Weir-Outbox-Error header says why.
+      schema: {type: string, example: "waiting=120, oldest_ms=3400"}
     from:
       name: from
       in: query
@@ -543,6 +567,40 @@ components:
             ingress: {$ref: "#/components/schemas/IngressStatus"}
             storage: {$ref: "#/components/schemas/StorageStatus"}
             validators: {type: array, nullable: true, items: {$ref: "#/components/schemas/PeerStatus"}}
+            outboxes: {$ref: "#/components/schemas/OutboxStatus"}
+            format: {$ref: "#/components/schemas/FormatStatus"}
+    OutboxStatus:
+      description: The writes that wait at all gateways, as the gateways report them.
+      allOf:
+        - $ref: "#/components/schemas/OutboxTotals"
+        - type: object
+          properties:
+            without_largest: {$ref: "#/components/schemas/OutboxTotals"}
+            largest: {type: array, description: The ten gateways with the most writes waiting., items: {$ref: "#/components/schemas/GatewayOutbox"}}
+    OutboxTotals:
+      type: object
+      properties:
+        waiting: {$ref: "#/components/schemas/Count"}
+        gateways: {type: integer, description: Those that have writes waiting.}
+        oldest_seconds: {type: number}
+        growth_per_s: {type: number, description: The change in waiting over the last 8 seconds.}
+        clear_seconds: {type: number, description: When nothing will be waiting at that rate. Present only while it falls.}
+    GatewayOutbox:
+      type: object
+      properties:
+        name: {type: string}
+        reported: {type: boolean, description: False if this validator has heard no report of the gateway since it started.}
+        waiting: {$ref: "#/components/schemas/Count"}
+        oldest_seconds: {type: number}
+        report_age_seconds: {type: number}
+        silent: {type: boolean, description: It had writes waiting and then stopped sending. The totals leave it out.}
+    FormatStatus:
+      type: object
+      properties:
+        level: {type: integer, description: Says which stored formats the log may hold.}
+        newest: {type: integer, description: The highest level that any validator in reach reads.}
+        upgrade_complete: {type: boolean, description: The level is the newest.}
+        waits_for: {type: array, description: Validators that run an older release or are out of reach., items: {type: string}}
     FlowStatus:
       type: object
       description: The whole cluster's flow control, as the leader last told it.

@@ -31,6 +31,9 @@ type Status struct {
 	Ingress    IngressStatus   `json:"ingress"`
 	Storage    StorageStatus   `json:"storage"`
 	Validators []PeerStatus    `json:"validators"`
+	// Release 0.1.0 gives neither of these, and a validator with no log gives no Format.
+	Outboxes *OutboxStatus `json:"outboxes,omitempty"`
+	Format   *FormatStatus `json:"format,omitempty"`
 }
 
 // Phase is how far a validator has come since it started.

@@ -20,6 +20,8 @@ type Write struct {
 	Signature []byte `json:"signature"`
 	// KeyVersion names the gateway key that signed. Zero means 1, the first.
 	KeyVersion uint32 `json:"key_version,omitempty"`
+	// Outbox is optional. Over HTTP only a request's first write can have one, in HeaderOutbox.
+	Outbox OutboxReport `json:"-"`
 }
 
 // Batch is many writes in one request. Each has its own outcome.

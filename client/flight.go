@@ -36,6 +36,8 @@ type outgoing struct {
 	attempts int
 	// due, if set, ends a wait that holds back this write alone.
 	due time.Time
+	// call counts the entry until it settles.
+	call *call
 }
 
 func (o outgoing) size() int { return base64.StdEncoding.EncodedLen(len(o.Payload)) + envelopeBytes }
@@ -49,7 +51,10 @@ func (o *outgoing) take(result api.Result, epoch uint64) {
 	} else if wait, alone := pace.Alone(&result, o.attempts); alone {
 		o.due = time.Now().Add(wait)
 	}
-	o.attempts++
+	if o.attempts++; o.settled() && o.call != nil {
+		o.call.settleOne()
+		o.call = nil
+	}
 }
 
 // fitRequest returns how many of the first entries fit in one request.
@@ -182,6 +187,7 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 		}
 		writes[i] = *o.signed
 	}
+	writes[0].Outbox = f.gateway.report()
 	results, epoch, err := f.gateway.client.submit(ctx, nil, writes)
 	for i := range group {
 		group[i].take(results[i], epoch)

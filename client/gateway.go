@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/weirlog/weir/api"
 )
@@ -17,6 +19,8 @@ type Gateway struct {
 	key      Key
 	signer   api.Signer
 	throttle *throttle
+	calls    calls
+	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 }
 
 // Gateway returns a writer for the gateway that the key names.
@@ -44,6 +48,7 @@ func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
 // unless all have, since then the caller must be asking whether that still holds.
 func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 	fresh := g.prepare(entries)
+	defer g.calls.begin(fresh)()
 	log, err := g.awaitLogID(ctx, fresh)
 	flight := newFlight(g, log)
 	for err == nil && len(fresh)+len(flight.again)+len(flight.aside)+flight.requests > 0 {
@@ -71,6 +76,7 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 // The entries that may be tried again say when in Result.RetryAfterMS.
 func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	fresh := g.prepare(entries)
+	defer g.calls.begin(fresh)()
 	log, err := g.logID(ctx, fresh)
 	flight := newFlight(g, log)
 	for err == nil && len(fresh) > 0 {

@@ -69,6 +69,7 @@ func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bo
 		refuseAll(call.waiting[ahead:], outOfOrder)
 		call.waiting = call.waiting[:ahead]
 	}
+	defer g.calls.begin(call.waiting)()
 	if patient {
 		call.log, err = g.awaitLogID(ctx, call.waiting)
 	} else {
@@ -207,6 +208,7 @@ func (c *orderedCall) launch(ctx context.Context, order api.Order, group []outgo
 			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e.ID, e.Payload) })
 			writes[i] = s.write
 		}
+		writes[0].Outbox = g.report()
 		r.results, _, r.err = g.client.submit(ctx, &order, writes)
 	})
 	return r

@@ -164,6 +164,12 @@ func (t *throttle) wake() {
 	}
 }
 
+func (t *throttle) inFlight() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.pacer.InFlight()
+}
+
 func (t *throttle) snapshot() Stats {
 	t.mu.Lock()
 	defer t.mu.Unlock()

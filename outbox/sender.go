@@ -39,6 +39,10 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 		_ = s.client.Close()
 		return nil, err
 	}
+	s.gateway.ReportOutbox(func() (int64, time.Duration) {
+		held := store.summary()
+		return held.Waiting, held.oldestAge()
+	})
 	return s, nil
 }
 

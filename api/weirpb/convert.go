@@ -45,9 +45,18 @@ func FromWrites(tag uint64, writes []api.Write) *WriteRequest {
 			Gateway: w.Gateway, Id: w.ID[:], Payload: w.Payload,
 			Signature: w.Signature, KeyVersion: w.KeyVersion,
 		}
+		messages[i].SetOutbox(&w.Outbox)
 		request.Writes[i] = &messages[i]
 	}
 	return request
+}
+
+// SetOutbox gives x a report, or none. It keeps a pointer into the report.
+func (x *Write) SetOutbox(report *api.OutboxReport) {
+	x.OutboxWaiting, x.OutboxOldestMs = nil, report.OldestMS
+	if report.Given {
+		x.OutboxWaiting = &report.Waiting
+	}
 }
 
 var outcomes = [...]api.Outcome{

@@ -282,9 +282,14 @@ type Write struct {
 	// 64 bytes.
 	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Names the gateway key that signed. Zero means 1, the first.
-	KeyVersion    uint32 `protobuf:"varint,5,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyVersion uint32 `protobuf:"varint,5,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	// For the status page: how many writes the gateway has yet to send, besides those
+	// of requests under way. Give it, 0 included, with one write of each request.
+	OutboxWaiting *uint32 `protobuf:"varint,6,opt,name=outbox_waiting,json=outboxWaiting,proto3,oneof" json:"outbox_waiting,omitempty"`
+	// The age of the gateway's oldest write that has not been acknowledged.
+	OutboxOldestMs uint32 `protobuf:"varint,7,opt,name=outbox_oldest_ms,json=outboxOldestMs,proto3" json:"outbox_oldest_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -348,6 +353,20 @@ func (x *Write) GetSignature() []byte {
 func (x *Write) GetKeyVersion() uint32 {
 	if x != nil {
 		return x.KeyVersion
+	}
+	return 0
+}
+
+func (x *Write) GetOutboxWaiting() uint32 {
+	if x != nil && x.OutboxWaiting != nil {
+		return *x.OutboxWaiting
+	}
+	return 0
+}
+
+func (x *Write) GetOutboxOldestMs() uint32 {
+	if x != nil {
+		return x.OutboxOldestMs
 	}
 	return 0
 }
@@ -1386,14 +1405,17 @@ const file_weir_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
-	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\x8a\x01\n" +
+	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\xf3\x01\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vkey_version\x18\x05 \x01(\rR\n" +
-	"keyVersion\"H\n" +
+	"keyVersion\x12*\n" +
+	"\x0eoutbox_waiting\x18\x06 \x01(\rH\x00R\routboxWaiting\x88\x01\x01\x12(\n" +
+	"\x10outbox_oldest_ms\x18\a \x01(\rR\x0eoutboxOldestMsB\x11\n" +
+	"\x0f_outbox_waiting\"H\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\"\x99\x01\n" +
@@ -1565,6 +1587,7 @@ func file_weir_proto_init() {
 	if File_weir_proto != nil {
 		return
 	}
+	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -170,6 +170,9 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	if log := LogOf(ctx); log != "" {
 		request.Header.Set(api.HeaderLog, log)
 	}
+	if report := outboxOf(ctx); report.Given {
+		request.Header.Set(api.HeaderOutbox, string(report.AppendHeader(nil)))
+	}
 	if e.Token != "" && target != api.PathWrites && target != api.PathOwnLookup && target != api.PathInfo {
 		request.Header.Set("Authorization", "Bearer "+e.Token)
 	}

@@ -20,6 +20,7 @@ const (
 	orderSequence, orderOffset, orderEpoch = 3, 4, 5
 
 	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion = 1, 2, 3, 4, 5
+	writeOutboxWaiting, writeOutboxOldest                                = 6, 7
 
 	responseTag, responseResults, responseEpoch = 1, 2, 3
 
@@ -144,6 +145,10 @@ func parseWrite(message []byte, w *api.Write) (cause *api.Error) {
 			w.Signature = f.bytes
 		case f.isVarint(writeKeyVersion):
 			w.KeyVersion = uint32(f.varint)
+		case f.isVarint(writeOutboxWaiting):
+			w.Outbox.Given, w.Outbox.Waiting = true, uint32(f.varint)
+		case f.isVarint(writeOutboxOldest):
+			w.Outbox.OldestMS = uint32(f.varint)
 		}
 	}
 	if f.broken {

@@ -97,7 +97,7 @@ func compareFields(t *testing.T, path string, typ reflect.Type, schema *openapi3
 			if property, ok := properties[name]; ok {
 				compareFields(t, path+"."+name, field.Type, property.Value)
 				delete(properties, name)
-			} else if !field.Anonymous {
+			} else if !field.Anonymous && name != "-" {
 				t.Errorf("openapi.yaml lacks %s.%s", path, name)
 			}
 		}

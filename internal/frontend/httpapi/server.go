@@ -90,6 +90,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: post, path: api.PathOwnLookup, handle: s.lookupOwn},
 		{method: get, path: api.PathTail, handle: s.tail, role: api.RoleRead},
 		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead},
+		{method: get, path: api.PathOutbox, handle: s.outbox, role: api.RoleRead},
 		{method: get, path: api.PathInfo, handle: s.info},
 		{method: get, path: api.PathHealth, handle: s.health, probe: true},
 		{method: get, path: api.PathReady, handle: s.ready, probe: true},

@@ -107,6 +107,7 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx, x *exchange, many bool) error 
 	if err := x.parser.run(parse, text, *decoded.bytes, x.batch); err != nil {
 		return err
 	}
+	attachReport(ctx, x.batch.Writes)
 	x.batch.Submit(s.svc, &s.Metrics.Acks, x.signal)
 	return nil
 }

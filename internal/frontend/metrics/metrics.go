@@ -55,6 +55,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.validator(&status)
 	s.flow(&status.Flow)
 	s.ingress(&status.Ingress)
+	s.outboxes(status.Outboxes)
 	s.storage(coarse(status.Storage))
 	for i := range status.Validators {
 		s.peer(&status.Validators[i])

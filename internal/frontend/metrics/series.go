@@ -28,6 +28,10 @@ func (s sink) validator(v *api.Status) {
 	s.gauge("build_info", "Names the build, the validator and its log.", 1,
 		"version", v.Version, "validator", v.Validator, "log_id", v.LogID.String())
 	s.gauge("epoch", "Rises when an operator forces a recovery.", float64(v.Epoch))
+	if v.Format != nil {
+		s.gauge("format_level", "The log's level, which says which stored formats it may hold.", float64(v.Format.Level))
+		s.flag("upgrade_complete", "1 while the log is at the highest level that any validator in reach reads.", v.Format.UpgradeComplete)
+	}
 	s.flag("ready", "1 while this validator has a session with the leader.", v.Ready)
 	for _, phase := range phases {
 		s.flag("phase", "1 for the phase that this validator is in.", v.Phase == phase, "phase", string(phase))

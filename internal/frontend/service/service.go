@@ -13,6 +13,8 @@ type Service interface {
 	// Info returns a zero LogID until the validator has a log.
 	Info() api.Info
 	Status() api.Status
+	// Outbox returns a gateway's latest report of the writes that wait with it.
+	Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error)
 	// Healthy is false while the validator is stuck, and should be restarted.
 	Healthy() bool
 	Ready() bool

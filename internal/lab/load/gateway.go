@@ -44,6 +44,7 @@ type write struct {
 	retries   int
 	returning bool
 	behind    bool // it arrived behind leftovers
+	outbox    api.OutboxReport
 }
 
 // isNew reports whether the write is still in its gateway's outbox, rather than
@@ -88,6 +89,7 @@ func (s *shard) pump(gw *gateway, now time.Duration) {
 				w = s.takeUnsent(gw)
 			}
 			w.due, w.returning = max(w.due, allowed), gw.told
+			w.outbox = api.NewOutboxReport(int64(waiting-count), now-w.arrived)
 			s.pack(gw.lane, &w)
 		}
 		waiting, gw.told = waiting-count, false

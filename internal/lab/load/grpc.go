@@ -121,6 +121,7 @@ func (e *sender) send(ctx context.Context, r *request) {
 		}
 		from, to := &writes[i], e.writes[i]
 		to.Gateway, to.Id, to.Payload, to.Signature = from.Gateway, from.ID[:], from.Payload, from.Signature
+		to.SetOutbox(&from.Outbox)
 	}
 	e.message.Tag++
 	e.message.Writes = e.writes[:len(writes)]

@@ -119,6 +119,9 @@ func (c *scribe) sign(r *request) []api.Write {
 		w, gw, start := &r.writes[i], r.writes[i].gateway, len(c.bytes)
 		c.writes = append(c.writes, api.Write{Gateway: gw.name, ID: w.id()})
 		out := &c.writes[i]
+		if i == 0 || r.writes[i-1].gateway != gw {
+			out.Outbox = w.outbox
+		}
 		c.bytes = w.appendPayload(c.bytes)
 		out.Payload = c.bytes[start:]
 		c.signed = api.AppendSigned(c.signed[:0], s.options.LogID, gw.name, out.ID, out.Payload)

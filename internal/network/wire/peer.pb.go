@@ -85,7 +85,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10, 0}
+	return file_peer_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Fetch_Piece int32
@@ -137,7 +137,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14, 0}
+	return file_peer_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -158,6 +158,7 @@ type Message struct {
 	Relayed        *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Missing        *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
 	Beat           *Beat                  `protobuf:"bytes,30,opt,name=beat,proto3" json:"beat,omitempty"`
+	Outboxes       *Outboxes              `protobuf:"bytes,31,opt,name=outboxes,proto3" json:"outboxes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -297,6 +298,83 @@ func (x *Message) GetBeat() *Beat {
 	return nil
 }
 
+func (x *Message) GetOutboxes() *Outboxes {
+	if x != nil {
+		return x.Outboxes
+	}
+	return nil
+}
+
+// Outboxes passes on gateways' reports of the writes that wait with them. The lists
+// are columns of one length.
+type Outboxes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateways      []uint32               `protobuf:"varint,1,rep,packed,name=gateways,proto3" json:"gateways,omitempty"`
+	Waiting       []uint32               `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	OldestMs      []uint32               `protobuf:"varint,3,rep,packed,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	AgeMs         []uint32               `protobuf:"varint,4,rep,packed,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"` // of the report, so that clocks need not agree
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outboxes) Reset() {
+	*x = Outboxes{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outboxes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outboxes) ProtoMessage() {}
+
+func (x *Outboxes) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outboxes.ProtoReflect.Descriptor instead.
+func (*Outboxes) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Outboxes) GetGateways() []uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Outboxes) GetWaiting() []uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Outboxes) GetOldestMs() []uint32 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return nil
+}
+
+func (x *Outboxes) GetAgeMs() []uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return nil
+}
+
 // Beat measures the delay of the bulk lane. It holds the sender's clock, and the
 // one in the last beat that it received.
 type Beat struct {
@@ -309,7 +387,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +399,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +412,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Beat) GetClockMicros() int64 {
@@ -391,7 +469,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +481,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +494,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pulse) GetLogId() []byte {
@@ -633,7 +711,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +723,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +736,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Expired) GetSeconds() int64 {
@@ -686,7 +764,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +776,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +789,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Open) GetSession() uint64 {
@@ -738,7 +816,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +828,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +841,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Close) GetSession() uint64 {
@@ -793,7 +871,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +883,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +896,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Forward) GetSession() uint64 {
@@ -904,7 +982,7 @@ type Chain struct {
 
 func (x *Chain) Reset() {
 	*x = Chain{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +994,7 @@ func (x *Chain) String() string {
 func (*Chain) ProtoMessage() {}
 
 func (x *Chain) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1007,7 @@ func (x *Chain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chain.ProtoReflect.Descriptor instead.
 func (*Chain) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chain) GetAt() uint32 {
@@ -971,7 +1049,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1061,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1074,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Amount) GetWrites() int64 {
@@ -1040,7 +1118,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1130,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1143,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetSession() uint64 {
@@ -1200,7 +1278,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1290,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1303,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -1267,7 +1345,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1357,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1370,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -1320,7 +1398,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1410,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1423,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -1373,7 +1451,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1463,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1476,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -1428,7 +1506,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1518,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1531,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1501,7 +1579,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1591,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1604,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1596,7 +1674,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1686,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1699,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -1653,7 +1731,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1743,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1756,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -1729,7 +1807,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\xa7\x05\n" +
+	"raft.proto\x1a\fstored.proto\"\xd8\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
@@ -1747,7 +1825,13 @@ const file_peer_proto_rawDesc = "" +
 	"thinAppend\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
-	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\"J\n" +
+	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\"t\n" +
+	"\bOutboxes\x12\x1a\n" +
+	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
+	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
+	"\toldest_ms\x18\x03 \x03(\rR\boldestMs\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x03(\rR\x05ageMs\"J\n" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
@@ -1909,79 +1993,81 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
 	(*Message)(nil),        // 2: weir.wire.Message
-	(*Beat)(nil),           // 3: weir.wire.Beat
-	(*Pulse)(nil),          // 4: weir.wire.Pulse
-	(*Expired)(nil),        // 5: weir.wire.Expired
-	(*Open)(nil),           // 6: weir.wire.Open
-	(*Close)(nil),          // 7: weir.wire.Close
-	(*Forward)(nil),        // 8: weir.wire.Forward
-	(*Chain)(nil),          // 9: weir.wire.Chain
-	(*Amount)(nil),         // 10: weir.wire.Amount
-	(*Grant)(nil),          // 11: weir.wire.Grant
-	(*Receipt)(nil),        // 12: weir.wire.Receipt
-	(*ThinAppend)(nil),     // 13: weir.wire.ThinAppend
-	(*Relayed)(nil),        // 14: weir.wire.Relayed
-	(*Missing)(nil),        // 15: weir.wire.Missing
-	(*Fetch)(nil),          // 16: weir.wire.Fetch
-	(*Fetched)(nil),        // 17: weir.wire.Fetched
-	(*CommandRequest)(nil), // 18: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),  // 19: weir.wire.CommandAnswer
-	(*raftpb.Message)(nil), // 20: raftpb.Message
-	(*Note)(nil),           // 21: weir.wire.Note
-	(*Roster)(nil),         // 22: weir.wire.Roster
-	(*Mark)(nil),           // 23: weir.wire.Mark
-	(*raftpb.Entry)(nil),   // 24: raftpb.Entry
-	(*Checkpoint)(nil),     // 25: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 26: weir.wire.GatewayPage
-	(*Command)(nil),        // 27: weir.wire.Command
+	(*Outboxes)(nil),       // 3: weir.wire.Outboxes
+	(*Beat)(nil),           // 4: weir.wire.Beat
+	(*Pulse)(nil),          // 5: weir.wire.Pulse
+	(*Expired)(nil),        // 6: weir.wire.Expired
+	(*Open)(nil),           // 7: weir.wire.Open
+	(*Close)(nil),          // 8: weir.wire.Close
+	(*Forward)(nil),        // 9: weir.wire.Forward
+	(*Chain)(nil),          // 10: weir.wire.Chain
+	(*Amount)(nil),         // 11: weir.wire.Amount
+	(*Grant)(nil),          // 12: weir.wire.Grant
+	(*Receipt)(nil),        // 13: weir.wire.Receipt
+	(*ThinAppend)(nil),     // 14: weir.wire.ThinAppend
+	(*Relayed)(nil),        // 15: weir.wire.Relayed
+	(*Missing)(nil),        // 16: weir.wire.Missing
+	(*Fetch)(nil),          // 17: weir.wire.Fetch
+	(*Fetched)(nil),        // 18: weir.wire.Fetched
+	(*CommandRequest)(nil), // 19: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),  // 20: weir.wire.CommandAnswer
+	(*raftpb.Message)(nil), // 21: raftpb.Message
+	(*Note)(nil),           // 22: weir.wire.Note
+	(*Roster)(nil),         // 23: weir.wire.Roster
+	(*Mark)(nil),           // 24: weir.wire.Mark
+	(*raftpb.Entry)(nil),   // 25: raftpb.Entry
+	(*Checkpoint)(nil),     // 26: weir.wire.Checkpoint
+	(*GatewayPage)(nil),    // 27: weir.wire.GatewayPage
+	(*Command)(nil),        // 28: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	20, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
-	4,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
-	6,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
-	8,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
-	11, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
-	7,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	16, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	17, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	18, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	19, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	13, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	14, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	15, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
-	3,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
-	21, // 14: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	22, // 15: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	23, // 16: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	23, // 17: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	23, // 18: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	5,  // 19: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	10, // 20: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	9,  // 21: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	12, // 22: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	10, // 23: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	10, // 24: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	10, // 25: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 26: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	20, // 27: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	24, // 28: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 29: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	25, // 30: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	23, // 31: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	23, // 32: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	26, // 33: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	24, // 34: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	27, // 35: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
+	7,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
+	9,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
+	12, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
+	8,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
+	17, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	18, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	19, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	20, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	14, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	15, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	16, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	4,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
+	3,  // 14: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
+	22, // 15: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	23, // 16: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	24, // 17: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	24, // 18: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	24, // 19: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	6,  // 20: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	11, // 21: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	10, // 22: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 23: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	11, // 24: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	11, // 25: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	11, // 26: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 27: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	21, // 28: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	25, // 29: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 30: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	26, // 31: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	24, // 32: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	24, // 33: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	27, // 34: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	25, // 35: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	28, // 36: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1996,7 +2082,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

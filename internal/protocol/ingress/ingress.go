@@ -29,6 +29,8 @@ type Options struct {
 	Refresh func() bool
 	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
 	RunChecks func(count int, check func(i int)) (fullness float64)
+	// OnOutboxReport is called on the loop, with the time at which the report came.
+	OnOutboxReport func(at time.Time, gateway uint32, report api.OutboxReport)
 }
 
 // Ingress is shared between the goroutines that call Submit and the
@@ -63,6 +65,9 @@ type request struct {
 	unanswered int
 	deadline   time.Time
 	done       func()
+	reports    []report
+	// firstReport spares most requests an allocation.
+	firstReport [1]report
 }
 
 // New returns an Ingress that refuses everything until it has a session.
@@ -79,6 +84,7 @@ func (in *Ingress) unlock() {
 	in.finished = nil
 	in.mu.Unlock()
 	for _, r := range finished {
+		in.passReports(r)
 		r.done()
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 	"github.com/weirlog/weir/internal/protocol/leader"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/spread"
@@ -109,6 +110,7 @@ type Node struct {
 	expiry     expiry
 	progress   progress
 	congestion congestion
+	outboxes   *outboxes.Table
 
 	// Decided at each tick.
 	candidacy   consensus.Candidacy
@@ -146,7 +148,7 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	now := o.Now()
-	n := &Node{options: o, clock: clock, log: log, State: &state.State{}, tickedAt: now}
+	n := &Node{options: o, clock: clock, log: log, State: &state.State{}, outboxes: outboxes.New(now), tickedAt: now}
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State)
@@ -156,7 +158,8 @@ func Open(o Options) (*Node, error) {
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks,
-		Random: rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
+		OnOutboxReport: n.outboxes.Take,
+		Random:         rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})
 
 	err = n.loadIdentity(found)
@@ -230,6 +233,8 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	case from == nil || n.Err() != nil:
 	case n.running() && (m.Raft != nil || spread.Carries(m)):
 		n.raft.Receive(now, from, m)
+	case m.Outboxes != nil:
+		n.outboxes.OnShared(now, m.Outboxes, n.State.Gateways.Count())
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:
@@ -319,6 +324,7 @@ func (n *Node) tick(now time.Time) {
 	n.commands.Expire(now)
 	n.fetch(now)
 	n.keepUp(now)
+	n.tendOutboxes(now)
 	if n.running() {
 		n.candidacy = consensus.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero()}
 	}

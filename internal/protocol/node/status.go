@@ -37,6 +37,7 @@ func (n *Node) Status() api.Status {
 		Tokens:    map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
 	}
 	_, status.ClockAgreed = n.agreedTime(now)
+	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
 	status.Ingress, status.Flow = n.Ingress.Status()
 	for _, token := range cluster.GetTokens() {
 		status.Tokens[token.Name] = api.Role(token.Role)

@@ -163,7 +163,19 @@ func (f *Fake) Status() api.Status {
 		Info: f.Info(), Phase: api.PhaseLeader, Ready: f.Ready(), Leader: "v1", LastPosition: uint64(len(f.Records())),
 		Ingress:    api.IngressStatus{Failed: map[api.Reason]uint64{api.OverShare: 3}, MostRefused: []api.RefusedGateway{{Name: "shop-17"}}},
 		Validators: []api.PeerStatus{{Name: "v1", Voter: true, Reachable: true}, {Name: "v2", Lag: 12}},
+		Outboxes:   &api.OutboxStatus{OutboxTotals: api.OutboxTotals{Waiting: shop.Waiting, Gateways: 1}, Largest: []api.GatewayOutbox{shop}},
+		Format:     &api.FormatStatus{Level: 1, Newest: 2, WaitsFor: []string{"v2"}},
 	}
+}
+
+var shop = api.GatewayOutbox{Name: "shop-17", Reported: true, Waiting: 120, OldestSeconds: 3.4}
+
+// Outbox implements service.Service.
+func (f *Fake) Outbox(_ context.Context, gateway string) (api.GatewayOutbox, error) {
+	if gateway != shop.Name {
+		return api.GatewayOutbox{}, api.Errorf(api.NotFound, "no gateway of this name is registered")
+	}
+	return shop, f.failure()
 }
 
 // Healthy implements service.Service.

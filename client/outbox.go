@@ -1,0 +1,85 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// ReportOutbox tells the gateway how to measure an outbox that the program keeps: the
+// writes in it that are not yet committed, and the age of the oldest. Each request
+// carries those figures to the cluster's status page, so measure must be quick and safe
+// for concurrent use. Without it, the gateway reports the entries of its calls in progress.
+func (g *Gateway) ReportOutbox(measure func() (uncommitted int64, oldest time.Duration)) {
+	g.measure.Store(&measure)
+}
+
+// Outbox returns a gateway's latest report of the writes that wait with it, or an
+// api.NotFound error if no gateway has that name.
+func (c *Client) Outbox(ctx context.Context, gateway string) (report api.GatewayOutbox, err error) {
+	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) error {
+		_, err := t.Call(ctx, withQuery(api.PathOutbox, "gateway", gateway), nil, &report)
+		return t.unlessTooOld(err, "")
+	})
+	return report, err
+}
+
+// report is for a request that the throttle has let through.
+func (g *Gateway) report() api.OutboxReport {
+	measure := g.calls.measure
+	if own := g.measure.Load(); own != nil && *own != nil {
+		measure = *own
+	}
+	uncommitted, oldest := measure()
+	return api.NewOutboxReport(uncommitted-int64(g.throttle.inFlight()), oldest)
+}
+
+// calls counts the unsettled entries of a gateway's calls in progress.
+type calls struct {
+	mu        sync.Mutex
+	open      list.List // of *call, oldest first
+	unsettled int64
+}
+
+type call struct {
+	among     *calls
+	began     time.Time
+	unsettled int64
+}
+
+// begin counts a call's entries until each settles, or until end.
+func (c *calls) begin(entries []outgoing) (end func()) {
+	one := &call{among: c, began: time.Now(), unsettled: int64(len(entries))}
+	for i := range entries {
+		entries[i].call = one
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	place := c.open.PushBack(one)
+	c.unsettled += one.unsettled
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.open.Remove(place)
+		c.unsettled -= one.unsettled
+	}
+}
+
+func (c *call) settleOne() {
+	c.among.mu.Lock()
+	defer c.among.mu.Unlock()
+	c.unsettled--
+	c.among.unsettled--
+}
+
+func (c *calls) measure() (unsettled int64, oldest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if first := c.open.Front(); first != nil {
+		oldest = time.Since(first.Value.(*call).began)
+	}
+	return c.unsettled, oldest
+}
