@@ -22,3 +22,18 @@ Sealing at the trim point wrote 24 bytes a record in a rush. It also read every 
 | **Go on from the newest record, and hold those runs back until the gap is sealed** | No stored format changes. A restart loses the held runs, and only their work. |
 
 Two faults were found by the package's own tests while building it. When a trim's sealing went before sealing ahead, the latter fell behind, skipped, and left the next gap, for ever. And bytes that the index had earned while the scrub held the worker were spent in one large step.
+
+## What it gained
+
+`scenarios/retained-rush.yaml` on the reference disk, with nine validators on one quiet 32-core AMD EPYC machine. `50e2e54` and its parent took turns, and each figure is one run.
+
+| Run | Before | After |
+| --- | --- | --- |
+| Goodput in the rush, with a full retention of 512 MiB | 31,716 | 43,284 |
+| The same without a retention | 43,306 | 43,237 |
+| p50 and p99 at normal load, with that retention | 57 and 91 ms | 16 and 30 ms |
+| p50 and p99 in 45 s of normal load on a new log, with no retention | 11.8 and 23.6 ms | 12.4 and 20.5 ms |
+
+The first row is the gain of sealing ahead, and the last that of the smaller steps. In the first "before" run the machine's cores also waited 47 s in all for their host, against 2 s in the other.
+
+**The target of 14 ms at normal load was missed.** The guess was that the flush's large steps made the whole difference, and they made 3 ms of it. With the scrub turned off, a rough run at a tenth of the scale was no faster. The rest has not been traced. A rush longer than the retention was tested, but its goodput was not measured.
