@@ -22,6 +22,7 @@ These were weighed on paper. Only the last was built.
 - **A deposed leader still issues tickets.** A later command could get a lower ticket from it than a stalled one got from its successor. So a ticket is good only in an entry of the term that issued it.
 - **A rejected command counts as later.** `token remove x` is rejected while the stalled `token add x` has not arrived, and the operator takes x to be gone.
 - **A caller that is still waiting** gets a new ticket when it was overtaken, unless that was by a command on the same subject. Otherwise it would undo the later one by retrying.
+- **A handover must not wait for a commit.** At first `move_leader` took its turn in the log like any command, so a leader that could not commit could not be moved, and `TestUncommittedTailStaysBoundedAcrossElections` failed. The leader now judges a ticket of its own term from memory, starts the handover, and appends the entry by which its successor knows a repeat.
 - **The ticket is in the query.** Release 0.1.0 ignores the query of this route and refuses an unknown field in the body, so one client works with both and has no fallback.
 
 ## Callers with no ticket

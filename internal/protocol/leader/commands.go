@@ -39,14 +39,17 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.answer(c, l.options.PreviewRetention(c.decoded.PreviewRetention), nil)
 	case guard != nil && guard.Ticket == nil:
 		l.refuse(c, l.issueTicket())
-	case guard.GetTicket().GetTerm() == l.term && guard.Ticket.Compare(l.lastTicket()) > 0:
+	case guard.GetTicket().GetTerm() == l.term && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
 		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
+	case c.decoded != nil && c.decoded.MoveLeader != nil && (guard == nil || l.issued(guard.Ticket)):
+		result, err := l.onMove(now, c)
+		l.answer(c, result, err)
 	case len(l.commands) >= maxCommands:
 		l.refuse(c, errTooMany)
-	case guard == nil && c.decoded != nil && c.decoded.MoveLeader != nil:
-		result, err := l.move(now, c.decoded.MoveLeader.Name)
-		l.answer(c, result, err)
 	default:
+		if l.issued(guard.GetTicket()) {
+			l.latestTaken = max(l.latestTaken, guard.Ticket.Serial)
+		}
 		l.commands = append(l.commands, c)
 	}
 }
@@ -65,18 +68,9 @@ func (l *Leader) issueTicket() *api.Error {
 	return &api.Error{Reason: api.TicketNeeded, Message: "send the command again with this ticket", Ticket: l.lastTicket().Text()}
 }
 
-// move hands over to the named voter, or to any if the name is empty.
-func (l *Leader) move(now time.Time, name string) (api.CommandResult, error) {
-	if name == l.options.Name {
-		return api.CommandResult{Message: name + " leads"}, nil
-	}
-	v := l.view(now)
-	to := v.successor(func(p *Peer) bool { return (name == "" || p.Name == name) && !v.leaving(p.Name) })
-	if to == nil {
-		return api.CommandResult{}, api.Errorf(api.Rejected, "no such voter is current and healthy")
-	}
-	l.handOver(now, to, "an operator asked")
-	return api.CommandResult{Message: "handing over to " + to.Name}, nil
+// issued reports whether a ticket is of this term.
+func (l *Leader) issued(ticket *wire.Ticket) bool {
+	return ticket.GetTerm() == l.term && ticket.GetEpoch() == l.options.State.Cluster().Epoch
 }
 
 func (l *Leader) proposeCommands() {
@@ -105,14 +99,12 @@ func (l *Leader) propose(stored *wire.Command) (index uint64, ok bool) {
 }
 
 // OnApplied answers the command that an entry held, if this leader proposed it.
-func (l *Leader) OnApplied(now time.Time, entry record.Mark, applied state.Applied) {
+func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 	if len(l.commands) == 0 || l.commands[0].index != entry.Index || entry.Term != l.term {
 		return
 	}
 	if errors.Is(applied.Err, state.ErrTicketExpired) {
 		applied.Err = l.issueTicket()
-	} else if applied.Ran != nil && applied.Ran.MoveLeader != nil {
-		applied.Result, applied.Err = l.move(now, applied.Ran.MoveLeader.Name)
 	}
 	l.answer(l.commands[0], applied.Result, applied.Err)
 	l.commands = l.commands[1:]

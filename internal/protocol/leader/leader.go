@@ -72,6 +72,8 @@ type Leader struct {
 	handover     handover
 	commands     []command
 	tickets      uint64 // how many it has issued
+	latestTaken  uint64 // the highest of them that came back on a command for the log
+	lastMove     pastMove
 	memberChange uint64 // the index of the latest proposed
 	levelChange  uint64 // likewise
 	trimAskedAt  time.Time

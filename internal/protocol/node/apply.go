@@ -33,7 +33,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 	}
 	n.logCommand(applied)
 	if n.leading != nil {
-		n.leading.OnApplied(n.options.Now(), n.applied, applied)
+		n.leading.OnApplied(n.applied, applied)
 	}
 	// A reader that this entry releases must find it there.
 	n.Reader.Publish(n.applied)

@@ -108,7 +108,7 @@ func unmarshalWhole(data []byte, m proto.Message) error {
 
 func (s *State) run(c *api.Command) (api.CommandResult, error) {
 	switch {
-	case c.MoveLeader != nil: // the leader acts on it, and the log only gives it its turn
+	case c.MoveLeader != nil: // the leader has acted on it, and the log only remembers it
 		return done("the leader was asked to hand over")
 	case len(c.AddGateways) > 0:
 		return s.addGateways(c.AddGateways)

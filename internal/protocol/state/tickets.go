@@ -29,6 +29,19 @@ const (
 // will. Its caller, if it is still waiting, may ask for another ticket.
 var ErrTicketExpired = errors.New("the ticket has expired")
 
+// ErrTokenRemoved answers a command whose sender may no longer give it.
+var ErrTokenRemoved = api.Errorf(api.Unauthorized, "the token was removed before the command could take effect")
+
+// Overtaken answers a command that would undo a later one.
+func Overtaken(c *api.Command) error {
+	return api.Errorf(api.Rejected, "a later command about %s came first, so this one does not take effect", clip(subject(c)))
+}
+
+// MayCommand reports whether the token of this name is an administrator's.
+func (s *State) MayCommand(token string) bool {
+	return slices.ContainsFunc(s.Cluster().Tokens, func(t *wire.Token) bool { return t.Name == token && t.Role == string(api.RoleAdmin) })
+}
+
 // runOnce runs a command that came with a guard, in an entry of the given term,
 // unless it has run before or is late.
 func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run func() (api.CommandResult, error)) Applied {
@@ -46,11 +59,11 @@ func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run f
 	case at == 0 && len(past) == rememberedCommands, this.Ticket.GetEpoch() != cluster.Epoch:
 		return Applied{Err: api.Errorf(api.TimedOut, "the command is too old to take effect now, or for the cluster to know whether it once did")}
 	case changed(past[at:], this.Subject):
-		return rejected("a later command about %s came first, so this one does not take effect", this.Subject)
+		return Applied{Err: Overtaken(c)}
 	case at < len(past) || this.Ticket.GetTerm() != term:
 		return Applied{Err: ErrTicketExpired}
-	case !slices.ContainsFunc(cluster.Tokens, func(t *wire.Token) bool { return t.Name == guard.By && t.Role == string(api.RoleAdmin) }):
-		return Applied{Err: api.Errorf(api.Unauthorized, "the token was removed before the command could take effect")}
+	case !s.MayCommand(guard.By):
+		return Applied{Err: ErrTokenRemoved}
 	case guard.Unticketed && s.undoesSafeguard(this, c):
 		return rejected("this repeats a command about %s that a later one replaced, so it may be a delayed copy; "+
 			"if it is meant, send it with the command line, or with a ticket", this.Subject)

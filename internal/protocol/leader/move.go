@@ -1,0 +1,57 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+// pastMove is the answer to the latest move_leader command of this term.
+type pastMove struct {
+	serial uint64 // of its ticket
+	result api.CommandResult
+	err    error
+}
+
+// onMove carries out a move_leader command that has no ticket, or one of this term.
+// It waits for no commit, since a leader that cannot commit is one that an operator
+// wants moved. A ticket is good for one term, so the leader's memory can judge it.
+func (l *Leader) onMove(now time.Time, c command) (api.CommandResult, error) {
+	guard := c.stored.Guard
+	if guard == nil {
+		return l.move(now, c.decoded.MoveLeader.Name)
+	}
+	switch serial := guard.Ticket.Serial; {
+	case serial == l.lastMove.serial:
+		return l.lastMove.result, l.lastMove.err
+	case serial < l.lastMove.serial:
+		return api.CommandResult{}, state.Overtaken(c.decoded)
+	case serial <= l.latestTaken:
+		return api.CommandResult{}, l.issueTicket()
+	case !l.options.State.MayCommand(guard.By):
+		return api.CommandResult{}, state.ErrTokenRemoved
+	}
+	idle := !l.handover.active()
+	result, err := l.move(now, c.decoded.MoveLeader.Name)
+	l.lastMove = pastMove{guard.Ticket.Serial, result, err}
+	if idle && l.handover.active() {
+		// The successor must hold the whole log, so it will know a repeat by this entry.
+		l.propose(c.stored)
+	}
+	return result, err
+}
+
+// move hands over to the named voter, or to any if the name is empty.
+func (l *Leader) move(now time.Time, name string) (api.CommandResult, error) {
+	if name == l.options.Name {
+		return api.CommandResult{Message: name + " leads"}, nil
+	}
+	v := l.view(now)
+	to := v.successor(func(p *Peer) bool { return (name == "" || p.Name == name) && !v.leaving(p.Name) })
+	if to == nil {
+		return api.CommandResult{}, api.Errorf(api.Rejected, "no such voter is current and healthy")
+	}
+	l.handOver(now, to, "an operator asked")
+	return api.CommandResult{Message: "handing over to " + to.Name}, nil
+}
