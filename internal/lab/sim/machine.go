@@ -123,6 +123,7 @@ func (m *machine) start() {
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
 		SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
 		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed,
+		BatchCacheBytes: int(2 * m.plan.segmentBytes), // so small in most runs that reads reach the disk
 	})
 	switch {
 	case err == nil:

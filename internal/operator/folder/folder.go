@@ -16,6 +16,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -61,7 +62,7 @@ func open(dir disk.FS, openLog logOpener, segmentBytes int64) (f *Folder, err er
 	if f.Log, f.found, err = openLog(dir, logstore.Options{SegmentBytes: segmentBytes, Salt: random()}); err != nil {
 		return nil, err
 	}
-	f.reader = reader.New(f.Log, &state.State{})
+	f.reader = reader.New(f.Log, &state.State{}, batches.DefaultCacheBytes)
 	f.reader.Publish(f.Log.Last())
 
 	if err = f.loadState(); err == nil && f.Snapshot.Checkpoint != nil {

@@ -28,6 +28,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -76,6 +77,8 @@ type Options struct {
 	// ReplayBytes is how much log is applied between saves of the state and the IDs.
 	// A restart reads that much again, and what came while they were being saved.
 	ReplayBytes int
+	// BatchCacheBytes is the memory for the batches most lately applied or read.
+	BatchCacheBytes int
 	// SpreadRate is how many bytes a second relaying must spare the leader.
 	SpreadRate float64
 	// Reads is the level that the validator says it reads. Tests lower it to play an older release.
@@ -151,7 +154,7 @@ func Open(o Options) (*Node, error) {
 	n := &Node{options: o, clock: clock, log: log, State: &state.State{}, outboxes: outboxes.New(now), tickedAt: now}
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
-	n.Reader = reader.New(log, n.State)
+	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
 	n.transfers = n.newTransfers()
 	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}

@@ -33,16 +33,17 @@ type progress struct {
 	more chan struct{}
 }
 
-// New returns a Reader to which nothing is applied yet.
-func New(log *logstore.Log, s *state.State) *Reader {
-	r := &Reader{log: log, batches: batches.New(log, batches.DefaultCacheBytes), state: s}
+// New returns a Reader to which nothing is applied yet. It keeps up to cacheBytes
+// of batches in memory.
+func New(log *logstore.Log, s *state.State, cacheBytes int) *Reader {
+	r := &Reader{log: log, batches: batches.New(log, cacheBytes), state: s}
 	r.applied.Store(&progress{more: make(chan struct{})})
 	return r
 }
 
 // NewArchive returns a Reader of all that a backup holds.
 func NewArchive(log *logstore.Log, s *state.State) *Reader {
-	r := New(log, s)
+	r := New(log, s, batches.DefaultCacheBytes)
 	r.archive = true
 	r.Publish(log.Last())
 	return r

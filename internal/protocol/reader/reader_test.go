@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -32,7 +33,7 @@ func newScript(t *testing.T) *script {
 	s.must(err)
 	snapshot, err := state.Found(state.Founding{Members: []*wire.Member{{Name: "a", Voter: 1}}})
 	s.must(err)
-	s.Reader = New(log, &state.State{})
+	s.Reader = New(log, &state.State{}, batches.DefaultCacheBytes)
 	s.state.Restore(snapshot)
 	index, err := ids.Open(s.disk, s.Source(), ids.Options{})
 	s.must(err)

@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
@@ -115,7 +116,7 @@ func newRig(t *testing.T, bytesPerSecond float64, retainBytes int64) *rig {
 	r.must(err)
 	r.log, _, err = logstore.Open(r, logstore.Options{SegmentBytes: segmentBytes, Now: func() time.Time { return r.now }})
 	r.must(err)
-	r.reader = reader.New(r.log, s)
+	r.reader = reader.New(r.log, s, batches.DefaultCacheBytes)
 	index, err := ids.Open(r, r.reader.Source(), ids.Options{Span: span})
 	r.must(err)
 	r.Upkeep = New(Options{
