@@ -218,7 +218,8 @@ func (w *world) account(x *export, job *Job, reported []*client.Entry, err error
 	case errors.Is(err, errOutage):
 		w.seen["interrupted"]++
 	case errors.Is(err, errLinesMissing) && x.adopted:
-		w.Skip("the job has a run of its own and one of its twin's, and has been told of the surplus")
+		w.giveUpSurplus(job.run.resumed, reported)
+		w.finish(x, reported)
 	case err != nil:
 		w.Fatal(err)
 	default:
@@ -226,6 +227,29 @@ func (w *world) account(x *export, job *Job, reported []*client.Entry, err error
 			w.seen["resumed unasked"]++
 		}
 		w.finish(x, reported)
+	}
+}
+
+// giveUpSurplus plays a user whose job has taken over a twin's run, and is told that
+// this sent lines which the job lacks. That must be true. The user forgets the runs,
+// and so accounts for those records alone.
+func (w *world) giveUpSurplus(resumed []*pool, reported []*client.Entry) {
+	notes, surplus := w.notes(), 0
+	for _, p := range resumed {
+		n := notes[p.First]
+		for i := range n.sent {
+			id := nthID(n.First, uint64(i))
+			if !slices.ContainsFunc(reported, func(e *client.Entry) bool { return e.ID == id }) {
+				w.owned[id] = true
+				surplus++
+			}
+		}
+		if err := os.Remove(n.path); err != nil {
+			w.Fatal(err)
+		}
+	}
+	if surplus == 0 {
+		w.Fatal("the job was told of missing lines, but has all that its runs sent")
 	}
 }
 
