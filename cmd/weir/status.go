@@ -5,21 +5,29 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 func newStatusCommand() *cobra.Command {
 	var a admin
-	return a.with(&cobra.Command{
+	var gateway string
+	cmd := a.with(&cobra.Command{
 		Use:   "status",
-		Short: "Show the load, the backlog, who is refused and who is behind",
-		Long: `Ask every endpoint for its status, and show the leader's view with everyone's refusals.
+		Short: "Show the load, what waits at the gateways and who is behind",
+		Long: `Ask every endpoint for its status, and show the leader's view. The writes that wait at
+gateways are as the gateways report them; --gateway shows one gateway's report instead.
 The exit code is 3 if none of them can take writes. Being over capacity is not a failure.`,
 		Example: `  weir status
   watch weir status
+  weir status --gateway shop-17
   weir status --endpoint http://127.0.0.1:7403 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("gateway") {
+				return a.showOutbox(cmd, gateway)
+			}
 			overview, err := a.overview(cmd)
 			if err != nil {
 				return err
@@ -35,4 +43,26 @@ The exit code is 3 if none of them can take writes. Being over capacity is not a
 			return err
 		},
 	})
+	cmd.Flags().StringVar(&gateway, "gateway", "", "show only what the gateway of this `name` has waiting")
+	return cmd
+}
+
+func (a *admin) showOutbox(cmd *cobra.Command, gateway string) error {
+	if !api.ValidName(gateway) {
+		return cli.Usage(errors.New("--gateway must be " + api.NameRule))
+	}
+	cfg, err := a.connection.Config()
+	if err != nil {
+		return err
+	}
+	c, err := client.New(cfg)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	report, err := c.Outbox(cmd.Context(), gateway)
+	if err != nil {
+		return err
+	}
+	return a.print(cmd, report, cli.DescribeOutbox(report))
 }

@@ -30,6 +30,8 @@ export interface Request {
   token?: string;
   /** The log that is meant. A validator of another turns the request away unread. */
   logId?: string;
+  /** The value of Weir-Outbox. */
+  outbox?: string;
   /** For the whole exchange. */
   timeoutMs?: number;
   signal?: AbortSignal;
@@ -95,12 +97,13 @@ export class Endpoint {
     }
   }
 
-  #send({ path, query = {}, body, token, logId, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
+  #send({ path, query = {}, body, token, logId, outbox, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
     const url = new URL(this.#base + path);
     for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
     const headers: http.OutgoingHttpHeaders = {};
     if (token) headers["Authorization"] = `Bearer ${token}`;
     if (logId) headers["Weir-Log"] = logId;
+    if (outbox) headers["Weir-Outbox"] = outbox;
     if (body) headers["Content-Type"] = "application/json";
 
     return new Promise((resolve, reject) => {

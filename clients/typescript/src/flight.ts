@@ -3,6 +3,7 @@ import type { Cluster } from "./cluster.js";
 import type { Entry } from "./entry.js";
 import { EpochError } from "./errors.js";
 import type { Key } from "./key.js";
+import type { OutboxReporter } from "./outbox.js";
 import { waitAloneMs } from "./pacer.js";
 import { type Attempt, submit } from "./submit.js";
 import type { Throttle } from "./throttle.js";
@@ -33,6 +34,7 @@ export interface Sender {
   cluster: Cluster;
   key: Key;
   throttle: Throttle;
+  outbox: OutboxReporter;
 }
 
 const sizeOf = ({ entry }: Outgoing) => 4 * Math.ceil(entry.payload.length / 3) + ENVELOPE_BYTES;
@@ -50,7 +52,7 @@ export function fitRequest(next: Outgoing[]): number {
 
 /** Makes one request, which is ordered if it has an order. */
 export function send(
-  { cluster, key }: Sender,
+  { cluster, key, throttle, outbox }: Sender,
   logId: string,
   group: Outgoing[],
   order: OrderJson | undefined,
@@ -58,7 +60,7 @@ export function send(
 ): Promise<Attempt> {
   const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, logId, outgoing.entry)));
   const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
-  return submit(cluster, ring, { writes, order }, signal);
+  return submit(cluster, ring, { writes, order, outbox: outbox.header(throttle.inFlight) }, signal);
 }
 
 function sign(key: Key, logId: string, { id, payload }: Entry): string {
@@ -72,8 +74,9 @@ function sign(key: Key, logId: string, { id, payload }: Entry): string {
 }
 
 /** Gives an entry the result of an attempt in an epoch. */
-export function take(outgoing: Outgoing, result: Result, epoch: number | undefined): void {
+export function take({ outbox }: Sender, outgoing: Outgoing, result: Result, epoch: number | undefined): void {
   outgoing.entry.record(result, epoch);
+  outbox.answered(outgoing.entry);
   const waitMs = waitAloneMs(result, outgoing.attempts++);
   if (waitMs > 0) outgoing.due = performance.now() + waitMs;
 }
@@ -179,7 +182,7 @@ export class Flight {
 
   async #attempt(group: Outgoing[]): Promise<void> {
     const { results, epoch, error } = await send(this.sender, this.logId, group, undefined, this.signal);
-    group.forEach((outgoing, i) => take(outgoing, results[i]!, epoch));
+    group.forEach((outgoing, i) => take(this.sender, outgoing, results[i]!, epoch));
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.
     this.sender.throttle.answer(error && this.signal?.aborted ? results.map(() => undefined) : results);

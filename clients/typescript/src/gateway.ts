@@ -5,6 +5,7 @@ import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, unlessT
 import { Flight, type Sender } from "./flight.js";
 import type { Key } from "./key.js";
 import { OrderedCall, OUT_OF_ORDER } from "./ordered.js";
+import { OutboxReporter, type OutboxSize } from "./outbox.js";
 import { type Stats, Throttle } from "./throttle.js";
 import { type CallOptions, pauseAfterRound } from "./wait.js";
 
@@ -16,12 +17,21 @@ export class Gateway {
 
   /** @internal */
   constructor(cluster: Cluster, key: Key) {
-    this.#sender = { cluster, key, throttle: new Throttle() };
+    this.#sender = { cluster, key, throttle: new Throttle(), outbox: new OutboxReporter() };
   }
 
   /** Counts the gateway's attempts so far. */
   stats(): Stats {
     return this.#sender.throttle.stats();
+  }
+
+  /**
+   * Tells the gateway how to measure an outbox that the program keeps. Each request carries
+   * the figures to the cluster's status page, so measure must be quick. Without it, the
+   * gateway reports the entries of its calls in progress.
+   */
+  reportOutbox(measure: () => OutboxSize): void {
+    this.#sender.outbox.measure = measure;
   }
 
   /**
@@ -39,7 +49,7 @@ export class Gateway {
    */
   async write(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#sendUntilSettled(this.#prepare(all), signal).catch((error: unknown) => error);
+    const cause = await this.#run(all, (fresh) => this.#sendUntilSettled(fresh, signal));
     throwFirstFailure(all, cause);
   }
 
@@ -50,7 +60,7 @@ export class Gateway {
    */
   async tryWrite(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#sendOnce(this.#prepare(all), signal).catch((error: unknown) => error);
+    const cause = await this.#run(all, (fresh) => this.#sendOnce(fresh, signal));
     this.#hint(all);
     throwFirstFailure(all, cause);
   }
@@ -67,13 +77,13 @@ export class Gateway {
    */
   async writeOrdered(entries: Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    throwFirstFailure(all, await this.#sendInOrder(all, true, signal).catch((error: unknown) => error));
+    throwFirstFailure(all, await this.#run(all, (fresh) => this.#sendInOrder(all, fresh, true, signal)));
   }
 
   /** Is to writeOrdered as tryWrite is to write. */
   async tryWriteOrdered(entries: Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#sendInOrder(all, false, signal).catch((error: unknown) => error);
+    const cause = await this.#run(all, (fresh) => this.#sendInOrder(all, fresh, false, signal));
     this.#hint(all);
     throwFirstFailure(all, cause);
   }
@@ -91,6 +101,12 @@ export class Gateway {
     return cluster.ring
       .ask(signal, (endpoint) => endpoint.call<RecordJson>(request).catch((error: unknown) => Promise.reject(unlessTooOld(error, undefined))))
       .then(toRecord, absent);
+  }
+
+  /** Runs one call, and returns the error that ended it, if any. */
+  #run(all: Entry[], send: (fresh: Entry[]) => Promise<void>): Promise<unknown> {
+    const fresh = this.#prepare(all);
+    return this.#sender.outbox.during(fresh, () => send(fresh)).catch((error: unknown) => error);
   }
 
   /** Tells the entries that may be tried again when the gateway may next send. */
@@ -139,8 +155,7 @@ export class Gateway {
     signal?.throwIfAborted();
   }
 
-  async #sendInOrder(all: Entry[], patient: boolean, signal: AbortSignal | undefined): Promise<void> {
-    const entries = this.#prepare(all);
+  async #sendInOrder(all: Entry[], entries: Entry[], patient: boolean, signal: AbortSignal | undefined): Promise<void> {
     const bad = all.findIndex(({ result }) => result.outcome === "invalid");
     if (bad >= 0) {
       const ahead = all.slice(0, bad).filter(({ committed }) => !committed).length;

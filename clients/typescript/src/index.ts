@@ -5,5 +5,6 @@ export { ApiError, EpochError, GapError, UnreachableError, WriteError, WrongLogE
 export type { Filter } from "./filter.js";
 export type { Gateway } from "./gateway.js";
 export { Key, type KeyName, type Scheme } from "./key.js";
+export type { OutboxSize } from "./outbox.js";
 export type { Stats } from "./throttle.js";
 export type { CallOptions } from "./wait.js";

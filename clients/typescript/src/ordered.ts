@@ -106,7 +106,7 @@ export class OrderedCall {
 
   /** Gives a request's results to its entries and the throttle, and returns its first failure. */
   #collect(group: Outgoing[], { results, epoch }: Attempt): Result | undefined {
-    group.forEach((outgoing, i) => take(outgoing, results[i]!, epoch));
+    group.forEach((outgoing, i) => take(this.sender, outgoing, results[i]!, epoch));
     const failed = results.findIndex(({ outcome }) => outcome !== "committed");
     const committed = failed < 0 ? results.length : failed;
     this.#committed += committed;

@@ -12,6 +12,8 @@ export interface Batch {
   /** Each as JSON text. */
   writes: string[];
   order: OrderJson | undefined;
+  /** The value of Weir-Outbox. */
+  outbox: string | undefined;
 }
 
 export interface Attempt {
@@ -52,7 +54,7 @@ function validatorFault({ results, error }: Attempt): Result | undefined {
 async function submitTo(
   cluster: Cluster,
   endpoint: Endpoint,
-  { writes, order }: Batch,
+  { writes, order, outbox }: Batch,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   const failed = (error: unknown): Attempt => ({ results: writes.map(() => outcomeOf(error)), error });
@@ -63,6 +65,7 @@ async function submitTo(
       path: "/v1/writes",
       body: `{${order ? `"order":${JSON.stringify(order)},` : ""}"writes":[${writes.join(",")}]}`,
       logId: cluster.logId,
+      outbox,
       timeoutMs: cluster.ring.timeoutMs,
       signal,
       onEpoch: (stated) => (epoch = stated),

@@ -38,6 +38,10 @@ export class Throttle {
     return { ...this.#counts, pace: this.#pacer.pace, lastSetback: this.#lastSetback };
   }
 
+  get inFlight(): number {
+    return this.#pacer.inFlight;
+  }
+
   /** How long it is until the next write may go. */
   delayMs(): number {
     return Math.max(this.#pacer.next() - performance.now(), 0);

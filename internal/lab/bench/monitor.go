@@ -161,6 +161,19 @@ func (m *monitor) second(i int) report.Sample {
 	return m.samples[i]
 }
 
+// reported returns what the ready validator that answered last says of the outboxes.
+func (m *monitor) reported() (reported report.Reported) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var newest time.Time
+	for _, s := range m.latest {
+		if s.Ready && s.Outboxes != nil && s.asked.After(newest) {
+			newest, reported = s.asked, report.Reported{Waiting: s.Outboxes.Waiting, ClearSeconds: s.Outboxes.ClearSeconds}
+		}
+	}
+	return reported
+}
+
 // endLoad starts the clock for the backlog to drain.
 func (m *monitor) endLoad(at time.Time) {
 	m.mu.Lock()

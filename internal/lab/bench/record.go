@@ -62,6 +62,7 @@ func (c *recorder) countOutboxes(until time.Duration) {
 	for len(c.result.Outboxes) < int(until/time.Second) {
 		writes, _ := c.generator.Outboxes()
 		c.result.Outboxes = append(c.result.Outboxes, writes)
+		c.result.Reported = append(c.result.Reported, c.monitor.reported())
 	}
 }
 

@@ -31,10 +31,11 @@ type Report struct {
 	BacklogMax  int64 `json:"backlog_max"`
 	BacklogSeen int64 `json:"backlog_by_gateways"`
 	Cluster
-	Settle       *float64 `json:"settle_s"`
-	LongestGapMS int64    `json:"longest_gap_ms"`
-	Acknowledged int64    `json:"acknowledged"`
-	TailDelayP99 *float64 `json:"tail_delay_p99_ms"`
+	Settle       *float64  `json:"settle_s"`
+	Accuracy     *Accuracy `json:"outbox_accuracy,omitempty"`
+	LongestGapMS int64     `json:"longest_gap_ms"`
+	Acknowledged int64     `json:"acknowledged"`
+	TailDelayP99 *float64  `json:"tail_delay_p99_ms"`
 	Stored
 	Counts
 
@@ -61,9 +62,10 @@ type Phase struct {
 
 // Second is the figures of one second, counted from 0.
 type Second struct {
-	Second   int    `json:"second"`
-	Phase    string `json:"phase"`
-	Outboxes int64  `json:"outboxes"`
+	Second   int      `json:"second"`
+	Phase    string   `json:"phase"`
+	Outboxes int64    `json:"outboxes"`
+	Reported Reported `json:"reported"`
 	Sample
 	Stored
 	Figures
@@ -89,6 +91,9 @@ func Build(run *Run) *Report {
 	r.addStored()
 	r.addGaps(run)
 	r.addBacklog(run)
+	if r.Raw == nil { // a part has only some of the outboxes
+		r.Accuracy = accuracyOf(run)
+	}
 	return r
 }
 
@@ -157,6 +162,9 @@ func (r *Report) addSeconds(run *Run) {
 		second.Phase = run.Phases[slices.IndexFunc(run.Phases, func(s Span) bool { return start < s.End })].Name
 		if i < len(run.Outboxes) {
 			second.Outboxes = run.Outboxes[i]
+		}
+		if i < len(run.Reported) {
+			second.Reported = run.Reported[i]
 		}
 		if i < len(run.Samples) {
 			second.Sample = run.Samples[i]

@@ -25,6 +25,7 @@ type Run struct {
 	Cells    []*Cell       `json:"cells"`
 	Activity Activity      `json:"activity"`
 	Outboxes []int64       `json:"outboxes"` // at the end of each second
+	Reported []Reported    `json:"reported"` // at the same moments
 	Samples  []Sample      `json:"samples"`  // one for each second
 	Chunks   []check.Chunk `json:"chunks"`
 

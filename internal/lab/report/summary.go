@@ -59,6 +59,9 @@ func (r *Report) Summary(out io.Writer) error {
 	} else if left := r.Seconds[len(r.Seconds)-1].Outboxes; left > 0 {
 		line("outboxes    held %d writes when the load ended", left)
 	}
+	if r.Accuracy != nil {
+		line("reported    %v", r.Accuracy)
+	}
 	line("leadership  %d changes; longest gap %d ms; %d of %d voters current at the end",
 		r.LeaderChanges, r.LongestGapMS, r.CurrentVoters, r.Voters)
 	if r.CPU != nil {

@@ -54,7 +54,11 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 	if len(views) == 0 {
 		return nil, failure
 	}
-	o.Status = slices.MaxFunc(slices.Collect(maps.Values(views)), byKnowledge)
+	for _, view := range slices.SortedFunc(maps.Values(views), byKnowledge) {
+		// During an upgrade, the best informed may run a release that gives neither.
+		view.Outboxes, view.Format = cmp.Or(view.Outboxes, o.Outboxes), cmp.Or(view.Format, o.Format)
+		o.Status = view
+	}
 	refused := map[string]float64{}
 	for name, view := range views {
 		o.Versions[name] = view.Version
@@ -99,12 +103,20 @@ func (o *Overview) Print(w io.Writer) error {
 		row("Commits", fmt.Sprintf("%s a second, each taking %.1f ms", Number(o.Flow.CommitsPerSecond), o.Flow.CommitDelayMS))
 		row("Limit now", o.limit())
 		row("Backlog", o.backlog())
+	}
+	if o.Outboxes != nil && (o.Ready || o.Outboxes.Waiting > 0) {
+		printOutboxes(o.Outboxes, row)
+	}
+	if o.Ready && len(o.MostRefused) > 0 {
 		row("Refused", o.refused())
 	}
 	if o.LogID != (api.LogID{}) {
 		row("Records", o.records())
 		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), DescribeRetention(o.Retention, o.FirstPosition)))
 		row("Log", o.log())
+	}
+	if o.Format != nil {
+		row("Format", describeFormat(o.Format))
 	}
 	row("Seen from", fmt.Sprintf("%s, running %s", o.Validator, o.Version))
 	for _, endpoint := range slices.Sorted(maps.Keys(o.Silent)) {
@@ -161,7 +173,7 @@ func (o *Overview) refused() string {
 	for _, gateway := range o.MostRefused {
 		names = append(names, fmt.Sprintf("%s (%s/s)", gateway.Name, Number(max(gateway.PerSecond, 1))))
 	}
-	return cmp.Or(strings.Join(names, ", "), "nobody")
+	return strings.Join(names, ", ")
 }
 
 func (o *Overview) records() string {

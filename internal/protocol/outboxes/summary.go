@@ -9,8 +9,8 @@ import (
 
 const (
 	summarizeEvery = 250 * time.Millisecond
-	// rowsPerMilli spaces out the summaries of very many rows, which run on the loop.
-	rowsPerMilli = 500
+	// rowsPerStep keeps each call of Summarize, which holds up the loop, under a millisecond.
+	rowsPerStep  = 16 << 10
 	largestShown = 10
 
 	// A gateway with writes waiting sends all the time, unless it is told to pause, which
@@ -37,9 +37,22 @@ type Namer func(gateway uint32) string
 type summary struct {
 	status api.OutboxStatus
 	due    time.Time
+	pass   pass
 	// The last times, since the origin, at which no gateway could send, and at which some had to pause.
 	stoppedAt, pausedAt time.Duration
 	trend               []point // oldest first
+}
+
+// pass is one walk over the counted gateways, which may take many steps.
+type pass struct {
+	next    int
+	largest []entry // in falling order
+	rest    api.OutboxTotals
+}
+
+type entry struct {
+	gateway uint32
+	row
 }
 
 type point struct {
@@ -52,13 +65,16 @@ func (t *Table) Status() api.OutboxStatus { return t.summary.status }
 
 // Gateway returns one gateway's latest report.
 func (t *Table) Gateway(now time.Time, gateway uint32, name string) api.GatewayOutbox {
-	r := t.row(gateway)
+	return t.row(gateway).describe(now.Sub(t.origin), name)
+}
+
+func (r *row) describe(at time.Duration, name string) api.GatewayOutbox {
 	if r.at == 0 {
 		return api.GatewayOutbox{Name: name}
 	}
 	return api.GatewayOutbox{
 		Name: name, Reported: true, Waiting: int64(r.waiting), OldestSeconds: r.oldestSeconds(),
-		ReportAgeSeconds: float64((now.Sub(t.origin) - r.at).Milliseconds()) / 1000,
+		ReportAgeSeconds: float64((at - r.at).Milliseconds()) / 1000,
 		Silent:           r.waiting > 0 && !r.counted,
 	}
 }
@@ -73,55 +89,56 @@ func (r *row) oldestSeconds() float64 {
 // Due reports whether it is time to call Summarize.
 func (t *Table) Due(now time.Time) bool { return !now.Before(t.summary.due) }
 
-// Summarize drops the gateways that have emptied or gone silent, and adds up the rest.
+// Summarize takes one step in adding up the gateways. It drops those that have emptied or gone silent.
 func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
-	s, at := &t.summary, now.Sub(t.origin)
+	s, p, at := &t.summary, &t.summary.pass, now.Sub(t.origin)
 	if !situation.Taking || s.stoppedAt == 0 {
 		s.stoppedAt = at
 	}
 	if !situation.Taking || situation.OverCapacity {
 		s.pausedAt = at
 	}
-	t.counted = slices.DeleteFunc(t.counted, func(gateway uint32) bool {
+	for step := 0; p.next < len(t.counted); step++ {
+		if step == rowsPerStep {
+			return
+		}
+		gateway, last := t.counted[p.next], len(t.counted)-1
 		r := t.row(gateway)
 		silent := at-max(r.at, s.pausedAt) > silentAfter || at-max(r.at, s.stoppedAt) > silentAfterPause
-		r.counted = r.waiting > 0 && !silent
-		return !r.counted
-	})
-
-	status, largest := api.OutboxStatus{}, t.largest()
-	for _, gateway := range largest {
-		status.Largest = append(status.Largest, t.Gateway(now, gateway, name(gateway)))
+		if r.counted = r.waiting > 0 && !silent; r.counted {
+			p.add(entry{gateway, *r})
+			p.next++
+		} else {
+			t.counted[p.next], t.counted = t.counted[last], t.counted[:last]
+		}
 	}
-	for _, gateway := range t.counted {
-		r := t.row(gateway)
-		if r.addTo(&status.OutboxTotals); gateway != largest[0] {
-			r.addTo(&status.WithoutLargest)
+
+	status := api.OutboxStatus{OutboxTotals: p.rest, WithoutLargest: p.rest}
+	for i, e := range p.largest {
+		status.Largest = append(status.Largest, e.describe(at, name(e.gateway)))
+		if e.addTo(&status.OutboxTotals); i > 0 {
+			e.addTo(&status.WithoutLargest)
 		}
 	}
 	s.follow(at, &status)
-	s.status = status
-	s.due = now.Add(max(summarizeEvery, time.Duration(len(t.counted)/rowsPerMilli)*time.Millisecond))
+	s.status, s.pass, s.due = status, pass{}, now.Add(summarizeEvery)
+}
+
+func (p *pass) add(e entry) {
+	place := len(p.largest)
+	for place > 0 && e.waiting > p.largest[place-1].waiting {
+		place--
+	}
+	if p.largest = slices.Insert(p.largest, place, e); len(p.largest) > largestShown {
+		p.largest[largestShown].addTo(&p.rest)
+		p.largest = p.largest[:largestShown]
+	}
 }
 
 func (r *row) addTo(totals *api.OutboxTotals) {
 	totals.Waiting += int64(r.waiting)
 	totals.Gateways++
 	totals.OldestSeconds = max(totals.OldestSeconds, r.oldestSeconds())
-}
-
-// largest returns the counted gateways with the most waiting, in falling order.
-func (t *Table) largest() (top []uint32) {
-	for _, gateway := range t.counted {
-		waiting, place := t.row(gateway).waiting, len(top)
-		for place > 0 && waiting > t.row(top[place-1]).waiting {
-			place--
-		}
-		if place < largestShown {
-			top = slices.Insert(top[:min(len(top), largestShown-1)], place, gateway)
-		}
-	}
-	return top
 }
 
 // follow adds the totals to the trend, and fills in what the trend says.

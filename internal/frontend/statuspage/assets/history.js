@@ -23,6 +23,7 @@ export class History {
       commits: flow.commits_per_s,
       share: flow.fair_bytes_per_s || undefined,
       backlog: flow.backlog,
+      waiting: status.ready ? status.outboxes?.waiting : undefined,
     });
   }
 

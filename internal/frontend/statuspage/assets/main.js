@@ -2,6 +2,7 @@
 
 import { byId, setText } from "./dom.js";
 import { History } from "./history.js";
+import { describeGateway } from "./outboxes.js";
 import { judge, judgeSilence } from "./verdict.js";
 import { showCharts, showStatus, showVerdict } from "./view.js";
 
@@ -18,12 +19,30 @@ class Watch {
   #stopped = false;
   #status;
   #failure;
+  #token;
+  #gateway = "";
   // The page ages by its own timer, so a request that hangs cannot freeze it.
   #clock = setInterval(() => this.#draw(), POLL_MS);
 
   constructor(token) {
+    this.#token = token;
     this.#draw();
     this.#poll(token);
+  }
+
+  /** Keeps showing one gateway's report, or none if the name is empty. */
+  follow(gateway) {
+    this.#gateway = gateway;
+    setText("found", gateway && "Asking…");
+    this.#showGateway();
+  }
+
+  async #showGateway() {
+    const gateway = this.#gateway;
+    if (!gateway) return;
+    const text = await get(`status/outbox?${new URLSearchParams({ gateway })}`, this.#token)
+      .then(describeGateway, (error) => `${gateway}: ${error.message}`);
+    if (gateway === this.#gateway && !this.#stopped) setText("found", text);
   }
 
   stop() {
@@ -34,7 +53,7 @@ class Watch {
   async #poll(token) {
     while (!this.#stopped) {
       try {
-        const status = await fetchStatus(token);
+        const status = await get("status", token);
         if (this.#stopped) return;
         this.#history.add(status, Date.now());
         showStatus(status, this.#history.samples.at(-1));
@@ -45,6 +64,7 @@ class Watch {
         this.#failure = `The last request failed: ${error.message}`;
       }
       this.#draw();
+      this.#showGateway();
       await new Promise((resolve) => setTimeout(resolve, POLL_MS));
     }
   }
@@ -63,8 +83,8 @@ class Watch {
   }
 }
 
-async function fetchStatus(token) {
-  const response = await fetch("../v1/status", {
+async function get(route, token) {
+  const response = await fetch(`../v1/${route}`, {
     headers: { Authorization: `Bearer ${token}` },
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
@@ -93,6 +113,7 @@ function signOut(why = "") {
   sessionStorage.removeItem(TOKEN_KEY);
   showSignedIn(false);
   setText("source", "");
+  setText("found", "");
   setText("sign-in-error", why);
   document.title = "Weir";
   byId("token").focus();
@@ -104,6 +125,10 @@ byId("sign-in").addEventListener("submit", (event) => {
   byId("token").value = "";
   if (/^[!-~]+$/.test(token)) signIn(token);
   else signOut("A token is one word of ASCII letters, digits and punctuation.");
+});
+byId("find").addEventListener("submit", (event) => {
+  event.preventDefault();
+  watch.follow(byId("find-name").value.trim());
 });
 byId("sign-out").addEventListener("click", () => signOut());
 

@@ -1,6 +1,7 @@
 // The one line that someone on call reads first.
 
 import { age, count, words } from "./format.js";
+import { describeDominant, describeTrend, heldBack } from "./outboxes.js";
 
 /** Judges a fresh status, given the refusals a second by reason if they are known. */
 export function judge(status, reasons) {
@@ -11,10 +12,14 @@ export function judge(status, reasons) {
   }
 
   const behind = (status.validators ?? []).filter((peer) => !peer.current);
+  const { outboxes } = status;
   const notes = [
+    heldBack(outboxes) && `Gateways report ${count(outboxes.waiting)} waiting, ${describeTrend(outboxes)}`,
+    heldBack(outboxes) && describeDominant(outboxes),
     status.waiting && `At ${status.validator}: ${status.waiting}`,
     behind.length > 0 && `Not current: ${behind.map((peer) => peer.name).join(", ")}`,
     status.flow.slack && "The cluster is holding back a little so that a validator catches up",
+    status.format?.upgrade_complete === false && "An upgrade is incomplete",
   ];
   if (status.flow.stopped === "no_space" || reasons?.has("no_space")) {
     return verdict("bad", "Out of disk space", "Writes are refused until a majority has room", ...notes);

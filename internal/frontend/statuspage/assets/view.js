@@ -3,6 +3,7 @@
 import { drawChart } from "./chart.js";
 import { byId, element, setChildren, setText } from "./dom.js";
 import { byteRate, bytes, count, millis, words } from "./format.js";
+import { showOutboxes } from "./outboxes.js";
 
 const UNKNOWN = "–";
 
@@ -14,7 +15,7 @@ export function showVerdict({ tone, title, detail }) {
 }
 
 export function showCharts(samples, now) {
-  for (const [key, format] of Object.entries({ commits: count, share: byteRate, backlog: count, refused: count })) {
+  for (const [key, format] of Object.entries({ waiting: count, commits: count, share: byteRate, backlog: count, refused: count })) {
     drawChart(byId(`${key}-chart`), samples, key, format, now);
   }
 }
@@ -24,7 +25,8 @@ export function showStatus(status, sample) {
   for (const node of document.querySelectorAll(".here")) node.textContent = status.validator;
   byId("figures").classList.toggle("no-session", !status.ready);
   showFlow(status.flow, status.bound);
-  showRefusals(status.ingress, sample);
+  showOutboxes(status.outboxes);
+  showRefusals(sample);
   showValidators(status);
   showFacts(status);
 }
@@ -46,16 +48,10 @@ function showFlow(flow, bound) {
   byId("backlog-bar").value = writes && size && Math.max(flow.backlog / writes, flow.backlog_bytes / size);
 }
 
-function showRefusals(ingress, { refused, reasons }) {
+function showRefusals({ refused, reasons }) {
   setText("refused", reasons ? count(refused) : UNKNOWN);
   const parts = [...(reasons ?? [])].map(([reason, rate]) => `${words(reason)} ${count(rate)}`);
-  setText("refused-note", reasons ? parts.join(", ") || "Nothing is being refused." : "Measuring…");
-
-  const gateways = ingress.most_refused ?? [];
-  byId("gateways").hidden = gateways.length === 0;
-  byId("no-gateways").hidden = gateways.length > 0;
-  setChildren(byId("gateways").tBodies[0], gateways.map((gateway) =>
-    element("tr", "", element("td", "", gateway.name), element("td", "number", count(gateway.per_s)))));
+  setText("refused-note", reasons ? parts.join(", ") || "Nothing is being refused. Gateways that keep to their pace seldom are." : "Measuring…");
 }
 
 function showValidators(status) {
@@ -84,6 +80,12 @@ function validatorRows(peer) {
   return rows;
 }
 
+function describeFormat(format) {
+  if (!format) return UNKNOWN;
+  if (format.upgrade_complete) return `level ${format.level}; no upgrade is under way`;
+  return `level ${format.level}; the upgrade to ${format.newest} waits for ${format.waits_for?.join(", ") ?? "the leader"}`;
+}
+
 function showFacts(status) {
   const { ingress, storage } = status;
   const facts = {
@@ -95,6 +97,7 @@ function showFacts(status) {
     "Disk": `log ${bytes(storage.log_bytes)}, index ${bytes(storage.index_bytes)}, free ${bytes(storage.free_bytes)}`,
     "Damaged entries": `${count(storage.damaged)} waiting, ${count(storage.repairs)} repaired`,
     "Version": status.version,
+    "Format": describeFormat(status.format),
     "Log": status.log_id,
     "Epoch": String(status.epoch),
   };

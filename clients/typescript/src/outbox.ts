@@ -1,0 +1,63 @@
+// What a gateway tells the cluster's status page of the writes that wait with it.
+
+import type { Entry } from "./entry.js";
+
+/** The writes that a gateway holds and has not seen committed. */
+export interface OutboxSize {
+  uncommitted: number;
+  /** The age of the oldest. */
+  oldestMs: number;
+}
+
+interface Call {
+  began: number;
+  unsettled: number;
+}
+
+const MOST = 2 ** 32 - 1;
+const fit = (n: number) => Math.min(Math.max(Math.floor(n) || 0, 0), MOST);
+
+export class OutboxReporter {
+  /** Unless the program gives its own, it counts the unsettled entries of the calls in progress. */
+  measure = (): OutboxSize => {
+    const [first] = this.#calls;
+    return { uncommitted: this.#unsettled, oldestMs: first ? performance.now() - first.began : 0 };
+  };
+
+  readonly #calls = new Set<Call>(); // oldest first
+  readonly #callOf = new WeakMap<Entry, Call>();
+  #unsettled = 0;
+
+  /** Counts a call's entries until each settles, or until the call ends. */
+  async during(entries: Entry[], work: () => Promise<void>): Promise<void> {
+    const call = { began: performance.now(), unsettled: entries.length };
+    for (const entry of entries) this.#callOf.set(entry, call);
+    this.#calls.add(call);
+    this.#unsettled += call.unsettled;
+    try {
+      await work();
+    } finally {
+      this.#calls.delete(call);
+      this.#unsettled -= call.unsettled;
+    }
+  }
+
+  /** Hears of an entry that has had an answer. */
+  answered(entry: Entry): void {
+    const call = this.#callOf.get(entry);
+    if (!entry.settled || !call || !this.#calls.has(call)) return;
+    this.#callOf.delete(entry);
+    call.unsettled--;
+    this.#unsettled--;
+  }
+
+  /** The value of Weir-Outbox. A measure that throws costs the report, and not the writes. */
+  header(inFlight: number): string | undefined {
+    try {
+      const { uncommitted, oldestMs } = this.measure();
+      return `waiting=${fit(uncommitted - inFlight)}, oldest_ms=${fit(oldestMs)}`;
+    } catch {
+      return undefined;
+    }
+  }
+}

@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Entry } from "../src/index.js";
+import { commitAll, connect, type Seen } from "./fake.js";
+
+const entries = (count: number) => Array.from({ length: count }, () => new Entry("x"));
+const waiting = ({ headers }: Seen) => Number(/^waiting=(\d+), oldest_ms=\d+$/.exec(String(headers["weir-outbox"]))?.[1]);
+
+for (const method of ["write", "writeOrdered"] as const) {
+  test(`${method} reports the entries that have yet to leave`, async (t) => {
+    const { gateway, seen } = await connect(t, commitAll);
+    await gateway[method](entries(200));
+    await gateway[method](entries(1));
+    assert.deepEqual(seen.map(waiting).sort((a, b) => b - a), [136, 72, 8, 0, 0]);
+  });
+}
+
+test("a program's own outbox is reported, and cannot cost a write", async (t) => {
+  const { gateway, seen } = await connect(t, commitAll);
+  for (const measure of [
+    () => ({ uncommitted: 5000, oldestMs: 1234.5 }),
+    () => ({ uncommitted: Infinity, oldestMs: NaN }),
+    () => assert.fail("the database is closed"),
+  ]) {
+    gateway.reportOutbox(measure);
+    await gateway.write(entries(2));
+  }
+  assert.deepEqual(
+    seen.map(({ headers }) => headers["weir-outbox"]),
+    ["waiting=4998, oldest_ms=1234", "waiting=4294967295, oldest_ms=0", undefined],
+  );
+});

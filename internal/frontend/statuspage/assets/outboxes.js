@@ -1,0 +1,53 @@
+// The writes that wait at gateways, as the gateways report them.
+
+import { byId, element, setChildren, setText } from "./dom.js";
+import { age, count } from "./format.js";
+
+/** A backlog that would not clear or double in this long is steady. */
+const STEADY_S = 24 * 3600;
+
+const seconds = (s) => age(1000 * s);
+const many = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+/** Whether writes are held back, and not merely on their way. */
+export const heldBack = (totals) => totals?.oldest_seconds >= 1;
+
+export function describeTrend({ waiting, growth_per_s: growth, clear_seconds: clear }) {
+  const rate = count(Math.abs(growth));
+  if (Math.abs(growth) * STEADY_S < waiting) return "steady";
+  return growth > 0 ? `growing by ${rate}/s` : `falling by ${rate}/s, clear in about ${seconds(Math.max(clear, 1))}`;
+}
+
+function describeTotals(totals) {
+  const where = `${many(totals.gateways, "gateway")}, the oldest for ${seconds(totals.oldest_seconds)}`;
+  return heldBack(totals) ? `${where}; ${describeTrend(totals)}` : where;
+}
+
+/** Nobody can check a gateway's word, so a total that rests on one says so. */
+export function describeDominant({ waiting, without_largest: others, largest }) {
+  if (others.waiting === 0 || 2 * others.waiting >= waiting) return "";
+  return `Most of that is the report of ${largest[0].name}. Without it, ${count(others.waiting)} at ${describeTotals(others)}`;
+}
+
+/** Behind a proxy, a poll may reach a validator of release 0.1.0, which gives no outboxes. */
+export function showOutboxes(outboxes) {
+  const largest = outboxes?.largest ?? [];
+  let note = outboxes ? "No gateway reports any writes waiting." : "This validator's release does not count them.";
+  if (largest.length > 0) note = [`At ${describeTotals(outboxes)}`, describeDominant(outboxes)].filter(Boolean).join(". ") + ".";
+  setText("waiting", outboxes ? count(outboxes.waiting) : "–");
+  setText("waiting-note", note);
+
+  byId("gateways").hidden = largest.length === 0;
+  byId("no-gateways").hidden = largest.length > 0;
+  setChildren(byId("gateways").tBodies[0], largest.map((gateway) => element("tr", "",
+    element("td", "", gateway.name),
+    element("td", "number", count(gateway.waiting)),
+    element("td", "number", seconds(gateway.oldest_seconds)))));
+}
+
+export function describeGateway({ name, reported, waiting, oldest_seconds: oldest, report_age_seconds: ago, silent }) {
+  if (!reported) return `This validator has heard no report from ${name} since it started.`;
+  if (waiting === 0) return `${name} had nothing waiting ${seconds(ago)} ago.`;
+  return `${name} had ${many(waiting, "write")} waiting ${seconds(ago)} ago, the oldest for ${seconds(oldest)}.` +
+    (silent ? " It has been silent since, so the totals leave it out." : "");
+}

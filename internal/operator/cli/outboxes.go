@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	largestNamed = 5
+	// A backlog that would not clear or double within steadyFor is steady.
+	steadyFor = 24 * time.Hour
+)
+
+// printOutboxes gives the rows on the writes that wait at gateways.
+func printOutboxes(o *api.OutboxStatus, row func(label, text string)) {
+	if o.Waiting == 0 || len(o.Largest) == 0 {
+		row("Waiting", "no gateway reports any writes waiting")
+		return
+	}
+	row("Waiting", describeTotals(o.OutboxTotals))
+	// Nobody can check a gateway's word, so a total that rests on one says so.
+	if others := o.WithoutLargest; 2*others.Waiting < o.Waiting && others.Waiting > 0 {
+		row("", fmt.Sprintf("most of that is %s's report; without it, %s", o.Largest[0].Name, describeTotals(others)))
+	}
+	var largest []string
+	for _, g := range o.Largest[:min(len(o.Largest), largestNamed)] {
+		largest = append(largest, fmt.Sprintf("%s (%s, oldest %v)", g.Name, Number(g.Waiting), wholeSeconds(g.OldestSeconds)))
+	}
+	row("Held back", strings.Join(largest, ", "))
+}
+
+func describeTotals(t api.OutboxTotals) string {
+	text := fmt.Sprintf("%s at %s, the oldest for %v", Count(t.Waiting, "write"), Count(t.Gateways, "gateway"), wholeSeconds(t.OldestSeconds))
+	switch rate := math.Abs(t.GrowthPerSecond); {
+	case t.OldestSeconds < 1: // on their way, and not held back
+		return text
+	case rate*steadyFor.Seconds() < float64(t.Waiting):
+		return text + "; steady"
+	case t.GrowthPerSecond > 0:
+		return fmt.Sprintf("%s; growing by %s a second", text, Number(math.Ceil(rate)))
+	default:
+		return fmt.Sprintf("%s; falling by %s a second, clear in about %v", text, Number(math.Ceil(rate)), wholeSeconds(max(t.ClearSeconds, 1)))
+	}
+}
+
+// DescribeOutbox puts one gateway's report into words.
+func DescribeOutbox(g api.GatewayOutbox) string {
+	ago := wholeSeconds(g.ReportAgeSeconds)
+	switch {
+	case !g.Reported:
+		return fmt.Sprintf("The validator that answered has heard no report from %s since it started.", g.Name)
+	case g.Waiting == 0:
+		return fmt.Sprintf("%s had nothing waiting %v ago.", g.Name, ago)
+	}
+	text := fmt.Sprintf("%s had %s waiting %v ago, the oldest for %v.", g.Name, Count(g.Waiting, "write"), ago, wholeSeconds(g.OldestSeconds))
+	if g.Silent {
+		text += " It has been silent since, so the totals leave it out."
+	}
+	return text
+}
+
+func wholeSeconds(seconds float64) time.Duration {
+	return time.Duration(math.Round(seconds)) * time.Second
+}
+
+func describeFormat(f *api.FormatStatus) string {
+	text := fmt.Sprintf("level %d", f.Level)
+	if f.UpgradeComplete {
+		return text + "; no upgrade is under way"
+	}
+	text += fmt.Sprintf("; UPGRADE INCOMPLETE: it rises to level %d", f.Newest)
+	if len(f.WaitsFor) == 0 {
+		return text + " as soon as the leader can commit that"
+	}
+	return text + " once these run the newer release and are in reach: " + strings.Join(f.WaitsFor, ", ")
+}

@@ -1,0 +1,203 @@
+package outboxes
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+const registered = 1_000_000
+
+var (
+	calm = Situation{Taking: true}
+	rush = Situation{Taking: true, OverCapacity: true}
+)
+
+func name(gateway uint32) string { return strconv.Itoa(int(gateway)) }
+
+// rig is three validators' tables.
+type rig struct {
+	now      time.Time
+	tables   [3]*Table
+	messages int
+}
+
+func newRig() *rig {
+	r := &rig{now: time.Unix(1e9, 0)}
+	for i := range r.tables {
+		r.tables[i] = New(r.now.Add(-time.Duration(i) * time.Hour))
+	}
+	return r
+}
+
+func (r *rig) report(validator int, gateway uint32, waiting int64) {
+	r.now = r.now.Add(time.Microsecond)
+	r.tables[validator].Take(r.now, gateway, api.NewOutboxReport(waiting, 3*time.Second))
+}
+
+func (r *rig) run(d time.Duration, situation Situation) {
+	for end := r.now.Add(d); r.now.Before(end); {
+		r.now = r.now.Add(10 * time.Millisecond)
+		for _, from := range r.tables {
+			m := from.Share(r.now)
+			for _, to := range r.tables {
+				if m != nil && to != from {
+					r.messages++
+					to.OnShared(r.now, m, registered)
+				}
+			}
+			if from.Due(r.now) {
+				from.Summarize(r.now, situation, name)
+			}
+		}
+	}
+}
+
+func (r *rig) wantWaiting(t *testing.T, want int64) {
+	t.Helper()
+	for i, table := range r.tables {
+		if got := table.Status().Waiting; got != want {
+			t.Fatalf("validator %d counts %d, want %d", i, got, want)
+		}
+	}
+}
+
+func TestEveryValidatorCountsEachGatewaysLatestReportOnce(t *testing.T) {
+	for seed := range uint64(50) {
+		r, random, latest := newRig(), rand.New(rand.NewPCG(seed, 0)), map[uint32]int64{}
+		for range 300 {
+			gateway := 1 + random.Uint32N(30)
+			latest[gateway] = random.Int64N(2) * random.Int64N(1000)
+			r.report(random.IntN(3), gateway, latest[gateway])
+			r.run(10*time.Millisecond, rush)
+		}
+		r.run(time.Second, rush)
+		var total, most int64
+		for _, waiting := range latest {
+			total, most = total+waiting, max(most, waiting)
+		}
+		r.wantWaiting(t, total)
+		largest := r.tables[0].Status().Largest
+		if len(largest) > largestShown || largest[0].Waiting != most || largest[1].Waiting < largest[2].Waiting {
+			t.Fatalf("seed %d: the largest are %+v", seed, largest)
+		}
+	}
+}
+
+func TestEmptyOutboxesCostNoMessages(t *testing.T) {
+	r := newRig()
+	for gateway := range uint32(1000) {
+		r.report(int(gateway%3), gateway+1, 0)
+	}
+	if r.run(time.Second, calm); r.messages > 0 {
+		t.Errorf("%d messages", r.messages)
+	}
+}
+
+func TestASilentGatewayLeavesTheTotalsOnlyIfItCouldHaveSent(t *testing.T) {
+	r := newRig()
+	r.report(0, 7, 500)
+	r.run(10*time.Minute, Situation{})
+	r.run(time.Minute, rush)
+	r.wantWaiting(t, 500)
+	r.run(silentAfter+time.Second, calm)
+	r.wantWaiting(t, 0)
+	if got := r.tables[1].Gateway(r.now, 7, "7"); !got.Silent || got.Waiting != 500 || got.ReportAgeSeconds < 660 {
+		t.Errorf("its row is %+v", got)
+	}
+	if got := r.tables[1].Gateway(r.now, 8, "8"); got.Reported {
+		t.Errorf("a gateway that never reported has the row %+v", got)
+	}
+
+	r.report(0, 7, 400)
+	r.run(time.Second, rush)
+	r.wantWaiting(t, 400)
+	r.run(silentAfterPause, rush)
+	r.wantWaiting(t, 0)
+}
+
+func TestALiarSpoilsNeitherTheOthersTotalNorTheirEstimate(t *testing.T) {
+	r := newRig()
+	for second := range int64(20) {
+		for gateway := range uint32(100) {
+			r.report(int(second%3), gateway+2, 6000-100*second)
+		}
+		r.report(0, 1, 1<<31+1e6*second)
+		r.run(time.Second, rush)
+	}
+	got := r.tables[2].Status()
+	if honest := got.WithoutLargest; honest.Waiting != 410_000 || honest.Gateways != 100 || math.Abs(honest.ClearSeconds-41) > 6 {
+		t.Errorf("the others add up to %+v", honest)
+	}
+	if got.Largest[0].Name != "1" || got.GrowthPerSecond <= 0 || got.ClearSeconds != 0 {
+		t.Errorf("the whole is %+v", got)
+	}
+}
+
+func TestAStartingValidatorDoesNotTakeArrivingReportsForGrowth(t *testing.T) {
+	r := newRig()
+	r.run(500*time.Millisecond, rush)
+	r.report(0, 1, 1_000_000)
+	r.run(4*time.Second, rush)
+	if got := r.tables[1].Status(); got.Waiting != 1_000_000 || got.GrowthPerSecond != 0 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAPeersOddMessageMakesNoRows(t *testing.T) {
+	r := newRig()
+	r.tables[0].OnShared(r.now, &wire.Outboxes{
+		Gateways: []uint32{0, math.MaxUint32, 5}, Waiting: []uint32{1, 1, 1}, OldestMs: []uint32{1, 1, 1}, AgeMs: []uint32{1, 1},
+	}, registered)
+	if len(r.tables[0].pages) > 0 {
+		t.Errorf("%d pages", len(r.tables[0].pages))
+	}
+}
+
+func fill(now time.Time) *Table {
+	table := New(now)
+	for i := range uint32(3 * registered) {
+		table.Take(now, 1+i%registered, api.NewOutboxReport(int64(1+i%1000), time.Hour))
+	}
+	return table
+}
+
+func TestAMillionGatewaysTakeBoundedMemoryAndTraffic(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	now, before := time.Unix(1e9, 0), heap()
+	table := fill(now)
+	if used := heap() - before; used > 36<<20 {
+		t.Errorf("the table takes %d bytes", used)
+	}
+	if size := proto.Size(table.Share(now)); size == 0 || size > 32<<10 || table.Share(now.Add(shareEvery/2)) != nil {
+		t.Errorf("a message takes %d bytes, or the next came early", size)
+	}
+	steps := 0
+	for ; table.Due(now); steps++ {
+		table.Summarize(now, rush, name)
+	}
+	if got := table.Status(); steps < registered/rowsPerStep || got.Gateways != registered || got.Waiting != registered*1001/2 {
+		t.Errorf("%d steps gave %+v", steps, got.OutboxTotals)
+	}
+}
+
+func BenchmarkOneStepOfAMillion(b *testing.B) {
+	now := time.Unix(1e9, 0)
+	table := fill(now)
+	for b.Loop() {
+		table.Summarize(now, rush, name)
+	}
+}
