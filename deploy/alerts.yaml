@@ -66,6 +66,16 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has been over capacity for four hours."
 
+      # Flow control holds nobody back, so the cause is at the gateway or on its link.
+      - alert: WeirGatewayBehind
+        expr: |
+          max by (job) (weir_waiting_oldest_seconds{of="all"} and on (job, instance) weir_ready == 1) > 300
+          unless max by (job) (max_over_time(weir_over_capacity[10m])) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A gateway of {{ $labels.job }} has writes waiting for over five minutes, though the cluster has room."
+
       - alert: WeirBacklogNearCeiling
         expr: |
           (weir_ingress_backlog_writes + weir_ingress_unresolved_writes) / (weir_ingress_ceiling_writes > 0) > 0.8

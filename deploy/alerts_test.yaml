@@ -130,6 +130,20 @@ tests:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "weir has been over capacity for four hours."}
 
+  - name: old writes wait at a gateway in a rush, and still do after it
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 1x90}
+      - {series: 'weir_over_capacity{job="weir", instance="v1"}', values: 1x40 0x50}
+      - {series: 'weir_waiting_oldest_seconds{job="weir", instance="v1", of="all"}', values: 900x90}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: WeirGatewayBehind, exp_alerts: []}
+      - eval_time: 70m
+        alertname: WeirGatewayBehind
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "A gateway of weir has writes waiting for over five minutes, though the cluster has room."}
+
   - name: unresolved writes count against the ceiling
     interval: 1m
     input_series:

@@ -31,6 +31,8 @@ type site struct {
 	*cluster.Cluster
 	*recording
 	ctx context.Context
+	// outbox is what its writes report, if anything.
+	outbox string
 }
 
 // healthy starts a site whose recording begins with two hours without an alert.
@@ -38,7 +40,7 @@ func healthy(t *testing.T, o cluster.Options) site {
 	t.Parallel()
 	o.Lab, o.Signatures = true, api.Synthetic
 	c := clustertest.Start(t, o)
-	s, key := site{c, newRecording(t, c), t.Context()}, signer.PublicKey()
+	s, key := site{Cluster: c, recording: newRecording(t, c), ctx: t.Context()}, signer.PublicKey()
 	check(t, c.AddGateways(s.ctx, []api.NewGateway{{Name: "shop", PublicKey: key[:]}}))
 	s.commit()
 	s.hold(2*time.Hour, s.allCurrent)
@@ -83,6 +85,7 @@ func (s site) write(ctx context.Context, gateway string, size int) bool {
 func (s site) request(ctx context.Context, method, url string, body []byte) (status int) {
 	request, _ := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+s.Token())
+	request.Header.Set(api.HeaderOutbox, s.outbox)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0
@@ -184,6 +187,14 @@ func TestAlertsForARecoveryAfterALongOutage(t *testing.T) {
 	s.fires("WeirEpochRaised")
 	s.hold(time.Hour, s.allCurrent)
 	s.silent("WeirEpochRaised")
+}
+
+func TestAlertsForAGatewayThatFallsBehindByItself(t *testing.T) {
+	s := healthy(t, cluster.Options{})
+	s.outbox = "waiting=5000, oldest_ms=600000"
+	s.keepWriting(1, 100)
+	s.hold(20*time.Minute, func(now, _ sample) bool { return now.sum("weir_waiting_writes", `of="all"`) == 3*5000 })
+	s.fires("WeirGatewayBehind")
 }
 
 func TestAlertsForFrequentElections(t *testing.T) {

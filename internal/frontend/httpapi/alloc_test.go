@@ -20,6 +20,11 @@ func TestWritesAndRefusalsAllocateAndLogNothing(t *testing.T) {
 			t.Errorf("a write that is %s makes %v allocations", result.Outcome, n)
 		}
 	}
+	for _, report := range []string{goodReport, badReport} {
+		if n := testing.AllocsPerRun(1000, d.exchanger(api.PathWrite, goodWrite, refused.HTTPStatus(), report)); n > 1 {
+			t.Errorf("a refusal with %q makes %v allocations", report, n)
+		}
+	}
 	d.fake.Answer.Store(&committed)
 	for log, status := range map[api.LogID]int{d.fake.Info().LogID: http.StatusOK, {9}: http.StatusServiceUnavailable} {
 		if n := testing.AllocsPerRun(1000, d.exchanger(api.PathWrite, goodWrite, status, api.HeaderLog+": "+log.String()+"\r\n")); n > 1 {

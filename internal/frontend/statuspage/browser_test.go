@@ -75,6 +75,7 @@ func rush(t *testing.T, c *cluster.Cluster, endpoint string) {
 					t.Error(err)
 					return
 				}
+				gateway.ReportOutbox(func() (int64, time.Duration) { return int64(60_000 / (i + 1)), time.Minute })
 				entries := make([]*client.Entry, 60/(i+1))
 				for j := range entries {
 					entries[j] = &client.Entry{Payload: make([]byte, payloadBytes)}

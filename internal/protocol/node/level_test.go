@@ -1,6 +1,7 @@
 package node
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -24,6 +25,12 @@ func TestTheLevelRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 		}
 		return r.State.Level()
 	}
+	wantStatus := func(want api.FormatStatus) {
+		t.Helper()
+		if got := r.Status().Format; !reflect.DeepEqual(*got, want) {
+			t.Errorf("the status says %+v, want %+v", got, want)
+		}
+	}
 	says := func(level uint32) func() {
 		return func() { r.OnMessage("b", wire.Bulk, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, ReadsLevel: level}}) }
 	}
@@ -37,7 +44,11 @@ func TestTheLevelRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 	if level := levelAfter(saysOnControl(0)); level != record.Level1 {
 		t.Fatalf("the level is %d while the replica runs release 0.1.0", level)
 	}
+	wantStatus(api.FormatStatus{Level: 1, Newest: 2, WaitsFor: []string{"b"}})
 	if level := levelAfter(saysOnControl(uint32(record.Level2) + 1)); level != record.Level2 {
 		t.Fatalf("the level is %d once all read level 2", level)
 	}
+	wantStatus(api.FormatStatus{Level: 2, Newest: 3, WaitsFor: []string{r.options.Name}})
+	levelAfter(saysOnControl(uint32(record.Level2)))
+	wantStatus(api.FormatStatus{Level: 2, Newest: 2, UpgradeComplete: true})
 }

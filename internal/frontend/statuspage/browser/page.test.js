@@ -43,6 +43,11 @@ async function signIn(page, token = WEIR_TOKEN) {
   await page.keyboard.press("Enter");
 }
 
+async function findGateway(page, name) {
+  await page.getByLabel("Gateway name").fill(name);
+  await page.keyboard.press("Enter");
+}
+
 const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
 const editAnswers = (page, edit) => page.route(STATUS, async (route) => {
@@ -85,6 +90,10 @@ for (const [name, options] of Object.entries({
     await sees(page, "#bound", /^[1-9]/);
     await sees(page, "#refused", /^[1-9]/);
     await sees(page, "#gateways td", WEIR_GATEWAY);
+    await sees(page, "#waiting", /^[1-9][\d,]{5,}$/);
+    await sees(page, "#facts", "no upgrade is under way");
+    await findGateway(page, `${WEIR_GATEWAY}20`);
+    await sees(page, "#found", /had 2,99\d writes waiting \d+\ss ago, the oldest for 60\ss/);
     await sees(page, "#validators tbody:first-of-type", new RegExp(`^${WEIR_DOWN}unreachable`));
     await sees(page, "#validators .why", /\w/);
     await page.waitForFunction(() => document.querySelector("#commits-chart .line")?.points.length > 2);
@@ -131,6 +140,29 @@ test("a quiet cluster is within capacity, and its decaying rate reads zero", asy
   await sees(page, "#share", "None");
 });
 
+test("it says when the total rests on one gateway's word, and when the rest will clear", async (t) => {
+  const page = await open(t);
+  const rest = { waiting: 45_000, gateways: 300, oldest_seconds: 20, growth_per_s: -500, clear_seconds: 90 };
+  await editAnswers(page, (status) => (status.outboxes = {
+    waiting: 4e9 + 45_000, gateways: 301, oldest_seconds: 20, growth_per_s: 1e6, without_largest: rest,
+    largest: [{ name: "liar", waiting: 4e9, oldest_seconds: 1 }],
+  }));
+  await signIn(page);
+  for (const place of ["#verdict", "#waiting-note"]) {
+    await sees(page, place, /growing by 1,000,000.*the report of liar\. Without it, 45,000 at 300 gateways.*clear in about 90\ss/);
+  }
+  await findGateway(page, "nobody");
+  await sees(page, "#found", "no gateway of this name is registered");
+});
+
+test("it copes with the status of release 0.1.0", async (t) => {
+  const page = await open(t);
+  await editAnswers(page, (status) => Object.assign(status, { outboxes: undefined, format: undefined }));
+  await signIn(page);
+  await sees(page, "#waiting-note", "does not count them");
+  await sees(page, "#facts", "Format–");
+});
+
 test("behind a proxy it never subtracts one validator's counter from another's", async (t) => {
   const page = await open(t);
   let polls = 0;
@@ -149,10 +181,12 @@ test("text from the server stays text, and fits", async (t) => {
   await editAnswers(page, (status) => {
     Object.assign(status, { validator: text, version: text, leader: text, waiting: text, ready: false });
     Object.assign(status.validators[0], { name: text, why: text, lag: 2_200_000_000, reachable: true });
-    status.ingress.most_refused = [{ name: text, per_s: 1 }];
+    status.outboxes.largest = [{ name: text, waiting: 4e9, oldest_seconds: 4e6 }];
+    Object.assign(status.outboxes, { waiting: 4e9 + 1, without_largest: { waiting: 1, gateways: 1, oldest_seconds: 0 } });
   });
   await signIn(page);
-  for (const place of ["#source", "#verdict", "#validators", "#gateways", "#facts"]) await sees(page, place, text);
+  await findGateway(page, text);
+  for (const place of ["#found", "#waiting-note", "#source", "#verdict", "#validators", "#gateways", "#facts"]) await sees(page, place, text);
   assert.equal(await page.locator("#injected").count(), 0);
   await assertFitsWidth(page);
 });
