@@ -3,6 +3,7 @@
 package statuspage_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -79,6 +80,7 @@ func rush(t *testing.T, c *cluster.Cluster, endpoint string) {
 				entries := make([]*client.Entry, 60/(i+1))
 				for j := range entries {
 					entries[j] = &client.Entry{Payload: make([]byte, payloadBytes)}
+					rand.Read(entries[j].Payload) // zeros would compress, and make no rush
 				}
 				_ = gateway.TryWrite(t.Context(), entries...) // refusals are the point
 			}
