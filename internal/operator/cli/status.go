@@ -14,7 +14,11 @@ import (
 	"github.com/weirlog/weir/client"
 )
 
-const mostRefusedShown = 10
+const (
+	mostRefusedShown = 10
+	// A gateway that keeps to its pace is refused less often than this in a second.
+	oftenRefused = 10
+)
 
 // Overview is the status of the best informed validator, and what only asking
 // all of them can tell.
@@ -107,8 +111,8 @@ func (o *Overview) Print(w io.Writer) error {
 	if o.Outboxes != nil && (o.Ready || o.Outboxes.Waiting > 0) {
 		printOutboxes(o.Outboxes, row)
 	}
-	if o.Ready && len(o.MostRefused) > 0 {
-		row("Refused", o.refused())
+	if refused := o.refused(); o.Ready && refused != "" {
+		row("Refused", refused)
 	}
 	if o.LogID != (api.LogID{}) {
 		row("Records", o.records())
@@ -171,7 +175,9 @@ func (o *Overview) backlog() string {
 func (o *Overview) refused() string {
 	var names []string
 	for _, gateway := range o.MostRefused {
-		names = append(names, fmt.Sprintf("%s (%s/s)", gateway.Name, Number(max(gateway.PerSecond, 1))))
+		if gateway.PerSecond >= oftenRefused {
+			names = append(names, fmt.Sprintf("%s (%s/s)", gateway.Name, Number(gateway.PerSecond)))
+		}
 	}
 	return strings.Join(names, ", ")
 }

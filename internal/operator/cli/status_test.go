@@ -31,7 +31,7 @@ func TestStatusInARush(t *testing.T) {
 	follower.Value.Version = "v0.9.0"
 	overview, err := newOverview([]Answer[api.Status]{
 		follower, follower, // as through two proxies
-		view("v2", api.PhaseLeader, api.RefusedGateway{Name: "big", PerSecond: 1200}),
+		view("v2", api.PhaseLeader, api.RefusedGateway{Name: "big", PerSecond: 1200}, api.RefusedGateway{Name: "paced", PerSecond: 1}),
 		{Endpoint: "http://c:7401", Err: errors.New("cannot connect to http://c:7401")},
 	})
 	var got strings.Builder
