@@ -102,6 +102,7 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	commits := p.commits
 	p.commits = nil
 	p.mu.Unlock()
+	defer p.unstored.Add(-int64(len(commits)))
 	limits := p.window()
 	mayClaim = mayClaim && p.calls < limits.calls && later(p.store.summary().LastID, p.after)
 	if len(commits)+len(ended) == 0 && !mayClaim {
@@ -185,6 +186,7 @@ func (p *pass) noteCommit(c *claim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.commits = append(p.commits, c)
+	p.unstored.Add(1)
 	notify(p.news)
 }
 

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/client"
@@ -19,6 +20,8 @@ type sender struct {
 	client  *client.Client
 	gateway *client.Gateway
 	health  health
+	// unstored counts the commits that the store still holds as waiting.
+	unstored atomic.Int64
 
 	news    chan struct{} // a transfer has been added or has committed
 	rewind  chan struct{} // ends the pass
@@ -41,7 +44,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	}
 	s.gateway.ReportOutbox(func() (int64, time.Duration) {
 		held := store.summary()
-		return held.Waiting, held.oldestAge()
+		return held.Waiting - s.unstored.Load(), held.oldestAge()
 	})
 	return s, nil
 }
