@@ -21,7 +21,7 @@ export const byteRate = (n) => `${bytes(n)}/s`;
 export function age(ms) {
   const seconds = Math.round(ms / 1000);
   if (seconds >= 7200) return withUnit(seconds / 3600, "h");
-  return seconds < 120 ? withUnit(seconds, "s") : withUnit(Math.round(seconds / 60), "min");
+  return seconds < 120 ? withUnit(seconds, "s") : withUnit(seconds / 60, "min");
 }
 
 /** Turns a name from the API, such as over_share, into words. */
