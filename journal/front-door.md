@@ -25,6 +25,19 @@ What fasthttp costs: no HTTP/2, and no signal when a client goes, so a departed 
 - It answers a new connection that times out without sending a byte. A client's pool could take that for the answer to its next write, so such a connection is closed in silence.
 - It stops serving when `accept` runs out of descriptors. Our listener waits and tries again.
 
+### The roofline for a refusal
+
+`BenchmarkBareExchange` has the same client exchange the same bytes with a server that only reads and writes. On one core of a separate machine, three alternating runs, both halves counted:
+
+| Server | Time |
+| --- | --- |
+| Read and write only | 17.4 µs (16.8 to 18.7) |
+| Ours, with a fake service | 21.2 µs (20.0 to 23.8) |
+| Ours, with no deadlines on the socket | 19.0 µs (18.0 to 23.7) |
+
+So everything above the kernel and the client costs about 4 µs, of some 12 in the server's half. Setting deadlines lazily might save one or two of those, which is within the noise here, and was not built.
+A refusal cannot be made much cheaper than an acceptance, and [a validator short of cores](short-of-cores.md) has to get fewer requests instead.
+
 ## Parsing
 
 A batch of 1,000 writes with 160-byte payloads:
