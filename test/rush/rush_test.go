@@ -2,17 +2,22 @@ package rush
 
 import (
 	"cmp"
+	"os"
+	"runtime/debug"
 	"testing"
 	"time"
 )
-
-const second = time.Second
 
 var (
 	normal = phase{length: 2 * second, rate: 25_000}
 	onset  = phase{length: 2 * second, rate: 90_000}
 	steady = phase{length: 4 * second, rate: 90_000}
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // a run makes much garbage and keeps little
+	os.Exit(m.Run())
+}
 
 func atLeast[T cmp.Ordered](t *testing.T, what string, got, want T) {
 	t.Helper()
@@ -65,7 +70,7 @@ func TestOutboxesEmptyAtCapacityAfterARush(t *testing.T) {
 func TestTenfoldFloodKeepsGoodputAndWaits(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{
-		seed: 6, diskRate: diskOf(referenceDisk / 4),
+		seed: 6, machine: machine{rate: referenceDisk / 4},
 		phases: []phase{{length: second, rate: 6000}, {length: second, rate: 115_000}, {length: 5 * second, rate: 115_000}, {length: 2 * second, rate: 6000}},
 	})
 	atLeast(t, "goodput", f[2].goodput(), 0.92*diskLimit/4)
@@ -83,17 +88,10 @@ func TestRoguesTakeOnlyWhatIsLeft(t *testing.T) {
 
 func TestWindowFollowsADiskThatChangesSpeed(t *testing.T) {
 	t.Parallel()
-	slowFrom, slowUntil := 4*second, 8*second // the run starts after one idle second
-	f := run(t, scenario{
-		seed: 8,
-		diskRate: func(now time.Duration) float64 {
-			if now > slowFrom && now < slowUntil {
-				return referenceDisk / 4
-			}
-			return referenceDisk
-		},
-		phases: []phase{{length: 4 * second, rate: 90_000}, {length: 3 * second, rate: 90_000}, onset, onset},
-	})
+	f := run(t, scenario{seed: 8, phases: []phase{
+		{length: 3 * second, rate: 90_000}, {length: second, rate: 90_000, change: diskRate(referenceDisk / 4)}, {length: 3 * second, rate: 90_000},
+		{length: 2 * second, rate: 90_000, change: diskRate(referenceDisk)}, onset,
+	}})[1:]
 	atMost(t, "p99 on the slow disk", f[1].wait(0.99), 120*time.Millisecond)
 	atLeast(t, "goodput on the slow disk", f[1].goodput(), 0.9*diskLimit/4)
 	atLeast(t, "goodput two seconds after it recovers", f[3].goodput(), 0.92*diskLimit)
@@ -101,7 +99,7 @@ func TestWindowFollowsADiskThatChangesSpeed(t *testing.T) {
 
 func TestDefaultsSuitOtherClusters(t *testing.T) {
 	for name, s := range map[string]scenario{
-		"80 ms round trip":   {seed: 9, roundTrip: 80 * time.Millisecond},
+		"80 ms round trip":   {seed: 9, machine: machine{roundTrip: 80 * time.Millisecond}},
 		"small bound":        {seed: 10, bound: 1800},
 		"mixed record sizes": {seed: 11, largeEvery: 20},
 	} {
@@ -117,7 +115,7 @@ func TestDefaultsSuitOtherClusters(t *testing.T) {
 
 func TestFairRateIsSteadyOnAThrottledDisk(t *testing.T) {
 	t.Parallel()
-	f := run(t, scenario{seed: 13, quota: 100 * time.Millisecond, obeysHints: true, phases: []phase{normal, onset, onset, steady}})
+	f := run(t, scenario{seed: 13, machine: machine{sliced: true}, obeysHints: true, phases: []phase{normal, onset, onset, steady}})
 	atLeast(t, "goodput", f[3].goodput(), 0.94*diskLimit)
 	atLeast(t, "light first tries", f[3].lightFraction(), 0.98)
 }

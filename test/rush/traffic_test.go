@@ -1,12 +1,11 @@
 package rush
 
 import (
-	"cmp"
 	"encoding/binary"
-	"fmt"
-	"math"
+	"math/rand/v2"
 	"slices"
 	"sort"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,127 +14,73 @@ import (
 	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
-const (
-	rogues = 10
-	// diskLimit is the reference disk's rate over (mean payload + 90 bytes).
-	diskLimit = referenceDisk / 250.0
-)
-
-// scenario is a cluster and its traffic. Zero values are month-end's.
-type scenario struct {
-	seed      uint64
-	roundTrip time.Duration
-	sync      time.Duration
-	diskRate  func(now time.Duration) float64
-	bound     int64
-	// quota makes the disks take their bytes in slices of this length, as a cloud's throttle does.
-	quota time.Duration
-	// stall stops every disk for this long, once.
-	stall, stallAt time.Duration
-
-	merchants int
-	// even gives every merchant the same rate.
-	even bool
-	// scale makes every record this many times as large, so that fewer stand for a fast disk's load.
-	scale int
-
-	obeysHints bool
-	oneIngress bool
-	// largeEvery makes every nth merchant's records 16 times as large.
-	largeEvery int
-	// burstEvery makes every nth merchant send each second's writes at its start.
-	burstEvery int
-	phases     []phase
-}
-
-type phase struct {
-	length          time.Duration
-	rate, rogueRate float64
-	// down stops every validator for the phase.
-	down bool
-}
-
-// figures describes one phase.
-type figures struct {
-	seconds                     float64
-	committed, bytes, refused   int
-	rogueCommitted              int
-	light, lightFirstTry        int
-	returns, acceptedOnReturn   int
-	waits                       []time.Duration
-	settledAfter, lastRefusalAt time.Duration
-}
-
-func (f *figures) goodput() float64       { return float64(f.committed) / f.seconds }
-func (f *figures) lightFraction() float64 { return float64(f.lightFirstTry) / float64(f.light) }
-func (f *figures) onReturn() float64      { return float64(f.acceptedOnReturn) / float64(f.returns) }
-
-func (f *figures) wait(quantile float64) time.Duration {
-	if len(f.waits) == 0 {
-		return 0
-	}
-	slices.Sort(f.waits)
-	return f.waits[int(quantile*float64(len(f.waits)-1))]
-}
-
-func (f *figures) String() string {
-	return fmt.Sprintf("goodput %5.0f (%4.1f%% by bytes) refused/s %5.0f p50 %3d p99 %3d light %.4f return %.3f settled %.0fs last refusal %.1fs",
-		f.goodput(), 100*float64(f.bytes)/f.seconds/referenceDisk, float64(f.refused)/f.seconds, f.wait(0.5).Milliseconds(), f.wait(0.99).Milliseconds(),
-		f.lightFraction(), f.onReturn(), f.settledAfter.Seconds(), f.lastRefusalAt.Seconds())
-}
+// burstLength is how long the timed merchants take to send a second's writes.
+const burstLength = 30 * time.Millisecond
 
 type gateway struct {
-	name    string
 	pacer   pace.Pacer
-	outbox  int
+	outbox  []write
 	wakeAt  time.Duration
 	refused bool // its next attempt obeys a hint
 }
 
-// traffic is Poisson gateways with Zipf 0.9 rates.
+// write is one that is not yet acknowledged.
+type write struct {
+	arose time.Duration
+	phase *figures // nil once it has been tried
+}
+
+// traffic is Poisson gateways.
 type traffic struct {
 	*cluster
+	draw       *rand.Rand
 	gateways   []gateway
 	cumulative []float64 // the merchants' shares of the load
-	firstLight int       // the first merchant that asks for under half the fair share
-	signer     api.Signer
 	sequence   uint64
 	outboxes   int
 	started    time.Duration
 	figures    *figures
 }
 
+// run returns the figures of each phase, and logs them.
 func run(t *testing.T, s scenario) []*figures {
-	s.roundTrip, s.sync = cmp.Or(s.roundTrip, 300*time.Microsecond), cmp.Or(s.sync, 2*time.Millisecond)
-	s.merchants, s.scale = cmp.Or(s.merchants, 35_000), cmp.Or(s.scale, 1)
-	if s.diskRate == nil {
-		s.diskRate = diskOf(referenceDisk)
-	}
-	tr := &traffic{cluster: newCluster(t, s), signer: api.NewSigner(api.Synthetic, [api.KeyBytes]byte{})}
-	sum := 0.0
-	for g := range s.merchants + rogues {
-		tr.gateways = append(tr.gateways, gateway{name: fmt.Sprint(g)})
-		if g < s.merchants {
-			sum += s.popularity(g)
-			tr.cumulative = append(tr.cumulative, sum)
-		}
-	}
-	tr.runUntil(time.Second)
-	var all []*figures
-	for _, p := range s.phases {
-		all = append(all, tr.runPhase(p))
-	}
-	tr.figures = &figures{}
-	tr.runUntil(tr.now + timeout)
+	all := play(t, s)
 	for i, f := range all {
 		t.Logf("phase %d: %v", i, f)
 	}
 	return all
 }
 
+func play(t *testing.T, s scenario) []*figures {
+	s = s.withDefaults()
+	tr := &traffic{
+		cluster: newCluster(t, s), draw: rand.New(rand.NewPCG(s.seed, 1)),
+		gateways: make([]gateway, s.merchants+s.rogues),
+	}
+	sum := 0.0
+	for g := range s.merchants {
+		sum += s.popularity(g)
+		tr.cumulative = append(tr.cumulative, sum)
+	}
+	tr.runUntil(time.Second)
+	var all []*figures
+	for i, p := range s.phases {
+		if i > 0 && p.change != nil {
+			p.change(tr.replicas.machines)
+		}
+		all = append(all, tr.runPhase(p))
+	}
+	tr.figures = &figures{}
+	tr.runUntil(tr.now + timeout)
+	for i, f := range all {
+		tr.countLight(f, s.phases[i])
+	}
+	return all
+}
+
 func (tr *traffic) runPhase(p phase) *figures {
-	tr.figures, tr.started = &figures{seconds: p.length.Seconds()}, tr.now
-	tr.firstLight = tr.findFirstLight(p)
+	tr.figures = &figures{seconds: p.length.Seconds(), arose: make([]int32, len(tr.gateways)), firstTry: make([]int32, len(tr.gateways))}
+	tr.started, tr.stoppedUntil = tr.now, tr.now+p.stall
 	if p.down {
 		tr.leader = ingress.Leader{}
 		defer tr.boot()
@@ -145,15 +90,15 @@ func (tr *traffic) runPhase(p phase) *figures {
 			tr.after(at, func() { tr.burst(p) })
 		}
 	}
-	for offset := 0.0; offset < p.length.Seconds(); offset += tr.random.ExpFloat64() / (p.rate + p.rogueRate) {
-		at := time.Duration(offset * float64(time.Second))
-		tr.runUntil(tr.started + at)
-		if tr.random.Float64()*(p.rate+p.rogueRate) < p.rogueRate {
-			tr.attempt(tr.merchants+tr.random.IntN(rogues), false)
+	requests := p.rate/float64(tr.batch) + p.rogueRate
+	for offset := 0.0; offset < p.length.Seconds(); offset += tr.draw.ExpFloat64() / requests {
+		tr.runUntil(tr.started + seconds(offset))
+		if tr.draw.Float64()*requests < p.rogueRate {
+			tr.arrive(tr.merchants + tr.draw.IntN(tr.rogues))
 		} else if g := tr.drawMerchant(); !tr.isTimed(g) {
 			tr.arrive(g)
 		}
-		if tr.outboxes > int(p.rate/10) {
+		if tr.outboxes > int(p.rate/10) || tr.roguesWait() {
 			tr.figures.settledAfter = tr.now - tr.started
 		}
 	}
@@ -161,135 +106,154 @@ func (tr *traffic) runPhase(p phase) *figures {
 	return tr.figures
 }
 
-// burst brings a second's writes of the timed merchants within 10 ms.
+// roguesWait samples the obedient rogues, whose writes are too few to show in the total.
+func (tr *traffic) roguesWait() bool {
+	return tr.roguesObey && len(tr.gateways[tr.merchants+int(tr.sequence)%tr.rogues].outbox) > 0
+}
+
+// burst brings a second's writes of the timed merchants.
 func (tr *traffic) burst(p phase) {
 	for range int(p.rate) {
 		if g := tr.drawMerchant(); tr.isTimed(g) {
-			tr.after(time.Duration(tr.random.Int64N(int64(10*time.Millisecond))), func() { tr.arrive(g) })
+			tr.after(time.Duration(tr.draw.Int64N(int64(burstLength))), func() { tr.arrive(g) })
 		}
 	}
 }
 
-func (s *scenario) isTimed(g int) bool { return s.burstEvery > 0 && g%s.burstEvery == 0 }
-
-func (s *scenario) popularity(g int) float64 {
-	if s.even {
-		return 1
-	}
-	return math.Pow(float64(g+1), -0.9)
-}
-
 func (tr *traffic) drawMerchant() int {
-	return sort.SearchFloat64s(tr.cumulative, tr.random.Float64()*tr.cumulative[tr.merchants-1])
+	return sort.SearchFloat64s(tr.cumulative, tr.draw.Float64()*tr.cumulative[tr.merchants-1])
 }
 
-func (tr *traffic) rateOf(g int, p phase) float64 {
-	return p.rate * tr.popularity(g) / tr.cumulative[tr.merchants-1]
+// countLight finds the gateways that asked for under half the max-min fair share of what committed.
+func (tr *traffic) countLight(f *figures, p phase) {
+	demands := make([]float64, len(tr.gateways))
+	for g := range demands {
+		rate := p.rogueRate / float64(tr.rogues)
+		if g < tr.merchants {
+			rate = p.rate * tr.popularity(g) / tr.cumulative[tr.merchants-1]
+		}
+		demands[g] = rate * float64(tr.meanBytes(g))
+	}
+	share, left := unlimited, f.byteRate()
+	for i, demand := range slices.Sorted(slices.Values(demands)) {
+		if even := left / float64(len(demands)-i); demand > even {
+			share = even
+			break
+		}
+		left -= demand
+	}
+	for g, demand := range demands {
+		if demand < share/2 {
+			f.light, f.lightFirstTry = f.light+int(f.arose[g]), f.lightFirstTry+int(f.firstTry[g])
+		}
+	}
+	f.arose, f.firstTry = nil, nil
 }
 
-func (tr *traffic) findFirstLight(p phase) int {
-	left, sharers := tr.diskRate(tr.now)/float64(250*tr.scale), tr.merchants
-	if p.rogueRate > 0 {
-		sharers += rogues
-	}
-	for g := tr.merchants - 1; g >= 0 && tr.rateOf(g, p) < left/float64(sharers); g-- {
-		left, sharers = left-tr.rateOf(g, p), sharers-1
-	}
-	share := left / float64(sharers)
-	return sort.Search(tr.merchants, func(g int) bool { return tr.rateOf(g, p) < share/2 })
+func (tr *traffic) obeys(g int) bool {
+	return g < tr.merchants && tr.obeysHints || g >= tr.merchants && tr.roguesObey
 }
 
 func (tr *traffic) arrive(g int) {
-	gw, light := &tr.gateways[g], g >= tr.firstLight
-	if light {
-		tr.figures.light++
+	w, count := write{tr.now, tr.figures}, 1
+	if g < tr.merchants {
+		count = tr.batch
 	}
-	if !tr.obeysHints {
-		tr.attempt(g, light)
+	tr.figures.arose[g] += int32(count)
+	if !tr.obeys(g) {
+		tr.attempt(g, w, count)
 		return
 	}
-	gw.outbox++
+	gw := &tr.gateways[g]
+	gw.outbox = append(gw.outbox, w)
 	tr.outboxes++
-	tr.pump(g, light && gw.outbox == 1)
+	tr.pump(g)
 }
 
 // pump sends what the gateway's pacer allows.
-func (tr *traffic) pump(g int, lightFirstTry bool) {
+func (tr *traffic) pump(g int) {
 	gw := &tr.gateways[g]
-	for range gw.pacer.Take(tr.now, gw.outbox, tr.random.Float64()) {
-		gw.outbox--
-		tr.outboxes--
-		tr.attempt(g, lightFirstTry)
+	taken := gw.pacer.Take(tr.now, len(gw.outbox), tr.draw.Float64())
+	sending := gw.outbox[:taken]
+	gw.outbox, tr.outboxes = gw.outbox[taken:], tr.outboxes-taken
+	for _, w := range sending {
+		tr.attempt(g, w, 1)
 	}
 	tr.schedule(g)
 }
 
 func (tr *traffic) schedule(g int) {
 	gw := &tr.gateways[g]
-	if gw.outbox == 0 {
+	if len(gw.outbox) == 0 {
 		gw.pacer.Idle(tr.now)
 	} else if next := max(gw.pacer.Next(), tr.now); next < tr.now+time.Hour && (gw.wakeAt <= tr.now || next < gw.wakeAt) {
 		gw.wakeAt = next + 1
 		tr.after(gw.wakeAt-tr.now, func() {
 			if gw.wakeAt == tr.now {
-				tr.pump(g, false)
+				tr.pump(g)
 			}
 		})
 	}
 }
 
-func (tr *traffic) attempt(g int, lightFirstTry bool) {
-	gw, f, sent := &tr.gateways[g], tr.figures, tr.now
-	tr.sequence++
-	w := api.Write{Gateway: gw.name, Payload: payload[:(218+tr.random.IntN(65))*tr.scale-90]}
-	if tr.largeEvery > 0 && g%tr.largeEvery == 1 {
-		w.Payload = payload[:16*250-90]
-	}
-	binary.BigEndian.PutUint64(w.ID[:], tr.sequence)
-	signature := tr.signer.Sign(api.AppendSigned(make([]byte, 0, 256), api.LogID{}, w.Gateway, w.ID, w.Payload))
-	w.Signature = signature[:]
+var zeros = make([]byte, api.MaxPayloadBytes)
 
+func (tr *traffic) newWrite(g int) api.Write {
+	tr.sequence++
+	size := int(float64(tr.meanBytes(g)) * (0.872 + 0.256*tr.draw.Float64()))
+	w := api.Write{Gateway: strconv.Itoa(g), Payload: zeros[:min(size-recordOverhead, len(zeros))], Signature: zeros[:api.SignatureBytes]}
+	binary.BigEndian.PutUint64(w.ID[:], tr.sequence)
+	return w
+}
+
+// attempt sends a request of so many writes.
+func (tr *traffic) attempt(g int, w write, count int) {
+	gw, sentIn, sent := &tr.gateways[g], tr.figures, tr.now
+	writes, results := make([]api.Write, count), make([]api.Result, count)
+	for i := range writes {
+		writes[i] = tr.newWrite(g)
+	}
 	via, returning := 1, gw.refused
 	if gw.refused = false; !tr.oneIngress {
-		via = tr.random.IntN(validators)
+		via = tr.draw.IntN(tr.validators)
 	}
-	results := make([]api.Result, 1)
-	tr.ingresses[via].Submit([]api.Write{w}, results, func() {
-		accepted := results[0].Outcome == api.Committed
-		tr.figures.count(g >= tr.merchants, accepted, len(w.Payload)+90, tr.now-sent, tr.now-tr.started)
-		if accepted && lightFirstTry {
-			f.lightFirstTry++
-		}
-		if returning {
-			f.returns++
-			if accepted {
-				f.acceptedOnReturn++
+	tr.ingresses[via].Submit(writes, results, func() {
+		for i := range results {
+			if results[i].Outcome == api.Committed {
+				tr.onCommitted(g, w, len(writes[i].Payload)+recordOverhead, tr.now-sent)
+			} else {
+				tr.figures.refused++
+				tr.figures.lastRefusalAt = tr.now - tr.started
 			}
 		}
-		if tr.obeysHints && g < tr.merchants {
-			if !accepted {
-				gw.refused = true
-				gw.outbox++
-				tr.outboxes++
-			}
-			gw.pacer.Answer(tr.now, &results[0], tr.random.Float64())
-			tr.schedule(g)
+		if tr.obeys(g) {
+			tr.obey(g, &results[0], returning, sentIn)
 		}
 	})
 }
 
-var payload = make([]byte, 4096)
+func (tr *traffic) onCommitted(g int, w write, bytes int, wait time.Duration) {
+	tr.figures.acknowledged(bytes, wait)
+	if w.phase != nil && tr.now-w.arose <= timeout {
+		w.phase.firstTry[g]++
+	}
+	if g >= tr.merchants {
+		tr.figures.rogueCommitted++
+	}
+}
 
-func (f *figures) count(rogue, accepted bool, bytes int, wait, sinceStart time.Duration) {
+func (tr *traffic) obey(g int, result *api.Result, returning bool, sentIn *figures) {
+	gw, accepted := &tr.gateways[g], result.Outcome == api.Committed
+	if returning {
+		sentIn.returns++
+		if accepted {
+			sentIn.acceptedOnReturn++
+		}
+	}
 	if !accepted {
-		f.refused++
-		f.lastRefusalAt = sinceStart
-		return
+		gw.refused, gw.outbox = true, append(gw.outbox, write{})
+		tr.outboxes++
 	}
-	f.committed++
-	f.bytes += bytes
-	f.waits = append(f.waits, wait)
-	if rogue {
-		f.rogueCommitted++
-	}
+	gw.pacer.Answer(tr.now, result, tr.draw.Float64())
+	tr.schedule(g)
 }

@@ -5,16 +5,12 @@ import (
 	"time"
 )
 
-func diskOf(bytesPerSecond float64) func(time.Duration) float64 {
-	return func(time.Duration) float64 { return bytesPerSecond }
-}
-
 // fastDisks is a few heavy gateways and disks that take 680,000 typical writes a
 // second. Each write stands for ten, so the limit is fastLimit.
 func fastDisks(seed uint64, roundTrip time.Duration, phases ...phase) scenario {
 	return scenario{
-		seed: seed, roundTrip: roundTrip, sync: time.Millisecond, diskRate: diskOf(fastLimit * 2500),
-		merchants: 100, even: true, scale: 10, phases: phases,
+		seed: seed, machine: machine{roundTrip: roundTrip, sync: time.Millisecond, rate: fastLimit * 2500},
+		merchants: 100, even: true, recordBytes: 2500, phases: phases,
 	}
 }
 
@@ -53,7 +49,7 @@ func TestAStepWithinCapacityCostsLittle(t *testing.T) {
 func TestNormalLoadSizesTheWindowForASlowDisk(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{
-		seed: 23, diskRate: diskOf(referenceDisk / 4),
+		seed: 23, machine: machine{rate: referenceDisk / 4},
 		phases: []phase{{length: 4 * second, rate: 6000}, {length: second, rate: 115_000}},
 	})
 	atMost(t, "refusals at normal load", f[0].refused, 0)
@@ -81,8 +77,8 @@ func TestARestartInARushSettlesAndTheOutboxesDrainSmoothly(t *testing.T) {
 func TestAStallAtNormalLoadIsSoonForgotten(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{
-		seed: 26, obeysHints: true, stall: 120 * time.Millisecond, stallAt: 3 * second,
-		phases: []phase{normal, {length: second, rate: 25_000}, normal},
+		seed: 26, obeysHints: true,
+		phases: []phase{normal, {length: second, rate: 25_000, stall: 120 * time.Millisecond}, normal},
 	})
 	atLeast(t, "refusals in the stall", f[1].refused, 1)
 	atLeast(t, "goodput in its second", f[1].goodput(), 24_000)

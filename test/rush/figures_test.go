@@ -1,0 +1,61 @@
+package rush
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// figures describes one phase.
+type figures struct {
+	seconds float64
+	// committed and bytes count what was acknowledged within the timeout.
+	committed, bytes, refused   int
+	rogueCommitted              int
+	light, lightFirstTry        int
+	returns, acceptedOnReturn   int
+	waits                       []time.Duration
+	settledAfter, lastRefusalAt time.Duration
+
+	// By gateway: the writes that arose, and those acknowledged at the first try.
+	arose, firstTry []int32
+}
+
+func (f *figures) goodput() float64       { return float64(f.committed) / f.seconds }
+func (f *figures) byteRate() float64      { return float64(f.bytes) / f.seconds }
+func (f *figures) lightFraction() float64 { return float64(f.lightFirstTry) / float64(f.light) }
+func (f *figures) onReturn() float64      { return float64(f.acceptedOnReturn) / float64(f.returns) }
+
+func (f *figures) wait(quantile float64) time.Duration {
+	if len(f.waits) == 0 {
+		return 0
+	}
+	slices.Sort(f.waits)
+	return f.waits[int(quantile*float64(len(f.waits)-1))]
+}
+
+func (f *figures) acknowledged(bytes int, wait time.Duration) {
+	f.waits = append(f.waits, wait)
+	if wait <= timeout {
+		f.committed++
+		f.bytes += bytes
+	}
+}
+
+// together sums the phases' acknowledgements, refusals and first tries.
+func together(phases ...*figures) *figures {
+	all := &figures{}
+	for _, f := range phases {
+		all.seconds, all.committed, all.bytes = all.seconds+f.seconds, all.committed+f.committed, all.bytes+f.bytes
+		all.light, all.lightFirstTry = all.light+f.light, all.lightFirstTry+f.lightFirstTry
+		all.returns, all.acceptedOnReturn = all.returns+f.returns, all.acceptedOnReturn+f.acceptedOnReturn
+		all.refused, all.waits = all.refused+f.refused, append(all.waits, f.waits...)
+	}
+	return all
+}
+
+func (f *figures) String() string {
+	return fmt.Sprintf("goodput %5.0f (%5.2f MiB/s) refused/s %5.0f p50 %3d p99 %3d light %.4f return %.3f settled %.0fs last refusal %.1fs",
+		f.goodput(), f.byteRate()/(1<<20), float64(f.refused)/f.seconds, f.wait(0.5).Milliseconds(), f.wait(0.99).Milliseconds(),
+		f.lightFraction(), f.onReturn(), f.settledAfter.Seconds(), f.lastRefusalAt.Seconds())
+}

@@ -1,0 +1,158 @@
+package rush
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	frameBytes = 62
+	// slice is the period in which a throttled disk's quotas are renewed.
+	slice = 100 * time.Millisecond
+)
+
+// machine is one validator's disk, and its distance from the leader.
+type machine struct {
+	roundTrip time.Duration
+	sync      time.Duration
+	rate      float64 // bytes a second; infinite is no limit
+	// syncsPerSecond rations syncs, as a cap on operations does. Zero is no ration.
+	syncsPerSecond float64
+	// sliced makes the disk take each slice's bytes at once, as a cloud's throttle does.
+	sliced bool
+	// The disk stops for stall, on average once in stallEvery.
+	stall, stallEvery time.Duration
+}
+
+// replicas models Raft: each disk syncs, as one group, all that it has received,
+// and an entry commits once the leader has heard that a majority has it.
+type replicas struct {
+	*clock
+	random   *rand.Rand
+	machines []machine // the first is the leader
+	onCommit func(count int)
+
+	ends   []int // the log's size after each count of entries
+	disks  []disk
+	commit int
+	// stoppedUntil holds up every disk.
+	stoppedUntil time.Duration
+}
+
+type disk struct {
+	received, durable, confirmed int // entries
+	busy                         bool
+	// How far the quotas of bytes and of syncs are spent, on the disk's own clock.
+	bytesUntil, syncsUntil time.Duration
+	nextStall              time.Duration
+	// Messages on a link stay in order when its delay changes.
+	toDisk, toLeader time.Duration
+}
+
+func newReplicas(c *clock, seed uint64, machines []machine, onCommit func(count int)) *replicas {
+	return &replicas{
+		clock: c, random: rand.New(rand.NewPCG(seed, 99)), machines: machines, onCommit: onCommit,
+		ends: []int{0}, disks: make([]disk, len(machines)),
+	}
+}
+
+// send runs do after half a validator's round trip, and after what was sent that way before.
+func (r *replicas) send(i int, last *time.Duration, do func()) {
+	*last = max(*last, r.now+r.machines[i].roundTrip/2)
+	r.after(*last-r.now, do)
+}
+
+func (r *replicas) fromLeader(i int, do func()) { r.send(i, &r.disks[i].toDisk, do) }
+func (r *replicas) toLeader(i int, do func())   { r.send(i, &r.disks[i].toLeader, do) }
+
+// majorityRoundTrip is the time in which a majority can answer.
+func (r *replicas) majorityRoundTrip() time.Duration {
+	var trips []time.Duration
+	for _, m := range r.machines {
+		trips = append(trips, m.roundTrip)
+	}
+	slices.Sort(trips)
+	return trips[len(trips)/2]
+}
+
+// append returns the new entry's index.
+func (r *replicas) append(bytes int) int {
+	count := len(r.ends)
+	r.ends = append(r.ends, r.ends[count-1]+bytes+frameBytes)
+	for i := range r.disks {
+		r.fromLeader(i, func() {
+			r.disks[i].received = count
+			r.startSync(i)
+		})
+	}
+	return count
+}
+
+func (r *replicas) startSync(i int) {
+	d := &r.disks[i]
+	if d.busy || d.received == d.durable {
+		return
+	}
+	d.busy = true
+	through := d.received
+	r.after(r.syncTime(i, r.ends[through]-r.ends[d.durable]), func() {
+		d.busy, d.durable = false, through
+		r.startSync(i)
+		r.toLeader(i, func() { r.confirm(i, through) })
+	})
+}
+
+func (r *replicas) syncTime(i, bytes int) time.Duration {
+	m, d := &r.machines[i], &r.disks[i]
+	noise := 0.95 + 0.1*r.random.Float64()
+	fixed, transfer := seconds(noise*m.sync.Seconds()), seconds(noise*float64(bytes)/m.rate)
+
+	// A throttled request goes at once if this slice's quota has room, and else when a later one starts.
+	local := r.now + slice*time.Duration(i)/time.Duration(len(r.disks))
+	throttled := func(until *time.Duration, cost time.Duration) time.Duration {
+		*until = max(*until, local.Truncate(slice)) + cost
+		return max((*until-1).Truncate(slice)-local, 0)
+	}
+	if m.sliced {
+		transfer = throttled(&d.bytesUntil, transfer)
+	}
+	if m.syncsPerSecond > 0 {
+		fixed += throttled(&d.syncsUntil, seconds(1/m.syncsPerSecond))
+	}
+	if m.stall > 0 && r.now >= d.nextStall {
+		if d.nextStall > 0 {
+			fixed += m.stall
+		}
+		d.nextStall = r.now + m.stall + seconds(m.stallEvery.Seconds()*(0.5+r.random.Float64()))
+	}
+	return fixed + transfer + max(r.stoppedUntil-r.now, 0)
+}
+
+func (r *replicas) confirm(i, through int) {
+	r.disks[i].confirmed = through
+	var room [16]int
+	confirmed := room[:0]
+	for i := range r.disks {
+		confirmed = append(confirmed, r.disks[i].confirmed)
+	}
+	slices.Sort(confirmed)
+	if commit := confirmed[(len(confirmed)-1)/2]; commit > r.commit {
+		count := commit - r.commit
+		r.commit = commit
+		r.onCommit(count)
+	}
+}
+
+// byteLimit is the rate of the slowest disk that a majority needs.
+func byteLimit(machines []machine) float64 {
+	var rates []float64
+	for _, m := range machines {
+		rates = append(rates, m.rate)
+	}
+	slices.Sort(rates)
+	return rates[(len(rates)-1)/2]
+}
+
+var unlimited = math.Inf(1)
