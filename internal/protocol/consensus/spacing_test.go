@@ -82,3 +82,16 @@ func TestSyncsAreNotSpacedOnOtherDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncsThatAreUnevenOnlyInSizeAreNotSpaced(t *testing.T) {
+	var s Spacing
+	now := time.Unix(1e9, 0)
+	for i := range 100 {
+		bytes := 1000 + i%4*i%7*100_000
+		s.Start(now, bytes)
+		now = now.Add(2*ms + time.Duration(bytes)*100*time.Nanosecond)
+		if s.Finish(now); s.Next().After(now) {
+			t.Fatalf("after sync %d, of %d bytes, the next is held for %v", i, bytes, s.Next().Sub(now))
+		}
+	}
+}

@@ -35,7 +35,7 @@ type Writer struct {
 	queue   []*change
 	writing int // how many changes at the front are with the worker
 	retryAt time.Time
-	spacing spacing
+	spacing Spacing
 
 	wanted  logstore.State // once the whole queue is written
 	durable logstore.State
@@ -181,7 +181,7 @@ func (w *Writer) Advance(holdEntries bool) {
 // Due is when Advance must be called for a sync that is being spaced from the
 // last. It is zero if there is none.
 func (w *Writer) Due() time.Time {
-	if next := w.spacing.next(); w.writing == 0 && !w.Idle() && w.now().Before(next) && w.queuedBytes() < unspacedBytes {
+	if next := w.spacing.Next(); w.writing == 0 && !w.Idle() && w.now().Before(next) && w.queuedBytes() < UnspacedBytes {
 		return next
 	}
 	return time.Time{}
@@ -211,7 +211,7 @@ func (w *Writer) writeNext() {
 		// Saving notes must not raise the counter, or peers would never stop saving theirs.
 		state.Counter++
 	}
-	w.spacing.start(w.now())
+	w.spacing.Start(w.now(), size(entries))
 	w.run(count, func() error {
 		if err := w.log.Append(entries, state); err != nil {
 			return err
@@ -222,7 +222,7 @@ func (w *Writer) writeNext() {
 		return nil
 	}, func() {
 		w.syncs++
-		w.spacing.finish(w.now())
+		w.spacing.Finish(w.now())
 		w.durable, w.durable.Local = state, nil
 		if promise {
 			// A failure only weakens one of the ways in which a restore shows.
