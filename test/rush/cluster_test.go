@@ -69,9 +69,9 @@ func (c *cluster) boot() {
 	c.leader = ingress.Leader{Name: "a", Term: 1}
 	c.sequencer = sequencer.New(c.time(), sequencer.Options{
 		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget,
-		FirstDelay: c.majorityRoundTrip() + c.replicas.machines[0].sync,
-		Go:         func(_ host.Worker, work, done func()) { work(); done() },
-		TimeOfDay:  func(now time.Time) (time.Time, bool) { return now, true },
+		FirstDelay: c.emptyDelay(), Distances: c.replicas,
+		Go:        func(_ host.Worker, work, done func()) { work(); done() },
+		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send: func(peer string, _ wire.Lane, m *wire.Message) {
 			i := int(peer[0] - 'a')
 			c.fromLeader(i, func() { c.ingresses[i].OnGrant(c.time(), "a", m.Grant) })
@@ -122,7 +122,9 @@ func (c *cluster) advance(i int) {
 	if i < c.validators {
 		next = c.ingresses[i].Advance(c.time(), ingress.Situation{Leader: c.leader, Reason: api.NoLeader, Timeout: sessionTimeout})
 	} else {
-		next = c.sequencer.Advance(c.time(), sequencer.Situation{Commit: uint64(c.commit), Applied: uint64(c.commit), Timeout: sessionTimeout})
+		next = c.sequencer.Advance(c.time(), sequencer.Situation{
+			Commit: uint64(c.commit), Applied: uint64(c.commit), Timeout: sessionTimeout,
+		})
 	}
 	if due := next.Sub(origin); !next.IsZero() && due != c.due[i] {
 		c.due[i] = due

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/weirlog/weir/internal/protocol/consensus"
 )
 
 const (
@@ -24,6 +26,10 @@ type machine struct {
 	sliced bool
 	// The disk stops for stall, on average once in stallEvery.
 	stall, stallEvery time.Duration
+	// journal is the bytes that each sync writes besides its own.
+	journal int
+	// jitter is the mean time that a busy host adds to each message.
+	jitter time.Duration
 }
 
 // replicas models Raft: each disk syncs, as one group, all that it has received,
@@ -46,6 +52,7 @@ type disk struct {
 	busy                         bool
 	// How far the quotas of bytes and of syncs are spent, on the disk's own clock.
 	bytesUntil, syncsUntil time.Duration
+	spacing                consensus.Spacing
 	nextStall              time.Duration
 	// Messages on a link stay in order when its delay changes.
 	toDisk, toLeader time.Duration
@@ -60,22 +67,34 @@ func newReplicas(c *clock, seed uint64, machines []machine, onCommit func(count 
 
 // send runs do after half a validator's round trip, and after what was sent that way before.
 func (r *replicas) send(i int, last *time.Duration, do func()) {
-	*last = max(*last, r.now+r.machines[i].roundTrip/2)
+	*last = max(*last, r.now+r.machines[i].roundTrip/2+seconds(r.random.ExpFloat64()*r.machines[i].jitter.Seconds()))
 	r.after(*last-r.now, do)
 }
 
 func (r *replicas) fromLeader(i int, do func()) { r.send(i, &r.disks[i].toDisk, do) }
 func (r *replicas) toLeader(i int, do func())   { r.send(i, &r.disks[i].toLeader, do) }
 
-// majorityRoundTrip is the time in which a majority can answer.
-func (r *replicas) majorityRoundTrip() time.Duration {
-	var trips []time.Duration
-	for _, m := range r.machines {
-		trips = append(trips, m.roundTrip)
-	}
-	slices.Sort(trips)
-	return trips[len(trips)/2]
+// RoundTrip is the time in which a majority can answer.
+func (r *replicas) RoundTrip() time.Duration {
+	return r.ofMajority(func(m *machine) time.Duration { return m.roundTrip })
 }
+
+// emptyDelay is how long an empty entry takes to commit in an idle cluster.
+func (r *replicas) emptyDelay() time.Duration {
+	return r.ofMajority(func(m *machine) time.Duration { return m.roundTrip + m.sync })
+}
+
+func (r *replicas) ofMajority(takes func(*machine) time.Duration) time.Duration {
+	var room [16]time.Duration
+	times := room[:0]
+	for i := range r.machines {
+		times = append(times, takes(&r.machines[i]))
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
+}
+
+func (r *replicas) RoundTripTo(name string) time.Duration { return r.machines[name[0]-'a'].roundTrip }
 
 // append returns the new entry's index.
 func (r *replicas) append(bytes int) int {
@@ -96,9 +115,19 @@ func (r *replicas) startSync(i int) {
 		return
 	}
 	d.busy = true
+	if gap := d.spacing.Next().Sub(r.time()); gap > 0 && r.ends[d.received]-r.ends[d.durable] < consensus.UnspacedBytes {
+		r.after(gap, func() {
+			d.busy = false
+			r.startSync(i)
+		})
+		return
+	}
 	through := d.received
-	r.after(r.syncTime(i, r.ends[through]-r.ends[d.durable]), func() {
+	bytes := r.ends[through] - r.ends[d.durable]
+	d.spacing.Start(r.time(), bytes)
+	r.after(r.syncTime(i, bytes), func() {
 		d.busy, d.durable = false, through
+		d.spacing.Finish(r.time())
 		r.startSync(i)
 		r.toLeader(i, func() { r.confirm(i, through) })
 	})
@@ -107,7 +136,7 @@ func (r *replicas) startSync(i int) {
 func (r *replicas) syncTime(i, bytes int) time.Duration {
 	m, d := &r.machines[i], &r.disks[i]
 	noise := 0.95 + 0.1*r.random.Float64()
-	fixed, transfer := seconds(noise*m.sync.Seconds()), seconds(noise*float64(bytes)/m.rate)
+	fixed, transfer := seconds(noise*m.sync.Seconds()), seconds(noise*float64(bytes+m.journal)/m.rate)
 
 	// A throttled request goes at once if this slice's quota has room, and else when a later one starts.
 	local := r.now + slice*time.Duration(i)/time.Duration(len(r.disks))

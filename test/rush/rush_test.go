@@ -89,7 +89,7 @@ func TestRoguesTakeOnlyWhatIsLeft(t *testing.T) {
 func TestWindowFollowsADiskThatChangesSpeed(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 8, phases: []phase{
-		{length: 3 * second, rate: 90_000}, {length: second, rate: 90_000, change: diskRate(referenceDisk / 4)}, {length: 3 * second, rate: 90_000},
+		{length: 3 * second, rate: 90_000}, {length: 2 * second, rate: 90_000, change: diskRate(referenceDisk / 4)}, onset,
 		{length: 2 * second, rate: 90_000, change: diskRate(referenceDisk)}, onset,
 	}})[1:]
 	atMost(t, "p99 on the slow disk", f[1].wait(0.99), 120*time.Millisecond)
@@ -120,8 +120,9 @@ func TestFairRateIsSteadyOnAThrottledDisk(t *testing.T) {
 	atLeast(t, "light first tries", f[3].lightFraction(), 0.98)
 }
 
-func TestSynchronizedBurstsClearBeforeTheNext(t *testing.T) {
+func TestSynchronizedBurstsAreTakenWhole(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 12, burstEvery: 1, obeysHints: true, phases: []phase{{length: 4 * second, rate: 25_000}, {length: 6 * second, rate: 25_000}}})
 	atLeast(t, "goodput", f[1].goodput(), 24_000)
+	atMost(t, "refusals", f[1].refused, 0)
 }

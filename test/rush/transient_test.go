@@ -50,10 +50,12 @@ func TestNormalLoadSizesTheWindowForASlowDisk(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{
 		seed: 23, machine: machine{rate: referenceDisk / 4},
-		phases: []phase{{length: 4 * second, rate: 6000}, {length: second, rate: 115_000}},
+		phases: []phase{{length: 4 * second, rate: 6000}, {length: second, rate: 115_000}, {length: second, rate: 115_000}},
 	})
 	atMost(t, "refusals at normal load", f[0].refused, 0)
-	atMost(t, "p99 in the flood's first second", f[1].wait(0.99), 115*time.Millisecond)
+	// At first a flood cannot be told from a burst, so it gets a burst's room once.
+	atMost(t, "p99 in the flood's first second", f[1].wait(0.99), 300*time.Millisecond)
+	atMost(t, "p99 in its next", f[2].wait(0.99), 115*time.Millisecond)
 }
 
 func TestFewAreRefusedTwiceAtTheOnset(t *testing.T) {
@@ -78,17 +80,22 @@ func TestAStallAtNormalLoadIsSoonForgotten(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{
 		seed: 26, obeysHints: true,
-		phases: []phase{normal, {length: second, rate: 25_000, stall: 120 * time.Millisecond}, normal},
+		phases: []phase{
+			normal, {length: second, rate: 25_000, stall: 120 * time.Millisecond},
+			{length: 2 * second, rate: 25_000, stall: 600 * time.Millisecond}, normal,
+		},
 	})
-	atLeast(t, "refusals in the stall", f[1].refused, 1)
-	atLeast(t, "goodput in its second", f[1].goodput(), 24_000)
-	atMost(t, "refusals afterwards", f[2].refused, 0)
+	atMost(t, "refusals in a short stall", f[1].refused, 0)
+	atLeast(t, "refusals in a long one", f[2].refused, 1)
+	atLeast(t, "goodput around that", together(f[2], f[3]).goodput(), 24_500)
+	atMost(t, "refusals afterwards", f[3].refused, 0)
 }
 
 func TestBurstsLeaveTheDiskBusyInARush(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 27, burstEvery: 2, obeysHints: true, phases: []phase{normal, steady, steady}})
 	atLeast(t, "goodput", f[2].goodput(), 0.87*diskLimit)
+	atLeast(t, "light first tries", f[2].lightFraction(), 0.95)
 }
 
 func TestLightGatewaysAreFoundAmongVeryMany(t *testing.T) {

@@ -863,7 +863,7 @@ type Forward struct {
 	StarvedBytes  int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
 	Held          *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	Fullness      float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
-	HeavyBytes    int64                  `protobuf:"varint,9,opt,name=heavy_bytes,json=heavyBytes,proto3" json:"heavy_bytes,omitempty"` // the part of wanted_bytes from gateways near the fair rate
+	HeavyBytes    int64                  `protobuf:"varint,9,opt,name=heavy_bytes,json=heavyBytes,proto3" json:"heavy_bytes,omitempty"` // the part of wanted_bytes from gateways that write at about the fair rate
 	Chains        []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                           // in the order of the records; only at level 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1093,21 +1093,28 @@ func (x *Amount) GetBytes() int64 {
 
 // Grant carries receipts and credit. A session numbers its grants from 1.
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Receipts      []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	CreditBytes   int64                  `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"` // the most that may be held once these receipts are counted
-	ShareBytes    int64                  `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`    // the ingress's part of the window, which credit may exceed
-	Ceiling       *Amount                `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Carried       *Amount                `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                              // uncommitted from this validator's earlier sessions
-	Stop          string                 `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                                    // an api.Reason, while no credit is given at all
-	LookupBytes   int64                  `protobuf:"varint,17,opt,name=lookup_bytes,json=lookupBytes,proto3" json:"lookup_bytes,omitempty"` // held, but waiting for lookups of IDs, and so using no credit
-	FairRate      float64                `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`          // bytes a second; zero is no limit
-	HorizonMicros int64                  `protobuf:"varint,10,opt,name=horizon_micros,json=horizonMicros,proto3" json:"horizon_micros,omitempty"`
-	WriteBytes    float32                `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"` // the mean of late
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Session  uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Receipts []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// A flow.Credit: what may be held once these receipts are counted.
+	CreditBytes int64   `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
+	ShortBytes  int64   `protobuf:"varint,24,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // the bottom of the credit, which goes to anybody
+	GradedBytes int64   `protobuf:"varint,20,opt,name=graded_bytes,json=gradedBytes,proto3" json:"graded_bytes,omitempty"` // the top of the credit, which goes to those that have written least
+	LightBytes  int64   `protobuf:"varint,21,opt,name=light_bytes,json=lightBytes,proto3" json:"light_bytes,omitempty"`    // beyond the credit, for light gateways
+	LightUse    float32 `protobuf:"fixed32,23,opt,name=light_use,json=lightUse,proto3" json:"light_use,omitempty"`         // the most that those have written lately
+	ShareBytes  int64   `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`     // the ingress's part of the window
+	Ceiling     *Amount `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Carried     *Amount `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                              // uncommitted from this validator's earlier sessions
+	Stop        string  `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                                    // an api.Reason, while no credit is given at all
+	LookupBytes int64   `protobuf:"varint,17,opt,name=lookup_bytes,json=lookupBytes,proto3" json:"lookup_bytes,omitempty"` // held, but waiting for lookups of IDs, and so using no credit
+	// The flow.Figures.
+	WindowBytes   int64   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	HorizonMicros int64   `protobuf:"varint,10,opt,name=horizon_micros,json=horizonMicros,proto3" json:"horizon_micros,omitempty"`
+	FixedMicros   int64   `protobuf:"varint,22,opt,name=fixed_micros,json=fixedMicros,proto3" json:"fixed_micros,omitempty"`
+	FairRate      float64 `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
+	WriteBytes    float32 `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
 	// For the status page.
-	WindowBytes       int64   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	CommitRate        float32 `protobuf:"fixed32,12,opt,name=commit_rate,json=commitRate,proto3" json:"commit_rate,omitempty"`
 	CommitDelayMicros int64   `protobuf:"varint,13,opt,name=commit_delay_micros,json=commitDelayMicros,proto3" json:"commit_delay_micros,omitempty"`
 	Backlog           *Amount `protobuf:"bytes,14,opt,name=backlog,proto3" json:"backlog,omitempty"`
@@ -1174,6 +1181,34 @@ func (x *Grant) GetCreditBytes() int64 {
 	return 0
 }
 
+func (x *Grant) GetShortBytes() int64 {
+	if x != nil {
+		return x.ShortBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetGradedBytes() int64 {
+	if x != nil {
+		return x.GradedBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetLightBytes() int64 {
+	if x != nil {
+		return x.LightBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetLightUse() float32 {
+	if x != nil {
+		return x.LightUse
+	}
+	return 0
+}
+
 func (x *Grant) GetShareBytes() int64 {
 	if x != nil {
 		return x.ShareBytes
@@ -1209,9 +1244,9 @@ func (x *Grant) GetLookupBytes() int64 {
 	return 0
 }
 
-func (x *Grant) GetFairRate() float64 {
+func (x *Grant) GetWindowBytes() int64 {
 	if x != nil {
-		return x.FairRate
+		return x.WindowBytes
 	}
 	return 0
 }
@@ -1223,16 +1258,23 @@ func (x *Grant) GetHorizonMicros() int64 {
 	return 0
 }
 
-func (x *Grant) GetWriteBytes() float32 {
+func (x *Grant) GetFixedMicros() int64 {
 	if x != nil {
-		return x.WriteBytes
+		return x.FixedMicros
 	}
 	return 0
 }
 
-func (x *Grant) GetWindowBytes() int64 {
+func (x *Grant) GetFairRate() float64 {
 	if x != nil {
-		return x.WindowBytes
+		return x.FairRate
+	}
+	return 0
+}
+
+func (x *Grant) GetWriteBytes() float32 {
+	if x != nil {
+		return x.WriteBytes
 	}
 	return 0
 }
@@ -1899,24 +1941,31 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xda\x04\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xff\x05\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
 	"\breceipts\x18\x03 \x03(\v2\x12.weir.wire.ReceiptR\breceipts\x12!\n" +
 	"\fcredit_bytes\x18\x04 \x01(\x03R\vcreditBytes\x12\x1f\n" +
+	"\vshort_bytes\x18\x18 \x01(\x03R\n" +
+	"shortBytes\x12!\n" +
+	"\fgraded_bytes\x18\x14 \x01(\x03R\vgradedBytes\x12\x1f\n" +
+	"\vlight_bytes\x18\x15 \x01(\x03R\n" +
+	"lightBytes\x12\x1b\n" +
+	"\tlight_use\x18\x17 \x01(\x02R\blightUse\x12\x1f\n" +
 	"\vshare_bytes\x18\x05 \x01(\x03R\n" +
 	"shareBytes\x12+\n" +
 	"\aceiling\x18\x06 \x01(\v2\x11.weir.wire.AmountR\aceiling\x12+\n" +
 	"\acarried\x18\a \x01(\v2\x11.weir.wire.AmountR\acarried\x12\x12\n" +
 	"\x04stop\x18\b \x01(\tR\x04stop\x12!\n" +
-	"\flookup_bytes\x18\x11 \x01(\x03R\vlookupBytes\x12\x1b\n" +
-	"\tfair_rate\x18\t \x01(\x01R\bfairRate\x12%\n" +
+	"\flookup_bytes\x18\x11 \x01(\x03R\vlookupBytes\x12!\n" +
+	"\fwindow_bytes\x18\v \x01(\x03R\vwindowBytes\x12%\n" +
 	"\x0ehorizon_micros\x18\n" +
-	" \x01(\x03R\rhorizonMicros\x12\x1f\n" +
+	" \x01(\x03R\rhorizonMicros\x12!\n" +
+	"\ffixed_micros\x18\x16 \x01(\x03R\vfixedMicros\x12\x1b\n" +
+	"\tfair_rate\x18\t \x01(\x01R\bfairRate\x12\x1f\n" +
 	"\vwrite_bytes\x18\x10 \x01(\x02R\n" +
-	"writeBytes\x12!\n" +
-	"\fwindow_bytes\x18\v \x01(\x03R\vwindowBytes\x12\x1f\n" +
+	"writeBytes\x12\x1f\n" +
 	"\vcommit_rate\x18\f \x01(\x02R\n" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +

@@ -1,47 +1,52 @@
 package flow
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
-const demandDecay = 20 * time.Millisecond
-
-// Claim is one ingress's use of the window.
+// Claim is one ingress's use of the cluster.
 type Claim struct {
-	// Held is what the leader has taken from it and not yet sealed.
-	Held float64
-	// Share is its part of the window, by demand. Credit is what it may hold:
-	// more than Share while the window is idle, less while others overfill it.
-	Share, Credit float64
+	// Held is the bytes from it that wait for the disks.
+	Held int64
+	// RoundTrip is between it and the leader.
+	RoundTrip time.Duration
 
-	demand   float64 // decayed bytes
-	demandAt time.Time
+	demand   float64 // faded bytes
+	fullness float64
 }
 
-// Want records demand that passed the ingress's gate, with or without credit.
-func (c *Claim) Want(now time.Time, bytes int64) {
-	c.demand *= math.Exp(-float64(now.Sub(c.demandAt)) / float64(demandDecay))
-	c.demand += float64(bytes)
-	c.demandAt = now
+// Credit is the bytes that an ingress may hold.
+type Credit struct {
+	// Below Short the disks are about to idle, so any write is taken. Below Open, any
+	// within its gateway's share. From there to Graded, the less a gateway has written
+	// the further it may go. Light gateways may go on to Light.
+	Short, Open, Graded, Light float64
+	// LightUse is the most that a light gateway has written lately.
+	LightUse float64
+	// Rate is the ingress's part of the cluster's capacity, in bytes a second.
+	Rate float64
 }
 
-// Split divides the window. Shares follow demand, with a floor so that a quiet
-// ingress is never shut out, and they fall as well as rise, so that an ingress
-// that goes idle strands nothing.
-func Split(now time.Time, window float64, horizon time.Duration, claims []*Claim) {
-	var weights, held float64
-	for _, c := range claims {
-		c.Want(now, 0)
-		c.Share = min(c.demand*float64(horizon)/float64(demandDecay), window) + window/64
-		weights += c.Share
-		held += c.Held
+// Credit gives an ingress what it holds, what is on its way to the leader, and its
+// part of the room that is left. So every ingress meets each limit when the whole
+// cluster does, however far away or busy it is.
+func (c *Controller) Credit(claim *Claim) Credit {
+	var demand, held float64
+	for _, other := range c.claims {
+		demand, held = demand+other.demand, held+float64(other.Held)
 	}
-	for _, c := range claims {
-		c.Share *= window / weights
-		others := held - c.Held
-		// Demand is known only after it arrives, so in an idle cluster any one
-		// ingress may take a large request at once.
-		c.Credit = clamp(max(c.Share, window/2-others), 0, max(window-others, 0))
+	part := (claim.demand/max(demand, 1) + leastPart) / (min(demand, 1) + leastPart*float64(len(c.claims)))
+	rate := part * c.capacity.usable()
+	limit := func(queue float64) float64 {
+		return max(float64(claim.Held)+tripMargin*rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
+	}
+	// The burst room is for every gateway until some are limited, and then for light ones.
+	room := c.pressure.room(&c.capacity)
+	forAll := room
+	if c.fair > 0 {
+		forAll = min(room, 0)
+	}
+	open, graded := c.capacity.queue(openWaits), c.capacity.queue(gradedWaits)
+	return Credit{
+		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room),
+		LightUse: c.pressure.lightUse(min(float64(c.fair), c.usualFair), &c.load), Rate: rate,
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -25,6 +26,7 @@ type candidate struct {
 	gateway *state.Gateway
 	record  record.Record
 	size    int
+	spare   bool // taken only because the disks would be idle
 }
 
 // scratch is the working memory of one Submit.
@@ -172,13 +174,20 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
 	case session.grant.Stop != "":
 		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(in.outage.wait(now, number))
-	case !in.gate.WithinShare(number, passed.own, session.free(passed.all)):
-		reason, wait = api.OverShare, in.gate.Wait(number)
-	case !in.hasCredit(c, passed):
-		in.want(starved, c)
-		reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, float64(session.grant.ShareBytes))
 	default:
-		return true
+		verdict := in.gate.Judge(number, passed.own, float64(weighted(c.size, c.gateway)), flow.Room{
+			Credit: session.usable(), Held: float64(session.creditUsed() + passed.all.Bytes), Fullness: session.fullness(passed.all),
+		})
+		switch {
+		case verdict == flow.OverShare:
+			reason, wait = api.OverShare, in.gate.Wait(number)
+		case verdict == flow.NoCredit || !session.underCeiling(passed.all, c.size):
+			in.want(starved, c)
+			reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, session.credit)
+		default:
+			c.spare = verdict == flow.AdmitSpare
+			return true
+		}
 	}
 	results[c.at] = refusal(reason, wait, in.gate.Pace(weighted(c.size, c.gateway)))
 	results[c.at].Scope = scope
@@ -186,19 +195,15 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 	return false
 }
 
-// hasCredit reports whether there is room for a write that its gateway may use.
-func (in *Ingress) hasCredit(c *candidate, passed ahead) bool {
-	session, number := in.session, c.gateway.Number
-	if session.fits(passed.all, c.size, lightCredit) && (in.gate.MayUse(number, passed.own, 0) || in.gate.FarBelowShare(number, passed.own)) {
-		return true
-	}
-	return session.fits(passed.all, c.size, session.credit()) && in.gate.MayUse(number, passed.own, session.free(passed.all))
-}
-
 // want counts a write that is within its share as demand.
 func (in *Ingress) want(d *demand, c *candidate) {
+	if c.spare {
+		return
+	}
 	d.bytes += int64(c.size)
-	d.heavy += int64(float64(c.size) * in.gate.Heaviness(c.gateway.Number))
+	if in.gate.Heavy(c.gateway.Number) {
+		d.heavy += int64(c.size)
+	}
 }
 
 // reportStarved counts a request's starved writes as demand. They may not have

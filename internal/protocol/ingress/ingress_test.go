@@ -94,18 +94,18 @@ func TestATimeoutFreesNoCredit(t *testing.T) {
 }
 
 // On a very slow disk an ingress's credit is a dozen writes, which heavy gateways fill.
-func TestAGatewayFarBelowItsShareMeetsTheLightCredit(t *testing.T) {
-	for fairRate, wantReason := range map[float64]api.Reason{20_000: "", 2_000: api.OverCapacity} {
+func TestALightGatewayMayGoBeyondTheCredit(t *testing.T) {
+	for lightUse, wantReason := range map[float32]api.Reason{5_000: "", 500: api.OverCapacity} {
 		r := newRig(t, 100)
 		for range 8 {
 			want(t, r.write(nil), "", "")
 		}
 		r.advance(0)
-		r.grant.CreditBytes, r.grant.ShareBytes, r.grant.FairRate = 500, 500, fairRate
-		r.grant.WriteBytes, r.grant.HorizonMicros = 400, 100_000
+		r.grant.CreditBytes, r.grant.GradedBytes, r.grant.ShareBytes, r.grant.FairRate = 500, 100, 500, 2_000
+		r.grant.WriteBytes, r.grant.HorizonMicros, r.grant.LightBytes, r.grant.LightUse = 400, 100_000, 12_000, lightUse
 		r.give()
 		if got := r.write(nil); got.Reason != wantReason {
-			t.Errorf("at a fair rate of %v the write got %+v, want the reason %q", fairRate, got, wantReason)
+			t.Errorf("where light gateways have written %v bytes, the write got %+v, want the reason %q", lightUse, got, wantReason)
 		}
 	}
 }

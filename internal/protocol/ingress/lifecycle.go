@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -120,7 +121,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 		in.abandon() // receipts were lost, and their credit with them
 		return
 	}
-	in.gate.Set(now, grant.FairRate, float64(grant.WriteBytes), time.Duration(grant.HorizonMicros)*time.Microsecond)
+	in.gate.Set(now, flow.FiguresOf(grant))
 	for _, receipt := range grant.Receipts {
 		if at := receipt.First - s.first; at > uint64(s.forwarded) || uint64(receipt.Count) > uint64(s.forwarded)-at {
 			in.abandon()
@@ -129,7 +130,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 		in.seal(receipt)
 	}
 	s.forget()
-	s.grant, s.heard = grant, now
+	s.grant, s.credit, s.heard = grant, flow.CreditOf(grant), now
 	if grant.Stop == "" {
 		in.outage = outage{}
 	}

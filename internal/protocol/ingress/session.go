@@ -19,10 +19,6 @@ const (
 	// idleRequestBytes holds api.MaxRequestWrites typical writes outside the reserve.
 	idleRequestBytes = 3 << 19
 
-	// lightCredit is the least credit that light gateways meet. A share of a
-	// small window is only a few writes, and arrivals bunch.
-	lightCredit = 12 << 10
-
 	busyReport = 10 * time.Millisecond
 	idleReport = 50 * time.Millisecond
 )
@@ -44,7 +40,8 @@ type session struct {
 	expired   uint64        // the writes before this number need no timeout
 	held      record.Amount // accepted, and not sealed
 
-	idleCredit int64 // until the next batch goes
+	credit     flow.Credit // of that grant
+	idleCredit float64     // until the next batch goes
 
 	lastBatch int // bytes
 	// expecting is set while the loop will come back for the next batch unasked.
@@ -86,35 +83,24 @@ func (s *session) considerRequest(writes int) {
 	}
 }
 
-func (s *session) credit() int64 { return max(s.grant.CreditBytes, s.idleCredit) }
-
-// fits reports whether one more write may be accepted after those ahead. The
-// ceiling is exact. Credit may be passed by one write, so that the largest fits
-// the smallest window.
-func (s *session) fits(ahead record.Amount, size int, credit int64) bool {
-	after := s.backlog().Plus(ahead).Plus(record.OneWrite(size))
-	ceiling := s.grant.Ceiling.Value()
-	return s.creditUsed()+ahead.Bytes < credit && after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
+// usable is the credit for the next write. It may be passed by one write, so that
+// the largest fits the smallest credit.
+func (s *session) usable() flow.Credit {
+	credit := s.credit
+	credit.Open = max(credit.Open, s.idleCredit)
+	return credit
 }
 
-// used is how full some credit and the ceiling are, counting those ahead.
-func (s *session) used(ahead record.Amount, creditBytes int64) (ofCredit, ofCeiling float64) {
+// underCeiling reports whether one more write may be accepted after those ahead.
+func (s *session) underCeiling(ahead record.Amount, size int) bool {
+	after, ceiling := s.backlog().Plus(ahead).Plus(record.OneWrite(size)), s.grant.Ceiling.Value()
+	return after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
+}
+
+// fullness is the part of the ceiling that is in use, counting those ahead.
+func (s *session) fullness(ahead record.Amount) float64 {
 	backlog, ceiling := s.backlog().Plus(ahead), s.grant.Ceiling.Value()
-	part := func(held, limit int64) float64 { return min(1, float64(held)/float64(max(limit, 1))) }
-	return part(s.creditUsed()+ahead.Bytes, creditBytes), max(part(backlog.Writes, ceiling.Writes), part(backlog.Bytes, ceiling.Bytes))
-}
-
-// free is the unused part of the tightest limit.
-func (s *session) free(ahead record.Amount) float64 {
-	ofCredit, ofCeiling := s.used(ahead, s.credit())
-	return 1 - max(ofCredit, ofCeiling)
-}
-
-// fullness is what the fair rate steers by. The ceiling may run fuller than the
-// share, since it does not grow with the goodput that it allows.
-func (s *session) fullness() float64 {
-	ofShare, ofCeiling := s.used(record.Amount{}, s.grant.ShareBytes)
-	return max(1-flow.Unreserved(1-ofShare), ofCeiling)
+	return min(1, max(float64(backlog.Writes)/float64(max(ceiling.Writes, 1)), float64(backlog.Bytes)/float64(max(ceiling.Bytes, 1))))
 }
 
 // take accepts a write, and reports whether the loop has something new to do.
@@ -160,7 +146,7 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records, Chains: next.chains,
 		GrantSeen: s.grant.Number, WantedBytes: s.wanted.bytes, StarvedBytes: s.starved, HeavyBytes: s.wanted.heavy,
 		Held:     wire.AmountOf(s.held),
-		Fullness: float32(s.fullness()),
+		Fullness: float32(s.fullness(record.Amount{})),
 	}
 	s.forwarded += next.count
 	s.sentAt, s.wanted, s.starved = now, demand{}, 0

@@ -50,8 +50,7 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 			return span.Earliest, agreed
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.Ingress.RecentGrant(now),
-		// The first entry may have waited behind the last term's.
-		FirstDelay: min(firstDelay, n.peers.RoundTrip()+n.options.TargetDelay/16),
+		FirstDelay: firstDelay, Distances: n.peers,
 	})
 }
 

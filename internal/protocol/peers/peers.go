@@ -174,6 +174,14 @@ func (t *Table) Timeout() time.Duration { return t.timeout }
 // RoundTrip is the time in which a majority can answer.
 func (t *Table) RoundTrip() time.Duration { return (t.timeout - leastTimeout) / 4 }
 
+// RoundTripTo is the distance to a peer, or zero if there is no link to it.
+func (t *Table) RoundTripTo(name string) time.Duration {
+	if p := t.Named(name); p != nil {
+		return p.RoundTrip
+	}
+	return 0
+}
+
 // MedianSyncDelay is the middle of the reachable voters' sync delays and this
 // validator's own.
 func (t *Table) MedianSyncDelay(now time.Time, own time.Duration) time.Duration {

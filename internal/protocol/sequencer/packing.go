@@ -34,7 +34,7 @@ type packing struct {
 // cut takes one entry from the front of the gathered writes, and begins to pack it.
 func (s *Sequencer) cut(now time.Time) {
 	count, bytes := 0, 0
-	for ; count < len(s.gathered) && record.RowsHeaderBytes+bytes < fullEntry; count++ {
+	for most := min(fullEntry-record.RowsHeaderBytes, s.room()); count < len(s.gathered) && bytes < most; count++ {
 		bytes += len(s.gathered[count].encoded)
 	}
 	p := &packing{entry: &entry{writes: s.gathered[:count:count], recordBytes: bytes}, level: s.State.Level()}
@@ -63,7 +63,7 @@ func (s *Sequencer) pack(p *packing) {
 // time is hardly felt, and the disks or the links are what holds the log back.
 func (s *Sequencer) effortFor(recordBytes int) record.Effort {
 	if len(s.packing) == 0 && recordBytes >= leastBytesOffLoop &&
-		time.Duration(recordBytes)*thoroughPerByte <= s.credit.window.Delay()/gatherPart {
+		time.Duration(recordBytes)*thoroughPerByte <= s.credit.Delay()/gatherPart {
 		return record.Thorough
 	}
 	return record.Quick

@@ -15,9 +15,6 @@ const (
 	// disks are busy the leader gathers for a part of the commit delay.
 	gatherPart           = 12
 	minGather, maxGather = 500 * time.Microsecond, 4 * time.Millisecond
-
-	// probeHeadStart lets a probe's sync begin before the held writes follow it.
-	probeHeadStart = 2 * time.Millisecond
 )
 
 // entry is a proposed entry that has not been applied.
@@ -29,33 +26,12 @@ type entry struct {
 	recordBytes int
 	writes      []*write
 	// riders hold no place in it, but their receipts wait for its commit.
-	riders  []*write
-	isProbe bool
-}
-
-// probe measures the delay of an empty pipeline: the leader holds new writes
-// until the log has committed, then sends an empty entry ahead of them.
-type probe struct {
-	draining  bool
-	holdUntil time.Time
+	riders []*write
 }
 
 // propose turns what has gathered into entries, if it is time.
 func (s *Sequencer) propose(now time.Time) (next time.Time) {
-	if len(s.uncommitted) > 0 && !s.probe.draining {
-		s.probe.draining = s.credit.window.StartProbe(now)
-	}
-	if s.probe.draining {
-		if len(s.uncommitted) > 0 {
-			return time.Time{}
-		}
-		s.probe = probe{holdUntil: now.Add(probeHeadStart)}
-		s.append(now, nil, &entry{isProbe: true})
-	}
-	if len(s.gathered)+len(s.packing) > 0 && len(s.uncommitted) > 0 && now.Before(s.probe.holdUntil) {
-		return s.probe.holdUntil
-	}
-	for s.proposePacked(now); len(s.gathered) > 0 && len(s.packing) < maxPacking; s.proposePacked(now) {
+	for s.proposePacked(now); len(s.gathered) > 0 && len(s.packing) < maxPacking && s.room() > 0; s.proposePacked(now) {
 		busy := len(s.uncommitted)+len(s.packing) > 0
 		if due := s.gatherUntil(); busy && s.gatheredBytes < fullEntry && now.Before(due) {
 			return due
@@ -65,8 +41,17 @@ func (s *Sequencer) propose(now time.Time) (next time.Time) {
 	return time.Time{}
 }
 
+// room is how many more bytes flow control lets at the disks just now.
+func (s *Sequencer) room() int {
+	room := s.credit.Room()
+	for _, p := range s.packing {
+		room -= p.recordBytes
+	}
+	return room
+}
+
 func (s *Sequencer) gatherUntil() time.Time {
-	return s.cutAt.Add(min(max(s.credit.window.Delay()/gatherPart, minGather), maxGather))
+	return s.cutAt.Add(min(max(s.credit.Delay()/gatherPart, minGather), maxGather))
 }
 
 // proposePacked proposes the entries that are ready, in the order of their cutting.
@@ -144,9 +129,7 @@ func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 	index, ok := s.Propose(data)
 	if ok {
-		if len(s.uncommitted) == 0 {
-			s.credit.busySince = now
-		}
+		s.credit.OnPropose(now, e.recordBytes)
 		e.index, e.proposedAt = index, now
 		s.uncommitted = append(s.uncommitted, e)
 	}
@@ -157,9 +140,10 @@ func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 // It does not wait for the leader's own disk: a majority of followers will do.
 func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 	s.commit = commit
-	var last *entry
+	committedBefore := len(s.unapplied)
 	for len(s.uncommitted) > 0 && s.uncommitted[0].index <= commit {
-		last, s.uncommitted[0] = s.uncommitted[0], nil
+		last := s.uncommitted[0]
+		s.uncommitted[0] = nil
 		s.uncommitted, s.unapplied = s.uncommitted[1:], append(s.unapplied, last)
 		for _, w := range last.writes {
 			w.seal()
@@ -167,10 +151,9 @@ func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 		for _, w := range last.riders {
 			w.seal()
 		}
-		s.credit.onCommit(now, last)
 	}
-	if last != nil {
-		s.credit.window.Adjust(now, last.proposedAt, float64(s.State.Cluster().MaxBacklogBytes))
+	if committed := s.unapplied[committedBefore:]; len(committed) > 0 {
+		s.credit.onCommit(now, committed)
 	}
 }
 

@@ -74,6 +74,7 @@ func newScript(t *testing.T) *script {
 	cluster.Restore(snapshot)
 	c.s = New(c.now, Options{
 		State: cluster, Index: c, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
+		Distances: oneHost{},
 		Go:        func(_ host.Worker, work, done func()) { c.jobs = append(c.jobs, func() { work(); done() }) },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now.Add(c.clockOffset), !c.clocksDisagree },
 	})
@@ -261,3 +262,8 @@ func (c *script) expectDrained() {
 		c.t.Fatalf("the leader still holds %+v", c.s.backlog())
 	}
 }
+
+type oneHost struct{}
+
+func (oneHost) RoundTrip() time.Duration         { return 0 }
+func (oneHost) RoundTripTo(string) time.Duration { return 0 }

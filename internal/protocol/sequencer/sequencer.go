@@ -4,7 +4,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -20,6 +19,13 @@ import (
 type Index interface {
 	IsNew(key record.Key) bool
 	FindSigned(r *record.Record) (ids.Match, error)
+}
+
+// Distances is how far away the other validators are.
+type Distances interface {
+	// RoundTrip is the time in which a majority can answer.
+	RoundTrip() time.Duration
+	RoundTripTo(name string) time.Duration
 }
 
 // Options connects a Sequencer to its validator. The leader's first entry must
@@ -38,6 +44,7 @@ type Options struct {
 	// Target is flow control's target delay; FirstDelay is how long the leader's
 	// first entry took to commit.
 	Target, FirstDelay time.Duration
+	Distances          Distances
 	// Inherited is the last grant of an earlier leader, if there was one lately.
 	Inherited *wire.Grant
 }
@@ -68,24 +75,18 @@ type Sequencer struct {
 	unapplied   []*entry
 	commit      uint64
 	date        record.Date // of the last batch proposed
-	probe       probe
 
 	credit credit
 }
 
 // New returns a Sequencer with no sessions.
 func New(now time.Time, o Options) *Sequencer {
-	window := flow.NewWindow(now, o.Target, o.FirstDelay, float64(o.State.Cluster().MaxBacklogBytes))
-	window.Resume(float64(o.Inherited.GetWindowBytes()))
 	return &Sequencer{
 		Options: o, date: o.State.Date(),
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
 		chains:  chains{byKey: map[sequenceKey]*sequence{}},
 		lookups: lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime, now: now},
-		credit: credit{
-			window: window, fair: flow.NewFairRate(o.Inherited.GetFairRate()), steeredAt: now,
-			writeBytes: cmp.Or(float64(o.Inherited.GetWriteBytes()), flow.TypicalWrite),
-		},
+		credit:  credit{Controller: flow.New(now, o.Target, max(o.FirstDelay-o.Distances.RoundTrip(), 0), flow.FiguresOf(o.Inherited))},
 	}
 }
 

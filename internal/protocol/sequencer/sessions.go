@@ -26,9 +26,7 @@ type session struct {
 	aside   record.Amount // the part of held that waits for lookups
 	claim   flow.Claim
 
-	// From the latest report.
-	reported record.Amount
-	fullness float64
+	reported record.Amount // what the ingress last said that it holds
 
 	// ceiling was last granted in grant number ceilingSince. reserved is the most
 	// that the ingress may hold, which stays higher until it confirms a cut.
@@ -118,7 +116,7 @@ func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 	session.next += uint64(len(writes))
 	session.held, session.account.held = session.held.Plus(taken), session.account.held.Plus(taken)
 	session.heard = now
-	s.onReport(now, session, f)
+	s.onReport(session, f)
 	for w := range s.pending.prefetched(writes) {
 		if w.chain == nil {
 			s.check(w)

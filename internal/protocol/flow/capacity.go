@@ -1,0 +1,87 @@
+package flow
+
+import "math"
+
+// capacity is what commits have shown of the cluster. It rests on one line,
+//
+//	commit delay = round trip + fixed delay + bytes at the disks / the disks' rate
+//
+// from which it takes the wait that is worth having, and the commit rate at that
+// wait. So it does not depend on how much is being admitted. Times are in seconds.
+type capacity struct {
+	target float64
+	trip   float64 // in which a majority can answer
+	fixed  float64 // what a sync takes however little it holds
+	rate   float64 // bytes a second, at the wait that is worth having
+	slack  bool
+
+	recent sample
+	// service is how long the recent commits would have taken at the wait that is worth having.
+	service float64
+	// steady is set while the queue is neither growing nor draining.
+	steady bool
+}
+
+// wait is the mean delay at the disks beyond which more would add little goodput.
+// A longer wait spreads each sync's fixed cost over more bytes, so slow syncs are
+// worth a longer one.
+func (c *capacity) wait() float64 {
+	// The slowest syncs get no more than they need, since gateways stop waiting at last.
+	return max(waitOfTarget*c.target, min(syncsOfWait*(c.fixed-hostNoise), slowSyncWait+2*c.fixed))
+}
+
+func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
+
+// horizon is about the longest that a commit takes in a rush.
+func (c *capacity) horizon() float64 { return c.trip + gradedWaits*c.wait() }
+
+// usable is the rate, less any slack.
+func (c *capacity) usable() float64 {
+	if c.slack {
+		return slackRate * c.rate
+	}
+	return c.rate
+}
+
+// work is the bytes that commit in so many waits.
+func (c *capacity) work(waits float64) float64 { return c.usable() * waits * c.wait() }
+
+// queue is the bytes in flight when that much is at the disks.
+func (c *capacity) queue(waits float64) float64 { return c.usable()*c.trip + c.work(waits) }
+
+// used is the part of the disks' rate that is in use at a delay. It errs high, so
+// that capacity errs low.
+func (c *capacity) used(delay float64) float64 {
+	return max(1-(c.fixed+timerNoise)/max(delay, timerNoise), 1/mostHeadroom)
+}
+
+func (c *capacity) learn(s sample) {
+	wait := c.wait()
+	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
+	part := kept(s.busy, max(memory, leastMemory))
+	c.recent = c.recent.plus(part, s)
+	c.service = part*c.service + s.busy*c.used(s.delay())/c.used(wait)
+	if c.service == 0 {
+		return
+	}
+	delay := c.recent.delay()
+	if c.recent.busy > leastMemory/2 {
+		c.fixed = min(c.fixed, delay)
+	}
+
+	// While the queue grows, commits lag what the disks have done, and Little's law
+	// errs the other way. The rate moves only as far as they agree.
+	byCommits := c.recent.bytes / c.service
+	byLittle := c.recent.byteSeconds / max(c.trip+delay, timerNoise/10) / c.service
+	least, most := min(byCommits, byLittle), max(byCommits, byLittle)
+	c.steady = max(most, c.rate) < dipChange*min(least, c.rate)
+	switch {
+	case c.slack && delay < wait: // the leader is holding back, so commits say little
+	case least > c.rate:
+		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
+	case most < c.rate && delay > 2*c.fixed+timerNoise:
+		// Only a queue shows a limit, and the longer the queue the more surely.
+		evidence := math.Pow(min(delay/wait, 2), 1.5)
+		c.rate = max(toward(c.rate, most, evidence*s.busy, wait), leastRate)
+	}
+}

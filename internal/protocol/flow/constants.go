@@ -1,0 +1,89 @@
+package flow
+
+import "time"
+
+const (
+	// DefaultTarget is about the longest that a write waits in a rush, on a disk whose syncs are quick.
+	DefaultTarget = 105 * time.Millisecond
+	// TypicalWrite stands for the mean size of a write, in bytes, until that is known.
+	TypicalWrite = 250.0
+)
+
+// Every number in the laws, with its unit. A "wait" is the mean delay at the disks
+// that is worth having. journal/flow-laws.md says how they were chosen.
+const (
+	// The wait.
+	waitOfTarget = 0.56  // of the target delay, at least
+	syncsOfWait  = 12.0  // fixed delays that a slow sync is worth waiting for
+	hostNoise    = 0.005 // seconds of fixed delay that are worth no longer wait
+	slowSyncWait = 0.185 // seconds beyond two fixed delays, at most
+
+	// Capacity.
+	startRate    = 6291456.0 // bytes a second, until commits say otherwise
+	leastRate    = 65536.0   // bytes a second
+	mostHeadroom = 8.0       // times the present rate, that capacity may be taken to be
+	timerNoise   = 0.001     // seconds
+	commitMemory = 3.0       // commit delays
+	stallSpacing = 4.0       // times its length; a stall that comes sooner after the last counts against capacity
+	leastMemory  = 0.02      // seconds
+
+	// The dip.
+	dipAbove   = 0.6   // waits of delay, below which there is no need for one
+	dipDepth   = 0.2   // of the bytes at the disks, that it leaves
+	dipLength  = 0.11  // seconds, at least: longer than a throttle's slice
+	dipError   = 0.3   // of the delay that it finds
+	dipChange  = 1.3   // times; a change of capacity that calls for another
+	dipSpacing = 5.0   // horizons, at least
+	dipEvery   = 200.0 // horizons, at most
+
+	// The queue.
+	shortWaits  = 0.7  // waits, below which even a write over its share is taken
+	openWaits   = 1.45 // waits, up to which any write within its share is taken
+	gradedWaits = 1.68 // waits; up to here, the less a gateway has written the further it may go
+	longWaits   = 1.7  // waits, beyond which the queue is long
+	longWrites  = 7.0  // writes more, since a few large ones make no overload
+
+	// Pressure, which tells a burst from overload.
+	firstBurst     = 0.26  // seconds of work that a burst may queue
+	laterBursts    = 0.7   // the same, where bursts have been seen
+	burstSpike     = 3.0   // times capacity, that a burst arrives at
+	burstMemory    = 600.0 // seconds
+	standingWaits  = 0.32  // for which a long queue must grow, to be overload
+	overflowWaits  = 0.85  // the same, for writes that find the burst room full
+	drainBursts    = 2.5   // times its length, that a burst may take to drain
+	slowedHorizons = 2.0   // of delay that no burst explains, which show that the disks have slowed
+	calmWaits      = 9.5   // for the pressure to fall by 1
+	calmStarved    = 0.06  // of the demand, below which it falls
+	firstLightUse  = 4.0   // writes, that a gateway may have made lately to be light as overload begins
+	lightUseSlope  = 3.3   // that falls by e to this power as the pressure rises by 1
+	closedWaits    = 0.45  // that a closed burst room takes from the queue
+
+	// The fair rate.
+	firstShare     = 0.04 // of capacity
+	leastShare     = 25.0 // bytes a second
+	queueGain      = 0.4  // of capacity, for each wait that the queue is too long or short
+	lagWrites      = 2.0  // of each heavy gateway, before a new rate shows
+	leastHeavy     = 0.25 // of the load, that is taken to follow the rate
+	loadMemory     = 0.35 // waits
+	targetFullness = 0.75 // of a validator's ceiling, or of its queue of signature checks
+
+	// The split among validators.
+	demandMemory = 0.07     // seconds
+	tripMargin   = 1.25     // times what is expected to be on its way from a validator
+	leastPart    = 0.015625 // of the demand, for a quiet validator
+	slackRate    = 0.8      // of capacity, while a validator needs room to catch up
+
+	// The gate.
+	bucketWrites   = 7.0  // a bucket's depth, beyond one horizon at the fair rate
+	useMemory      = 2.0  // seconds
+	gradedSpan     = 7.0  // across the graded credit, the use allowed falls by e to this power
+	gradedFullness = 0.85 // of the ceiling, above which that is graded too
+	lightUse       = 0.44 // of the fair rate
+
+	// Hints.
+	settleHorizons = 4.8  // that the fair rate takes to find its level
+	foresight      = 5.0  // times as long as limiting has lasted, that a hint trusts it to last
+	returnRate     = 0.38 // of capacity, for gateways told to come back for credit
+	longestQueue   = 2.0  // seconds, of those gateways
+	longestHint    = 60.0 // seconds
+)

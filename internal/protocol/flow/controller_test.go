@@ -1,0 +1,126 @@
+package flow
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+const (
+	ms     = time.Millisecond
+	second = time.Second
+)
+
+// inARush is a quick disk of 10 MiB/s that has been offered twice that for a while.
+func inARush(t *testing.T) *script {
+	s := newScript(t, 2*ms, 10*mib)
+	s.offer(5*mib, 2*second)
+	s.offer(20*mib, 3*second)
+	return s
+}
+
+func TestARushRunsNearTheDisksRateAndEndsByItself(t *testing.T) {
+	s := inARush(t)
+	between(s, "goodput", s.offer(20*mib, 5*second), 9.3*mib, 10.1*mib)
+	between(s, "the longest wait", s.longestWait, 50*ms, DefaultTarget)
+	between(s, "all the fair shares", s.gateways*s.Figures().FairRate, 9*mib, 11*mib)
+	s.offer(5*mib, 2*second)
+	s.offer(5*mib, second)
+	s.wantNobodyLimited()
+}
+
+func TestASlowSyncAloneLimitsNobody(t *testing.T) {
+	s := newScript(t, 50*ms, 1e6*mib)
+	for _, load := range []float64{6 * mib, 22 * mib, 60 * mib} {
+		s.offer(load, 3*second)
+		s.wantNobodyLimited()
+	}
+}
+
+func TestASyncThatBecomesSlowIsNotTakenForAQueue(t *testing.T) {
+	s := inARush(t)
+	s.sync, s.rate = 60*ms, 1e6*mib
+	s.offer(20*mib, 6*second)
+	between(s, "the fixed delay", s.Figures().Fixed, 30*ms, 120*ms)
+	s.offer(20*mib, 2*second)
+	s.wantNobodyLimited()
+}
+
+func TestAQueueIsNotTakenForASlowSync(t *testing.T) {
+	s := inARush(t)
+	s.rate /= 4
+	s.offer(20*mib, 30*second)
+	between(s, "the fixed delay", s.Figures().Fixed, 0, 8*ms)
+	between(s, "goodput", s.offer(20*mib, 3*second), 2.3*mib, 2.55*mib)
+	between(s, "the longest wait", s.longestWait, 50*ms, DefaultTarget)
+}
+
+func TestWaitsShortenWhenSyncsBecomeQuick(t *testing.T) {
+	s := newScript(t, 50*ms, 10*mib)
+	s.offer(20*mib, 10*second)
+	s.sync = 2 * ms
+	s.offer(20*mib, 20*second)
+	s.offer(20*mib, 2*second)
+	between(s, "the longest wait", s.longestWait, 50*ms, 2*DefaultTarget)
+}
+
+func TestALongerTargetBuysGoodput(t *testing.T) {
+	s := newScript(t, 8*ms, 10*mib)
+	s.Controller = New(s.now, 4*DefaultTarget, s.sync, Figures{})
+	s.offer(20*mib, 8*second)
+	between(s, "goodput", s.offer(20*mib, 10*second), 9.3*mib, 10.1*mib)
+	between(s, "the longest wait", s.longestWait, 2*DefaultTarget, 5*DefaultTarget)
+}
+
+func TestABurstIsTakenAndALargerOneOnceBurstsAreKnown(t *testing.T) {
+	s := newScript(t, 2*ms, 10*mib)
+	s.offer(5*mib, 3*second)
+	for _, burst := range []float64{1.8 * mib, 4 * mib} {
+		s.offer(burst/0.02, 20*ms)
+		s.wantNobodyLimited()
+		s.offer(2*mib, second)
+		s.wantNobodyLimited()
+	}
+}
+
+func TestWithNoCommitsThereIsSoonNoCredit(t *testing.T) {
+	s := inARush(t)
+	s.syncEnds = s.now.Add(time.Hour)
+	s.offer(20*mib, 10*second)
+	between(s, "bytes held", float64(s.claim.Held), 0, 3*mib)
+	between(s, "credit left", s.Credit(&s.claim).Graded-float64(s.claim.Held), -3*mib, 1)
+}
+
+func TestSlackGivesUpAFifthAndTakesItBack(t *testing.T) {
+	s := inARush(t)
+	full := s.offer(20*mib, 3*second)
+	s.slack = true
+	s.offer(20*mib, 2*second)
+	between(s, "goodput with slack", s.offer(20*mib, 20*second), 0.76*full, 0.86*full)
+	s.slack = false
+	s.offer(20*mib, second)
+	between(s, "goodput afterwards", s.offer(20*mib, 2*second), 0.97*full, 1.03*full)
+}
+
+func TestTheNextLeaderStartsFromTheLastGrant(t *testing.T) {
+	s := inARush(t)
+	var grant wire.Grant
+	s.Fill(&grant, &s.claim)
+	// Its first entry waited behind the last term's.
+	next := newScript(t, s.sync, s.rate)
+	next.Controller = New(next.now, DefaultTarget, 300*ms, FiguresOf(&grant))
+	between(next, "goodput in the first second", next.offer(20*mib, second), 8.5*mib, 10.1*mib)
+	between(next, "the longest wait", next.longestWait, 0, 3*DefaultTarget/2)
+}
+
+func TestAFarIngressGetsCreditForItsRoundTrip(t *testing.T) {
+	s := inARush(t)
+	near, far := &Claim{}, &Claim{RoundTrip: 150 * ms}
+	s.Advance(s.now, Situation{Claims: []*Claim{near, far}})
+	s.OnReport(near, Report{Wanted: mib})
+	s.OnReport(far, Report{Wanted: mib})
+	onItsWay := s.Credit(far).Rate * 0.150
+	between(s, "half of capacity", s.Credit(far).Rate, 4.5*mib, 5.2*mib)
+	between(s, "its extra credit", s.Credit(far).Open-s.Credit(near).Open, onItsWay, 1.5*onItsWay)
+}

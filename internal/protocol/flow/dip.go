@@ -1,0 +1,79 @@
+package flow
+
+import "time"
+
+// dip measures the fixed delay. Under a steady load a fixed delay looks just like
+// a queue, so the leader briefly lets fewer bytes at the disks, and sees how much
+// of the delay goes with them. Meanwhile writes wait at the leader, and admission
+// goes on as before.
+type dip struct {
+	limit          float64 // bytes in flight; zero between dips
+	began          time.Time
+	before, during sample
+	// drained is set once an entry that was proposed under the limit has committed.
+	drained bool
+
+	// The fixed delay was last known at knownAt, when capacity was knownRate. Nearly
+	// any change in a disk would change that.
+	knownAt   time.Time
+	knownRate float64
+	// longSince is when the delay became long enough to matter.
+	longSince time.Time
+	// found is the last dip's result, and doubted is set until another confirms that it is so large.
+	found   float64
+	doubted bool
+}
+
+func (d *dip) running() bool { return d.limit > 0 }
+
+func (d *dip) startIfDue(now time.Time, c *capacity) {
+	short := c.recent.delay() < dipAbove*c.wait()
+	if short || d.longSince.IsZero() {
+		d.longSince = now
+	}
+	if short && !d.doubted {
+		d.knownAt, d.knownRate = now, c.rate
+		if c.slowSyncs() {
+			// A dip is dear on such disks, and capacity is only a guess until they are busy.
+			d.knownRate = 0
+		}
+	}
+	// A burst or an onset would bend the line, so the delay must have lasted.
+	if !c.steady || now.Sub(d.longSince).Seconds() < dipSpacing*c.horizon() {
+		return
+	}
+	if d.knownRate == 0 && c.slowSyncs() && !d.knownAt.IsZero() {
+		d.knownRate = c.rate
+	}
+	changed := c.rate > dipChange*d.knownRate || d.knownRate > dipChange*c.rate
+	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > dipEvery*c.horizon() {
+		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
+		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
+	}
+}
+
+// learn takes commits, of which the first was proposed at a time. Once the dip has
+// seen enough, it ends, and corrects the fixed delay.
+func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
+	if !d.drained {
+		d.drained = !proposed.Before(d.began)
+		return
+	}
+	d.during = d.during.plus(1, s)
+	delay := d.during.delay()
+	if d.during.busy < max(dipLength, c.trip+delay) {
+		return
+	}
+	d.limit, d.knownAt, d.knownRate, d.longSince, d.doubted = 0, now, c.rate, now, false
+	left := d.during.atDisks(c.trip) / d.before.atDisks(c.trip)
+	if !(left < 2*dipDepth) {
+		return // one write is much of the queue, so the dip shows little
+	}
+	found := max(delay-left*d.before.delay(), 0) / (1 - left)
+	found = clamp(c.fixed, found-dipError*delay, found+dipError*delay)
+
+	// A dip that meets other work on the disks finds too much, so it takes two to raise the wait.
+	believed := *c
+	believed.fixed, c.fixed = found, min(found, max(d.found, c.fixed))
+	d.found, d.doubted = found, believed.wait() > c.wait()
+}

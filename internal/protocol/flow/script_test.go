@@ -1,0 +1,110 @@
+package flow
+
+import (
+	"cmp"
+	"math"
+	"testing"
+	"time"
+)
+
+const (
+	mib  = 1 << 20
+	tick = time.Millisecond
+)
+
+// script plays one ingress, a leader and one disk, a millisecond at a time. Its
+// gateways are a fluid: each asks for the same, and sends at most the fair rate.
+type script struct {
+	*Controller
+	t   *testing.T
+	now time.Time
+
+	sync               time.Duration
+	rate               float64 // of the disk, in bytes a second
+	gateways, offered  float64 // bytes a second, in all
+	slack, stopped     bool
+	claim              Claim
+	waiting            int // at the leader
+	received, syncing  []Commit
+	syncEnds           time.Time
+	committed, starved float64
+	longestWait        time.Duration
+}
+
+func newScript(t *testing.T, sync time.Duration, rate float64) *script {
+	now := time.Unix(1_800_000_000, 0)
+	return &script{Controller: New(now, DefaultTarget, sync, Figures{}), t: t, now: now, sync: sync, rate: rate, gateways: 1000}
+}
+
+func (s *script) advance() {
+	s.Advance(s.now, Situation{Claims: []*Claim{&s.claim}, Slack: s.slack, Stopped: s.stopped})
+}
+
+// offer runs for a time, and returns the bytes a second that committed.
+func (s *script) offer(bytesPerSecond float64, length time.Duration) float64 {
+	s.offered, s.committed, s.starved, s.longestWait = bytesPerSecond, 0, 0, 0
+	for range length / tick {
+		s.now = s.now.Add(tick)
+		s.advance()
+		s.admit()
+		s.propose()
+		s.turnDisk()
+	}
+	return s.committed / length.Seconds()
+}
+
+func (s *script) admit() {
+	wanted := min(s.offered, s.gateways*cmp.Or(s.Figures().FairRate, math.Inf(1))) * tick.Seconds()
+	taken := clamp(s.Credit(&s.claim).Graded-float64(s.claim.Held), 0, wanted)
+	report := Report{Wanted: int64(wanted), Starved: int64(wanted - taken)}
+	if wanted < s.offered*tick.Seconds() {
+		report.Heavy = report.Wanted
+	}
+	s.OnReport(&s.claim, report)
+	s.claim.Held, s.waiting, s.starved = s.claim.Held+int64(taken), s.waiting+int(taken), s.starved+wanted-taken
+}
+
+func (s *script) propose() {
+	if bytes := min(s.waiting, s.Room()); bytes > 0 {
+		s.waiting -= bytes
+		s.OnPropose(s.now, bytes)
+		s.received = append(s.received, Commit{Writes: bytes / TypicalWrite, Bytes: bytes, SquaredBytes: float64(bytes * TypicalWrite), ProposedAt: s.now})
+	}
+}
+
+func (s *script) turnDisk() {
+	if s.now.Before(s.syncEnds) {
+		return
+	}
+	if len(s.syncing) > 0 {
+		s.claim.Held -= int64(bytesOf(s.syncing))
+		s.committed += bytesOf(s.syncing)
+		s.longestWait = max(s.longestWait, s.now.Sub(s.syncing[0].ProposedAt))
+		s.OnCommits(s.now, s.syncing)
+	} else {
+		s.syncEnds = s.now
+	}
+	if s.syncing, s.received = s.received, nil; len(s.syncing) > 0 {
+		s.syncEnds = s.syncEnds.Add(s.sync + duration(bytesOf(s.syncing)/s.rate))
+	}
+}
+
+func bytesOf(commits []Commit) (bytes float64) {
+	for _, c := range commits {
+		bytes += float64(c.Bytes)
+	}
+	return bytes
+}
+
+func between[T cmp.Ordered](s *script, what string, got, least, most T) {
+	s.t.Helper()
+	if !(least <= got && got <= most) { //nolint:staticcheck // so that NaN fails
+		s.t.Errorf("%s is %v, want %v to %v", what, got, least, most)
+	}
+}
+
+func (s *script) wantNobodyLimited() {
+	s.t.Helper()
+	between(s, "the fair rate", s.Figures().FairRate, 0, 0)
+	between(s, "bytes without credit", s.starved, 0, 0)
+}
