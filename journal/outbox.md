@@ -1,0 +1,65 @@
+# The outbox
+
+Refusal moves the backlog to the gateways, and we had left them the hardest part. The example gateway kept a file for each transfer, lost transfers after a restore, and lost and doubled them when two copies shared a folder.
+The targets for a shipped outbox were 20,000 transfers a second, 10 million held in under 200 MiB, and a restart in 2 s.
+
+## The store
+
+The load is awkward in one way: references are the merchant's, so they may be random, and each new one must be looked up and inserted. The release is built without cgo, which rules out the C build of SQLite.
+A small program (`outbox/stores` at `59f6ca8`, since removed) gave each store synced transactions of 128 transfers, with random references and 250-byte payloads, for one run of 6 s on a quiet 32-core machine.
+
+| Store | Transfers a second | Bytes written for each | Peak memory |
+| --- | --- | --- | --- |
+| Pebble 2.1.7 | 78,570 | 996 | 90 MiB |
+| SQLite, in Go (`modernc.org/sqlite`) | 30,698 | 7,613 | 118 MiB |
+| bbolt | 21,760 | 4,881 | 66 MiB |
+
+A B-tree rewrites a whole page for each random reference, and that gets worse as the tree grows, so these short runs flatter bbolt and SQLite. Pebble writes each transaction once to its log, and sorts later.
+It also has a file interface with a crashable copy in memory, which made real power cuts a cheap test. Badger was not tried.
+
+What it costs: the `weir` binary grew from 35 to 48 MB. And one of Pebble's dependencies, `cockroachdb/swiss`, builds only with the Go releases that it lists, now up to 1.27, so it must be updated for each new Go.
+
+## One writer, and reads go through it
+
+Pebble shows a change to readers before it is synced. If the sender saw a transfer that a power cut then undid, the merchant would put it again, it would get a new ID, and the log would hold it twice.
+So one goroutine runs every step, reads included, and commits the steps that arrive together with one sync. Nobody hears an answer before that sync. The counts are stored in the same transaction, so a restart reads one key.
+After a kill, Pebble replays bytes that may never have been synced. It flushes them to a synced table before `Open` returns (read in its `open.go`), so a power cut that follows a kill undoes nothing that was acted on.
+
+The first version also looked up each reference in that goroutine. I had expected syncs to be the limit, but a profile showed the lookups taking 61% of its time at half a million transfers.
+Callers now look first, in parallel, and the writer looks again only if a reference with the same hash has been added since. I did not time this change by itself on a quiet machine.
+
+Most of the heap is the store's cache, which the collector's default would count twice. The first version peaked at 164 MiB with only 600,000 transfers. With the collector at 50% it stayed at 160 MiB with 10 million.
+
+**The rate target is only just within reach.** While it also sends, the whole daemon took 18,967 transfers a second, and 20,206 with `--ordered`, in one run each. That is a quarter of the bare store's rate.
+Each transfer costs eight writes to the store and two reads in the one goroutine, against two writes and one read in the comparison. I suspect that, and the eager collector, but have not traced it.
+The next things to try are reading claims outside the writer, and merging the row with its index entry. The run of 10 million on the quiet machine was cut off at 400 s and gave no figures.
+
+## Cancelling
+
+"Never sent" must survive a crash, so a mark has to be on disk before a transfer leaves. A single watermark is the cheapest mark, but it cannot be taken back:
+a transfer put during an outage is picked up at once, and could then never be cancelled, though no validator had seen it. That is the very case in which people cancel.
+
+So each row says `unsent`, `claimed` or `sent`. The sender stores `claimed`, and when its call returns, the client's `InDoubt` says which of the other two is true. A `DELETE` of a claimed transfer makes the sender give back its claims first.
+A transfer that is `sent` is refused without disturbing the sender, so repeated requests cannot starve it. The price is one more write of a 70-byte row for each transfer.
+
+## Draining at the pace
+
+One call of `Write` at a time loses a round trip between calls, and the pacer does not make that up. The sender therefore keeps up to 16 calls under way, which share the gateway's pacer.
+A paced call may last seconds, so the client gained `Entry.OnCommit`, and commits are stored as they come. With `--ordered` only one call can run, and the next is claimed beforehand. Each is two seconds of the pace, so the lost round trip is a small part.
+
+## After a restore
+
+Committed transfers are indexed by position, so those above the position that was kept are one range. The new epoch is stored last, which makes a crash in the middle harmless.
+An ordered request names its epoch and commits nothing in another. Without that, the write that discovers a restore would itself commit ahead of those that were lost.
+An idle outbox asks for the epoch every 30 s, which is about 1,200 requests a second from 35,000 gateways. It drops old payloads only just after such an answer, so a long outage that ends in a restore costs none.
+
+## Who may call
+
+Checking `Host` and `Origin` would stop browsers, but not another user of the machine. A token in a private file stops both with one mechanism, and costs a caller one header.
+References are read from the path by hand, because Go's `ServeMux` redirects `a//b` to `a/b`, which would merge two transfers.
+
+## Tests
+
+The crash test alternates two kinds of process over one folder. One is the real `weir outbox`, ended by SIGKILL. The other runs the package on a copy of the folder in memory, and at the cut writes back only what was synced, or that and a random part of the rest.
+Seven faults were put in by hand, and a test failed for each: no sync, no resend after a restore, `Write` in place of `WriteOrdered`, ordered calls that overlap, no second look for a reference, a claim that is not stored, and a cancel that does not ask the sender.
+[The outbox's page](../docs/outbox.md#measurements) has the figures.
