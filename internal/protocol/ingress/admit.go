@@ -72,7 +72,7 @@ func (in *Ingress) submit(order *api.Order, writes []api.Write, results []api.Re
 		in.mu.Lock()
 		genuine = in.onVerified(s, results, screened, fullness)
 		s.keepPrefix(results)
-		waiting = in.accept(s, results, done)
+		waiting = in.accept(s, writes, results, done)
 	}
 	in.reportStarved(s.starved, genuine)
 	in.tally.countFailures(results)
@@ -219,7 +219,7 @@ func (in *Ingress) reportStarved(d demand, genuine float64) {
 }
 
 // accept takes credit for the candidates that still fit, and reports whether any did.
-func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
+func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, done func()) bool {
 	now := in.Now()
 	var r *request
 	for i := range s.candidates {
@@ -235,6 +235,7 @@ func (in *Ingress) accept(s *scratch, results []api.Result, done func()) bool {
 			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
 		}
 		r.unanswered++
+		r.holdReport(c, writes[c.at].Outbox)
 		in.want(&in.session.wanted, c)
 		charge := weighted(c.size, c.gateway)
 		in.gate.Hold(c.gateway.Number, charge)
