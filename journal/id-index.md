@@ -3,7 +3,7 @@
 ## The problem
 
 Every (gateway, ID) must be remembered for ever in about 150 MiB, on a disk that the log already fills: at 246 bytes a
-record, each 2.5 bytes of index a write costs 1% of goodput. The CPU and memory figures are in [docs/ids.md](../docs/ids.md).
+record, each 2.5 bytes of index a write costs 1% of goodput. The CPU and memory figures are in [docs/format-ids.md](../docs/format-ids.md#measurements).
 
 ## What an entry holds
 

@@ -9,7 +9,7 @@
 // memory, so that a new key is nearly always known to be new without a read.
 //
 // The package starts no goroutines and reads no clock: the caller drives all
-// writing through Work. docs/ids.md has the figures and the file format.
+// writing through Work. docs/format-ids.md has the figures and the file format.
 package ids
 
 import (
