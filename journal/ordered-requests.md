@@ -50,7 +50,7 @@ The last three have tests of their own in the sequencer and the ingress.
 
 ## Measured
 
-`docs/ordered.md` has the rates, taken at dd36dc5. I had expected order to cost something everywhere. With too few cores it was usually faster: an ordered call counts only the first refusal of a request against its pacer, and saw about 10 where an unordered one saw about 1,000. That points at the unordered client's pacing, and was not followed up.
+`docs/ordered.md` has the rates, taken at dd36dc5. I had expected order to cost something everywhere. On 8 cores it was usually faster. An ordered call gives its pacer only the first refusal of a setback, about 10 in a run, where an unordered one gave about 1,000. So the unordered pacing may be the cause, but I did not test that.
 
 An unordered write pays one pointer in the leader's memory and a few comparisons. To look for a cost, c99e0a5 and its parent took turns under a flood of batches, five times on each of three 8-core machines.
 The medians were 116,000 writes a second before and 122,000 after. Single runs ranged from 41,000 to 489,000, so this rules out only a large cost.
