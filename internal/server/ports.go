@@ -15,7 +15,6 @@ import (
 	"github.com/weirlog/weir/internal/frontend/httpapi"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
-	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/statuspage"
 	"github.com/weirlog/weir/internal/network/pki"
 )
@@ -32,7 +31,7 @@ type clientPorts struct {
 }
 
 // openClientPorts calls stopped if a front end stops serving.
-func openClientPorts(cfg *config.Validator, room descriptors, core service.Service, log *slog.Logger, stopped func()) (*clientPorts, error) {
+func openClientPorts(cfg *config.Validator, room descriptors, core *validator, log *slog.Logger, stopped func()) (*clientPorts, error) {
 	var secure *tls.Config
 	var err error
 	if cfg.ClientTLS.Cert != "" {
@@ -59,7 +58,7 @@ func openClientPorts(cfg *config.Validator, room descriptors, core service.Servi
 	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}
-	start(httpapi.New(core, httpapi.Options{Budget: budget, Metrics: measures, Page: statuspage.Files, Log: log}), listener)
+	start(httpapi.New(core, httpapi.Options{Budget: budget, Metrics: measures, Page: statuspage.Files, AwaitTurn: core.door.Enter, Log: log}), listener)
 	if cfg.Listen.GRPC == "" {
 		return ports, nil
 	}

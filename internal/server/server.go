@@ -56,6 +56,11 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	defer checks.Close()
+	door, err := cpu.NewDoor()
+	if err != nil {
+		return err
+	}
+	defer door.Close()
 
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
@@ -70,11 +75,11 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer l.stop()
 	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
-	v := &validator{loop: l, foundingToken: foundingToken, runChecks: checks.Run}
+	v := &validator{loop: l, door: door, foundingToken: foundingToken, runChecks: checks.Run}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
-		Wake: l.wake, Refresh: l.refresh, RunChecks: checks.Run,
+		Wake: l.wake, Refresh: l.refresh, RunChecks: checks.Run, CoreWait: door.Wait,
 	}
 	if cfg.Lab != nil {
 		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {

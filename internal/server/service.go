@@ -11,6 +11,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/server/cpu"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 type validator struct {
 	*loop
 	*reader.Reader
+	door          *cpu.Door
 	foundingToken []byte
 	tokens        tokenList
 	ownLookups    lookupBudget

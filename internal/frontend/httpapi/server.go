@@ -40,13 +40,15 @@ const (
 	profilePrefix = "/debug/pprof/"
 )
 
-// Options is what a Server needs beside its service. Only Page may be nil.
+// Options is what a Server needs beside its service. Only Page and AwaitTurn may be nil.
 type Options struct {
 	Budget  *limits.Budget
 	Metrics *metrics.Metrics
 	// Page holds the files of the status page, with index.html at its root.
 	Page fs.FS
-	Log  *slog.Logger
+	// AwaitTurn returns when the cores have time for one more request with writes.
+	AwaitTurn func()
+	Log       *slog.Logger
 }
 
 // Server is the HTTP front end.
@@ -175,6 +177,9 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 	default:
 		err := s.admit(ctx, r)
 		if err == nil {
+			if r.writes && s.AwaitTurn != nil {
+				s.AwaitTurn()
+			}
 			err = r.handle(ctx)
 		}
 		if err != nil {

@@ -64,6 +64,7 @@ func (in *Ingress) submit(order *api.Order, writes []api.Write, results []api.Re
 	in.mu.Lock()
 	in.screenOrder(s, results)
 	in.screen(s, results)
+	in.shed(s, results, identified)
 	s.keepPrefix(results)
 	waiting, genuine := false, in.checks.genuinePart()
 	if screened := len(s.candidates); screened > 0 {

@@ -31,6 +31,8 @@ type Options struct {
 	RunChecks func(count int, check func(i int)) (fullness float64)
 	// OnOutboxReport is called on the loop, with the time at which the report came.
 	OnOutboxReport func(at time.Time, gateway uint32, report api.OutboxReport)
+	// CoreWait is how long requests are waiting for a core before Submit. Nil means never.
+	CoreWait func() time.Duration
 }
 
 // Ingress is shared between the goroutines that call Submit and the
@@ -55,6 +57,7 @@ type Ingress struct {
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
 	checks      checkLoad
+	crowding    crowding
 	tally       tally
 	finished    []*request // to call once mu is released
 }

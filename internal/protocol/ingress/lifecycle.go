@@ -53,6 +53,9 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	defer in.unlock()
 	in.closedReason, in.closedScope, in.behind, in.closed = situation.Reason, situation.Scope, situation.Behind, situation.Closed
 	in.tally.refused.age(now)
+	if in.CoreWait != nil {
+		in.crowding.advance(now, in.CoreWait())
+	}
 
 	s := in.session
 	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout || s.clogged()) {
@@ -65,7 +68,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	}
 	for !now.Before(s.sendAt()) {
 		message, writes := s.forward(now)
-		message.Fullness = max(message.Fullness, float32(in.checks.at(now).used()))
+		message.Fullness = max(message.Fullness, float32(in.checks.at(now).used()), float32(in.crowding.fullness(now)))
 		in.tally.forwarded += uint64(writes)
 		in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: message})
 	}

@@ -62,10 +62,11 @@ type Options struct {
 	// Random makes identities and keys too, so a server's must be unpredictable.
 	Random *rand.Rand
 	Log    *slog.Logger
-	// Wake, Refresh and RunChecks are the ingress's.
+	// Wake, Refresh, RunChecks and CoreWait are the ingress's.
 	Wake      func()
 	Refresh   func() bool
 	RunChecks func(count int, check func(i int)) (fullness float64)
+	CoreWait  func() time.Duration
 
 	// Zero means the default for each of these.
 	TargetDelay  time.Duration
@@ -160,7 +161,7 @@ func Open(o Options) (*Node, error) {
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.Ingress = ingress.New(ingress.Options{
-		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks,
+		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
 		OnOutboxReport: n.outboxes.Take,
 		Random:         rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})

@@ -1,4 +1,4 @@
-// Package cpu keeps signature checks from starving the rest of a validator.
+// Package cpu keeps signature checks and new requests from starving the rest of a validator.
 //
 // Go has no priorities. Once checks fill the run queues, every message from a
 // peer waits behind them, commits slow down, and flow control takes that for a

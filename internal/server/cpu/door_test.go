@@ -1,0 +1,49 @@
+package cpu
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// A pipe stands for a peer's socket. The runtime by itself would look at it only
+// after the crowd, or after 10 ms.
+func TestAPeersMessageOvertakesACrowdOfRequests(t *testing.T) {
+	const crowd = 5000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	door, err := NewDoor()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer door.Close()
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	defer in.Close()
+
+	var served atomic.Int64
+	var ready, done sync.WaitGroup
+	arrive := make(chan struct{})
+	ready.Add(crowd)
+	done.Go(func() {
+		if _, err := out.Read(make([]byte, 1)); err != nil || served.Load() > 4*requestsPerMillisecond {
+			t.Errorf("the message was read after %d requests: %v", served.Load(), err)
+		}
+	})
+	for range crowd {
+		done.Go(func() {
+			ready.Done()
+			<-arrive
+			if door.Enter(); served.Add(1) == 1 {
+				_, _ = in.Write([]byte{1}) // the reader would wait for ever
+			}
+		})
+	}
+	ready.Wait()
+	close(arrive)
+	done.Wait()
+}
