@@ -48,7 +48,35 @@ Commit `0c4ee24` made every request wait for a turn. With one core for each vali
 | 110,000 | 115 | 1,304 |
 
 It helps only once all is lost. Refusing a request costs nearly as much as accepting it, so parked requests save nothing, and their senders open thousands more connections.
-So a validator that lacks the cores even to read and refuse what arrives still loses goodput. [Sizing](../docs/overload.md#sizing) says how many it needs.
+
+## Turns for whole requests, with a way to send gateways away
+
+That loser kept the protocol quick, but then nothing told gateways to send less, because the disks had room. The door (`cpu/door.go`) is the same idea with that half added (`ingress/crowding.go`).
+A refusal costs [nearly as much as an acceptance](front-door.md#the-roofline-for-a-refusal), so refusals are rationed: 12% are shed at once, and the fair rate stops falling at 20%.
+
+`scenarios/one-core.yaml`, with each validator pinned to one core of an 8-core machine and the load on the other five. Six machines each ran both builds, in alternating order. Figures are the median goodput, with the range.
+The generator fell behind in every run, as it must when a flood begins, so the bench marks them all as not valid.
+
+| Offered a second | Without the door | With it |
+| --- | --- | --- |
+| 35,000 | 33,900 (27,500 to 35,200) | 32,800 (22,300 to 35,200) |
+| 45,000 | 34,800 (25,600 to 42,300) | 28,700 (5,100 to 41,900) |
+| 350,000, the first 10 s | 9,900 (6,600 to 15,200) | 18,500 (5,300 to 32,600) |
+| 350,000, the next 15 s | 12,300 (5,500 to 15,800) | 29,800 (12,800 to 34,300) |
+| The last, as a part of that run's best | 31% (17% to 49%) | 88% (54% to 93%) |
+
+The door loses in the first seconds just over capacity. Its queue makes senders open thousands of connections before the fair rate has come down.
+
+| Also tried, one to four runs each | What happened |
+| --- | --- |
+| Turns alone | Commits went on, but the queue stood at nearly a second for good. |
+| A fullness that follows only the queue | The fair rate leapt eightfold whenever the queue emptied. Hence the memory of what the cores last managed. |
+| Shedding sooner, with hints of ten waits | 12,800 to 27,600 in the flood. Gateways stayed away too long, and the rate overshot. |
+| A short line for prompt answers, and a second for the overflow | 16,800 and 21,000, and more memory. The overflow's senders time out and dial again. |
+| Accepting connections slowly while the queue is long | Worse: senders took the validators for unreachable, and the cores idled. |
+
+**Not solved.** On virtual machines with a single core, a network tunnel and the hypervisor left Weir a third of it. There the queue forms before Weir's sockets, with peers' packets in it, and goodput in a flood fell from about 7,000 to under 400.
+The build before the door and the new controller kept 2,400 (one run). We did not find out which of the two is the cause.
 
 ## Not tried
 
