@@ -67,9 +67,11 @@ func TestTheScrubLeavesASlowDiskToTheWrites(t *testing.T) {
 		w.plan.payloadBytes = 20_000
 		w.write(leader, 300) // more than the page cache holds
 		w.plan.payloadBytes, w.plan.bytesPerSecond = 50, 100_000
-		w.pass(10 * time.Second)
-		if queued := leader.drive.busyUntil - w.now; queued > time.Second {
-			w.failf("a write would wait %v for the disk", queued)
+		for range 200 {
+			w.pass(100 * ms)
+			if queued := leader.drive.busyUntil - w.now; queued > time.Second {
+				w.failf("a write would wait %v for the disk", queued)
+			}
 		}
 	}, func(p *plan) { p.segmentBytes, p.indexSpan = 1<<20, 1024 })
 }

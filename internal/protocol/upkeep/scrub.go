@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"math"
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -14,7 +15,24 @@ const (
 	scrubLead      = 2
 	// scrubSavings is how long it may save that allowance up.
 	scrubSavings = 50 * time.Millisecond
+
+	// A step may hold the disk for longStep. Before any has been slow, one may read firstCeiling bytes.
+	longStep       = 250 * time.Millisecond
+	firstCeiling   = 64 << 10
+	ceilingDoubles = time.Minute
 )
+
+// ceiling limits what a step reads, beyond its lead over the writes, to what the disk can give.
+// Steps through the page cache are quick at any size, so without it they would grow
+// until the first one beyond the cache held a slow disk for seconds.
+type ceiling struct {
+	bytes float64
+	setAt time.Time
+}
+
+func (c ceiling) at(now time.Time) int {
+	return int(min(c.bytes*math.Exp2(now.Sub(c.setAt).Seconds()/ceilingDoubles.Seconds()), largestStep))
+}
 
 // scrub is the job that reads the log to find damage before anyone needs the entry.
 type scrub struct {
@@ -27,6 +45,7 @@ type scrub struct {
 	applied           int // bytes, since the last step
 	steppedAt, nextAt time.Time
 	size              stepSize
+	ceiling           ceiling
 	// wentLast is set if no step of the index has come since the scrub's last.
 	wentLast bool
 }
@@ -49,9 +68,10 @@ func (u *Upkeep) stepScrub(now time.Time, s *Situation) {
 	if !c.begun {
 		base := log.Base().Index
 		c.begun, c.cursor = true, base+u.options.Random.Uint64N(log.Last().Index-base+1)
+		c.ceiling = ceiling{firstCeiling, now}
 	}
 	rate := max(leastScrubRate, float64(log.Bytes())/scrubPass.Seconds())
-	allowed := int(rate*min(now.Sub(c.steppedAt), scrubSavings).Seconds()) + scrubLead*c.applied
+	allowed := min(int(rate*min(now.Sub(c.steppedAt), scrubSavings).Seconds()), c.ceiling.at(now)) + scrubLead*c.applied
 	bytes, cursor, writing := max(min(c.size.bytes(), allowed), leastStep), c.cursor, now.Sub(u.appliedAt) < quietAfter
 	c.applied, c.steppedAt, c.wentLast = 0, now, true
 	syncDelay := s.SyncDelay
@@ -59,6 +79,9 @@ func (u *Upkeep) stepScrub(now time.Time, s *Situation) {
 		ended := u.options.Now()
 		took := ended.Sub(now)
 		c.size.fit(bytes, took, syncDelay)
+		if took > max(longStep, 2*syncDelay) {
+			c.ceiling = ceiling{max(float64(bytes)*longStep.Seconds()/took.Seconds(), leastStep), ended}
+		}
 		if writing {
 			u.rest(ended, took)
 		} else {
