@@ -61,6 +61,12 @@ var faults = []fault{
 		m.drive.slowUntil, m.drive.slowBy = until, pick(m.random, 30*ms, 200*ms, 900*ms)
 	})},
 	{"hung disk", each(func(m *machine, until time.Duration) { m.drive.hungUntil = until })},
+	// Few faults last as long as a leader tolerates its own disk.
+	{"leader's disk hung for long", func(w *world, _ []*machine, until time.Duration) {
+		if leader := w.leader(); leader != nil {
+			leader.drive.hungUntil = min(until+2*time.Second, w.faultsEnd)
+		}
+	}},
 	{"full disk", each(func(m *machine, until time.Duration) {
 		disk := m.drive.disk
 		// The least leaves no room even once the validator has given up its reserve.
