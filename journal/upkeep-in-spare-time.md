@@ -8,7 +8,7 @@ A faster forward pass would not do: the reference disk has about 5 MiB a second 
 
 The first pass after a start begins at a random entry, so that restarts do not keep it from the oldest. Saving its place would have cost a file and a sync.
 
-Steps through the page cache are quick at any size, so they grew to 400 KiB, and the first one beyond the cache held a simulated disk of 100 KB/s for two seconds. A step that takes over 250 ms now sets a ceiling, which doubles each minute. In three simulated runs, the longest wait for that disk, sampled twice a second, fell from 1.6 s to under 0.5 s.
+Steps through the page cache are quick at any size, so they grew to 400 KiB, and the first one beyond the cache held a simulated disk of 100 KB/s for two seconds. A step that takes over 250 ms now sets a ceiling, which doubles each minute. In three simulated runs, the longest wait for that disk, sampled twice a second, fell from 1.6 s to under 0.3 s.
 
 **A wrong guess.** After this change about one simulated run in a thousand stalled on a very slow disk, and the scrub's step size was the suspect. The fault was in the simulation: an upkeep job's cold reads took the drive's time but none of the job's, so the scrub never rested.
 
