@@ -9,12 +9,11 @@ import "math"
 // from which it takes the wait that is worth having, and the commit rate at that
 // wait. So it does not depend on how much is being admitted. Times are in seconds.
 type capacity struct {
-	target  float64
-	trip    float64 // in which a majority can answer
-	fixed   float64 // what a sync takes however little it holds
-	rate    float64 // bytes a second, at the wait that is worth having
-	slack   bool
-	climbed float64
+	target float64
+	trip   float64 // in which a majority can answer
+	fixed  float64 // what a sync takes however little it holds
+	rate   float64 // bytes a second, at the wait that is worth having
+	slack  bool
 
 	recent sample
 	// service is how long the recent commits would have taken at the wait that is worth having.
@@ -27,7 +26,8 @@ type capacity struct {
 // A longer wait spreads each sync's fixed cost over more bytes, so slow syncs are
 // worth a longer one.
 func (c *capacity) wait() float64 {
-	return max(waitOfTarget*c.target, c.climbed)
+	// The slowest syncs get no more than they need, since gateways stop waiting at last.
+	return max(waitOfTarget*c.target, min(syncsOfWait*(c.fixed-hostNoise), slowSyncWait+2*c.fixed))
 }
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }

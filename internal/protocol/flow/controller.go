@@ -24,7 +24,6 @@ type Controller struct {
 	pipeline pipeline
 	capacity capacity
 	dip      dip
-	climb    climb
 	load     load
 	pressure pressure
 	fair     fairRate
@@ -65,7 +64,6 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 	}
 	c.load.writeBytes = cmp.Or(last.WriteBytes, TypicalWrite)
 	c.load.heavyBytes = c.load.writeBytes
-	c.capacity.climbed = min(4*c.capacity.fixed, longestWait)
 	if last.Window > 0 && last.Horizon > 0 {
 		c.capacity.rate = last.Window / last.Horizon.Seconds()
 		c.dip.knownAt, c.dip.knownRate = now, c.capacity.rate
@@ -136,7 +134,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 		c.dip.learn(now, commits[0].ProposedAt, s, &c.capacity)
 	default:
 		c.capacity.learn(s)
-		c.climb.learn(now, s, &c.capacity, c.fair > 0)
+		c.dip.startIfDue(now, &c.capacity)
 	}
 }
 
