@@ -82,6 +82,14 @@ func (p *process) Go(worker host.Worker, work, done func()) {
 	switch {
 	case ws.external != nil:
 		*ws.external = job{work, done}
+	case worker == host.Packers && p.now >= p.faultsEnd:
+		// Packing reads no disk, so only in a storm is it held up like a cold read.
+		p.after(p.around(ms/2), func() {
+			p.do(func() {
+				work()
+				p.after(p.around(ms/2), func() { p.do(func() { p.onLoop(done) }) })
+			})
+		})
 	case worker >= host.Readers:
 		ws.reading++
 		p.soon(func() {
