@@ -1,0 +1,40 @@
+# Counting what waits at the gateways
+
+**Problem.** With 45,000 writes waiting in outboxes, the status page read "Backlog 87" and "Nothing is being refused". A gateway that keeps to its pace is seldom refused, so "refused most" ranked noise: in a month-end rush it listed ten small gateways at one refusal a second.
+
+## The design
+
+Only this design was built. The others were ruled out by argument, and have no numbers.
+
+**The report is a header, and a pair of gRPC fields.** Release 0.1.0 rejects unknown JSON fields, and ignores both of these. Signing the report would have put it into the log, or cost a second signature.
+
+**Only a write that is new in the log vouches for its report.** The first plan was to trust any verified write. But every reader of the log has signed records, and a resent one verifies. Waiting for the receipt also keeps the report out of the ingress's work on a refusal.
+The price is that a gateway which is paused, or a cluster that is out, yields no reports.
+
+**Every validator holds every gateway's latest report.** Proxies scatter a gateway's requests, so adding up validators' own tables would count it up to nine times. Sending reports to the leader alone would take fewer bytes, but the table would be lost at each election, and asking for one gateway would need a request between validators.
+Each validator sends its news to all, at most 2,048 rows every 250 ms. A report of zero is news only if the row was not zero, so normal load sends almost nothing. A zero can overtake the report before it by way of another validator, so it is sent after all when that older report turns up.
+
+**A dense table, and no sketch.** A row for each registered gateway takes 32 bytes at most, which is small beside the registry, and any gateway can be shown exactly.
+Adding up a million rows at once held the loop for 24 ms, so it is now done in steps of 16,384 rows, of 0.5 ms each.
+
+**A lie cannot be told from a large outbox.** A cap on one gateway's part would also cut the true tail of a rush, in which the largest gateway holds nearly everything. So every figure is given twice, with and without the largest, and the page says when one gateway is over half. Two liars together spoil both figures, and then head the list.
+
+**The time to clear is a straight line through the last 8 seconds.** A gateway that empties leaves its share to the others, so the total falls at capacity less arrivals until the end. The span must be under 10 s, to forget the rush in time.
+
+## Measured
+
+`weir bench scenarios/month-end.yaml --scale S` prints both errors. These are single runs on a machine that other work kept busy, so they are not speeds. The count is judged while the outboxes hold a quarter of their peak or more.
+
+| Run | Count's error, median and worst | Estimate, and the real time | Goodput in the 8 s before the estimate, and after |
+| --- | --- | --- | --- |
+| 0.15, earlier controller | 0.1%, 4.7% | 153 s, 161 s (4.7%) | 6,364, 6,275 |
+| 0.1, seed 2, earlier controller | 0.1%, 4.7% | 151 s, 177 s (14.5%) | 4,350, 4,052 |
+| 0.15, 2525c5e, four times as many runnable threads as cores | 0.1%, 18.7% | 222 s, 195 s (13.9%) | 5,843, 6,089 |
+| 0.1 over gRPC with a 20 s rush, earlier controller | 0.4%, 13.8% | 49 s, 70 s (30.4%) | not kept |
+| The same at 2525c5e, beside the third run | 0.5%, 34.1% | 62 s, 89 s (30.3%) | 3,961, 3,504 |
+
+The estimate's errors follow changes in goodput. The backlog falls by the difference of two rates, so a change of 10% in goodput moves the time by about 30%.
+
+The count is more than 10% low for the first 8 to 12 s of a rush, and was for 29 s in the third run. The guess was that reports arrive late, but they are about 0.4 s old. The cause is that the heaviest gateways commit nothing for that long when a rush begins: the largest was missing from the list for over 10 s. Its last report said that nothing waited, so extrapolating from reports would not help.
+
+A refusal over HTTP makes one allocation with a report or without, and its time is the same within the noise (`go test ./internal/frontend/httpapi -run '^$' -bench Refusal`).
