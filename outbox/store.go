@@ -35,8 +35,9 @@ var ErrLocked = errors.New("another outbox is using this folder")
 // sync. Reads are steps too: Pebble shows a change before it is synced, and nobody
 // may act on one that a power cut could undo.
 type store struct {
-	db   *pebble.DB
-	lock *pebble.Lock
+	db    *pebble.DB
+	lock  *pebble.Lock
+	files *watchedFS
 	// closing guards the reads that are made outside the loop.
 	closing sync.RWMutex
 	closed  bool
@@ -65,8 +66,9 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	} else if err != nil {
 		return nil, err
 	}
+	files := &watchedFS{FS: fs}
 	options := &pebble.Options{
-		FS: fs, Lock: lock, Logger: storeLog{log},
+		FS: files, Lock: lock, Logger: storeLog{log},
 		// The default for damage is a panic. The read that met it also fails, which stops the store.
 		EventListener: &pebble.EventListener{DataCorruption: func(damage pebble.DataCorruptionInfo) {
 			log.Error("a file of the outbox is damaged", "path", damage.Path)
@@ -83,7 +85,7 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	s := &store{db: db, lock: lock, steps: make(chan step), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
+	s := &store{db: db, lock: lock, files: files, steps: make(chan step), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
 	s.additions.seed = maphash.MakeSeed()
 	if err := s.loadSummary(); err != nil {
 		return nil, errors.Join(err, db.Close(), lock.Close())
@@ -196,7 +198,7 @@ func (s *store) commit(t *tx) (err error) {
 			t.fail(t.batch.Commit(pebble.Sync))
 		}
 	}
-	if err := cmp.Or(t.err, t.batch.Close()); err != nil {
+	if err := cmp.Or(t.err, t.batch.Close(), s.files.check()); err != nil {
 		return err
 	}
 	s.durable.Store(new(t.summary))

@@ -1,0 +1,39 @@
+package outbox_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/weirlog/weir/outbox"
+)
+
+func TestAnOutboxThatLosesItsFolderAcceptsNothingAndStops(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(dir, aside string) error{
+		"deleted": func(dir, _ string) error { return os.RemoveAll(dir) },
+		"moved":   os.Rename,
+		"replaced by a copy": func(dir, aside string) error {
+			return errors.Join(os.Rename(dir, aside), os.CopyFS(dir, os.DirFS(aside)))
+		},
+		"its write-ahead log deleted": func(dir, _ string) error {
+			logs, err := filepath.Glob(filepath.Join(dir, "store", "*.log"))
+			for _, log := range logs {
+				err = errors.Join(err, os.Remove(log))
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop(t, outbox.Config{})
+			s.commit("before")
+			must(t, harm(s.cfg.Dir, filepath.Join(t.TempDir(), "aside")))
+			wantRefusal(t, outbox.Stopped)(s.Put("after", []byte("after")))
+			if err := s.Close(); err == nil || !strings.Contains(err.Error(), "deleted, moved or replaced") {
+				t.Errorf("it closed with %v", err)
+			}
+		})
+	}
+}
