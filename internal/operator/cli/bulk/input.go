@@ -51,6 +51,7 @@ const maxJSONLine = 7 * api.MaxPayloadBytes
 
 var (
 	errTooLarge       = fmt.Errorf("over %d bytes, the most that a payload holds", api.MaxPayloadBytes)
+	errBrokenUTF16    = errors.New("this UTF-16 text has half of a character, or the U+FFFD that stands for one; mend it, or save the file as UTF-8")
 	errCarriageReturn = errors.New("a carriage return here could end a line or be part of one; " +
 		"save the file with LF or CRLF line ends, or keep it in a payload with --format jsonl or whole")
 )
@@ -70,8 +71,14 @@ func (f Format) items(r io.Reader) iter.Seq2[item, error] {
 			yield(item{line: 1, payload: payload}, err)
 			return
 		}
-		text := transform.NewReader(bufio.NewReaderSize(r, 1<<20), unicode.BOMOverride(transform.Nop))
-		lines := bufio.NewScanner(text)
+		raw := bufio.NewReaderSize(r, 1<<20)
+		mark, err := raw.Peek(2)
+		if err != nil && !errors.Is(err, io.EOF) {
+			yield(item{}, err)
+			return
+		}
+		isUTF16 := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+		lines := bufio.NewScanner(transform.NewReader(raw, unicode.BOMOverride(transform.Nop)))
 		lines.Buffer(make([]byte, 64<<10), maxJSONLine)
 		number := 1
 		for ; lines.Scan() && lines.Err() == nil; number++ { // a failed read leaves half a line
@@ -79,6 +86,9 @@ func (f Format) items(r io.Reader) iter.Seq2[item, error] {
 				continue
 			}
 			next, err := f.parse(lines.Bytes())
+			if isUTF16 && bytes.ContainsRune(lines.Bytes(), utf8.RuneError) { // the decoder's stand-in for bad input
+				err = errBrokenUTF16
+			}
 			if err != nil {
 				yield(item{}, fmt.Errorf("line %d: %w", number, err))
 				return

@@ -63,6 +63,17 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestBrokenUTF16IsNotChangedSilently(t *testing.T) {
+	for name, input := range map[string]string{
+		"a lone surrogate":     "\xff\xfea\x00\n\x00\x3d\xd8b\x00\n\x00",
+		"a cut in a character": "\xfe\xff\x00a\x00\n\x00b\x00",
+	} {
+		if got := describe(Lines, strings.NewReader(input)); !strings.HasPrefix(got, "1:a | line 2: this UTF-16 text has half") {
+			t.Errorf("%s gives %q", name, got)
+		}
+	}
+}
+
 func TestAFailedReadYieldsNoHalfLine(t *testing.T) {
 	input := io.MultiReader(strings.NewReader("whole\nhal"), iotest.ErrReader(errors.New("bad disk")))
 	if got := describe(Lines, input); got != "1:whole | bad disk" {
