@@ -44,6 +44,9 @@ type Endpoint struct {
 	URL       string
 	Token     string
 	Transport *http.Transport
+
+	// servesPlain, for an http:// URL from New, is set once it has answered as Weir does.
+	servesPlain *atomic.Bool
 }
 
 // ParseURL returns an endpoint's URL without a final slash, if text is one.
@@ -80,6 +83,9 @@ func New(urls []string, o Options) ([]Endpoint, error) {
 			return nil, fmt.Errorf("endpoint %q is not a URL such as https://host:7401", text)
 		}
 		endpoints[i] = Endpoint{URL: base, Token: o.Token, Transport: shared}
+		if !strings.HasPrefix(strings.ToLower(base), "https:") {
+			endpoints[i].servesPlain = new(atomic.Bool)
+		}
 	}
 	return endpoints, nil
 }
@@ -130,6 +136,11 @@ type Post struct {
 // request was turned down, and wraps ErrUnreachable if nothing was sent. Any
 // other leaves open whether a validator saw the request.
 func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.ReadCloser, epoch uint64, err error) {
+	if e.sendsToken(target) {
+		if err := e.confirmPlain(ctx); err != nil {
+			return nil, 0, err
+		}
+	}
 	// With no connection, nothing can have left. The transport asks for another
 	// only when it is safe to send the request again.
 	var connected atomic.Bool
@@ -155,6 +166,23 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 	return nil, epoch, e.failure(response)
 }
 
+func (e Endpoint) sendsToken(target string) bool {
+	return e.Token != "" && target != api.PathWrites && target != api.PathOwnLookup && target != api.PathInfo
+}
+
+// confirmPlain asks, with no token, whether an http:// URL really serves plain text.
+// If it is a slip for https://, the token would cross the network before anything failed.
+func (e Endpoint) confirmPlain(ctx context.Context) error {
+	if e.servesPlain == nil || e.servesPlain.Load() {
+		return nil
+	}
+	_, err := e.Call(ctx, api.PathInfo, nil, new(api.Info))
+	if err == nil {
+		e.servesPlain.Store(true)
+	}
+	return err
+}
+
 func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*http.Request, error) {
 	method, body := http.MethodGet, []byte(nil)
 	if post != nil {
@@ -173,7 +201,7 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	if report := outboxOf(ctx); report.Given {
 		request.Header.Set(api.HeaderOutbox, string(report.AppendHeader(nil)))
 	}
-	if e.Token != "" && target != api.PathWrites && target != api.PathOwnLookup && target != api.PathInfo {
+	if e.sendsToken(target) {
 		request.Header.Set("Authorization", "Bearer "+e.Token)
 	}
 	return request, nil

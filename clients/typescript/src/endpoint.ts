@@ -43,6 +43,8 @@ export class Endpoint {
   readonly #base: string;
   readonly #secure: boolean;
   readonly #agent: http.Agent;
+  /** Set once an http:// URL has answered as Weir does. */
+  #servesPlain = false;
 
   constructor(url: string, tls: ConnectionOptions = {}) {
     if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
@@ -84,6 +86,12 @@ export class Endpoint {
 
   /** Follows no redirect, so the token goes only where the caller sent it. */
   async #open(request: Request): Promise<http.IncomingMessage> {
+    if (request.token && !this.#secure && !this.#servesPlain) {
+      // If http:// is a slip for https://, the token would cross the network before anything failed.
+      const { timeoutMs, signal } = request;
+      await this.call({ path: "/v1/info", timeoutMs, signal });
+      this.#servesPlain = true;
+    }
     const response = await this.#send(request);
     try {
       const failure = response.statusCode === 200 ? undefined : await this.#failure(response);
