@@ -75,7 +75,11 @@ func syncParent(path string) error {
 }
 
 // Close releases the folder. Open files stay usable.
-func (d *Dir) Close() error { return d.folder.Close() }
+func (d *Dir) Close() error {
+	// A child that is being started shares the descriptor, and closing ours would leave it the lock.
+	err := withDescriptor(d.folder, "unlock", func(fd int) error { return unix.Flock(fd, unix.LOCK_UN) })
+	return errors.Join(err, d.folder.Close())
+}
 
 // CheckName refuses a name that is not that of a file in a flat folder. Names
 // can come from peers, so none may lead outside.
