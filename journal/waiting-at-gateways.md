@@ -32,9 +32,11 @@ Adding up a million rows at once held the loop for 24 ms, so it is now done in s
 | 0.15, 2525c5e, four times as many runnable threads as cores | 0.1%, 18.7% | 222 s, 195 s (13.9%) | 5,843, 6,089 |
 | 0.1 over gRPC with a 20 s rush, earlier controller | 0.4%, 13.8% | 49 s, 70 s (30.4%) | not kept |
 | The same at 2525c5e, beside the third run | 0.5%, 34.1% | 62 s, 89 s (30.3%) | 3,961, 3,504 |
+| 0.1, 1a5f8b7, three times as many runnable threads as cores | 0.2%, 17.6% | 147 s, 167 s (12.3%) | 4,355, 4,116 |
+| The gRPC case at 1a5f8b7, beside that run | 0.6%, 36.5% | 41 s, 68 s (38.8%) | 4,339, 3,641 |
 
-The estimate's errors follow changes in goodput. The backlog falls by the difference of two rates, so a change of 10% in goodput moves the time by about 30%.
+The estimate's errors follow changes in goodput. The backlog falls by the difference of two rates, so a change of 10% in goodput moves the time by about 30%. In both gRPC runs whose figures were kept, goodput sank as fewer gateways were left, and the cause was not found.
 
-The count is more than 10% low for the first 8 to 12 s of a rush, and was for 29 s in the third run. The guess was that reports arrive late, but they are about 0.4 s old. The cause is that the heaviest gateways commit nothing for that long when a rush begins: the largest was missing from the list for over 10 s. Its last report said that nothing waited, so extrapolating from reports would not help.
+The count is more than 10% low for the first 8 to 17 s of a rush, and was for 29 s in the third run. The guess was that reports arrive late, but they are about 0.4 s old. The cause is that the heaviest gateways commit nothing for that long when a rush begins: the largest was missing from the list for over 10 s. Its last report said that nothing waited, so extrapolating from reports would not help.
 
 A refusal over HTTP makes one allocation with a report or without, and its time is the same within the noise (`go test ./internal/frontend/httpapi -run '^$' -bench Refusal`).
