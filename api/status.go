@@ -69,7 +69,7 @@ type FlowStatus struct {
 
 // IngressStatus counts the writes that entered through this validator.
 type IngressStatus struct {
-	// Backlog is accepted and not yet sealed, in a live session.
+	// Backlog is accepted and not yet settled, in a live session.
 	Backlog      int64 `json:"backlog"`
 	BacklogBytes int64 `json:"backlog_bytes"`
 	// Unresolved was forwarded in a session that died, and is still counted.

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// Gateways' lookups may take one part in lookupShare of the time, since they read
+	// Gateways' lookups may take one part in lookupPart of the time, since they read
 	// the disk that commits need. They may run ahead of that by lookupDebt.
-	lookupShare = 10
-	lookupDebt  = 2 * time.Second
+	lookupPart = 10
+	lookupDebt = 2 * time.Second
 	// lookupsAtOnce bounds the reads whose time has not been charged yet.
 	lookupsAtOnce = 8
 )
@@ -60,7 +60,7 @@ func (b *lookupBudget) end(now time.Time, turn lookupTurn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// A disk that hung for a minute must not end lookups for ten.
-	cost := min(lookupShare*now.Sub(b.running[turn]), lookupDebt)
+	cost := min(lookupPart*now.Sub(b.running[turn]), lookupDebt)
 	delete(b.running, turn)
 	charge(&b.paidAt, now, cost)
 	charge(b.ownPaidAt(turn), now, 4*cost)

@@ -101,7 +101,7 @@ func (c *call) send(pieces ...*[]byte) error {
 		// The transport drops a message that reaches it just after its call has
 		// ended, and never hands those buffers back.
 		for _, unsent := range charges {
-			unsent.settle()
+			unsent.release()
 		}
 	}
 	return err

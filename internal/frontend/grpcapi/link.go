@@ -152,21 +152,21 @@ func (l *link) outgoing(buffer *[]byte) outgoingBuffer {
 // charge is what one buffer costs its link. It is also the mem.BufferPool to
 // which the transport hands that buffer back.
 type charge struct {
-	link    *link
-	bytes   int
-	settled atomic.Bool
+	link     *link
+	bytes    int
+	released atomic.Bool
 }
 
 func (*charge) Get(n int) *[]byte { return new(make([]byte, n)) }
 
 func (c *charge) Put(buffer *[]byte) {
-	c.settle()
+	c.release()
 	limits.PutBuffer(buffer)
 }
 
-// settle ends the charge, the first time that it is called.
-func (c *charge) settle() {
-	if c.settled.Swap(true) {
+// release ends the charge, the first time that it is called.
+func (c *charge) release() {
+	if c.released.Swap(true) {
 		return
 	}
 	l := c.link

@@ -61,8 +61,8 @@ func (s sink) flow(f *api.FlowStatus) {
 }
 
 func (s sink) ingress(in *api.IngressStatus) {
-	s.gauge("ingress_backlog_writes", "Writes accepted here and not yet sealed.", float64(in.Backlog))
-	s.gauge("ingress_backlog_bytes", "Bytes accepted here and not yet sealed.", float64(in.BacklogBytes))
+	s.gauge("ingress_backlog_writes", "Writes accepted here and not yet settled.", float64(in.Backlog))
+	s.gauge("ingress_backlog_bytes", "Bytes accepted here and not yet settled.", float64(in.BacklogBytes))
 	s.gauge("ingress_unresolved_writes", "Writes forwarded in a session that died.", float64(in.Unresolved))
 	s.gauge("ingress_backlog_peak_writes", "The largest backlog here since start-up.", float64(in.BacklogPeak))
 	s.gauge("ingress_ceiling_writes", "This validator's part of the bound, in writes.", float64(in.Ceiling))

@@ -63,8 +63,8 @@ func (p *process) checkPulse(pulse *wire.Pulse) {
 
 // session is what has crossed the wire in one session of an ingress.
 type session struct {
-	// unsealed has been forwarded, and has had no receipt.
-	unsealed, highestCeiling int64
+	// unsettled has been forwarded, and has had no receipt.
+	unsettled, highestCeiling int64
 }
 
 func (p *process) checkForward(f *wire.Forward) {
@@ -73,8 +73,8 @@ func (p *process) checkForward(f *wire.Forward) {
 			p.failf("%s forwarded ID %s more often than it accepted it", p, c.id)
 		}
 		s := p.sessions[f.Session]
-		if s.unsealed++; s.unsealed > s.highestCeiling {
-			p.failf("%s has forwarded %d writes that have no receipt, and its ceiling is %d", p, s.unsealed, s.highestCeiling)
+		if s.unsettled++; s.unsettled > s.highestCeiling {
+			p.failf("%s has forwarded %d writes that have no receipt, and its ceiling is %d", p, s.unsettled, s.highestCeiling)
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (p *process) hear(from *machine, m *wire.Message) {
 		p.sessions[m.Grant.Session] = s
 		s.highestCeiling = max(s.highestCeiling, m.Grant.Ceiling.GetWrites())
 		for _, receipt := range m.Grant.Receipts {
-			s.unsealed -= int64(receipt.Count)
+			s.unsettled -= int64(receipt.Count)
 		}
 	}
 }

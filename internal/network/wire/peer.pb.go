@@ -1307,7 +1307,7 @@ func (x *Grant) GetSlack() bool {
 	return false
 }
 
-// Receipt seals a run of writes, whose positions follow on from the one given.
+// Receipt settles a run of writes, whose positions follow on from the one given.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`

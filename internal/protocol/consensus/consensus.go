@@ -203,15 +203,15 @@ func (r *Raft) TransferTo(id uint64) { r.node.TransferLeader(id) }
 // Advance does all that is due: it sends, writes and applies.
 func (r *Raft) Advance(now time.Time, candidacy Candidacy) {
 	r.candidacy = candidacy
-	r.settle()
+	r.drainReady()
 	r.keepTime(now)
 	r.reads.advance(now, r)
-	r.settle()
+	r.drainReady()
 	r.storage.expireChunks(now)
 	r.spread.Advance(now)
 }
 
-func (r *Raft) settle() {
+func (r *Raft) drainReady() {
 	for {
 		for r.node.HasReady() {
 			r.handle(r.node.Ready())

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSealedSlots bounds the slots kept behind one write that the leader never seals.
-	maxSealedSlots = 1 << 20
+	// maxSettledSlots bounds the slots kept behind one write that the leader never settles.
+	maxSettledSlots = 1 << 20
 	// grantMemory is how long a grant still says something of the cluster's load.
 	grantMemory = 10 * time.Second
 	// lookupsBusyWait is short, since older clients pause the whole gateway for it.
@@ -79,7 +79,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	return time.Time{}
 }
 
-func (s *session) clogged() bool { return int64(len(s.slots))-s.held.Writes > maxSealedSlots }
+func (s *session) clogged() bool { return int64(len(s.slots))-s.held.Writes > maxSettledSlots }
 
 func (in *Ingress) ask(now time.Time, situation Situation) {
 	if situation.Leader == (Leader{}) {
@@ -94,7 +94,7 @@ func (in *Ingress) ask(now time.Time, situation Situation) {
 	in.Send(situation.Leader.Name, wire.Control, &wire.Message{Open: open})
 }
 
-// expire answers the writes that have waited too long. That seals nothing: they
+// expire answers the writes that have waited too long. That settles nothing: they
 // keep their credit, as they may still commit.
 func (in *Ingress) expire(now time.Time) {
 	s := in.session
@@ -130,7 +130,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 			in.abandon()
 			return
 		}
-		in.seal(receipt)
+		in.settle(receipt)
 	}
 	s.forget()
 	s.grant, s.credit, s.heard = grant, flow.CreditOf(grant), now
@@ -151,14 +151,14 @@ func (in *Ingress) RecentGrant(now time.Time) *wire.Grant {
 	return in.lastGrant
 }
 
-func (in *Ingress) seal(receipt *wire.Receipt) {
+func (in *Ingress) settle(receipt *wire.Receipt) {
 	s := in.session
 	for i := range uint64(receipt.Count) {
 		w := &s.slots[receipt.First-s.first+i]
-		if w.sealed {
+		if w.settled {
 			continue
 		}
-		w.sealed = true
+		w.settled = true
 		s.held = s.held.Minus(record.OneWrite(int(w.size)))
 		in.gate.Release(w.gateway, w.charge)
 		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
@@ -239,7 +239,7 @@ func (in *Ingress) end() {
 	in.session, in.unresolved = nil, s.grant.Carried.Value()
 	for i := range s.slots {
 		w := &s.slots[i]
-		if w.sealed {
+		if w.settled {
 			continue
 		}
 		in.gate.Release(w.gateway, w.charge)

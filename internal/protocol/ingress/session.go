@@ -16,7 +16,7 @@ const (
 	lingerPart           = 24
 	minLinger, maxLinger = 250 * time.Microsecond, 2500 * time.Microsecond
 
-	// idleRequestBytes holds api.MaxRequestWrites typical writes outside the reserve.
+	// idleRequestBytes is credit enough for api.MaxRequestWrites typical writes.
 	idleRequestBytes = 3 << 19
 
 	busyReport = 10 * time.Millisecond
@@ -38,7 +38,7 @@ type session struct {
 	forwarded int
 	unsent    []batch
 	expired   uint64        // the writes before this number need no timeout
-	held      record.Amount // accepted, and not sealed
+	held      record.Amount // accepted, and not settled
 
 	credit     flow.Credit // of that grant
 	idleCredit float64     // until the next batch goes
@@ -55,12 +55,12 @@ type session struct {
 
 // slot is an accepted write.
 type slot struct {
-	request *request // nil once answered, which a timeout does without sealing
+	request *request // nil once answered, which a timeout does without settling
 	at      int32
 	gateway uint32
 	size    int32
 	charge  float32
-	sealed  bool
+	settled bool
 }
 
 type batch struct {
@@ -156,11 +156,11 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	return message, next.count
 }
 
-// forget drops the sealed slots at the front.
+// forget drops the settled slots at the front.
 func (s *session) forget() {
-	sealed := 0
-	for sealed < s.forwarded && s.slots[sealed].sealed {
-		sealed++
+	settled := 0
+	for settled < s.forwarded && s.slots[settled].settled {
+		settled++
 	}
-	s.slots, s.first, s.forwarded = s.slots[sealed:], s.first+uint64(sealed), s.forwarded-sealed
+	s.slots, s.first, s.forwarded = s.slots[settled:], s.first+uint64(settled), s.forwarded-settled
 }

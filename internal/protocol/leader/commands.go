@@ -84,7 +84,7 @@ func (l *Leader) proposeCommands() {
 			return // a handover is under way
 		}
 		if c.decoded != nil && state.Retires(c.decoded) != "" {
-			l.sequencer.Unsettle(state.Retires(c.decoded), c.index)
+			l.sequencer.ExpectKeyChange(state.Retires(c.decoded), c.index)
 		}
 	}
 }

@@ -60,7 +60,7 @@ type Leader struct {
 	began      time.Time
 	firstDelay time.Duration
 
-	// sequencer is nil until the term's first entry has been applied, which seals all
+	// sequencer is nil until the term's first entry has been applied, which settles all
 	// older terms and makes the ID index current. Sessions wait for it.
 	sequencer *sequencer.Sequencer
 	opens     []opener

@@ -238,7 +238,7 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	case n.running() && (m.Raft != nil || spread.Carries(m)):
 		n.raft.Receive(now, from, m)
 	case m.Outboxes != nil:
-		n.outboxes.OnShared(now, m.Outboxes, n.State.Gateways.Count())
+		n.outboxes.OnPeerReports(now, m.Outboxes, n.State.Gateways.Count())
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:

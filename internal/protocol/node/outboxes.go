@@ -10,7 +10,7 @@ import (
 
 // tendOutboxes passes gateways' reports on to the peers, and adds them up.
 func (n *Node) tendOutboxes(now time.Time) {
-	if reports := n.outboxes.Share(now); reports != nil {
+	if reports := n.outboxes.Outgoing(now); reports != nil {
 		for _, p := range n.peers.Members(now) {
 			n.peers.Send(p.Name, wire.Bulk, &wire.Message{Outboxes: reports})
 		}

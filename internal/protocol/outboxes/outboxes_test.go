@@ -47,11 +47,11 @@ func (r *rig) run(d time.Duration, situation Situation) {
 	for end := r.now.Add(d); r.now.Before(end); {
 		r.now = r.now.Add(10 * time.Millisecond)
 		for _, from := range r.tables {
-			m := from.Share(r.now)
+			m := from.Outgoing(r.now)
 			for _, to := range r.tables {
 				if m != nil && to != from {
 					r.messages++
-					to.OnShared(r.now, m, registered)
+					to.OnPeerReports(r.now, m, registered)
 				}
 			}
 			if from.Due(r.now) {
@@ -154,7 +154,7 @@ func TestAStartingValidatorDoesNotTakeArrivingReportsForGrowth(t *testing.T) {
 
 func TestAPeersOddMessageMakesNoRows(t *testing.T) {
 	r := newRig()
-	r.tables[0].OnShared(r.now, &wire.Outboxes{
+	r.tables[0].OnPeerReports(r.now, &wire.Outboxes{
 		Gateways: []uint32{0, math.MaxUint32, 5}, Waiting: []uint32{1, 1, 1}, OldestMs: []uint32{1, 1, 1}, AgeMs: []uint32{1, 1},
 	}, registered)
 	if len(r.tables[0].pages) > 0 {
@@ -182,7 +182,7 @@ func TestAMillionGatewaysTakeBoundedMemoryAndTraffic(t *testing.T) {
 	if used := heap() - before; used > 36<<20 {
 		t.Errorf("the table takes %d bytes", used)
 	}
-	if size := proto.Size(table.Share(now)); size == 0 || size > 32<<10 || table.Share(now.Add(shareEvery/2)) != nil {
+	if size := proto.Size(table.Outgoing(now)); size == 0 || size > 32<<10 || table.Outgoing(now.Add(sendEvery/2)) != nil {
 		t.Errorf("a message takes %d bytes, or the next came early", size)
 	}
 	steps := 0

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// shareEvery and maxShared hold a link's traffic to about 80 KB a second.
-	shareEvery = 250 * time.Millisecond
-	maxShared  = 2048
+	// sendEvery and maxSent hold a link's traffic to about 80 KB a second.
+	sendEvery = 250 * time.Millisecond
+	maxSent   = 2048
 
 	pageRows = 1024
 )
@@ -26,7 +26,7 @@ type row struct {
 	at                time.Duration // since the table's origin; zero if there is none
 	waiting, oldestMS uint32
 	own               bool // this validator took it
-	counted, queued   bool // the gateway is in Table.counted, or Table.unshared
+	counted, queued   bool // the gateway is in Table.counted, or Table.unsent
 }
 
 // Table is driven by the validator's loop. It holds at most one row, and one place in
@@ -35,9 +35,9 @@ type Table struct {
 	origin time.Time
 	pages  []*[pageRows]row // by gateway number
 	// counted holds the gateways that had writes waiting at the last summary, or since.
-	counted  []uint32
-	unshared []uint32
-	sharedAt time.Time
+	counted []uint32
+	unsent  []uint32
+	sentAt  time.Time
 
 	summary summary
 }
@@ -87,23 +87,23 @@ func (t *Table) update(at time.Time, gateway, waiting, oldestMS uint32) bool {
 
 func (t *Table) queue(gateway uint32) {
 	if r := t.row(gateway); !r.queued {
-		r.queued, t.unshared = true, append(t.unshared, gateway)
+		r.queued, t.unsent = true, append(t.unsent, gateway)
 	}
 }
 
-// Share returns what to send to every peer now, or nil.
-func (t *Table) Share(now time.Time) *wire.Outboxes {
-	if len(t.unshared) == 0 || now.Sub(t.sharedAt) < shareEvery {
+// Outgoing returns what to send to every peer now, or nil.
+func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
+	if len(t.unsent) == 0 || now.Sub(t.sentAt) < sendEvery {
 		return nil
 	}
-	t.sharedAt = now
+	t.sentAt = now
 	m := &wire.Outboxes{}
-	for ; len(t.unshared) > 0 && len(m.Gateways) < maxShared; t.unshared = t.unshared[1:] {
-		r := t.row(t.unshared[0])
+	for ; len(t.unsent) > 0 && len(m.Gateways) < maxSent; t.unsent = t.unsent[1:] {
+		r := t.row(t.unsent[0])
 		if r.queued = false; !r.own {
 			continue // a peer has had a later one
 		}
-		m.Gateways, m.Waiting = append(m.Gateways, t.unshared[0]), append(m.Waiting, r.waiting)
+		m.Gateways, m.Waiting = append(m.Gateways, t.unsent[0]), append(m.Waiting, r.waiting)
 		m.OldestMs = append(m.OldestMs, r.oldestMS)
 		m.AgeMs = append(m.AgeMs, uint32(min((now.Sub(t.origin)-r.at).Milliseconds(), math.MaxUint32)))
 	}
@@ -113,8 +113,8 @@ func (t *Table) Share(now time.Time) *wire.Outboxes {
 	return m
 }
 
-// OnShared takes a peer's reports. It passes over gateways that are not registered here yet.
-func (t *Table) OnShared(now time.Time, m *wire.Outboxes, registered int) {
+// OnPeerReports takes a peer's reports. It passes over gateways that are not registered here yet.
+func (t *Table) OnPeerReports(now time.Time, m *wire.Outboxes, registered int) {
 	for i := range min(len(m.Gateways), len(m.Waiting), len(m.OldestMs), len(m.AgeMs)) {
 		gateway := m.Gateways[i]
 		if gateway == 0 || int64(gateway) > int64(registered) {

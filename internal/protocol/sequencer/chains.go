@@ -137,7 +137,7 @@ func (c *chain) refuse() {
 func (w *write) refuseAsOutOfOrder() {
 	w.takeBack()
 	w.verdict = wire.Receipt_OUT_OF_ORDER
-	w.seal()
+	w.settle()
 }
 
 // holdForOrder takes a chain's write whose ID has proved to be new.

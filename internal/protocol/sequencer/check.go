@@ -7,7 +7,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// write is a forwarded write that is not yet both sealed and indexed.
+// write is a forwarded write that is not yet both settled and indexed.
 type write struct {
 	session      *session
 	chain        *chain // nil unless it is ordered
@@ -56,11 +56,11 @@ func (s *Sequencer) check(w *write) {
 	default:
 		w.repeats(first.position, bytes.Equal(w.payload(), first.payload()))
 		if first.index <= s.commit {
-			w.seal()
+			w.settle()
 			return
 		}
 		last := s.uncommitted[len(s.uncommitted)-1]
-		last.riders = append(last.riders, w)
+		last.deferred = append(last.deferred, w)
 	}
 }
 

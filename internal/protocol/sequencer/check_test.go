@@ -89,7 +89,7 @@ func TestARetiredKeyStillGetsItsOriginalReceipt(t *testing.T) {
 func TestWritesAreRefusedWhileTheirKeyMayChange(t *testing.T) {
 	c := newScript(t)
 	c.send("b", writeOf(2, 1, "stands for the command"))
-	c.s.Unsettle("shop-1", uint64(len(c.log)))
+	c.s.ExpectKeyChange("shop-1", uint64(len(c.log)))
 	c.send("a", writeOf(1, 1, "meanwhile"))
 	c.applyAll()
 	c.expect("a", "#0 not_checked")

@@ -39,7 +39,7 @@ func (s *Sequencer) onReport(session *session, f *wire.Forward) {
 	session.reported = f.Held.Value()
 	if f.GrantSeen >= session.ceilingSince {
 		// The ingress now obeys the ceiling, so what it holds above it can only fall.
-		session.reserved = session.reserved.Least(session.ceiling.Most(session.reported.Plus(session.carried())))
+		session.mayHold = session.mayHold.Least(session.ceiling.Most(session.reported.Plus(session.carried())))
 	}
 }
 
@@ -84,7 +84,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 	session.grantedAt = now
 	if ceiling := s.ceilingFor(session); ceiling != session.ceiling {
 		session.ceiling, session.ceilingSince = ceiling, session.grants
-		session.reserved = session.reserved.Most(ceiling)
+		session.mayHold = session.mayHold.Most(ceiling)
 	}
 	grant := &wire.Grant{
 		Session: session.id, Number: session.grants, Receipts: session.receipts,
@@ -105,7 +105,7 @@ func (s *Sequencer) ceilingFor(session *session) record.Amount {
 		switch {
 		case other == session.account:
 		case other.session != nil:
-			room = room.Minus(other.session.reserved.Most(other.held))
+			room = room.Minus(other.session.mayHold.Most(other.held))
 		default:
 			room = room.Minus(other.held)
 		}

@@ -112,7 +112,7 @@ func (s *Sequencer) refuseLookup(first *write) {
 func (w *write) refuseAsBusy() {
 	w.takeBack()
 	w.verdict = wire.Receipt_LOOKUPS_BUSY
-	w.seal()
+	w.settle()
 }
 
 func (s *Sequencer) advanceLookups(now time.Time) {
@@ -202,6 +202,6 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 		s.gather(w)
 		return
 	}
-	w.seal()
+	w.settle()
 	s.release(w)
 }

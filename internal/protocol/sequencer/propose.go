@@ -25,8 +25,8 @@ type entry struct {
 	// depends on other gateways' payloads.
 	recordBytes int
 	writes      []*write
-	// riders hold no place in it, but their receipts wait for its commit.
-	riders []*write
+	// deferred holds writes that have no place in it, but whose receipts wait for its commit.
+	deferred []*write
 }
 
 // propose turns what has gathered into entries, if it is time.
@@ -76,9 +76,9 @@ func (s *Sequencer) sift(p *packing) bool {
 			return false
 		case wire.Receipt_RETIRED_KEY:
 			// A deposed leader must not say so: the ID may have committed since.
-			p.riders = append(p.riders, w)
+			p.deferred = append(p.deferred, w)
 		default:
-			w.seal()
+			w.settle()
 		}
 		p.dropped, p.recordBytes = append(p.dropped, w), p.recordBytes-len(w.encoded)
 		return true
@@ -94,10 +94,10 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 		s.date = s.date.Next(s.TimeOfDay(now))
 		data = p.draft.Place(s.LastPosition+1, s.date)
 	}
-	if len(e.writes)+len(e.riders) > 0 && (p.err != nil || !s.append(now, data, e)) {
-		for _, w := range append(e.riders, e.writes...) {
+	if len(e.writes)+len(e.deferred) > 0 && (p.err != nil || !s.append(now, data, e)) {
+		for _, w := range append(e.deferred, e.writes...) {
 			w.verdict = w.keepOrder(wire.Receipt_NOT_PROPOSED)
-			w.seal()
+			w.settle()
 		}
 		p.dropped, e.writes = append(p.dropped, e.writes...), nil
 	}
@@ -118,7 +118,7 @@ func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 	switch {
 	case !w.session.open():
 		return wire.Receipt_NOT_PROPOSED
-	case gateway == nil || gateway.Key(w.keyVersion) == nil || s.unsettled[gateway.Name] != 0:
+	case gateway == nil || gateway.Key(w.keyVersion) == nil || s.keyChanges[gateway.Name] != 0:
 		return wire.Receipt_NOT_CHECKED
 	case w.keyVersion <= gateway.Retired:
 		return wire.Receipt_RETIRED_KEY
@@ -136,7 +136,7 @@ func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 	return ok
 }
 
-// onCommit seals the writes of the entries that the commit index has passed.
+// onCommit settles the writes of the entries that the commit index has passed.
 // It does not wait for the leader's own disk: a majority of followers will do.
 func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 	s.commit = commit
@@ -146,10 +146,10 @@ func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 		s.uncommitted[0] = nil
 		s.uncommitted, s.unapplied = s.uncommitted[1:], append(s.unapplied, last)
 		for _, w := range last.writes {
-			w.seal()
+			w.settle()
 		}
-		for _, w := range last.riders {
-			w.seal()
+		for _, w := range last.deferred {
+			w.settle()
 		}
 	}
 	if committed := s.unapplied[committedBefore:]; len(committed) > 0 {
@@ -166,7 +166,7 @@ func (s *Sequencer) onApplied(applied uint64) {
 		s.unapplied[0] = nil
 		s.unapplied = s.unapplied[1:]
 	}
-	if len(s.unsettled) > 0 {
-		maps.DeleteFunc(s.unsettled, func(_ string, index uint64) bool { return index <= applied })
+	if len(s.keyChanges) > 0 {
+		maps.DeleteFunc(s.keyChanges, func(_ string, index uint64) bool { return index <= applied })
 	}
 }

@@ -29,7 +29,7 @@ type Distances interface {
 }
 
 // Options connects a Sequencer to its validator. The leader's first entry must
-// have been applied, which seals every write of an older term.
+// have been applied, which settles every write of an older term.
 type Options struct {
 	State *state.State
 	Index Index
@@ -67,9 +67,9 @@ type Sequencer struct {
 	gatheredBytes int
 	cutAt         time.Time
 	packing       []*packing // in the order that they will be proposed
-	// unsettled holds the gateways whose keys a proposed command may change,
+	// keyChanges holds the gateways whose keys a proposed command may change,
 	// with that command's index.
-	unsettled map[string]uint64
+	keyChanges map[string]uint64
 
 	uncommitted []*entry
 	unapplied   []*entry
@@ -83,7 +83,7 @@ type Sequencer struct {
 func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
 		Options: o, date: o.State.Date(),
-		pending: newPendingSet(), waiting: map[record.Key][]*write{}, unsettled: map[string]uint64{},
+		pending: newPendingSet(), waiting: map[record.Key][]*write{}, keyChanges: map[string]uint64{},
 		chains:  chains{byKey: map[sequenceKey]*sequence{}},
 		lookups: lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime, now: now},
 		credit:  credit{Controller: flow.New(now, o.Target, max(o.FirstDelay-o.Distances.RoundTrip(), 0), flow.FiguresOf(o.Inherited))},
@@ -115,7 +115,7 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	return next
 }
 
-// Drained reports whether every write that it was sent has been sealed.
+// Drained reports whether every write that it was sent has been settled.
 func (s *Sequencer) Drained() bool {
 	for _, a := range s.accounts {
 		if a.held.Writes > 0 || a.session != nil && a.session.reported.Writes > 0 {
@@ -133,6 +133,6 @@ func (s *Sequencer) Stalled(now time.Time) time.Duration {
 	return now.Sub(s.uncommitted[0].proposedAt)
 }
 
-// Unsettle refuses a gateway's new writes until the command at index has been
+// ExpectKeyChange refuses a gateway's new writes until the command at index has been
 // applied, so that a change of keys takes effect in log order.
-func (s *Sequencer) Unsettle(gateway string, index uint64) { s.unsettled[gateway] = index }
+func (s *Sequencer) ExpectKeyChange(gateway string, index uint64) { s.keyChanges[gateway] = index }

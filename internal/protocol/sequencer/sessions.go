@@ -9,7 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// account is one validator's unsealed work. It outlives the validator's sessions.
+// account is one validator's unsettled work. It outlives the validator's sessions.
 type account struct {
 	name    string
 	held    record.Amount
@@ -28,10 +28,10 @@ type session struct {
 
 	reported record.Amount // what the ingress last said that it holds
 
-	// ceiling was last granted in grant number ceilingSince. reserved is the most
-	// that the ingress may hold, which stays higher until it confirms a cut.
-	ceiling, reserved record.Amount
-	ceilingSince      uint64
+	// ceiling was last granted in grant number ceilingSince. mayHold is the most
+	// that the ingress may hold, which stays higher until it confirms a lower ceiling.
+	ceiling, mayHold record.Amount
+	ceilingSince     uint64
 
 	grants    uint64
 	grantedAt time.Time
@@ -149,8 +149,8 @@ func (s *Sequencer) cutWrites(session *session, f *wire.Forward) ([]*write, erro
 	return pointers, nil
 }
 
-// seal frees a write's credit, and queues its receipt if its session lives.
-func (w *write) seal() {
+// settle frees a write's credit, and queues its receipt if its session lives.
+func (w *write) settle() {
 	session, size := w.session, w.size()
 	session.held, session.account.held = session.held.Minus(size), session.account.held.Minus(size)
 	if !session.open() {

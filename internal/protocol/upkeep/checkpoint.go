@@ -21,7 +21,7 @@ const (
 	// So a step is a small part of what the log took since the last, and is followed
 	// by a rest of so many times its length, while writes arrive.
 	leastCheckpointStep = 8 << 10
-	checkpointShare     = 16
+	checkpointPart      = 16
 	checkpointRest      = 7
 	leastCheckpointRest = 10 * time.Millisecond
 )
@@ -77,7 +77,7 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 	}
 	saving, applied := c.saving, c.unsavedBytes-c.bytesAtStep
 	c.bytesAtStep = c.unsavedBytes
-	step := max(leastCheckpointStep, applied/checkpointShare)
+	step := max(leastCheckpointStep, applied/checkpointPart)
 	if u.trimWaits() {
 		step = math.MaxInt
 	}

@@ -31,7 +31,7 @@ const (
 
 // indexing is the job that writes the ID index.
 type indexing struct {
-	share               float64
+	perLogByte          float64 // bytes earned for each byte of log
 	earned              float64 // bytes, since the last step
 	applied             int     // bytes of log, since the last step
 	readSize, writeSize stepSize

@@ -127,7 +127,7 @@ func (u *Upkeep) OnApplied(bytes int, records uint32) {
 	u.checkpoints.unsavedBytes += bytes
 	u.scrub.applied += bytes
 	u.indexing.applied += bytes
-	u.indexing.earned += u.indexing.share*float64(bytes) + u.indexing.perRecord*float64(records)
+	u.indexing.earned += u.indexing.perLogByte*float64(bytes) + u.indexing.perRecord*float64(records)
 }
 
 // Trouble is the failure of a job that has not succeeded since, or nil.
