@@ -175,7 +175,7 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		ctx.Response.Header.Set("Allow", r.method)
 		ctx.SetStatusCode(http.StatusMethodNotAllowed)
 	default:
-		err := s.admit(ctx, r)
+		err := s.checkAccess(ctx, r)
 		if err == nil {
 			if r.writes && s.AwaitTurn != nil {
 				s.AwaitTurn()
@@ -214,9 +214,9 @@ func (r *route) allows(ctx *fasthttp.RequestCtx) bool {
 	return string(ctx.Method()) == r.method || ctx.IsHead() && r.method == http.MethodGet && r.role == ""
 }
 
-// admit checks the log before the token, so that a stranger passes no judgment on
+// checkAccess checks the log before the token, so that a stranger passes no judgment on
 // that. The other public routes are how a client finds out whom it has reached.
-func (s *Server) admit(ctx *fasthttp.RequestCtx, r *route) error {
+func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 	if r.method == http.MethodPost || r.role != "" {
 		if cause := s.checkLog(ctx, r.writes); cause != nil {
 			return cause

@@ -26,7 +26,8 @@ type candidate struct {
 	gateway *state.Gateway
 	record  record.Record
 	size    int
-	spare   bool // taken only because the disks would be idle
+	// overShare is set if it is taken only because the disks would be idle.
+	overShare bool
 }
 
 // scratch is the working memory of one Submit.
@@ -111,7 +112,7 @@ func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result
 		case !current:
 			results[i] = refusal(api.CatchingUp, outageWait, 0)
 			in.mu.Lock()
-			results[i].Scope = in.closedScope
+			results[i].Scope = in.refusalScope
 			in.mu.Unlock()
 		case g == nil:
 			results[i] = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered")
@@ -169,8 +170,8 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 	var wait time.Duration
 	var scope api.Scope
 	switch {
-	case session == nil || in.closed:
-		reason, scope, wait = in.closedReason, in.closedScope, in.gate.Jitter(in.outage.wait(now, number))
+	case session == nil || in.refusing:
+		reason, scope, wait = in.refusalReason, in.refusalScope, in.gate.Jitter(in.outage.wait(now, number))
 	case session.grant.Stop == string(api.NoSpace):
 		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
 	case session.grant.Stop != "":
@@ -183,10 +184,10 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 		case verdict == flow.OverShare:
 			reason, wait = api.OverShare, in.gate.Wait(number)
 		case verdict == flow.NoCredit || !session.underCeiling(passed.all, c.size):
-			in.want(starved, c)
+			in.addDemand(starved, c)
 			reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, session.credit)
 		default:
-			c.spare = verdict == flow.AdmitSpare
+			c.overShare = verdict == flow.AdmitSpare
 			return true
 		}
 	}
@@ -196,9 +197,9 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 	return false
 }
 
-// want counts a write that is within its share as demand.
-func (in *Ingress) want(d *demand, c *candidate) {
-	if c.spare {
+// addDemand counts a write that is within its share as demand.
+func (in *Ingress) addDemand(d *demand, c *candidate) {
+	if c.overShare {
 		return
 	}
 	d.bytes += int64(c.size)
@@ -236,8 +237,8 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
 		}
 		r.unanswered++
-		r.holdReport(c, writes[c.at].Outbox)
-		in.want(&in.session.wanted, c)
+		r.holdOutboxReport(c, writes[c.at].Outbox)
+		in.addDemand(&in.session.wanted, c)
 		charge := weighted(c.size, c.gateway)
 		in.gate.Hold(c.gateway.Number, charge)
 		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: charge}) {

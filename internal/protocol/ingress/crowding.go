@@ -92,7 +92,7 @@ func (in *Ingress) shed(s *scratch, results []api.Result, judged int) {
 			if load.wait < swampedWait && in.gate.Limiting() && !in.gate.Heavy(number) {
 				return false
 			}
-			in.want(&s.starved, &c)
+			in.addDemand(&s.starved, &c)
 			in.tally.refused.note(number)
 			results[c.at] = refusal(api.OverCapacity, in.gate.Jitter(min(awayWaits*load.wait, longestAway)), in.gate.Pace(weighted(c.size, c.gateway)))
 			return true

@@ -43,13 +43,14 @@ type Ingress struct {
 	mu      sync.Mutex
 	gate    *flow.Gate
 	session *session // nil while there is none
-	// closedReason is why writes are refused while there is no session.
-	closedReason api.Reason
-	closedScope  api.Scope
-	outage       outage
+	// refusalReason is why writes are refused while there is no session.
+	refusalReason api.Reason
+	refusalScope  api.Scope
+	outage        outage
 	// behind is set while the local log is too old to charge gateways from.
 	behind bool
-	closed bool
+	// refusing is set while new writes are refused even though there is a session.
+	refusing bool
 	// unresolved was held when the last session died. It counts until a leader
 	// says what is left of it.
 	unresolved  record.Amount
@@ -64,19 +65,19 @@ type Ingress struct {
 
 // request is one call of Submit that has accepted writes.
 type request struct {
-	results    []api.Result
-	unanswered int
-	deadline   time.Time
-	done       func()
-	reports    []report
-	// firstReport spares most requests an allocation.
-	firstReport [1]report
+	results       []api.Result
+	unanswered    int
+	deadline      time.Time
+	done          func()
+	outboxReports []outboxReport
+	// firstOutboxReport spares most requests an allocation.
+	firstOutboxReport [1]outboxReport
 }
 
 // New returns an Ingress that refuses everything until it has a session.
 func New(o Options) *Ingress {
 	return &Ingress{
-		Options: o, gate: flow.NewGate(o.Random), closedReason: api.CatchingUp, closedScope: api.ScopeValidator,
+		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
 		tally: tally{failed: map[api.Reason]uint64{}},
 	}
 }
@@ -87,12 +88,13 @@ func (in *Ingress) unlock() {
 	in.finished = nil
 	in.mu.Unlock()
 	for _, r := range finished {
-		in.passReports(r)
+		in.passOutboxReports(r)
 		r.done()
 	}
 }
 
-// Committed charges the gateways of a batch, whichever validator it entered by.
+// Committed takes each batch as it is applied, and charges its gateways, whichever
+// validator their writes entered by. It answers nothing: OnGrant does that.
 func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -114,7 +116,7 @@ func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(byte
 func (in *Ingress) Ready() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.session != nil && !in.closed
+	return in.session != nil && !in.refusing
 }
 
 // Limiting reports whether the cluster is holding gateways to their shares.

@@ -32,8 +32,8 @@ type Situation struct {
 	Scope  api.Scope
 	// Behind is set while the local log is far behind the cluster's.
 	Behind bool
-	// Closed stops new writes, though the session goes on.
-	Closed bool
+	// Refusing stops new writes, though the session goes on.
+	Refusing bool
 	// Timeout is the election timeout.
 	Timeout time.Duration
 }
@@ -51,7 +51,7 @@ type opening struct {
 func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) {
 	in.mu.Lock()
 	defer in.unlock()
-	in.closedReason, in.closedScope, in.behind, in.closed = situation.Reason, situation.Scope, situation.Behind, situation.Closed
+	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
 	in.tally.refused.age(now)
 	if in.CoreWait != nil {
 		in.crowding.advance(now, in.CoreWait())
@@ -63,7 +63,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 		s = nil
 	}
 	if s == nil {
-		in.ask(now, situation)
+		in.askForSession(now, situation)
 		return time.Time{}
 	}
 	for !now.Before(s.sendAt()) {
@@ -81,7 +81,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 
 func (s *session) clogged() bool { return int64(len(s.slots))-s.held.Writes > maxSettledSlots }
 
-func (in *Ingress) ask(now time.Time, situation Situation) {
+func (in *Ingress) askForSession(now time.Time, situation Situation) {
 	if situation.Leader == (Leader{}) {
 		in.opening = opening{}
 		return
@@ -250,7 +250,7 @@ func (in *Ingress) end() {
 		} else {
 			result = refusal(api.NoLeader, in.gate.Jitter(outageWait), in.gate.Pace(w.charge))
 		}
-		result.Scope = in.closedScope
+		result.Scope = in.refusalScope
 		in.answer(w, result)
 	}
 }

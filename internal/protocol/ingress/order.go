@@ -21,7 +21,7 @@ const (
 // request, and marks it as a chain for the leader, which does the rest.
 func (in *Ingress) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
 	in.submit(&order, writes, results, func() {
-		hideStrays(results)
+		hideLaterDuplicates(results)
 		done()
 	})
 }
@@ -70,7 +70,7 @@ func refuseOutOfOrder(candidates []candidate, results []api.Result) {
 }
 
 // chain adds the write that the session has just taken to the chain of its
-// request. A request that spans batches is a chain in each, joined by its sequence.
+// request. A request that spans Forwards is a chain in each, joined by its sequence.
 func (in *Ingress) chain(order *api.Order, at int) {
 	if order.Sequence == uuid.Nil {
 		for i := range order.Sequence {
@@ -86,9 +86,9 @@ func (in *Ingress) chain(order *api.Order, at int) {
 	open.chains[len(open.chains)-1].Count++
 }
 
-// hideStrays makes the committed results a prefix. One that follows a failure is
+// hideLaterDuplicates makes the committed results a prefix. One that follows a failure is
 // a duplicate, which this attempt did not commit.
-func hideStrays(results []api.Result) {
+func hideLaterDuplicates(results []api.Result) {
 	failed := false
 	for i := range results {
 		if results[i].Outcome != api.Committed {

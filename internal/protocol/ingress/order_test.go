@@ -27,7 +27,7 @@ func (r *rig) order(order api.Order, writes []api.Write) (results []api.Result, 
 	results, r.sent = make([]api.Result, len(writes)), nil
 	r.SubmitOrdered(order, writes, results, func() {})
 	r.advance(idleReport)
-	r.advance(idleReport) // a second batch lingers
+	r.advance(idleReport) // a second Forward lingers
 	for _, m := range r.sent {
 		chains = append(chains, m.GetForward().GetChains()...)
 	}
@@ -68,12 +68,12 @@ func TestRoomThatGoesDuringTheChecksCutsAnOrderedRequest(t *testing.T) {
 	wantReasons(t, results, "", api.OverCapacity, api.OutOfOrder)
 }
 
-func TestAnOrderedRequestThatSpansBatchesIsOneSequence(t *testing.T) {
+func TestAnOrderedRequestThatSpansForwardsIsOneSequence(t *testing.T) {
 	r := newRig(t, 100)
 	r.grant.CreditBytes, r.grant.ShareBytes, r.grant.Ceiling.Bytes = 1<<30, 1<<30, 1<<30
 	r.give()
 	r.write(nil)
-	_, chains := r.order(api.Order{}, r.signed(1, fullBatch, 1))
+	_, chains := r.order(api.Order{}, r.signed(1, fullForward, 1))
 	if len(chains) != 2 || chains[0].At != 1 || chains[0].Count != 2 || chains[1].At != 0 || chains[1].Offset != 2 ||
 		!slices.Equal(chains[0].Sequence, chains[1].Sequence) || uuid.UUID(chains[0].Sequence) == uuid.Nil {
 		t.Fatalf("the leader was sent %v", chains)

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A batch goes at once when it is this large, or when nothing is in flight.
+	// A Forward goes at once when it is this large, or when nothing is in flight.
 	// Otherwise it gathers for a small part of the commit delay, which keeps the
 	// leader's message rate down.
-	fullBatch            = 256 << 10
+	fullForward          = 256 << 10
 	lingerPart           = 24
 	minLinger, maxLinger = 250 * time.Microsecond, 2500 * time.Microsecond
 
@@ -36,18 +36,18 @@ type session struct {
 	slots     []slot
 	first     uint64
 	forwarded int
-	unsent    []batch
+	unsent    []unsentForward
 	expired   uint64        // the writes before this number need no timeout
 	held      record.Amount // accepted, and not settled
 
 	credit     flow.Credit // of that grant
-	idleCredit float64     // until the next batch goes
+	idleCredit float64     // until the next Forward goes
 
-	lastBatch int // bytes
-	// expecting is set while the loop will come back for the next batch unasked.
+	lastForward int // bytes
+	// expecting is set while the loop will come back for the next Forward unasked.
 	expecting bool
 
-	// The last report, and the demand since.
+	// When the last Forward went, and the demand since.
 	sentAt  time.Time
 	wanted  demand
 	starved int64 // bytes
@@ -63,7 +63,8 @@ type slot struct {
 	settled bool
 }
 
-type batch struct {
+// unsentForward is the accepted writes that will go to the leader in one message.
+type unsentForward struct {
 	records []byte
 	count   int
 	chains  []*wire.Chain
@@ -105,8 +106,8 @@ func (s *session) fullness(ahead record.Amount) float64 {
 
 // take accepts a write, and reports whether the loop has something new to do.
 func (s *session) take(r *record.Record, accepted slot) (wake bool) {
-	if n := len(s.unsent); n == 0 || len(s.unsent[n-1].records) >= fullBatch {
-		s.unsent = append(s.unsent, batch{records: make([]byte, 0, s.lastBatch+s.lastBatch/4)})
+	if n := len(s.unsent); n == 0 || len(s.unsent[n-1].records) >= fullForward {
+		s.unsent = append(s.unsent, unsentForward{records: make([]byte, 0, s.lastForward+s.lastForward/4)})
 		wake = n > 0 || s.forwarded == 0 || !s.expecting
 	}
 	open := &s.unsent[len(s.unsent)-1]
@@ -135,11 +136,11 @@ func (s *session) sendAt() time.Time {
 	return s.sentAt.Add(idleReport)
 }
 
-// forward returns the oldest unsent batch, if any, with a report.
+// forward returns the next Forward. It reports the demand, and carries the oldest unsent writes, if any.
 func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
-	var next batch
+	var next unsentForward
 	if len(s.unsent) > 0 {
-		next, s.unsent[0] = s.unsent[0], batch{}
+		next, s.unsent[0] = s.unsent[0], unsentForward{}
 		s.unsent = s.unsent[1:]
 	}
 	message = &wire.Forward{
@@ -151,7 +152,7 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	s.forwarded += next.count
 	s.sentAt, s.wanted, s.starved = now, demand{}, 0
 	if next.count > 0 {
-		s.idleCredit, s.lastBatch = 0, len(next.records)
+		s.idleCredit, s.lastForward = 0, len(next.records)
 	}
 	return message, next.count
 }

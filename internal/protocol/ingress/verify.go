@@ -58,7 +58,7 @@ func (in *Ingress) onVerified(s *scratch, results []api.Result, screened int, fu
 	}
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		in.want(&s.starved, c)
+		in.addDemand(&s.starved, c)
 		results[c.at] = refusal(api.OverCapacity, in.gate.Jitter(busyWait), in.gate.Pace(weighted(c.size, c.gateway)))
 	}
 	s.candidates = s.candidates[:0]

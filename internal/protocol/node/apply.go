@@ -42,7 +42,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 
 // applyRecords takes an entry of any kind. It needs no payload.
 func (n *Node) applyRecords(e *raftpb.Entry) error {
-	batch, err := n.Reader.Admit(e)
+	batch, err := n.Reader.OpenNext(e)
 	if err != nil {
 		return err
 	}

@@ -136,7 +136,7 @@ func (n *Node) askForIDs(through uint64) {
 func (n *Node) onCheckpoint(checkpoint *wire.Checkpoint) error {
 	err := state.CheckFormat(checkpoint)
 	if err == nil {
-		err = n.lineage.admits(checkpoint.Cluster)
+		err = n.lineage.checkPeer(checkpoint.Cluster)
 	}
 	switch {
 	case errors.Is(err, ErrSuperseded):

@@ -15,8 +15,8 @@ type lineage struct {
 	epoch uint64
 }
 
-// admits fails for a peer's state on top of which the folder's entries must not be replayed.
-func (l lineage) admits(theirs *wire.Cluster) error {
+// checkPeer fails for a peer's state on top of which the folder's entries must not be replayed.
+func (l lineage) checkPeer(theirs *wire.Cluster) error {
 	switch {
 	case l.epoch == 0:
 	case !bytes.Equal(l.logID, theirs.LogId):

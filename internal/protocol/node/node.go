@@ -355,7 +355,7 @@ func (n *Node) knownLeader() ingress.Leader {
 func (n *Node) situation() ingress.Situation {
 	situation := ingress.Situation{
 		Leader: n.knownLeader(), Reason: api.NoLeader, Timeout: n.peers.Timeout(),
-		Behind: n.progress.behind(n.applied.Index), Closed: !n.stopping.IsZero() || n.congestion.congested,
+		Behind: n.progress.behind(n.applied.Index), Refusing: !n.stopping.IsZero() || n.congestion.congested,
 		Scope: n.scope,
 	}
 	if !n.running() || n.identity.wantsIn || n.congestion.congested {

@@ -24,8 +24,8 @@ type progress struct {
 	// bestLinkedAt is when no peer last had more.
 	bestLinkedAt time.Time
 
-	// chases holds the validators that are behind, this one included, by name.
-	chases     map[string]*chase
+	// catchUps holds the validators that are behind, this one included, by name.
+	catchUps   map[string]*catchUp
 	slack      slack
 	wantsSlack bool
 }
@@ -60,22 +60,22 @@ func (n *Node) measureProgress(now time.Time) {
 	if !slices.ContainsFunc(members, p.betterLinked) {
 		p.bestLinkedAt = now
 	}
-	n.followChases(now, members)
+	n.followCatchUps(now, members)
 }
 
-// followChases measures those that are behind, and wants slack for them while no
+// followCatchUps measures those that are behind, and wants slack for them while no
 // current voter is to spare.
-func (n *Node) followChases(now time.Time, members []*peers.Peer) {
+func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	p := &n.progress
-	earlier, current := p.chases, 0
-	p.chases = map[string]*chase{}
-	follow := func(name string, run uint64, applied record.Mark) *chase {
+	earlier, current := p.catchUps, 0
+	p.catchUps = map[string]*catchUp{}
+	follow := func(name string, run uint64, applied record.Mark) *catchUp {
 		c := earlier[name]
 		if c == nil || c.run != run {
-			c = &chase{run: run, latest: step{position: applied.Position}}
+			c = &catchUp{run: run, latest: step{position: applied.Position}}
 		}
 		c.observe(step{now, applied.Position, p.lag(applied)})
-		p.chases[name] = c
+		p.catchUps[name] = c
 		return c
 	}
 	if p.behind(n.applied.Index) {
@@ -83,7 +83,7 @@ func (n *Node) followChases(now time.Time, members []*peers.Peer) {
 	} else if n.votes() {
 		current++
 	}
-	var needed []*chase
+	var needed []*catchUp
 	for _, peer := range members {
 		switch applied := peer.Pulse.Applied.Value(); {
 		case p.behind(applied.Index):
@@ -101,9 +101,9 @@ func (n *Node) followChases(now time.Time, members []*peers.Peer) {
 	p.wantsSlack = p.slack.helped != nil
 }
 
-// describeChase fills in how a validator that is behind is doing.
-func (p *progress) describeChase(now time.Time, status *api.PeerStatus) {
-	if c := p.chases[status.Name]; c != nil {
+// describeCatchUp fills in how a validator that is behind is doing.
+func (p *progress) describeCatchUp(now time.Time, status *api.PeerStatus) {
+	if c := p.catchUps[status.Name]; c != nil {
 		intake, gain := c.rates(now)
 		if status.CatchUpPerSecond = math.Round(intake); gain > 0 {
 			status.CatchUpSeconds = math.Ceil(float64(status.Lag) / gain)

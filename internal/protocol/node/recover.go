@@ -140,7 +140,7 @@ func (n *Node) recover(now time.Time) {
 		n.readTail(next, end, commit)
 	case !n.checkNotes(now):
 	case n.phase == checking:
-		n.spendVote(now)
+		n.resumeAtHighestTerm(now)
 		n.enter(resuming)
 	default:
 		n.enter(running)
@@ -231,9 +231,9 @@ func (n *Node) readTail(next, end, commit uint64) {
 	})
 }
 
-// spendVote resumes at the highest term in sight, with no vote left in it, in
+// resumeAtHighestTerm takes the highest term that any peer reports, and casts no vote in it, in
 // case one was cast that nothing here remembers.
-func (n *Node) spendVote(now time.Time) {
+func (n *Node) resumeAtHighestTerm(now time.Time) {
 	hard := n.writer.State()
 	term := max(hard.Term, n.log.Last().Term)
 	for _, p := range n.peers.Members(now) {

@@ -96,7 +96,7 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 	applied := p.Pulse.Applied.Value()
 	status.Reachable, status.Phase, status.Voter = true, api.Phase(p.Pulse.Phase), n.peers.Votes(m.Name, p.Pulse.RaftId)
 	status.Lag = n.progress.lag(applied)
-	n.progress.describeChase(now, &status)
+	n.progress.describeCatchUp(now, &status)
 	status.SyncDelayMS, status.RoundTripMS = millis(p.SyncDelay()), millis(p.RoundTrip)
 
 	switch behind := n.progress.behind(applied.Index); {

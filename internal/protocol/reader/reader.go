@@ -52,8 +52,8 @@ func NewArchive(log *logstore.Log, s *state.State) *Reader {
 // SetIndex enables Lookup.
 func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
 
-// Admit opens an entry that is about to be applied. The ID index may read it at once.
-func (r *Reader) Admit(e *raftpb.Entry) (*record.Batch, error) { return r.batches.Admit(e) }
+// OpenNext opens an entry that is about to be applied. The ID index may read it at once.
+func (r *Reader) OpenNext(e *raftpb.Entry) (*record.Batch, error) { return r.batches.OpenNext(e) }
 
 // Publish makes the log readable through a mark, and wakes those who wait.
 func (r *Reader) Publish(applied record.Mark) {

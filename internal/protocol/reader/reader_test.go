@@ -58,7 +58,7 @@ func (s *script) apply(data []byte) {
 	s.must(errors.Join(s.log.Append([]*raftpb.Entry{e}, logstore.State{Term: 1}), s.log.Sync()))
 	applied, err := s.state.Apply(e)
 	s.must(errors.Join(err, applied.Err))
-	batch, err := s.Admit(e)
+	batch, err := s.OpenNext(e)
 	s.must(err)
 	for i, head := range batch.Heads {
 		s.index.Load().Add(batch.First+uint64(i), head.Key)

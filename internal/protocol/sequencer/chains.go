@@ -23,7 +23,7 @@ const (
 	maxSequences   = 1 << 18
 )
 
-// chain is the writes of an ordered request that came in one batch. Their IDs are
+// chain is the writes of an ordered request that came in one Forward. Their IDs are
 // checked all at once, like any others, but a write passes into the gathered
 // ones only when those before it have passed or proved to be duplicates. So what
 // is proposed is a prefix, and Raft commits a prefix of that.
@@ -67,9 +67,9 @@ type chains struct {
 	sweptAt   time.Time
 }
 
-var errBadChain = errors.New("a chain does not fit its batch")
+var errBadChain = errors.New("a chain does not fit its Forward")
 
-// linkChains marks the writes of a batch that belong to chains.
+// linkChains marks the writes of a Forward that belong to chains.
 func linkChains(now time.Time, writes []*write, described []*wire.Chain) error {
 	next := uint64(0)
 	for _, d := range described {
@@ -90,8 +90,8 @@ func linkChains(now time.Time, writes []*write, described []*wire.Chain) error {
 	return nil
 }
 
-// admitChain starts a chain, or has it wait for its turn.
-func (s *Sequencer) admitChain(c *chain) {
+// onChain starts a chain, or has it wait for its turn.
+func (s *Sequencer) onChain(c *chain) {
 	all := &s.chains
 	if known := all.byKey[c.sequence.key]; known != nil {
 		c.sequence = known
@@ -171,7 +171,7 @@ func (s *Sequencer) advanceChain(now time.Time, c *chain) {
 		case w.isNew:
 			w.takeBack()
 			s.enqueue(w)
-		case w.verdict == wire.Receipt_COMMITTED: // which is no verdict yet
+		case !w.keptOutOfLog(): // it is still being checked
 			return
 		case w.verdict != wire.Receipt_DUPLICATE:
 			s.stopChain(c)
@@ -225,7 +225,7 @@ func (all *chains) sweep(now time.Time, commit uint64) {
 			}
 			return overdue
 		})
-		if w := q.last; w != nil && (w.verdict != wire.Receipt_COMMITTED || w.index != 0 && w.index <= commit) {
+		if w := q.last; w != nil && (w.keptOutOfLog() || w.index != 0 && w.index <= commit) {
 			q.last, q.settledAt = nil, now
 		}
 		forgotten := len(q.early) == 0 && q.last == nil && now.Sub(q.settledAt) > sequenceMemory

@@ -21,11 +21,16 @@ type write struct {
 	// aside is set while it waits for a lookup or its turn, and so holds no credit.
 	aside bool
 	// isNew is set once the ID of a chain's write has passed its check.
-	isNew    bool
+	isNew bool
+	// verdict is COMMITTED, the zero value, until something keeps the write out of the log.
+	// It is final only when the write is settled.
 	verdict  wire.Receipt_Verdict
 	position uint64
 	index    uint64 // of the entry that holds it, once that is proposed
 }
+
+// keptOutOfLog reports whether it has proved to be a retry, or has been turned away.
+func (w *write) keptOutOfLog() bool { return w.verdict != wire.Receipt_COMMITTED }
 
 func (w *write) size() record.Amount { return record.OneWrite(len(w.encoded)) }
 

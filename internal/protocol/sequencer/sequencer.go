@@ -15,8 +15,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// Index is the IDs of all applied writes.
-type Index interface {
+// IDIndex is the IDs of all applied writes.
+type IDIndex interface {
 	IsNew(key record.Key) bool
 	FindSigned(r *record.Record) (ids.Match, error)
 }
@@ -32,7 +32,7 @@ type Distances interface {
 // have been applied, which settles every write of an older term.
 type Options struct {
 	State *state.State
-	Index Index
+	Index IDIndex
 	// Propose appends an entry and returns its index, unless Raft drops it.
 	Propose func(data []byte) (index uint64, ok bool)
 	Send    func(peer string, lane wire.Lane, m *wire.Message)

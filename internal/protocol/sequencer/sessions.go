@@ -97,19 +97,19 @@ func (s *Sequencer) closeSilent(now time.Time, timeout time.Duration) {
 	}
 }
 
-// OnForward takes a batch and a report. A batch of any other session is ignored:
-// its writes have been answered as unknown, or soon will be.
+// OnForward takes an ingress's writes and its report of demand. A Forward of any other
+// session is ignored: its writes have been answered as unknown, or soon will be.
 func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 	session := s.sessionOf(from)
 	if session == nil || session.id != f.Session || f.First < session.next {
 		return
 	}
-	writes, err := s.cutWrites(session, f)
+	writes, err := s.parseWrites(session, f)
 	if err == nil {
 		err = linkChains(now, writes, f.Chains)
 	}
 	if err != nil || f.First > session.next {
-		s.close(session.account) // a batch is missing, and would never get its receipt
+		s.close(session.account) // a Forward is missing, and would never get its receipt
 		return
 	}
 	taken := record.Amount{Writes: int64(len(writes)), Bytes: int64(len(f.Records))}
@@ -121,12 +121,12 @@ func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
 		if w.chain == nil {
 			s.check(w)
 		} else if w == w.chain.writes[0] {
-			s.admitChain(w.chain)
+			s.onChain(w.chain)
 		}
 	}
 }
 
-func (s *Sequencer) cutWrites(session *session, f *wire.Forward) ([]*write, error) {
+func (s *Sequencer) parseWrites(session *session, f *wire.Forward) ([]*write, error) {
 	var r record.Record
 	writes := make([]write, 0, min(len(f.Records)/200+1, 2048))
 	record.Prefetch(f.Records)

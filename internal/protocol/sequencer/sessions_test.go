@@ -32,7 +32,7 @@ func TestANewSessionDropsWhatTheLastLeftUnproposed(t *testing.T) {
 	c.expectDrained()
 }
 
-func TestAMissingBatchClosesTheSession(t *testing.T) {
+func TestAMissingForwardClosesTheSession(t *testing.T) {
 	c := newScript(t)
 	c.ingresses["a"].next++
 	c.send("a", writeOf(1, 1, "after a gap"))
@@ -40,7 +40,7 @@ func TestAMissingBatchClosesTheSession(t *testing.T) {
 	c.expectLog()
 }
 
-func TestAMalformedBatchClosesTheSession(t *testing.T) {
+func TestAMalformedForwardClosesTheSession(t *testing.T) {
 	c := newScript(t)
 	w := writeOf(1, 1, "whole")
 	c.s.OnForward(c.now, "a", &wire.Forward{Session: c.ingresses["a"].session, Records: append(w.Append(nil), 1)})
@@ -49,7 +49,7 @@ func TestAMalformedBatchClosesTheSession(t *testing.T) {
 	c.expectLog()
 }
 
-func TestARepeatedBatchIsIgnored(t *testing.T) {
+func TestARepeatedForwardIsIgnored(t *testing.T) {
 	c := newScript(t)
 	c.forward("a", writeOf(1, 1, "once"))
 	c.ingresses["a"].next = 0
@@ -68,7 +68,7 @@ func TestASilentSessionIsClosed(t *testing.T) {
 	c.expect("b")
 }
 
-func TestABatchAfterItsLinkWentDownIsIgnored(t *testing.T) {
+func TestAForwardAfterItsLinkWentDownIsIgnored(t *testing.T) {
 	c := newScript(t)
 	c.s.OnLinkDown("a")
 	c.send("a", writeOf(1, 1, "late"))

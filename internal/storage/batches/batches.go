@@ -36,8 +36,8 @@ func New(log Log, cacheBytes int) *Store { return &Store{log: log, cache: newCac
 // SetReadable says through which index the log is committed and stored.
 func (s *Store) SetReadable(index uint64) { s.readable.Store(index) }
 
-// Admit opens the next committed entry, keeps it, and makes it readable.
-func (s *Store) Admit(e *raftpb.Entry) (*record.Batch, error) {
+// OpenNext opens the next committed entry, keeps it, and makes it readable.
+func (s *Store) OpenNext(e *raftpb.Entry) (*record.Batch, error) {
 	batch, err := record.Open(e)
 	if err != nil {
 		return nil, err

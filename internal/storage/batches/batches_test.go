@@ -77,7 +77,7 @@ func (s *script) holds(counts ...int) {
 // applies stores batches as a running validator does.
 func (s *script) applies(counts ...int) {
 	for _, count := range counts {
-		_, err := s.store.Admit(s.append(count))
+		_, err := s.store.OpenNext(s.append(count))
 		s.must(err)
 	}
 }
@@ -161,7 +161,7 @@ func TestAMalformedBatchIsAnErrorAndYieldsNoRecord(t *testing.T) {
 	whole := newScript(t, 0).append(2).Data
 	record.PutRowsHeader(whole, 3, 2)
 	cut := s.appendData(whole[:len(whole)-1])
-	if _, err := s.store.Admit(cut); !errors.Is(err, record.ErrMalformed) {
+	if _, err := s.store.OpenNext(cut); !errors.Is(err, record.ErrMalformed) {
 		t.Errorf("admitting it gave %v", err)
 	}
 	s.store.SetReadable(cut.GetIndex())

@@ -6,44 +6,44 @@ import (
 )
 
 const (
-	// A chase is measured over one to two windows, and says nothing before leastSpan.
-	chaseWindow = 5 * time.Second
-	leastSpan   = 2 * time.Second
+	// A catch-up is measured over one to two windows, and says nothing before leastSpan.
+	catchUpWindow = 5 * time.Second
+	leastSpan     = 2 * time.Second
 )
 
-// chase measures a validator that is behind. Its position rises in steps, one for
+// catchUp measures a validator that is behind. Its position rises in steps, one for
 // each sync, and on a slow disk those are many seconds apart. So it is measured
 // from one step to another, and never across a part of one.
-type chase struct {
-	run uint64 // the validator's, since a restart begins a new chase
+type catchUp struct {
+	run uint64 // the validator's, since a restart begins a new catch-up
 	// The span from older to latest is measured. newer is the next older.
 	older, newer, latest step
 }
 
 // step is a moment at which a validator was seen to have advanced. The time is
-// zero for where it stood when the chase began.
+// zero for where it stood when the catch-up began.
 type step struct {
 	at            time.Time
 	position, lag uint64
 }
 
-func (c *chase) observe(seen step) {
+func (c *catchUp) observe(seen step) {
 	if seen.position <= c.latest.position {
 		return
 	}
 	switch c.latest = seen; {
 	case c.older.at.IsZero():
 		c.older, c.newer = seen, seen
-	case seen.at.Sub(c.newer.at) >= chaseWindow:
+	case seen.at.Sub(c.newer.at) >= catchUpWindow:
 		c.older, c.newer = c.newer, seen
 	}
 }
 
-func (c *chase) span() time.Duration { return c.latest.at.Sub(c.older.at) }
+func (c *catchUp) span() time.Duration { return c.latest.at.Sub(c.older.at) }
 
 // rates is how many writes a second the validator takes in, and by how many its lag
 // falls. Both are zero until it has been measured, and once it has stopped.
-func (c *chase) rates(now time.Time) (intake, gain float64) {
+func (c *catchUp) rates(now time.Time) (intake, gain float64) {
 	span := c.span()
 	if span < leastSpan || now.Sub(c.latest.at) > 2*span {
 		return 0, 0
@@ -64,14 +64,14 @@ const (
 // slack decides whether the cluster should hold back for a validator. Once begun,
 // it lasts until that one is current, or has shown that it does not gain.
 type slack struct {
-	helped   *chase // nil while there is no slack
+	helped   *catchUp // nil while there is no slack
 	leastLag uint64
 	gainedAt time.Time
 	notUntil time.Time
 }
 
-// decide takes the chases of the validators that the cluster needs, if it needs any.
-func (s *slack) decide(now time.Time, needed []*chase) {
+// decide takes the catch-ups of the validators that the cluster needs, if it needs any.
+func (s *slack) decide(now time.Time, needed []*catchUp) {
 	switch c := s.helped; {
 	case !slices.Contains(needed, c):
 		s.helped = nil

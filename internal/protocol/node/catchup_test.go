@@ -9,7 +9,7 @@ import (
 // race plays a rush of 1,000 writes a second, of which slack gives up a fifth, and
 // a validator that starts 50,000 behind and syncs once in a period.
 type race struct {
-	chase
+	catchUp
 	slack
 	now             time.Time
 	front, position float64
@@ -29,7 +29,7 @@ func runRace(span, period time.Duration, intake func(elapsed time.Duration) floa
 			synced = min(r.position, r.front)
 		}
 		r.observe(step{r.now, uint64(synced), uint64(r.front - synced)})
-		if r.decide(r.now, []*chase{&r.chase}); (r.helped != nil) != slackened {
+		if r.decide(r.now, []*catchUp{&r.catchUp}); (r.helped != nil) != slackened {
 			r.changes++
 		}
 	}
