@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -203,82 +200,4 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 
 func allSettled(group []outgoing) bool {
 	return !slices.ContainsFunc(group, func(o outgoing) bool { return !o.settled() })
-}
-
-// submit gives writes to the first validator that can be reached, as an ordered
-// request unless order is nil. It always returns one result for each; the error is
-// an *EpochError.
-func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
-	route := c.data
-	if len(writes) == maxRequestWrites {
-		route = c.bulk[c.bulkTurn.Add(1)%uint64(len(c.bulk))]
-	}
-	first := route.turn.Load()
-	for i := range uint64(len(route.endpoints)) {
-		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
-			if order != nil {
-				results, epoch, err = t.WriteOrdered(ctx, *order, writes)
-			} else {
-				results, epoch, err = t.Write(ctx, writes)
-			}
-			if err == nil && len(results) > 0 && results[0].Reason == api.WrongLog { // as gRPC says it
-				return strangerError{results[0].Message}
-			}
-			return err
-		})
-		if err == nil {
-			err = checkResults(results, len(writes))
-		} else if isStranger(err) {
-			epoch = 0 // that of another log
-		}
-		var risen *EpochError
-		if mismatch := c.checkEpoch(epoch); errors.As(mismatch, &risen) && err == nil && epoch == risen.Now {
-			return results, epoch, risen
-		} else if mismatch != nil {
-			err = mismatch
-		}
-		if err != nil {
-			results = slices.Repeat([]api.Result{outcomeOf(err)}, len(writes))
-		}
-		if risen != nil {
-			return results, epoch, risen
-		}
-		if why := validatorFault(results, err); why != nil && ctx.Err() == nil {
-			route.leave(first+i, why)
-		}
-		if results[0].Reason != Unreachable {
-			break
-		}
-	}
-	return results, epoch, nil
-}
-
-func checkResults(results []api.Result, want int) error {
-	if len(results) != want {
-		return fmt.Errorf("the answer has %d results for %d writes", len(results), want)
-	}
-	for i := range results {
-		switch results[i].Outcome {
-		case api.Committed, api.Refused, api.Invalid:
-		default: // an outcome from a later version promises nothing
-			results[i].Outcome = api.Unknown
-		}
-	}
-	return nil
-}
-
-// validatorFault returns the first failure that another validator might not
-// have. Being over capacity or over a share is the same everywhere, but a
-// request that is refused as a whole has met one of the validator's own limits.
-func validatorFault(results []api.Result, whole error) error {
-	if whole != nil && results[0].Outcome == api.Refused {
-		return whole
-	}
-	for i := range results {
-		r := &results[i]
-		if r.Outcome == api.Unknown || r.Outcome == api.Refused && r.Reason.HTTPStatus() != http.StatusTooManyRequests {
-			return &api.Error{Reason: r.Reason, Message: r.Message}
-		}
-	}
-	return nil
 }

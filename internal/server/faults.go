@@ -40,3 +40,11 @@ func linkFaults(f api.Faults) transport.Faults {
 	}
 	return links
 }
+
+func (v *validator) SetFaults(faults api.Faults) error {
+	if v.setFaults == nil {
+		return api.Errorf(api.NotFound, "this cluster is not a lab, and has no fault hooks")
+	}
+	v.setFaults(faults)
+	return nil
+}

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/subtle"
 	"sync/atomic"
 	"time"
 
@@ -80,10 +82,30 @@ func (v *validator) mayCommand() error {
 	return nil
 }
 
-// Scan checks before each piece, since a tail may take days over the history.
-func (v *validator) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
-	if err := v.mayRead(); err != nil {
-		return api.Page{}, err
+func (v *validator) Authorize(token string, need api.Role) error {
+	role, ok := v.roleOf(token)
+	if !ok && token != "" {
+		// The token may be new, so only current knowledge may call it wrong.
+		current := v.refresh()
+		if role, ok = v.roleOf(token); !ok && !current {
+			return &api.Error{Reason: api.CatchingUp, RetryAfterMS: 500,
+				Message: "this validator does not know the token, and cannot confirm that its list is current"}
+		}
 	}
-	return v.Reader.Scan(from, limit, filter, visit)
+	switch {
+	case !ok:
+		return api.Errorf(api.Unauthorized, "this needs a valid bearer token")
+	case need == api.RoleAdmin && role != api.RoleAdmin:
+		return api.Errorf(api.Forbidden, "this needs an admin token")
+	}
+	return nil
+}
+
+// roleOf knows only the founding token until there is a log.
+func (v *validator) roleOf(token string) (api.Role, bool) {
+	if v.node.State.Cluster() != nil {
+		return v.node.State.RoleOf(token)
+	}
+	hash := sha256.Sum256([]byte(token))
+	return api.RoleAdmin, subtle.ConstantTimeCompare(hash[:], v.foundingToken) == 1
 }

@@ -6,13 +6,10 @@ package httpapi
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"errors"
 	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"time"
 
@@ -25,7 +22,6 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
-	"github.com/weirlog/weir/internal/frontend/submit"
 )
 
 const (
@@ -236,44 +232,6 @@ func authorization(ctx *fasthttp.RequestCtx) string {
 	return string(ctx.Request.Header.Peek(fasthttp.HeaderAuthorization))
 }
 
-// unreadable answers bytes that never became a request. Their route is not
-// known, so it answers with an api.Result, whose fields include an api.Error's.
-// It never quotes them, as they may hold a token.
-func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
-	if !conn(ctx).Heard() {
-		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-			answerPlainText(plain.Conn)
-		}
-		// A client's pool would take an answer to nothing for the next request's.
-		conn(ctx).Close()
-		return
-	}
-	var overflow *fasthttp.ErrSmallBuffer
-	var timeout interface{ Timeout() bool }
-	switch {
-	case errors.As(err, &overflow):
-		err = api.Errorf(api.TooLarge, "the request's header is over %d bytes", maxHeaderBytes)
-	case errors.Is(err, os.ErrDeadlineExceeded), errors.As(err, &timeout) && timeout.Timeout():
-		err = errSlowRequest
-	default:
-		err = api.Errorf(api.Malformed, "the request is not valid HTTP/1.1, or was cut short")
-	}
-	s.fail(ctx, true, err)
-	s.stateEpoch(ctx)
-	conn(ctx).Linger()
-}
-
-// answerPlainText tells a client that sent no TLS handshake why it gets no further.
-func answerPlainText(raw net.Conn) {
-	var response fasthttp.Response
-	result := submit.Failure(api.Errorf(api.Malformed, "this port takes TLS; use an https:// URL"))
-	response.SetStatusCode(result.HTTPStatus())
-	response.Header.SetContentType(typeJSON)
-	response.SetConnectionClose()
-	response.SetBody(append(appendResult(nil, &result), '\n'))
-	_, _ = response.WriteTo(raw) // it fits the socket's empty buffer, and the connection closes either way
-}
-
 func conn(ctx *fasthttp.RequestCtx) *limits.Conn { return ctx.Conn().(*limits.Conn) }
 
 func setNumber(ctx *fasthttp.RequestCtx, header string, n uint64) {
@@ -285,18 +243,5 @@ func infallible(handle fasthttp.RequestHandler) func(*fasthttp.RequestCtx) error
 	return func(ctx *fasthttp.RequestCtx) error {
 		handle(ctx)
 		return nil
-	}
-}
-
-// panicLog takes fasthttp's complaints about connections, and keeps only the
-// panics that it recovered. Clients cause the rest at will, and those quote
-// malformed headers, tokens included, even with SecureErrorLogMessage.
-type panicLog struct{ log *slog.Logger }
-
-func (l panicLog) Printf(_ string, args ...any) {
-	for _, arg := range args {
-		if cause, ok := arg.(*fasthttp.ErrBodyStreamWritePanic); ok {
-			l.log.Error("a read failed unexpectedly", "cause", cause)
-		}
 	}
 }

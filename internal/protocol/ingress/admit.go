@@ -1,7 +1,6 @@
 package ingress
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
@@ -36,9 +35,6 @@ type scratch struct {
 	candidates []candidate
 	starved    demand // within its share, but without credit
 }
-
-// demand is bytes of writes, and the part of them that heavy gateways sent.
-type demand struct{ bytes, heavy int64 }
 
 // ahead is the earlier writes of a request, which have passed but hold nothing yet.
 type ahead struct {
@@ -86,58 +82,6 @@ func (in *Ingress) submit(order *api.Order, writes []api.Write, results []api.Re
 	if !waiting {
 		done()
 	}
-}
-
-// identify checks each write's form and finds its gateway and key.
-func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
-	refreshed, current := false, false
-	for i := range writes {
-		w := &writes[i]
-		if !wellFormed(w, &results[i]) {
-			continue
-		}
-		version := max(w.KeyVersion, 1)
-		g := in.State.Gateways.ByName(w.Gateway)
-		if (g == nil || g.Key(version) == nil) && !refreshed {
-			refreshed, current = true, in.Refresh()
-			g = in.State.Gateways.ByName(w.Gateway)
-		}
-		switch {
-		case g != nil && g.Key(version) != nil:
-			r := record.Record{
-				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version,
-				Signature: w.Signature, Payload: w.Payload,
-			}
-			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size()})
-		case !current:
-			results[i] = refusal(api.CatchingUp, outageWait, 0)
-			in.mu.Lock()
-			results[i].Scope = in.refusalScope
-			in.mu.Unlock()
-		case g == nil:
-			results[i] = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered")
-		default:
-			results[i] = invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions()))
-		}
-	}
-}
-
-func wellFormed(w *api.Write, result *api.Result) bool {
-	switch {
-	case !api.ValidName(w.Gateway):
-		*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
-	case w.ID == api.ID{}:
-		*result = invalid(api.Malformed, "id", "must be a UUID other than all zeros")
-	case len(w.Payload) > api.MaxPayloadBytes:
-		*result = invalid(api.TooLarge, "payload", fmt.Sprintf("is %d bytes, and the limit is %d", len(w.Payload), api.MaxPayloadBytes))
-	case len(w.Signature) == 0:
-		*result = invalid(api.BadSignature, "signature", "is missing")
-	case len(w.Signature) != api.SignatureBytes:
-		*result = invalid(api.BadSignature, "signature", fmt.Sprintf("is %d bytes, and must be %d", len(w.Signature), api.SignatureBytes))
-	default:
-		return true
-	}
-	return false
 }
 
 // screen refuses the candidates that would not be admitted now.
@@ -195,29 +139,6 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 	results[c.at].Scope = scope
 	in.tally.refused.note(number)
 	return false
-}
-
-// addDemand counts a write that is within its share as demand.
-func (in *Ingress) addDemand(d *demand, c *candidate) {
-	if c.overShare {
-		return
-	}
-	d.bytes += int64(c.size)
-	if in.gate.Heavy(c.gateway.Number) {
-		d.heavy += int64(c.size)
-	}
-}
-
-// reportStarved counts a request's starved writes as demand. They may not have
-// been verified, so they count only as far as the writes around them were genuine:
-// forgeries would otherwise drive the fair rate down.
-func (in *Ingress) reportStarved(d demand, genuine float64) {
-	if s := in.session; s != nil {
-		bytes := int64(genuine * float64(d.bytes))
-		s.starved += bytes
-		s.wanted.bytes += bytes
-		s.wanted.heavy += int64(genuine * float64(d.heavy))
-	}
 }
 
 // accept takes credit for the candidates that still fit, and reports whether any did.

@@ -14,8 +14,6 @@ const (
 	maxSettledSlots = 1 << 20
 	// grantMemory is how long a grant still says something of the cluster's load.
 	grantMemory = 10 * time.Second
-	// lookupsBusyWait is short, since older clients pause the whole gateway for it.
-	lookupsBusyWait = 100 * time.Millisecond
 )
 
 // Leader is the validator that leads a term. The zero value is none.
@@ -94,19 +92,6 @@ func (in *Ingress) askForSession(now time.Time, situation Situation) {
 	in.Send(situation.Leader.Name, wire.Control, &wire.Message{Open: open})
 }
 
-// expire answers the writes that have waited too long. That settles nothing: they
-// keep their credit, as they may still commit.
-func (in *Ingress) expire(now time.Time) {
-	s := in.session
-	for s.expired = max(s.expired, s.first); s.expired < s.first+uint64(s.forwarded); s.expired++ {
-		w := &s.slots[s.expired-s.first]
-		if w.request != nil && now.Before(w.request.deadline) {
-			return
-		}
-		in.answer(w, in.unknown(api.TimedOut))
-	}
-}
-
 // OnGrant takes receipts and credit from the leader.
 func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	in.mu.Lock()
@@ -149,61 +134,6 @@ func (in *Ingress) RecentGrant(now time.Time) *wire.Grant {
 		return nil
 	}
 	return in.lastGrant
-}
-
-func (in *Ingress) settle(receipt *wire.Receipt) {
-	s := in.session
-	for i := range uint64(receipt.Count) {
-		w := &s.slots[receipt.First-s.first+i]
-		if w.settled {
-			continue
-		}
-		w.settled = true
-		s.held = s.held.Minus(record.OneWrite(int(w.size)))
-		in.gate.Release(w.gateway, w.charge)
-		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
-			in.gate.Charge(w.gateway, w.charge) // the log will not show it, or not in time
-		}
-		in.answer(w, in.result(receipt.Verdict, receipt.Position+i, in.gate.Pace(w.charge)))
-	}
-}
-
-func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, pace float64) api.Result {
-	switch verdict {
-	case wire.Receipt_COMMITTED, wire.Receipt_DUPLICATE:
-		return api.Result{Outcome: api.Committed, Position: position, Duplicate: verdict == wire.Receipt_DUPLICATE, Pace: pace}
-	case wire.Receipt_CONFLICT:
-		result := invalid(api.Conflict, "id", "this gateway has committed another payload under the same ID")
-		result.Position = position
-		return result
-	case wire.Receipt_RETIRED_KEY:
-		return invalid(api.RetiredKey, "key_version", "this key has been retired or revoked")
-	case wire.Receipt_NOT_PROPOSED:
-		return refusal(api.NoLeader, in.gate.Jitter(outageWait), pace)
-	case wire.Receipt_NOT_CHECKED:
-		return refusal(api.CatchingUp, in.gate.Jitter(outageWait), pace)
-	case wire.Receipt_OUT_OF_ORDER:
-		return refusal(api.OutOfOrder, outOfOrderWait, pace)
-	case wire.Receipt_LOOKUPS_BUSY:
-		return refusal(api.LookupsBusy, in.gate.Jitter(lookupsBusyWait), pace)
-	}
-	return in.unknown(api.LeaderLost)
-}
-
-func (in *Ingress) unknown(reason api.Reason) api.Result {
-	return api.Result{Outcome: api.Unknown, Reason: reason, RetryAfterMS: in.gate.Jitter(outageWait).Milliseconds()}
-}
-
-func (in *Ingress) answer(w *slot, result api.Result) {
-	r := w.request
-	if r == nil {
-		return
-	}
-	w.request, r.results[w.at] = nil, result
-	in.tally.count(&result)
-	if r.unanswered--; r.unanswered == 0 {
-		in.finished = append(in.finished, r)
-	}
 }
 
 // OnClose ends the session at the leader's word.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
@@ -19,4 +20,9 @@ func (n *Node) logCommand(applied state.Applied) {
 	} else {
 		log.Info("an administrative command took effect", "result", applied.Result.Message)
 	}
+}
+
+// Command has the leader carry out a valid command, other than Found.
+func (n *Node) Command(command *wire.Command, done func(api.CommandResult, error)) {
+	n.commands.Forward(n.options.Now(), n.knownLeader().Name, command, done)
 }

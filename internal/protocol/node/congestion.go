@@ -2,8 +2,6 @@ package node
 
 import (
 	"time"
-
-	"github.com/weirlog/weir/api"
 )
 
 const (
@@ -72,15 +70,4 @@ func (n *Node) watchLink(now time.Time) {
 		lag -= min(peer.RoundTrip, n.peers.Timeout())
 	}
 	n.congestion.observe(now, linkSample{leader: leader, known: known && leaderLives, lag: lag, limit: n.peers.Timeout() + 2*commitDelay})
-}
-
-// refusalScope says whether other validators may be taking writes while this one cannot.
-func (n *Node) refusalScope(now time.Time) api.Scope {
-	alone := !n.running() || n.identity.wantsIn || !n.stopping.IsZero() || n.congestion.congested ||
-		n.progress.behind(n.applied.Index) || n.peers.Roster().Member(n.options.Name) == nil ||
-		!n.peers.Reachable(now, n.peers.Named(n.knownLeader().Name)) && n.intactVoters(now) < n.peers.Roster().Majority()
-	if alone {
-		return api.ScopeValidator
-	}
-	return api.ScopeCluster
 }

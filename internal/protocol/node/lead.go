@@ -3,19 +3,12 @@ package node
 import (
 	"time"
 
-	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
 )
 
 const slowDisk = leader.SlowDisk
-
-// Command has the leader carry out a valid command, other than Found.
-func (n *Node) Command(command *wire.Command, done func(api.CommandResult, error)) {
-	n.commands.Forward(n.options.Now(), n.knownLeader().Name, command, done)
-}
 
 // lead does a leader's work, if this is the leader. It returns when it must
 // next be called, or the zero time.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const pulseEvery = 50 * time.Millisecond
@@ -53,17 +52,4 @@ func (n *Node) pulse() *wire.Pulse {
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
 	return pulse
-}
-
-// trimPoint is the newest committed trim that any peer has told of. A validator
-// whose disk is too full to take the entry still learns of it this way.
-// A peer with no log is not believed: it may have heard of another log's trim.
-func (n *Node) trimPoint() record.Mark {
-	trim := n.State.Cluster().GetTrim().Value()
-	for _, p := range n.peers.Linked() {
-		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index {
-			trim = p.Pulse.Trim.Value()
-		}
-	}
-	return trim
 }

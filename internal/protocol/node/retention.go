@@ -129,3 +129,16 @@ func (n *Node) TrimCommand(position uint64) (*wire.Command, error) {
 	}
 	return &wire.Command{Trim: wire.MarkOf(mark)}, nil
 }
+
+// trimPoint is the newest committed trim that any peer has told of. A validator
+// whose disk is too full to take the entry still learns of it this way.
+// A peer with no log is not believed: it may have heard of another log's trim.
+func (n *Node) trimPoint() record.Mark {
+	trim := n.State.Cluster().GetTrim().Value()
+	for _, p := range n.peers.Linked() {
+		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index {
+			trim = p.Pulse.Trim.Value()
+		}
+	}
+	return trim
+}

@@ -76,29 +76,6 @@ func (s *Sequencer) lookUp(w *write) {
 	l.queue.push(w, l.now)
 }
 
-// fitsPart reports whether a write, with those before it, stays within one nth of
-// its validator's ceiling. The first always does.
-func fitsPart(before record.Amount, w *write, n int64) bool {
-	after, ceiling := before.Plus(w.size()), w.session.ceiling
-	return before.Writes == 0 || n*after.Writes <= ceiling.Writes && n*after.Bytes <= ceiling.Bytes
-}
-
-// setAside stops counting a write against credit, if that leaves half of its
-// validator's ceiling to new writes.
-func (w *write) setAside() bool {
-	if w.aside = fitsPart(w.session.aside, w, 2); w.aside {
-		w.session.aside = w.session.aside.Plus(w.size())
-	}
-	return w.aside
-}
-
-// takeBack undoes setAside, if that was done.
-func (w *write) takeBack() {
-	if w.aside {
-		w.aside, w.session.aside = false, w.session.aside.Minus(w.size())
-	}
-}
-
 // refuseLookup refuses the write that holds an ID, and the retries behind it.
 func (s *Sequencer) refuseLookup(first *write) {
 	s.pending.remove(first)

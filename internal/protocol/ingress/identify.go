@@ -1,0 +1,60 @@
+package ingress
+
+import (
+	"fmt"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// identify checks each write's form and finds its gateway and key.
+func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
+	refreshed, current := false, false
+	for i := range writes {
+		w := &writes[i]
+		if !wellFormed(w, &results[i]) {
+			continue
+		}
+		version := max(w.KeyVersion, 1)
+		g := in.State.Gateways.ByName(w.Gateway)
+		if (g == nil || g.Key(version) == nil) && !refreshed {
+			refreshed, current = true, in.Refresh()
+			g = in.State.Gateways.ByName(w.Gateway)
+		}
+		switch {
+		case g != nil && g.Key(version) != nil:
+			r := record.Record{
+				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version,
+				Signature: w.Signature, Payload: w.Payload,
+			}
+			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size()})
+		case !current:
+			results[i] = refusal(api.CatchingUp, outageWait, 0)
+			in.mu.Lock()
+			results[i].Scope = in.refusalScope
+			in.mu.Unlock()
+		case g == nil:
+			results[i] = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered")
+		default:
+			results[i] = invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions()))
+		}
+	}
+}
+
+func wellFormed(w *api.Write, result *api.Result) bool {
+	switch {
+	case !api.ValidName(w.Gateway):
+		*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
+	case w.ID == api.ID{}:
+		*result = invalid(api.Malformed, "id", "must be a UUID other than all zeros")
+	case len(w.Payload) > api.MaxPayloadBytes:
+		*result = invalid(api.TooLarge, "payload", fmt.Sprintf("is %d bytes, and the limit is %d", len(w.Payload), api.MaxPayloadBytes))
+	case len(w.Signature) == 0:
+		*result = invalid(api.BadSignature, "signature", "is missing")
+	case len(w.Signature) != api.SignatureBytes:
+		*result = invalid(api.BadSignature, "signature", fmt.Sprintf("is %d bytes, and must be %d", len(w.Signature), api.SignatureBytes))
+	default:
+		return true
+	}
+	return false
+}

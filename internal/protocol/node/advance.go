@@ -1,0 +1,85 @@
+package node
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/consensus"
+)
+
+const (
+	tick = 10 * time.Millisecond
+	// A longer gap between ticks is a pause of this process, not silence from others.
+	longestTick = 150 * time.Millisecond
+)
+
+// Advance does all that is due, and returns when it must next be called.
+func (n *Node) Advance() (next time.Time) {
+	now := n.options.Now()
+	if n.Err() != nil {
+		return now.Add(tick)
+	}
+	if now.Sub(n.tickedAt) >= tick {
+		n.tick(now)
+	}
+	if !n.running() {
+		n.recover(now)
+	}
+	for again := true; again; again = len(n.loopback) > 0 {
+		messages := n.loopback
+		n.loopback = nil
+		for _, m := range messages {
+			n.dispatch(now, n.options.Name, m)
+		}
+		if n.running() {
+			n.raft.Advance(now, n.candidacy)
+		}
+		next = earliest(n.tickedAt.Add(tick), n.lead(now))
+		next = earliest(next, n.Ingress.Advance(now, n.situation()))
+	}
+	n.writer.Advance(n.holdEntries)
+	next = earliest(next, n.writer.Due())
+	n.Reader.Publish(n.applied)
+	n.sendPulses(now)
+	return next
+}
+
+func (n *Node) tick(now time.Time) {
+	if pause := now.Sub(n.tickedAt); pause > longestTick {
+		n.peers.Woke(pause)
+		if n.running() {
+			n.raft.Woke(pause)
+		}
+	}
+	n.tickedAt = now
+	n.peers.Tend(now)
+	if n.peers.Superseded {
+		n.fail(ErrSuperseded)
+	}
+	n.compareClocks(now)
+	n.tendRetention(now)
+	n.measureProgress(now)
+	n.watchLink(now)
+	n.scope = n.refusalScope(now)
+	n.tendIdentity(now)
+	n.learnMembers()
+	n.commands.Expire(now)
+	n.fetch(now)
+	n.keepUp(now)
+	n.tendOutboxes(now)
+	if n.running() {
+		n.candidacy = consensus.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero()}
+	}
+	if known := n.knownLeader(); known != n.leader && known.Name != "" {
+		n.leader = known
+		n.options.Log.Info("new leader", "leader", known.Name, "term", known.Term)
+	}
+	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
+}
+
+// earliest ignores a zero time.
+func earliest(a, b time.Time) time.Time {
+	if b.IsZero() || a.Before(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/leader"
+	"github.com/weirlog/weir/internal/protocol/spread"
+)
+
+// OnLinkUp starts the comparison of notes that a link must begin with.
+func (n *Node) OnLinkUp(peer string) {
+	now := n.options.Now()
+	n.peers.Pulse(now, n.peers.OnLinkUp(now, peer), n.pulse())
+}
+
+// OnLinkDown ends all that ran over a link.
+func (n *Node) OnLinkDown(peer string) {
+	if p := n.peers.Named(peer); p != nil && n.running() {
+		n.raft.OnLinkDown(p.Pulse.GetRaftId())
+	}
+	n.peers.OnLinkDown(peer)
+	n.Ingress.OnLinkDown(peer)
+	if n.leading != nil {
+		n.leading.OnLinkDown(peer)
+	}
+	n.transfers.fetcher.OnLinkDown(peer)
+}
+
+// OnMessage takes a message from a peer.
+func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
+	now := n.options.Now()
+	from, forgot := n.peers.OnMessage(now, peer, lane, m)
+	if forgot || from != nil && n.running() && n.raft.ProvesLoss(from, m.Raft) {
+		n.onForgot()
+	}
+	switch {
+	case from == nil || n.Err() != nil:
+	case n.running() && (m.Raft != nil || spread.Carries(m)):
+		n.raft.Receive(now, from, m)
+	case m.Outboxes != nil:
+		n.outboxes.OnPeerReports(now, m.Outboxes, n.State.Gateways.Count())
+	case m.Fetch != nil:
+		n.serveFetch(peer, m.Fetch)
+	case m.Fetched != nil:
+		n.transfers.fetcher.OnFetched(peer, m.Fetched)
+	case m.Open != nil && !n.State.Cluster().GetRoster().Member(peer).Has(from.Pulse.RaftId):
+		// Only a member has a ceiling, so only a member gets a session.
+	default:
+		n.dispatch(now, peer, m)
+	}
+}
+
+// dispatch takes the messages that a validator may also send to itself.
+func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
+	switch {
+	case m.Grant != nil:
+		n.Ingress.OnGrant(now, from, m.Grant)
+	case m.Close != nil:
+		n.Ingress.OnClose(m.Close.Session)
+	case m.CommandRequest != nil && n.leading == nil:
+		n.send(from, wire.Control, leader.NotLeading(m.CommandRequest))
+	case m.CommandAnswer != nil:
+		n.commands.OnAnswer(m.CommandAnswer)
+	}
+	if n.leading != nil {
+		n.leading.OnMessage(now, from, m)
+	}
+}
+
+func (n *Node) send(peer string, lane wire.Lane, m *wire.Message) {
+	if peer == n.options.Name {
+		n.loopback = append(n.loopback, m)
+	} else {
+		n.peers.Send(peer, lane, m)
+	}
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// worthSlack is the part of the cluster's full rate that a lagging validator
+	// must manage, to gain on it once the cluster holds back.
+	worthSlack = 0.85
+	// Slack is given up if the validator has not gained for slackPatience and two
+	// of its spans. It is not tried again for slackPause.
+	slackPatience = 5 * time.Second
+	slackPause    = time.Minute
+)
+
+// slack decides whether the cluster should hold back for a validator. Once begun,
+// it lasts until that one is current, or has shown that it does not gain.
+type slack struct {
+	helped   *catchUp // nil while there is no slack
+	leastLag uint64
+	gainedAt time.Time
+	notUntil time.Time
+}
+
+// decide takes the catch-ups of the validators that the cluster needs, if it needs any.
+func (s *slack) decide(now time.Time, needed []*catchUp) {
+	switch c := s.helped; {
+	case !slices.Contains(needed, c):
+		s.helped = nil
+	case c.latest.lag < s.leastLag:
+		s.leastLag, s.gainedAt = c.latest.lag, now
+	case now.Sub(s.gainedAt) > slackPatience+2*c.span():
+		s.helped, s.notUntil = nil, now.Add(slackPause)
+	}
+	if s.helped != nil || now.Before(s.notUntil) {
+		return
+	}
+	for _, c := range needed {
+		intake, gain := c.rates(now)
+		if intake > 0 && intake > worthSlack*(intake-gain) && (s.helped == nil || c.latest.lag < s.leastLag) {
+			s.helped, s.leastLag, s.gainedAt = c, c.latest.lag, now
+		}
+	}
+}

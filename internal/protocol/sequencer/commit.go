@@ -1,0 +1,41 @@
+package sequencer
+
+import (
+	"maps"
+	"time"
+)
+
+// onCommit settles the writes of the entries that the commit index has passed.
+// It does not wait for the leader's own disk: a majority of followers will do.
+func (s *Sequencer) onCommit(now time.Time, commit uint64) {
+	s.commit = commit
+	committedBefore := len(s.unapplied)
+	for len(s.uncommitted) > 0 && s.uncommitted[0].index <= commit {
+		last := s.uncommitted[0]
+		s.uncommitted[0] = nil
+		s.uncommitted, s.unapplied = s.uncommitted[1:], append(s.unapplied, last)
+		for _, w := range last.writes {
+			w.settle()
+		}
+		for _, w := range last.deferred {
+			w.settle()
+		}
+	}
+	if committed := s.unapplied[committedBefore:]; len(committed) > 0 {
+		s.credit.onCommit(now, committed)
+	}
+}
+
+// onApplied hands IDs over from the pending set to the index.
+func (s *Sequencer) onApplied(applied uint64) {
+	for len(s.unapplied) > 0 && s.unapplied[0].index <= applied {
+		for w := range s.pending.prefetched(s.unapplied[0].writes) {
+			s.pending.remove(w)
+		}
+		s.unapplied[0] = nil
+		s.unapplied = s.unapplied[1:]
+	}
+	if len(s.keyChanges) > 0 {
+		maps.DeleteFunc(s.keyChanges, func(_ string, index uint64) bool { return index <= applied })
+	}
+}

@@ -1,0 +1,31 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+func (v *validator) Fetch(ctx context.Context, encoded []byte) ([]byte, error) {
+	if err := v.mayRead(); err != nil {
+		return nil, err
+	}
+	var request wire.Fetch
+	if err := proto.Unmarshal(encoded, &request); err != nil {
+		return nil, api.Errorf(api.Malformed, "this is no request of a backup: %v", err)
+	}
+	if request.Piece == wire.Fetch_CHECKPOINT {
+		// A backup holds all that was acknowledged before it began.
+		if err := v.Await(ctx, 0); err != nil {
+			return nil, err
+		}
+	}
+	fetched, ok := ask(ctx, v.loop, func(answer func(*wire.Fetched)) { v.node.Serve(&request, answer) })
+	if !ok {
+		return nil, errStopping
+	}
+	return proto.Marshal(fetched)
+}

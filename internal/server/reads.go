@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/reader"
+)
+
+const (
+	readWait = 3 * time.Second
+	// refreshWait is short, as a write is waiting to hear that its gateway is unknown.
+	refreshWait = 500 * time.Millisecond
+)
+
+func (l *loop) barrier(ctx context.Context, wait time.Duration) bool {
+	current, _ := ask(ctx, l, func(answer func(bool)) { l.node.Barrier(wait, answer) })
+	return current
+}
+
+func (l *loop) refresh() bool {
+	return l.node.Current() && l.barrier(context.Background(), refreshWait)
+}
+
+func (v *validator) Await(ctx context.Context, minPosition uint64) error {
+	if err := v.mayRead(); err != nil {
+		return err
+	}
+	if minPosition == 0 {
+		if v.barrier(ctx, readWait) {
+			return nil
+		}
+		if v.Ready() {
+			return &api.Error{Reason: api.CatchingUp, Message: "this validator is behind the cluster; ask another", RetryAfterMS: 500}
+		}
+		return &api.Error{Reason: api.NoLeader, RetryAfterMS: 500,
+			Message: "this validator cannot confirm with a leader that it is current; ask another, or name a min_position"}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	for {
+		last, more := v.Applied()
+		if last >= minPosition {
+			return nil
+		}
+		select {
+		case <-more:
+		case <-ctx.Done():
+			failure := api.Errorf(api.CatchingUp, "this validator has applied only through position %d", last)
+			failure.RetryAfterMS = 500
+			return failure
+		}
+	}
+}
+
+func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {
+	if minPosition != 0 {
+		if err := v.Await(ctx, minPosition); err != nil {
+			return api.Record{}, err
+		}
+		if found, ok, err := v.Reader.Lookup(gateway, id); ok || err != nil {
+			return found, err
+		}
+	}
+	if err := v.Await(ctx, 0); err != nil {
+		return api.Record{}, err
+	}
+	return v.lookupCurrent(gateway, id)
+}
+
+// lookupCurrent is for a caller that has passed a read barrier.
+func (v *validator) lookupCurrent(gateway string, id api.ID) (api.Record, error) {
+	found, ok, err := v.Reader.Lookup(gateway, id)
+	switch {
+	case ok || err != nil:
+		return found, err
+	case v.node.State.Gateways.ByName(gateway) == nil:
+		return found, reader.ErrUnknownGateway
+	}
+	return found, api.Errorf(api.NotFound, "no write with this gateway and ID has committed so far; an attempt whose "+
+		"outcome was unknown still may, so send it again under this ID for a final answer")
+}
+
+// Scan checks before each piece, since a tail may take days over the history.
+func (v *validator) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+	if err := v.mayRead(); err != nil {
+		return api.Page{}, err
+	}
+	return v.Reader.Scan(from, limit, filter, visit)
+}
