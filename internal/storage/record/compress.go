@@ -29,16 +29,36 @@ const (
 	Thorough
 )
 
-var encoders = [...]*sync.Pool{Quick: encoderPool(zstd.SpeedFastest), Thorough: encoderPool(zstd.SpeedBetterCompression)}
+var encoders = [...]*encoderPool{Quick: {level: zstd.SpeedFastest}, Thorough: {level: zstd.SpeedBetterCompression}}
 
-func encoderPool(level zstd.EncoderLevel) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil,
-			zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(MaxBatchBytes),
-			zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true),
-			zstd.WithAllLitEntropyCompression(true), // base64 and hex repeat nothing, and still shrink
-		))
-	}}
+// encoderPool keeps as many encoders as have been in use at once. Each holds
+// megabytes, and a sync.Pool would keep one for each core that a worker has lately
+// run on, and make them anew after collections.
+type encoderPool struct {
+	level zstd.EncoderLevel
+	mu    sync.Mutex
+	idle  []*zstd.Encoder
+}
+
+func (p *encoderPool) get() *zstd.Encoder {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		encoder := p.idle[last]
+		p.idle = p.idle[:last]
+		return encoder
+	}
+	return must(zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(p.level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(MaxBatchBytes),
+		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true),
+		zstd.WithAllLitEntropyCompression(true), // base64 and hex repeat nothing, and still shrink
+	))
+}
+
+func (p *encoderPool) put(encoder *zstd.Encoder) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = append(p.idle, encoder)
 }
 
 // compressor is scratch space. The zero value is ready.
@@ -49,9 +69,9 @@ func (c *compressor) compress(payloads []byte, effort Effort) (frame []byte, pay
 	if len(payloads) < leastCompressibleBytes {
 		return nil, false
 	}
-	encoder := encoders[effort].Get().(*zstd.Encoder)
+	encoder := encoders[effort].get()
 	c.frame = encoder.EncodeAll(payloads, c.frame[:0])
-	encoders[effort].Put(encoder)
+	encoders[effort].put(encoder)
 	if len(c.frame) > len(payloads)-len(payloads)/leastSaving {
 		return nil, false
 	}
