@@ -67,6 +67,7 @@ func (s status) currentVoters() map[string]bool {
 type client struct {
 	endpoints []string
 	token     string
+	log       string // if set, every request names it
 	http      *http.Client
 }
 
@@ -87,7 +88,17 @@ func newClient(endpoints []string, caFile, token string) (client, error) {
 			return client{}, fmt.Errorf("%s holds no certificate", caFile)
 		}
 	}
-	return client{endpoints, token, &http.Client{Transport: transport}}, nil
+	return client{endpoints: endpoints, token: token, http: &http.Client{Transport: transport}}, nil
+}
+
+func (c client) naming(log uuid) client {
+	c.log = log.String()
+	return c
+}
+
+func (c client) withToken(token string) client {
+	c.token = token
+	return c
 }
 
 // open sends a GET, or a POST if there is a body, and hands the answer's body to consume.
@@ -107,6 +118,9 @@ func (c client) open(ctx context.Context, node int, path string, body any, consu
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if c.log != "" {
+		req.Header.Set("Weir-Log", c.log)
 	}
 	exchange.Start = now()
 	resp, err := c.http.Do(req)

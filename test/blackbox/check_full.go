@@ -63,14 +63,15 @@ func checkStored(f *facts, v *verdict) {
 	}
 }
 
-// checkNoSpace allows the two other refusals that a validator gives when it has no session.
+// checkNoSpace allows the two other refusals that a validator gives when it has no session,
+// and those that only an ordered request can get.
 func checkNoSpace(f *facts, v *verdict) {
 	for _, fault := range f.fullMajorities() {
 		noticed, said := span{fault.Start + noticeFull, fault.End}, false
 		for _, t := range f.tries {
 			if t.Flaw == "" && t.req.HTTP != 0 && noticed.holds(f.firstSent(t)) && noticed.holds(t.req.End) {
 				said = said || t.Reason == "no_space"
-				v.expect(t.Outcome == refused && slices.Contains([]string{"no_space", "no_leader", "catching_up"}, t.Reason), t.String)
+				v.expect(t.refusedForOrder() || t.Outcome == refused && slices.Contains([]string{"no_space", "no_leader", "catching_up"}, t.Reason), t.String)
 			}
 		}
 		v.expect(said, func() string { return fmt.Sprintf("no write was refused with no_space during %q", fault.Name) })

@@ -45,7 +45,11 @@ func checkNoGaps(f *facts, v *verdict) {
 }
 
 func checkCurrentReads(f *facts, v *verdict) {
-	for _, r := range f.Reads {
+	reads := slices.Clone(f.Reads)
+	for _, s := range f.Searches {
+		reads = append(reads, s.read)
+	}
+	for _, r := range reads {
 		if r.isPage() && r.MinPosition == 0 {
 			floor := f.frontier.before(r.Start)
 			v.expect(r.Last >= floor, func() string { return fmt.Sprintf("%v, after %d had committed", r, floor) })
@@ -55,12 +59,32 @@ func checkCurrentReads(f *facts, v *verdict) {
 
 func checkLookups(f *facts, v *verdict) {
 	for _, l := range f.Lookups {
-		s, known := f.knownBefore(l.key, l.Start)
-		switch l.HTTP {
-		case http.StatusOK:
-			v.expect(known && l.Found.Position == s.Position && (l.Trimmed || l.Found.Digest == s.Digest), l.String)
-		case http.StatusNotFound:
-			v.expect(!known, l.String)
+		if !l.Own {
+			checkLookup(f, v, l)
+		}
+	}
+}
+
+func checkLookup(f *facts, v *verdict, l lookup) {
+	s, known := f.knownBefore(l.key, l.Start)
+	switch l.HTTP {
+	case http.StatusOK:
+		v.expect(known && l.Found.Position == s.Position && (l.Trimmed || l.Found.Digest == s.Digest), l.String)
+	case http.StatusNotFound:
+		v.expect(!known, l.String)
+	}
+}
+
+func checkOwnLookups(f *facts, v *verdict) {
+	for _, l := range f.Lookups {
+		switch {
+		case !l.Own:
+		case l.HTTP == http.StatusUnauthorized:
+			v.expect(l.Forged && l.Reason == "bad_signature", l.String)
+		case l.Forged && (l.HTTP == http.StatusOK || l.HTTP == http.StatusNotFound):
+			v.expect(false, func() string { return fmt.Sprintf("%v, for a forged signature", l) })
+		default:
+			checkLookup(f, v, l)
 		}
 	}
 }

@@ -22,6 +22,10 @@ const (
 	reqConflict
 	reqReserved
 	reqNoSpace
+	reqOrdered
+	reqFollowing
+	reqOtherEpoch
+	reqOut
 )
 
 const (
@@ -30,6 +34,13 @@ const (
 	readNoToken
 	readFinal
 	readWhileFull
+)
+
+// Indexes into its searches.
+const (
+	searchRange = iota
+	searchUndated
+	searchTrimmed
 )
 
 func ms(n int) instant { return time.Duration(n) * time.Millisecond }
@@ -42,14 +53,19 @@ func sent(c call, cl class, id string, d digest, r result) request {
 	return request{call: c, Class: cl, Attempts: []attempt{{key: key{string(cl), id}, Digest: d, result: r}}}
 }
 
-// soundHistory is of one endpoint. It exercises every promise, and breaks none.
+func inOrder(o order, req request) request {
+	req.Order, req.Batch = &o, true
+	return req
+}
+
+// soundHistory is of one endpoint. It breaks no promise, and exercises all but the one that needs a retention by age.
 func soundHistory() *history {
 	initial := status{Epoch: 1, Phase: "leader", Ready: true, First: 1, Validators: []peer{{"v1", true, true}}}
 	initial.Bound.Writes, initial.Bound.Bytes, initial.Retention.Bytes = 1, 1000, 1000
 	stalled, end := initial, initial
 	stalled.Ready, stalled.Last, stalled.Ingress.Writes = false, 3, 1
-	end.First, end.Last = 2, 5
-	log := []entry{{1, 101}, {2, 102}, {3, 103}, {4, 106}, {5, 109}}
+	end.First, end.Last = 2, 7
+	log := []entry{{1, 101, 105}, {2, 102, 205}, {3, 103, 305}, {4, 106, 0}, {5, 109, 7605}, {6, 111, 9105}, {7, 112, 9105}}
 	stored := []byte("the signature of g")
 
 	h := &history{
@@ -67,31 +83,64 @@ func soundHistory() *history {
 			reqConflict: sent(answered(9900, 9910, 409), classLight, "a", 107, result{Outcome: invalid, Reason: "conflict", Position: 1}),
 			reqReserved: sent(answered(7600, 7610, 200), classLight, "g", 109, result{Outcome: committed, Position: 5}),
 			reqNoSpace:  sent(answered(8700, 8701, 503), classLight, "h", 110, result{Outcome: refused, Reason: "no_space", RetryAfterMS: 50}),
+
+			reqOrdered:    inOrder(order{Sequence: "s"}, sent(answered(9100, 9110, 200), classOrdered, "i", 111, result{Outcome: committed, Position: 6})),
+			reqFollowing:  inOrder(order{Sequence: "s", Offset: 1}, sent(answered(9101, 9110, 200), classOrdered, "j", 112, result{Outcome: committed, Position: 7})),
+			reqOtherEpoch: inOrder(order{Epoch: 2}, sent(answered(9200, 9201, 200), classOrdered, "k", 113, result{Outcome: refused, Reason: "wrong_epoch"})),
+			reqOut:        sent(answered(3500, 3501, 503), classLight, "l", 114, result{Outcome: refused, Reason: "no_leader", RetryAfterMS: 50, Scope: "validator"}),
 		},
 		Reads: []read{
 			readDefault:   {call: answered(600, 610, 200), Kind: readPage, From: 1, Entries: slices.Clone(log[:3]), Next: 4, Last: 3},
 			readLocal:     {call: answered(2600, 2610, 200), Kind: readPage, From: 3, MinPosition: 3, Entries: slices.Clone(log[2:3]), Next: 4, Last: 3},
 			readNoToken:   {call: answered(700, 701, 401), Kind: readAnonymous},
-			readFinal:     {call: answered(9700, 9710, 200), Kind: readAudit, Entries: slices.Clone(log[1:]), Next: 6, Last: 5},
-			readWhileFull: {call: answered(8800, 8810, 200), Kind: readPage, From: 5, Entries: slices.Clone(log[4:]), Next: 6, Last: 5},
+			readFinal:     {call: answered(9700, 9710, 200), Kind: readAudit, Entries: slices.Clone(log[1:]), Next: 8, Last: 7},
+			readWhileFull: {call: answered(8800, 8810, 200), Kind: readPage, From: 5, Entries: slices.Clone(log[4:5]), Next: 6, Last: 5},
 		},
-		Lookups:  []lookup{{call: answered(800, 810, 200), key: key{"light", "a"}, Found: log[0]}},
+		Lookups: []lookup{
+			{call: answered(800, 810, 200), key: key{"light", "a"}, Found: log[0]},
+			{call: answered(800, 810, 200), key: key{"light", "a"}, Found: log[0], Own: true},
+			{call: answered(800, 810, 401), key: key{"light", "a"}, failure: failure{Reason: "bad_signature"}, Own: true, Forged: true},
+		},
+		Searches: []search{
+			searchRange:   {read{call: answered(900, 910, 200), Kind: readPage, Entries: slices.Clone(log[1:2]), Next: 3, Last: 3}, filter{Since: 205, Until: 305}, true},
+			searchUndated: {read{call: answered(9300, 9310, 200), Kind: readTail, Entries: slices.Clone(log[3:4]), Next: 5}, filter{400, 500, "light"}, true},
+			searchTrimmed: {read{call: answered(9700, 9710, 410), Kind: readPage, failure: failure{"trimmed", 2}}, filter{Since: 205}, false},
+		},
+		Strays: []stray{{call{HTTP: 503}, failure{Reason: "wrong_log"}, 115}},
+		Replays: []replay{{
+			First:   commandAnswer{call: answered(1000, 1010, 200), Message: "done"},
+			Repeat:  commandAnswer{call: answered(1020, 1030, 200), Message: "done"},
+			Held:    commandAnswer{call: answered(1030, 1040, 409)},
+			Listing: answered(1040, 1050, 200), Weight: lastWeight,
+		}},
 		Silences: []silence{{answered(10_000, 14_000, 200)}},
 		Samples:  []sample{{answered(2500, 2501, 200), stalled}, {answered(9600, 9601, 200), end}},
 		Faults: []fault{
-			{span: span{ms(1900), ms(4000)}, Name: "majority", Blocked: []int{0}, Floor: stallTime},
+			{span: span{ms(1900), ms(4000)}, Name: "majority", Blocked: []int{0}, Floor: stallTime, Out: []call{answered(4000, 4001, 503)}},
 			{span: span{ms(1900), ms(7500)}, Name: "minority", Tolerable: true},
 			{span: span{ms(7550), ms(8900)}, Name: "full", Nodes: []int{0}, Full: &fullDisks{[][]byte{stored}, []call{answered(8900, 8910, 200)}}},
 			{span: span{ms(7650), ms(8900)}, Name: "no room", Nodes: []int{0}, Full: &fullDisks{Gained: [][]byte{nil}}},
+			{span: span{ms(9000), ms(9400)}, Name: "clocks", Skew: day},
 		},
 		Processes: []process{{span: span{0, ms(99_000)}, LogBytes: 500}},
 	}
+	h.answer(reqFollowing).After = 111
 	h.answer(reqReserved).Trace = stored[:traceBytes]
 	h.Requests[reqForged].Attempts[0].Flaw = "bad_signature"
 	return h
 }
 
 func (h *history) answer(req int) *attempt { return &h.Requests[req].Attempts[0] }
+
+// alsoHolds adds a record to the final reading.
+func (h *history) alsoHolds(d digest) {
+	h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{Position: 8, Digest: d})
+}
+
+// retainByAge leaves the trim in the history with no cause but the wrong clock.
+func (h *history) retainByAge() {
+	h.Header.Initial.Retention.Bytes, h.Header.Initial.Retention.Seconds = 0, 3600
+}
 
 var planted = map[string]func(*history){
 	"acknowledged writes survive":                  func(h *history) { h.Reads[readFinal].Entries = h.Reads[readFinal].Entries[:2] },
@@ -102,19 +151,19 @@ var planted = map[string]func(*history){
 	"a full majority refuses with no_space":        func(h *history) { h.answer(reqNoSpace).result = h.answer(reqStalled).result },
 	"reads, commands and trims work on full disks": func(h *history) { h.Faults[2].Full.Commands[0].HTTP = 504 },
 	"one order":                               func(h *history) { h.Reads[readLocal].Entries[0].Digest = 102 },
-	"no gaps":                                 func(h *history) { h.Reads[readDefault].Entries = []entry{{1, 101}, {3, 103}} },
+	"no gaps":                                 func(h *history) { h.Reads[readDefault].Entries = slices.Delete(h.Reads[readDefault].Entries, 1, 2) },
 	"later writes come later":                 func(h *history) { h.Requests[reqFirst].span = span{ms(250), ms(260)} },
 	"default reads are current":               func(h *history) { h.Reads[readDefault].Last = 2 },
 	"lookups find acknowledged writes":        func(h *history) { h.Lookups[0].HTTP = 404 },
 	"min_position is honoured":                func(h *history) { h.Reads[readLocal].Last = 2 },
 	"min_position needs no leader":            func(h *history) { h.Reads[readLocal].HTTP = 503 },
-	"never twice":                             func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{6, 106}) },
+	"never twice":                             func(h *history) { h.alsoHolds(106) },
 	"a resend gets its first position":        func(h *history) { h.answer(reqResent).Duplicate = false },
 	"a reused ID is a conflict":               func(h *history) { h.answer(reqConflict).result = h.answer(reqResent).result },
 	"IDs outlive a trim":                      func(h *history) { h.answer(reqResent).result = result{Outcome: committed, Position: 6} },
 	"only retention trims":                    func(h *history) { h.Header.Initial.Retention.Bytes = 0 },
-	"the log holds only what was sent":        func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{6, 105}) },
-	"a refused attempt never commits":         func(h *history) { h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{6, 104}) },
+	"the log holds only what was sent":        func(h *history) { h.alsoHolds(105) },
+	"a refused attempt never commits":         func(h *history) { h.alsoHolds(104) },
 	"bad writes are rejected, and only those": func(h *history) { h.answer(reqForged).Flaw = "" },
 	"answers carry their status and hint":     func(h *history) { h.answer(reqRefused).RetryAfterMS = 0 },
 	"refusals come at once":                   func(h *history) { h.Requests[reqRefused].End = ms(900) },
@@ -131,6 +180,50 @@ var planted = map[string]func(*history){
 	"reads need a token":               func(h *history) { h.Reads[readNoToken].HTTP = 200 },
 	"the epoch stays":                  func(h *history) { h.Requests[reqRetried].Epoch = "2" },
 	"no crash, and no flood of output": func(h *history) { h.Processes[0].LogBytes = 5 << 20 },
+
+	"a gateway's key finds its own writes":     func(h *history) { h.Lookups[1].HTTP = 404 },
+	"ordered writes keep their order":          func(h *history) { h.answer(reqOrdered).After, h.answer(reqFollowing).After = 112, 0 },
+	"an ordered request commits a prefix":      func(h *history) { h.answer(reqOrdered).result = h.answer(reqRefused).result },
+	"an ordered request keeps to its epoch":    func(h *history) { h.alsoHolds(113) },
+	"times never go back":                      func(h *history) { h.Reads[readFinal].Entries[5].Time = 9104 },
+	"times are true":                           func(h *history) { h.Reads[readFinal].Entries[5].Time += unixMS(day.Milliseconds()) },
+	"a wrong clock deletes nothing":            (*history).retainByAge,
+	"filtered reads miss nothing":              func(h *history) { h.Searches[searchRange].Entries = nil },
+	"filtered reads add nothing":               func(h *history) { h.Searches[searchRange].Filter.Since++ },
+	"a validator out of service says so":       func(h *history) { h.answer(reqOut).Scope = "" },
+	"a request for another log is refused":     func(h *history) { h.Strays[0].call = answered(1, 2, 200) },
+	"a command takes effect once, and in turn": func(h *history) { h.Replays[0].Weight = firstWeight },
+}
+
+// alsoPlanted are further ways to break the promises that have several parts.
+var alsoPlanted = []struct {
+	promise, how string
+	plant        func(*history)
+}{
+	{"a gateway's key finds its own writes", "a forger is served", func(h *history) { h.Lookups[1].Forged = true }},
+	{"a gateway's key finds its own writes", "the right key is rejected", func(h *history) { h.Lookups[2].Forged = false }},
+	{"ordered writes keep their order", "the earlier write is nowhere", func(h *history) { h.answer(reqFollowing).After = 113 }},
+	{"an ordered request commits a prefix", "a hole in one request", func(h *history) {
+		h.Requests[reqOrdered].Attempts = slices.Insert(h.Requests[reqOrdered].Attempts, 0, *h.answer(reqStalled))
+	}},
+	{"an ordered request commits a prefix", "no sequence ever works", func(h *history) { h.answer(reqFollowing).result = h.answer(reqRefused).result }},
+	{"an ordered request keeps to its epoch", "the right epoch is refused", func(h *history) { h.Requests[reqOtherEpoch].Order.Epoch = 1 }},
+	{"times never go back", "readers disagree", func(h *history) { h.Reads[readLocal].Entries[0].Time++ }},
+	{"times are true", "none before any fault", func(h *history) { h.Reads[readDefault].Entries[0].Time = 0 }},
+	{"times are true", "before the write was sent", func(h *history) { h.Reads[readFinal].Entries[5].Time = 8000 }},
+	{"filtered reads miss nothing", "an undated record is left out", func(h *history) { h.Searches[searchUndated].Entries = nil }},
+	{"filtered reads miss nothing", "done too early", func(h *history) { h.Searches[searchRange].Filter.Until++ }},
+	{"filtered reads miss nothing", "silent about a trimmed match", func(h *history) { h.Searches[searchUndated].Filter.Since = 0 }},
+	{"filtered reads add nothing", "another gateway's record", func(h *history) { h.Searches[searchRange].Filter.Gateway = "light" }},
+	{"filtered reads add nothing", "a record at until", func(h *history) { h.Searches[searchRange].Filter = filter{Until: 205} }},
+	{"filtered reads add nothing", "trimmed, with the range whole", func(h *history) { h.Searches[searchTrimmed].Filter.Since++ }},
+	{"default reads are current", "a stale filtered page", func(h *history) { h.Searches[searchRange].Last = 2 }},
+	{"answers carry their status and hint", "an ordered refusal for an ordinary write", func(h *history) { h.Requests[reqOtherEpoch].Order = nil }},
+	{"a validator out of service says so", "it says that it is ready", func(h *history) { h.Faults[0].Out[0].HTTP = 200 }},
+	{"a request for another log is refused", "it commits all the same", func(h *history) { h.alsoHolds(115) }},
+	{"a request for another log is refused", "so is one for this log", func(h *history) { h.answer(reqOut).Reason = "wrong_log" }},
+	{"a command takes effect once, and in turn", "the repeat gets another answer", func(h *history) { h.Replays[0].Repeat.HTTP = 428 }},
+	{"a command takes effect once, and in turn", "the held one runs", func(h *history) { h.Replays[0].Held.HTTP = 200 }},
 }
 
 func verdictsOn(h *history) []verdict {
@@ -140,32 +233,47 @@ func verdictsOn(h *history) []verdict {
 }
 
 func TestSoundHistoryPasses(t *testing.T) {
-	if report(t.Output(), verdictsOn(soundHistory())) != 0 {
+	verdicts, untrimmed := verdictsOn(soundHistory()), soundHistory()
+	untrimmed.retainByAge()
+	untrimmed.Samples[1].Status.First = 1
+	untrimmed.Reads[readFinal].Entries = slices.Insert(untrimmed.Reads[readFinal].Entries, 0, untrimmed.Lookups[0].Found)
+	untrimmed.Searches = untrimmed.Searches[:searchTrimmed]
+	judge(untrimmed, "untrimmed", verdicts)
+	if report(t.Output(), verdicts) != 0 {
 		t.Error("a sound history did not pass")
 	}
 }
 
+func expectReported(t *testing.T, name string, plant func(*history)) {
+	t.Helper()
+	h := soundHistory()
+	plant(h)
+	verdicts := verdictsOn(h)
+	i := slices.IndexFunc(promises, func(p promise) bool { return p.name == name })
+	if verdicts[i].violations == 0 || report(io.Discard, verdicts) != exitBroken {
+		t.Error("the violation went unreported")
+	}
+}
+
 func TestEveryPromiseReportsItsPlantedViolation(t *testing.T) {
-	for i, p := range promises {
+	for _, p := range promises {
 		t.Run(p.name, func(t *testing.T) {
 			plant, ok := planted[p.name]
 			if !ok {
 				t.Fatal("no violation is planted for it")
 			}
-			h := soundHistory()
-			plant(h)
-			verdicts := verdictsOn(h)
-			if verdicts[i].violations == 0 || report(io.Discard, verdicts) != exitBroken {
-				t.Error("the violation went unreported")
-			}
+			expectReported(t, p.name, plant)
 		})
+	}
+	for _, c := range alsoPlanted {
+		t.Run(c.promise+": "+c.how, func(t *testing.T) { expectReported(t, c.promise, c.plant) })
 	}
 }
 
 func TestUnexercisedPromiseIsNoPass(t *testing.T) {
 	h := soundHistory()
 	h.Faults = nil
-	if code := report(io.Discard, verdictsOn(h)); code != exitUnexercised {
+	if code := report(io.Discard, verdictsOn(h), "a wrong clock deletes nothing"); code != exitUnexercised {
 		t.Errorf("exit code %d, want %d", code, exitUnexercised)
 	}
 }

@@ -198,6 +198,7 @@ func checkAnswers(f *facts, v *verdict) {
 		if t.Outcome == refused {
 			ok = ok && t.RetryAfterMS > 0
 		}
+		ok = ok || t.refusedForOrder()
 		if !t.req.Batch || t.req.HTTP != http.StatusOK {
 			seconds := strconv.FormatInt(max((t.RetryAfterMS+999)/1000, 1), 10)
 			ok = ok && t.req.HTTP == code && (t.final() || t.req.RetryAfter == seconds)

@@ -37,6 +37,7 @@ type facts struct {
 	byDigest map[digest][]try
 	log      map[uint64]sighting // each position's earliest sighting
 	placed   map[key]sighting    // each key's earliest sighting
+	times    map[uint64]sighting // for each position, the first read of it; acknowledgements carry no time
 	frontier highWater           // the highest position known to be committed
 	trimmed  highWater           // the highest first position in any status
 	stalls   [][]span            // for each node, when it was not prompt
@@ -65,6 +66,12 @@ func newFacts(h *history) *facts {
 			}
 		}
 	}
+	f.times = map[uint64]sighting{}
+	for s := range f.readings() {
+		if _, ok := f.times[s.Position]; !ok {
+			f.times[s.Position] = s
+		}
+	}
 	for position, s := range f.log {
 		f.frontier = append(f.frontier, level{s.by.End, position})
 	}
@@ -90,8 +97,22 @@ func (f *facts) keyOf(d digest) (key, bool) {
 func (f *facts) sightings() iter.Seq[sighting] {
 	return func(yield func(sighting) bool) {
 		for _, t := range f.tries {
-			if t.Outcome == committed && !yield(sighting{entry{t.Position, t.Digest}, &t.req.call}) {
+			if t.Outcome == committed && !yield(sighting{entry{Position: t.Position, Digest: t.Digest}, &t.req.call}) {
 				return
+			}
+		}
+		f.readings()(yield)
+	}
+}
+
+// readings are the sightings that show the whole record.
+func (f *facts) readings() iter.Seq[sighting] {
+	return func(yield func(sighting) bool) {
+		for i, s := range f.Searches {
+			for _, e := range s.Entries {
+				if !yield(sighting{e, &f.Searches[i].call}) {
+					return
+				}
 			}
 		}
 		for i, r := range f.Reads {

@@ -24,10 +24,13 @@ type injector struct {
 	rng *rand.Rand
 }
 
+// oneFollower, as a recipe's victims, is one validator that does not lead.
+const oneFollower = -1
+
 // recipe is one kind of fault. Apply may fill in what the fault blocks.
 type recipe struct {
 	name    string
-	victims int // 0 is a minority of any size
+	victims int // 0 is a minority of any size; see also oneFollower
 	lasts   time.Duration
 	apply   func(context.Context, *fault) error
 	undo    func(context.Context, []int) error
@@ -44,10 +47,18 @@ func (in injector) recipes() []recipe {
 		{"kill all", in.size(), time.Second, crash, in.start, nil},
 		{"pause", 0, faultTime, in.pause, resume, nil},
 		{"pause a majority", in.majority(), faultTime, in.pause, resume, nil},
-		{"partition", 0, stallTime, in.partition, in.heal, nil},
+		{"partition", 0, stallTime, in.partition, in.heal, in.askReady},
 		{"cut outgoing", 0, faultTime, in.cutOutgoing, in.heal, nil},
 		{"cut incoming", 0, faultTime, in.cutIncoming, in.heal, nil},
 		{"cut bulk traffic", 1, faultTime, in.cutBulk, in.heal, nil},
+		{"delay", 0, faultTime, in.delay, in.heal, nil},
+		{"delay everywhere", in.size(), faultTime, in.delay, in.heal, nil},
+		{"thin links", 0, faultTime, in.thinLinks, in.heal, nil},
+		{"a follower's thin link", oneFollower, stallTime, in.thinLinks, in.heal, in.askReady},
+		{"clocks a day ahead", 0, stallTime, in.skewClocks(day), in.heal, nil},
+		{"clocks a day behind", 0, faultTime, in.skewClocks(-day), in.heal, nil},
+		{"all clocks a little ahead", in.size(), time.Second, in.skewClocks(smallSkew), in.heal, nil},
+		{"no clocks agree", in.size(), 2 * time.Second, in.scatterClocks, in.heal, nil},
 		{"slow disks", 0, faultTime, in.slowDisks, in.heal, nil},
 		{"slow a majority of disks", in.majority(), faultTime, in.slowDisks, in.heal, nil},
 		{"full disks", 0, faultTime, in.fillDisks, in.heal, nil},
@@ -114,6 +125,9 @@ func (in injector) heal(context.Context, []int) error {
 
 // choose includes the leader two times in three.
 func (in injector) choose(count, leader int) []int {
+	if count == oneFollower {
+		return []int{(leader + 1 + in.rng.IntN(in.size()-1)) % in.size()}
+	}
 	if count == 0 {
 		count = 1 + in.rng.IntN(in.size()-in.majority())
 	}

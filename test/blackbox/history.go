@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const historyVersion = 2
+const historyVersion = 3
 
 // instant is a time in nanoseconds since 1970, kept on the recorder's monotonic clock.
 type instant = time.Duration
@@ -27,6 +27,9 @@ type history struct {
 	Requests  []request `json:"requests,omitempty"`
 	Reads     []read    `json:"reads,omitempty"`
 	Lookups   []lookup  `json:"lookups,omitempty"`
+	Searches  []search  `json:"searches,omitempty"`
+	Strays    []stray   `json:"strays,omitempty"`
+	Replays   []replay  `json:"replays,omitempty"`
 	Silences  []silence `json:"silences,omitempty"`
 	Samples   []sample  `json:"samples,omitempty"`
 	Probes    []probe   `json:"probes,omitempty"`
@@ -79,13 +82,22 @@ const (
 	classHeavy    class = "heavy"
 	classFlood    class = "flood"
 	classMischief class = "mischief"
+	classOrdered  class = "ordered"
 )
 
 type request struct {
 	call
 	Class    class     `json:"class"`
 	Batch    bool      `json:"batch,omitempty"`
+	Order    *order    `json:"order,omitempty"`
 	Attempts []attempt `json:"attempts"`
+}
+
+// order is the API's member of that name.
+type order struct {
+	Sequence string `json:"sequence,omitempty"`
+	Offset   int    `json:"offset,omitempty"`
+	Epoch    int64  `json:"epoch,omitempty"`
 }
 
 type key struct {
@@ -101,6 +113,8 @@ type attempt struct {
 	result
 	Digest digest `json:"digest"`
 	Flaw   string `json:"flaw,omitempty"` // the reason for which it deserves to be called invalid
+	// After is the write that this one follows in every ordered request that has carried it.
+	After digest `json:"after,omitempty"`
 	// Trace is the start of a committed write's signature, which is the one part of it that the log stores as it came.
 	Trace []byte `json:"trace,omitempty"`
 }
@@ -125,6 +139,7 @@ type result struct {
 	Duplicate    bool    `json:"duplicate,omitempty"`
 	RetryAfterMS int64   `json:"retry_after_ms,omitempty"`
 	Pace         float64 `json:"pace,omitempty"`
+	Scope        string  `json:"scope,omitempty"`
 }
 
 func (r result) final() bool { return r.Outcome == committed || r.Outcome == invalid }
@@ -132,7 +147,13 @@ func (r result) final() bool { return r.Outcome == committed || r.Outcome == inv
 type entry struct {
 	Position uint64 `json:"p"`
 	Digest   digest `json:"d"`
+	Time     unixMS `json:"t,omitempty"`
 }
+
+// unixMS is a record's time, or an end of a range. 0 is none.
+type unixMS int64
+
+func (t unixMS) instant() instant { return instant(t) * time.Millisecond }
 
 type readKind string
 
@@ -166,6 +187,46 @@ type lookup struct {
 	MinPosition uint64 `json:"min_position,omitempty"`
 	Found       entry  `json:"found"`
 	Trimmed     bool   `json:"trimmed,omitempty"`
+	// Own says that a signature stood in for the token, and Forged that another key made it.
+	Own    bool `json:"own,omitempty"`
+	Forged bool `json:"forged,omitempty"`
+}
+
+type filter struct {
+	Since   unixMS `json:"since,omitempty"`
+	Until   unixMS `json:"until,omitempty"`
+	Gateway string `json:"gateway,omitempty"`
+}
+
+// search is a filtered page, or all that a filtered tail sent.
+type search struct {
+	read
+	Filter filter `json:"filter"`
+	Done   bool   `json:"done,omitempty"`
+}
+
+// stray is a request that named another log.
+type stray struct {
+	call
+	failure
+	Write digest `json:"write,omitempty"`
+}
+
+// replay is what came of three commands that set one gateway's weight, each with its ticket.
+// Held was begun first and sent last. First and then the last one ran, and First was sent again.
+type replay struct {
+	First  commandAnswer `json:"first"`
+	Repeat commandAnswer `json:"repeat"`
+	Held   commandAnswer `json:"held"`
+	// Listing shows the Weight afterwards. Its span begins with a linearizable read at the same validator.
+	Listing call    `json:"listing"`
+	Weight  float64 `json:"weight"`
+}
+
+type commandAnswer struct {
+	call
+	Message string `json:"message,omitempty"`
+	Ticket  string `json:"ticket,omitempty"`
 }
 
 // silence is a wait of over a second between two lines of a tail.
@@ -190,6 +251,10 @@ type fault struct {
 	Blocked []int         `json:"blocked,omitempty"`
 	Floor   time.Duration `json:"floor,omitempty"`
 	Full    *fullDisks    `json:"full,omitempty"`
+	// Out has the answers of /readyz, at the fault's end, from the nodes that it should have put out of service.
+	Out []call `json:"out,omitempty"`
+	// Skew is how far the nodes' clocks were set ahead.
+	Skew time.Duration `json:"skew,omitempty"`
 }
 
 // fullDisks is what was seen while a majority's disks were full.
@@ -276,6 +341,9 @@ func (h *history) merge(part history) {
 	h.Requests = append(h.Requests, part.Requests...)
 	h.Reads = append(h.Reads, part.Reads...)
 	h.Lookups = append(h.Lookups, part.Lookups...)
+	h.Searches = append(h.Searches, part.Searches...)
+	h.Strays = append(h.Strays, part.Strays...)
+	h.Replays = append(h.Replays, part.Replays...)
 	h.Silences = append(h.Silences, part.Silences...)
 	h.Samples = append(h.Samples, part.Samples...)
 	h.Probes = append(h.Probes, part.Probes...)

@@ -28,11 +28,12 @@ const (
 // settings vary with the seed, so that any four in a row cover every pairing.
 type settings struct {
 	bound     int
-	retention bool
+	retention bool // by size, so that the run trims
+	maxAge    bool // a retention by age instead, under which only a wrong clock could trim
 }
 
 func settingsFor(seed uint64) settings {
-	s := settings{bound: 9000, retention: seed%2 == 1}
+	s := settings{bound: 9000, retention: seed%2 == 1, maxAge: seed%4 == 2}
 	if seed%4 < 2 {
 		s.bound = 900
 	}
@@ -41,11 +42,14 @@ func settingsFor(seed uint64) settings {
 
 // labFaults is the body of /v1/lab.
 type labFaults struct {
-	SyncMicros int64    `json:"sync_micros"`
-	MiBPerS    float64  `json:"mib_per_s"`
-	DiskFull   bool     `json:"disk_full,omitempty"`
-	Mute       []string `json:"mute,omitempty"`
-	MuteBulk   []string `json:"mute_bulk,omitempty"`
+	SyncMicros  int64    `json:"sync_micros"`
+	MiBPerS     float64  `json:"mib_per_s"`
+	DiskFull    bool     `json:"disk_full,omitempty"`
+	Mute        []string `json:"mute,omitempty"`
+	MuteBulk    []string `json:"mute_bulk,omitempty"`
+	DelayMicros int64    `json:"delay_micros,omitempty"`
+	MbitPerS    float64  `json:"mbit_per_s,omitempty"`
+	ClockOffset float64  `json:"clock_offset_seconds,omitempty"`
 }
 
 // life is one running validator process.
@@ -87,10 +91,16 @@ func (h *host) setUp(ctx context.Context, s settings) error {
 	if err := h.start(ctx, h.everyone()); err != nil {
 		return err
 	}
-	if err := h.run(ctx, "found", "--lab", "--max-backlog", strconv.Itoa(s.bound)); err != nil || !s.retention {
+	if err := h.run(ctx, "found", "--lab", "--max-backlog", strconv.Itoa(s.bound)); err != nil {
 		return err
 	}
-	return h.run(ctx, "retention", "--max-bytes", "6MiB")
+	switch {
+	case s.retention:
+		return h.run(ctx, "retention", "--max-bytes", "6MiB")
+	case s.maxAge:
+		return h.run(ctx, "retention", "--max-age", "1h")
+	}
+	return nil
 }
 
 func (h *host) layOut(ctx context.Context) error {

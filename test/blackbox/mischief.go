@@ -75,6 +75,17 @@ func (r *recorder) comeAndGo(log uuid) {
 	r.send(r.anyNode(), classMischief, after, before)
 }
 
+// goAstray sends a good write, or a read, that names another log.
+func (r *recorder) goAstray() {
+	w := r.orderly[0].fresh()
+	s, path, body := stray{Write: w.digest()}, "/v1/write", any(w)
+	if rand.IntN(2) == 0 {
+		s, path, body = stray{}, "/v1/records?limit=1", nil
+	}
+	s.call, _ = r.api.naming(randomID()).do(r.anyNode(), path, body, &s.failure) // a failure shows as HTTP 0
+	r.out.add(history{Strays: []stray{s}})
+}
+
 // altered is a well-signed write with w's ID and another payload.
 func (r *recorder) altered(w write) write {
 	return r.gateways[w.Gateway].sign(w.uuid(), randomBytes(32))

@@ -15,7 +15,8 @@ var (
 		skipped: []string{
 			"stop gracefully", "pause", "cut outgoing", "cut incoming", "cut bulk traffic", "slow disks", "slow a majority of disks",
 			"full disks", "fill a majority of disks, without reserves", "old copy in an empty folder",
+			"delay", "delay everywhere", "thin links", "a follower's thin link", "clocks a day ahead", "clocks a day behind",
 		},
-		excused: []string{"a majority with no room acknowledges nothing", "full disks acknowledge only what they store"},
+		excused: []string{"a majority with no room acknowledges nothing", "full disks acknowledge only what they store", "a wrong clock deletes nothing"},
 	}
 )

@@ -19,11 +19,18 @@ const (
 // logRecord is the API's Record.
 type logRecord struct {
 	write
-	Position uint64 `json:"position"`
-	Trimmed  bool   `json:"trimmed"`
+	Position uint64     `json:"position"`
+	Trimmed  bool       `json:"trimmed"`
+	Time     *time.Time `json:"time"`
 }
 
-func (l logRecord) entry() entry { return entry{l.Position, l.digest()} }
+func (l logRecord) entry() entry {
+	e := entry{Position: l.Position, Digest: l.digest()}
+	if l.Time != nil {
+		e.Time = unixMS(l.Time.UnixMilli())
+	}
+	return e
+}
 
 // watch starts the readers, and the sampling of each validator.
 func (r *recorder) watch(c *crew) {
@@ -48,6 +55,7 @@ func (r *recorder) watch(c *crew) {
 			if w, ok := r.anyKept(); ok {
 				r.lookUp(node, w.key, 0)
 				r.lookUp(node, key{w.Gateway, randomID().String()}, 0)
+				r.lookUpOwn(node, w.key, rand.IntN(2) == 0)
 			}
 		})
 	}
@@ -73,6 +81,8 @@ func (r *recorder) readBack(k key, position uint64) {
 		r.readPage(node, readPage, position, 5, 0)
 	case 4:
 		r.readPage(node, readPage, position, 5, position)
+	case 5:
+		r.lookUpOwn(node, k, false)
 	}
 }
 
@@ -84,7 +94,7 @@ func (r *recorder) readPage(node int, kind readKind, from uint64, limit int, min
 	}
 	reader := r.api
 	if kind == readAnonymous {
-		reader.token = "weir_NEVERISSUED"
+		reader = reader.withToken("weir_NEVERISSUED")
 	}
 	// An answer that does not parse stays in the history as an empty one, which the checks reject.
 	exchange, _ := reader.do(node, fmt.Sprintf("/v1/records?from=%d&limit=%d&min_position=%d", from, limit, minPosition), nil, &reply)
@@ -97,12 +107,27 @@ func (r *recorder) readPage(node int, kind readKind, from uint64, limit int, min
 }
 
 func (r *recorder) lookUp(node int, k key, minPosition uint64) {
+	path := fmt.Sprintf("/v1/lookup?gateway=%s&id=%s&min_position=%d", k.Gateway, k.ID, minPosition)
+	r.recordLookup(r.api, node, path, nil, lookup{key: k, MinPosition: minPosition})
+}
+
+func (r *recorder) lookUpOwn(node int, k key, forged bool) {
+	s := r.gateways[k.Gateway].signer
+	if forged {
+		s = newSigner(s.log, s.name)
+	}
+	body := map[string]any{"gateway": k.Gateway, "id": k.ID, "signature": s.signature("weir-lookup-v1", k.uuid(), nil)}
+	r.recordLookup(r.api.withToken(""), node, "/v1/lookup/own", body, lookup{key: k, Own: true, Forged: forged})
+}
+
+func (r *recorder) recordLookup(api client, node int, path string, body any, l lookup) {
 	var reply struct {
 		failure
 		logRecord
 	}
-	exchange, _ := r.api.do(node, fmt.Sprintf("/v1/lookup?gateway=%s&id=%s&min_position=%d", k.Gateway, k.ID, minPosition), nil, &reply)
-	r.out.add(history{Lookups: []lookup{{exchange, k, reply.failure, minPosition, reply.entry(), reply.Trimmed}}})
+	l.call, _ = api.do(node, path, body, &reply) // a failure shows as HTTP 0
+	l.failure, l.Found, l.Trimmed = reply.failure, reply.entry(), reply.Trimmed
+	r.out.add(history{Lookups: []lookup{l}})
 }
 
 // tail follows one validator until that fails or falls silent, and returns where to resume.

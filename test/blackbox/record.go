@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +36,10 @@ type script struct {
 type recorder struct {
 	api      client
 	out      *historyWriter
+	log      uuid
+	epoch    int64
 	gateways map[string]*gateway
+	orderly  []*gateway      // these write only in order
 	highest  atomic.Uint64   // the highest position acknowledged
 	applied  []atomic.Uint64 // what each validator last said that it had applied
 
@@ -65,6 +70,11 @@ func record(ctx context.Context, api client, out *historyWriter, scale int, play
 	out.mark(stageSteady)
 	sleep(ctx, steadyTime)
 	out.mark(stageFaults)
+	// These start only now, so that they take no part in the shares of the steady overload.
+	r.writeInOrder(loud)
+	r.startSearches(quiet)
+	quiet.repeat(time.Second, r.replayCommands)
+	quiet.repeat(200*time.Millisecond, r.goAstray)
 	if err := play.faults(ctx); err != nil {
 		return err
 	}
@@ -103,9 +113,10 @@ func (r *recorder) register(scale int) error {
 		return err
 	}
 	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status}})
-	r.gateways = newGateways(log, scale)
+	r.log, r.epoch = log, leader.Status.Epoch
+	r.gateways, r.orderly = newGateways(log, scale), newOrderlyGateways(log)
 	var signers []signer
-	for _, g := range r.gateways {
+	for _, g := range slices.AppendSeq(slices.Clone(r.orderly), maps.Values(r.gateways)) {
 		signers = append(signers, g.signer)
 	}
 	return r.addGateways(leader.Node, signers...)
@@ -137,17 +148,21 @@ func (r *recorder) whole() bool {
 
 // send makes one attempt at the writes, with no token, and returns a result for each.
 func (r *recorder) send(node int, c class, writes ...write) []attempt {
-	req := request{Class: c, Batch: len(writes) > 1}
-	path, body := "/v1/write", any(writes[0])
-	if req.Batch {
+	return r.post(node, request{Class: c, Batch: len(writes) > 1}, writes)
+}
+
+// post fills in req and records it. Ordered requests name the log and others do not, so that both ways are used.
+func (r *recorder) post(node int, req request, writes []write) []attempt {
+	gateway, path, body := r.api.withToken(""), "/v1/write", any(writes[0])
+	if req.Order != nil {
+		gateway, path, body = gateway.naming(r.log), "/v1/writes", map[string]any{"writes": writes, "order": req.Order}
+	} else if req.Batch {
 		path, body = "/v1/writes", map[string]any{"writes": writes}
 	}
 	var reply struct {
 		result
 		Results []result `json:"results"`
 	}
-	gateway := r.api
-	gateway.token = ""
 	var err error
 	req.call, err = gateway.do(node, path, body, &reply)
 
@@ -158,7 +173,7 @@ func (r *recorder) send(node int, c class, writes ...write) []attempt {
 		whole = result{Outcome: unanswered}
 	}
 	for i, w := range writes {
-		a := attempt{key: w.key, result: whole, Digest: w.digest(), Flaw: w.flaw}
+		a := attempt{key: w.key, result: whole, Digest: w.digest(), Flaw: w.flaw, After: w.after}
 		if req.HTTP == http.StatusOK && len(reply.Results) == len(writes) {
 			a.result = reply.Results[i]
 		}

@@ -52,7 +52,8 @@ type write struct {
 	Signature  []byte `json:"signature"`
 	KeyVersion uint32 `json:"key_version,omitempty"`
 
-	flaw string
+	flaw  string
+	after digest
 }
 
 func (w write) digest() digest {
@@ -75,6 +76,9 @@ func newSigner(log uuid, name string) signer {
 }
 
 func (s signer) sign(id uuid, payload []byte) write {
-	signed := slices.Concat([]byte("weir-write-v1\x00"), s.log[:], []byte{byte(len(s.name))}, []byte(s.name), id[:], payload)
-	return write{key: key{s.name, id.String()}, Payload: payload, Signature: ed25519.Sign(s.secret, signed)}
+	return write{key: key{s.name, id.String()}, Payload: payload, Signature: s.signature("weir-write-v1", id, payload)}
+}
+
+func (s signer) signature(purpose string, id uuid, payload []byte) []byte {
+	return ed25519.Sign(s.secret, slices.Concat([]byte(purpose+"\x00"), s.log[:], []byte{byte(len(s.name))}, []byte(s.name), id[:], payload))
 }

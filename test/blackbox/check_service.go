@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// checkOut takes the last second of each fault that left some validators unable to serve.
+func checkOut(f *facts, v *verdict) {
+	for _, fault := range f.Faults {
+		late := span{fault.End - lastPart, fault.End}
+		for _, ready := range fault.Out {
+			v.expect(ready.HTTP == http.StatusServiceUnavailable, func() string { return fmt.Sprintf("/readyz (%v) during %q", ready, fault.Name) })
+			for _, t := range f.tries {
+				if t.req.Node == ready.Node && late.holds(t.req.Start) && t.Flaw == "" && t.req.HTTP != 0 && !t.refusedForOrder() {
+					v.expect(t.Outcome == refused && t.Scope == "validator", func() string { return fmt.Sprintf("%v during %q", t, fault.Name) })
+				}
+			}
+		}
+	}
+}
+
+// checkStrays allows another reason from a validator that has no log yet, and so no epoch.
+// A request that names the right log must never be called a stray.
+func checkStrays(f *facts, v *verdict) {
+	strays := map[digest]bool{}
+	for _, s := range f.Strays {
+		strays[s.Write] = true
+		if held := s.HTTP == http.StatusServiceUnavailable && s.Epoch == ""; s.Reason == "wrong_log" || s.HTTP != 0 && !held {
+			v.expect(held, func() string { return fmt.Sprintf("%v: %q, with the epoch %q", s.call, s.Reason, s.Epoch) })
+		}
+	}
+	for position, s := range f.log {
+		if strays[s.Digest] {
+			v.expect(false, func() string { return fmt.Sprintf("position %d holds a write that named another log", position) })
+		}
+	}
+	for _, t := range f.tries {
+		if t.Reason == "wrong_log" {
+			v.expect(false, t.String)
+		}
+	}
+	for _, s := range f.Searches {
+		if s.Reason == "wrong_log" {
+			v.expect(false, s.String)
+		}
+	}
+}
+
+// checkReplays skips a listing whose validator may have restarted since it was shown to be current.
+func checkReplays(f *facts, v *verdict) {
+	for _, r := range f.Replays {
+		describe := func() string {
+			return fmt.Sprintf("first (%v) %q, again (%v) %q, held back (%v) %q, and then the weight was %v",
+				r.First.call, r.First.Message, r.Repeat.call, r.Repeat.Message, r.Held.call, r.Held.Message, r.Weight)
+		}
+		switch r.Repeat.HTTP {
+		case http.StatusOK, http.StatusConflict, http.StatusPreconditionRequired:
+			v.expect(r.Repeat.HTTP == http.StatusOK && r.Repeat.Message == r.First.Message, describe)
+		}
+		if r.Held.HTTP == http.StatusOK || r.Held.HTTP == http.StatusConflict {
+			v.expect(r.Held.HTTP == http.StatusConflict, describe)
+		}
+		if r.Listing.HTTP == http.StatusOK && f.prompt(r.Listing) {
+			v.expect(r.Weight == lastWeight, describe)
+		}
+	}
+}
