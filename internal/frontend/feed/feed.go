@@ -36,6 +36,9 @@ var ErrStopping = &api.Error{Reason: api.NoLeader, Message: "this validator is s
 
 // Request says what to read.
 type Request struct {
+	// Token is checked again after each wait and each scan. A validator applies the
+	// removal of a token before any later record, so the token never gets one of those.
+	Token       string
 	From        uint64 // zero is the oldest record
 	MinPosition uint64 // zero makes the read linearizable
 	Filter      api.Filter
@@ -77,12 +80,17 @@ func Open(ctx context.Context, svc service.Service, budget *limits.Budget, reque
 			err = r.seek(ctx)
 		}
 	}
+	if err == nil {
+		err = r.authorize()
+	}
 	if err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
+
+func (r *Reader) authorize() error { return r.svc.Authorize(r.request.Token, api.RoleRead) }
 
 func (r *Reader) seek(ctx context.Context) (err error) {
 	r.Last, _ = r.svc.Applied()
@@ -137,8 +145,13 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 	} else if r.request.Filter.Gateway != "" {
 		lane = r.budget.Search
 	}
+	length, from := len(*dst), r.Next
 	if lane.Run(ctx, r.Last, func() { n, err = r.scan(dst, end, min(limit, r.step)) }) != nil {
 		return 0, ErrStopping
+	}
+	if refusal := r.authorize(); refusal != nil {
+		*dst, r.Next, r.Done = (*dst)[:length], from, false
+		return 0, refusal
 	}
 	return n, err
 }

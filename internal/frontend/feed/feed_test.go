@@ -19,7 +19,7 @@ import (
 func open(t *testing.T, fake *servicetest.Fake, from uint64) *Reader {
 	t.Helper()
 	reader, err := Open(t.Context(), fake, limits.New(config.Limits{Readers: 1}), Request{
-		From: from,
+		Token: servicetest.ReadToken, From: from,
 		Encode: func(piece []byte, r *api.Record) []byte {
 			return append(binary.BigEndian.AppendUint64(piece, r.Position), r.Payload...)
 		},
@@ -68,7 +68,7 @@ func TestAPageCutShortIsNotTheEndOfTheLog(t *testing.T) {
 func follow(ctx context.Context, reader *Reader) (sent func() []uint64, ended <-chan error) {
 	firsts, result := make(chan uint64, 100), make(chan error, 1)
 	go func() {
-		result <- reader.Follow(ctx, servicetest.ReadToken, func(piece *[]byte) error {
+		result <- reader.Follow(ctx, func(piece *[]byte) error {
 			firsts <- binary.BigEndian.Uint64(append(*piece, make([]byte, 8)...))
 			return nil
 		})

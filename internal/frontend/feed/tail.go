@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
@@ -35,8 +34,8 @@ func (r *Reader) Piece(ctx context.Context) (*[]byte, error) {
 // Follow hands each further piece to send, until something fails or ctx ends, or
 // returns nil once it has sent the piece with which the reader is Done.
 // An empty piece is a keep-alive. The token is checked again now and then, so
-// that removing it ends the tail.
-func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]byte) error) error {
+// that removing it ends an idle tail too.
+func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) error {
 	// Two ticks with nothing sent between them make a keep-alive.
 	ticker := time.NewTicker(longestSilence / 2)
 	defer ticker.Stop()
@@ -51,7 +50,7 @@ func (r *Reader) Follow(ctx context.Context, token string, send func(piece *[]by
 				continue // the tail starts further on
 			}
 		case <-ticker.C:
-			if err := r.svc.Authorize(token, api.RoleRead); err != nil {
+			if err := r.authorize(); err != nil {
 				return err
 			}
 			if !silent {

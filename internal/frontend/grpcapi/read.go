@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -33,7 +34,8 @@ func (c *call) lookup() error {
 	ctx, cancel := c.context()
 	defer cancel()
 	record, err := c.svc.Lookup(ctx, request.GetGateway(), id, request.GetMinPosition())
-	if err != nil {
+	// The validator may have learnt meanwhile that the token was removed.
+	if err = cmp.Or(bearer.Authorize(c.svc, c.authorization(), api.RoleRead), err); err != nil {
 		return err
 	}
 	return c.stream.SendMsg(weirpb.FromRecord(&record))
@@ -146,7 +148,7 @@ func (c *call) follow(request *weirpb.FilteredTailRequest) error {
 		if err := send(first); err != nil {
 			return err
 		}
-		return reader.Follow(ctx, bearer.Token(c.authorization()), send)
+		return reader.Follow(ctx, send)
 	})
 }
 
@@ -155,7 +157,9 @@ func (c *call) open(ctx context.Context, from, minPosition uint64, picked *weirp
 	if cause != nil {
 		return nil, cause
 	}
-	return feed.Open(ctx, c.svc, c.Budget, feed.Request{From: from, MinPosition: minPosition, Filter: filter, Encode: appendRecord})
+	return feed.Open(ctx, c.svc, c.Budget, feed.Request{
+		Token: bearer.Token(c.authorization()), From: from, MinPosition: minPosition, Filter: filter, Encode: appendRecord,
+	})
 }
 
 func (c *call) endPage(piece *[]byte, reader *feed.Reader) {

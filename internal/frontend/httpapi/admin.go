@@ -78,7 +78,8 @@ func (s *Server) fetch(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	answer, err := s.svc.Fetch(s.running, *request.bytes)
-	if err != nil {
+	// The validator may have learnt meanwhile that the token was removed.
+	if err = cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleAdmin), err); err != nil {
 		return err
 	}
 	ctx.SetContentType(typeBytes)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -26,7 +27,8 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 		return q.err
 	}
 	record, err := s.svc.Lookup(s.running, gateway, id, minPosition)
-	if err != nil {
+	// The validator may have learnt meanwhile that the token was removed.
+	if err = cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleRead), err); err != nil {
 		return err
 	}
 	answerRecord(ctx, &record)
@@ -55,7 +57,7 @@ func answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) {
 // status. One that comes later only shortens the page, and meets the next read.
 func (s *Server) records(ctx *fasthttp.RequestCtx) error {
 	q := newQuery(ctx, "from", "limit", "min_position", "since", "until", "gateway")
-	request := feed.Request{From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter()}
+	request := feed.Request{Token: bearer.Token(authorization(ctx)), From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter()}
 	limit := q.number("limit", api.MaxPageRecords)
 	if q.err != nil {
 		return q.err
@@ -119,7 +121,7 @@ func appendProgress(dst []byte, reader *feed.Reader) []byte {
 func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 	q := newQuery(ctx, "from", "min_position", "since", "until", "gateway")
 	request := feed.Request{
-		From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter(),
+		Token: bearer.Token(authorization(ctx)), From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter(),
 		Encode: func(piece []byte, r *api.Record) []byte { return append(appendRecord(piece, r), '\n') },
 	}
 	if q.err != nil {
@@ -135,7 +137,6 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 
-	token := bearer.Token(authorization(ctx))
 	ctx.Response.Header.Set("X-Accel-Buffering", "no") // or nginx would hold records back
 	s.answerStream(ctx, typeNDJSON, reader, func(w io.Writer) error {
 		send := func(piece *[]byte) error {
@@ -151,7 +152,7 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 		if err := send(first); err != nil {
 			return err
 		}
-		err := reader.Follow(s.running, token, send)
+		err := reader.Follow(s.running, send)
 		if cause, ok := errors.AsType[*api.Error](err); ok {
 			_, err = w.Write(append(appendError([]byte(`{"error":`), cause), "}\n"...))
 		}
