@@ -502,6 +502,7 @@ components:
         payload: {$ref: "#/components/schemas/Bytes"}
         signature: {$ref: "#/components/schemas/Bytes"}
         trimmed: {type: boolean, description: "The write committed, but the log no longer holds its bytes."}
+        backed_up: {type: integer, format: int64, description: "In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup."}
     Page:
       type: object
       required: [records, next, last]

@@ -13,6 +13,9 @@ type Record struct {
 	Signature  []byte `json:"signature"`
 	// Trimmed marks a lookup of a write whose bytes the log no longer holds.
 	Trimmed bool `json:"trimmed,omitempty"`
+	// BackedUp, in a gateway's own lookup, is the last position that the log's backup
+	// holds. It is nil if retention waits for no backup.
+	BackedUp *uint64 `json:"backed_up,omitempty"`
 }
 
 // Page is a stretch of the log.

@@ -67,6 +67,7 @@ func (s *sender) undoLostCommits(ctx context.Context, epoch uint64) error {
 // watchLog asks for the log's epoch now and then. It drops old payloads only when
 // it has just heard that the log still holds them.
 func (s *sender) watchLog(ctx context.Context) {
+	old := expiry{sender: s}
 	for ctx.Err() == nil {
 		info, err := s.client.Info(ctx)
 		if errors.As(err, new(*client.EpochError)) {
@@ -75,10 +76,7 @@ func (s *sender) watchLog(ctx context.Context) {
 			s.health.noteContact(err)
 		}
 		if err == nil && info.LogID != (api.LogID{}) {
-			// A store that fails says so through Done.
-			_ = s.store.repeat(func(t *tx) bool {
-				return t.Epoch == info.Epoch && t.expire(t.now.Add(-s.cfg.Keep)) && ctx.Err() == nil
-			})
+			old.run(ctx, info.Epoch)
 		}
 		// Gateways that started together should not ask together.
 		sleep(ctx, time.Duration(float64(s.cfg.CheckEvery)*(0.5+rand.Float64())))

@@ -50,7 +50,7 @@ type Config struct {
 	// each reference. Past it, Put refuses.
 	MaxBytes int64
 	// Keep is how long a payload stays after its commit, so that it can be sent again
-	// after a restore. It should be longer than the log's backups are apart.
+	// after a restore. It stays longer if the log has a backup that does not hold it yet.
 	Keep time.Duration
 	// CheckEvery is how often the outbox asks whether the log has been restored, which
 	// an idle one would not otherwise hear, and then drops the payloads older than Keep.

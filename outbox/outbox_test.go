@@ -354,6 +354,22 @@ func TestATransferLostAfterItsPayloadHasGoneIsReportedAndCanBePutAgain(t *testin
 	}
 }
 
+func TestAPayloadIsKeptUntilTheBackupHoldsIt(t *testing.T) {
+	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond})
+	s.log.BackUp(1)
+	s.commit("a", "b", "c")
+	asked := s.log.Lookups()
+	waitFor(t, "several chances to drop them", func() bool { return s.log.Lookups() > asked+3 || s.Status().Bytes == 3*130 })
+	if held := s.Status().Bytes; held != 3*130+2 {
+		t.Fatalf("it holds %d bytes, not three references and the two payloads that the backup lacks", held)
+	}
+	s.log.Restore(1)
+	waitFor(t, "them to be sent again", func() bool { return len(s.log.Payloads()) == 3 })
+	s.wantLog("a", "b", "c")
+	s.log.BackUp(3)
+	s.awaitExpiry()
+}
+
 func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
 	s := newShop(t, outbox.Config{CheckEvery: 5 * time.Millisecond})
 	s.commit("kept")

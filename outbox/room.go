@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"time"
 
@@ -56,26 +55,6 @@ func (o *Outbox) checkRoom(held *summary, bytes int64) error {
 	return full
 }
 
-// expire drops some of the payloads that committed before a time.
-func (t *tx) expire(before time.Time) (more bool) {
-	seen := 0
-	for position, id := range t.scan(positions, positionBytes(t.ExpireFrom)) {
-		if seen++; seen > stepRows {
-			return true
-		}
-		if r := t.row(api.ID(id)); r.payloadBytes > 0 {
-			if !r.CommittedAt.Before(before) {
-				break
-			}
-			next := r
-			next.payloadBytes = 0
-			t.replace(r, next)
-		}
-		t.ExpireFrom = binary.BigEndian.Uint64(position) + 1
-	}
-	return false
-}
-
 // Pruning says which references to forget.
 type Pruning struct {
 	// Before spares those that were accepted at this time or later.
@@ -85,7 +64,7 @@ type Pruning struct {
 }
 
 // Prune forgets references, and returns how many. It spares every transfer that is
-// waiting, or that committed less than Config.Keep ago. Putting a forgotten
+// waiting, or whose payload is still kept. Putting a forgotten
 // reference makes a new transfer.
 func (o *Outbox) Prune(ctx context.Context, which Pruning) (pruned int, err error) {
 	var from []byte

@@ -99,7 +99,7 @@ func (x *WriteResponse) APIResults() []api.Result {
 func FromRecord(r *api.Record) *Record {
 	return &Record{
 		Position: r.Position, Gateway: r.Gateway, Id: r.ID[:], KeyVersion: r.KeyVersion,
-		Payload: r.Payload, Signature: r.Signature, Trimmed: r.Trimmed, TimeUnixMs: r.Time.Milliseconds(),
+		Payload: r.Payload, Signature: r.Signature, Trimmed: r.Trimmed, TimeUnixMs: r.Time.Milliseconds(), BackedUp: r.BackedUp,
 	}
 }
 
@@ -112,6 +112,7 @@ func (x *Record) API() (api.Record, error) {
 	return api.Record{
 		Position: x.GetPosition(), Gateway: x.GetGateway(), ID: id, KeyVersion: x.GetKeyVersion(),
 		Payload: x.GetPayload(), Signature: x.GetSignature(), Trimmed: x.GetTrimmed(), Time: api.TimeOf(x.GetTimeUnixMs()),
+		BackedUp: x.BackedUp,
 	}, nil
 }
 

@@ -1134,7 +1134,10 @@ type Record struct {
 	// Marks a lookup of a write whose bytes the log no longer holds.
 	Trimmed bool `protobuf:"varint,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// When it was given its position, in milliseconds since 1970. Zero if it has no time.
-	TimeUnixMs    int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	TimeUnixMs int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// From LookupOwn, the last position that the log's backup holds. It is absent if
+	// retention waits for no backup.
+	BackedUp      *uint64 `protobuf:"varint,9,opt,name=backed_up,json=backedUp,proto3,oneof" json:"backed_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1224,13 @@ func (x *Record) GetTrimmed() bool {
 func (x *Record) GetTimeUnixMs() int64 {
 	if x != nil {
 		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *Record) GetBackedUp() uint64 {
+	if x != nil && x.BackedUp != nil {
+		return *x.BackedUp
 	}
 	return 0
 }
@@ -1468,7 +1478,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x13FilteredTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12'\n" +
-	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"\xe3\x01\n" +
+	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"\x93\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x0e\n" +
@@ -1479,7 +1489,10 @@ const file_weir_proto_rawDesc = "" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x18\n" +
 	"\atrimmed\x18\a \x01(\bR\atrimmed\x12 \n" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
-	"timeUnixMs\"\x83\x01\n" +
+	"timeUnixMs\x12 \n" +
+	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01B\f\n" +
+	"\n" +
+	"_backed_up\"\x83\x01\n" +
 	"\x04Page\x12)\n" +
 	"\arecords\x18\x01 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
@@ -1588,6 +1601,7 @@ func file_weir_proto_init() {
 		return
 	}
 	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

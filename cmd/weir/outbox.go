@@ -62,7 +62,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
 	flags.BoolVar(&o.config.Ordered, "ordered", false, "commit transfers in the order in which they were accepted")
 	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
-	flags.Var(&o.keep, "keep", "how long to keep a committed payload, to send it again after a restore")
+	flags.Var(&o.keep, "keep", "how long to keep a committed payload, for a restore; longer if the log's backup lacks it")
 	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")
 	return cmd
 }

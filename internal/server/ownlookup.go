@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -39,7 +40,11 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 		return api.Record{}, errLookupsBusy
 	}
 	defer func() { v.ownLookups.end(time.Now(), turn) }()
-	return v.lookupCurrent(request.Gateway, request.ID)
+	found, err := v.lookupCurrent(request.Gateway, request.ID)
+	if limit := state.BackupLimit(v.node.State.Cluster()); err == nil && limit != math.MaxUint64 {
+		found.BackedUp = &limit
+	}
+	return found, err
 }
 
 func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {

@@ -75,6 +75,8 @@ export interface LogRecord {
   signature: Buffer;
   /** Marks a lookup of a write whose bytes the log no longer holds. */
   trimmed: boolean;
+  /** In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup. */
+  backedUp?: number;
 }
 
 export interface Page {
@@ -114,6 +116,7 @@ export interface RecordJson extends Omit<WriteJson, "payload" | "signature"> {
   payload: string | null;
   signature: string | null;
   trimmed?: boolean;
+  backed_up?: number;
 }
 
 export interface ErrorJson {
@@ -152,6 +155,7 @@ export function toRecord(json: RecordJson): LogRecord {
     payload: Buffer.from(json.payload ?? "", "base64"),
     signature: Buffer.from(json.signature ?? "", "base64"),
     trimmed: json.trimmed ?? false,
+    ...(json.backed_up !== undefined && { backedUp: json.backed_up }),
   };
 }
 

@@ -65,6 +65,9 @@ func appendRecord(dst []byte, r *api.Record) []byte {
 	if r.Trimmed {
 		dst = append(dst, `,"trimmed":true`...)
 	}
+	if r.BackedUp != nil {
+		dst = strconv.AppendUint(append(dst, `,"backed_up":`...), *r.BackedUp, 10)
+	}
 	return append(dst, '}')
 }
 

@@ -24,6 +24,8 @@ type Log struct {
 	reached map[api.ID]uint32 // by ordered sequence
 	down    bool
 	judge   func(api.Write) api.Result
+	backup  *uint64
+	lookups int
 }
 
 // New returns an empty log that commits every write.
@@ -58,6 +60,20 @@ func (l *Log) Restore(kept int) {
 	l.info.Epoch++
 }
 
+// BackUp gives the log a backup that holds the first records.
+func (l *Log) BackUp(through uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backup = &through
+}
+
+// Lookups counts the calls of LookupOwn.
+func (l *Log) Lookups() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lookups
+}
+
 // Payloads lists the log.
 func (l *Log) Payloads() (payloads []string) {
 	l.mu.Lock()
@@ -79,6 +95,21 @@ func (l *Log) Info(context.Context) (api.Info, error) {
 		return api.Info{}, client.ErrUnreachable
 	}
 	return l.info, nil
+}
+
+// LookupOwn is part of client.Transport. It gives only the position and the backup's reach.
+func (l *Log) LookupOwn(_ context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down {
+		return api.Record{}, 0, client.ErrUnreachable
+	}
+	l.lookups++
+	i := slices.IndexFunc(l.records, func(record api.Write) bool { return record.ID == request.ID })
+	if i < 0 {
+		return api.Record{}, l.info.Epoch, api.Errorf(api.NotFound, "no such write")
+	}
+	return api.Record{Position: uint64(i + 1), BackedUp: l.backup}, l.info.Epoch, nil
 }
 
 // Write is part of client.Transport.
