@@ -3,7 +3,6 @@ package examples_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -79,12 +78,7 @@ func (s *site) restart(args ...string) {
 }
 
 func (s *site) kill() {
-	if s.running == nil {
-		return
-	}
-	if err := errors.Join(s.running.Process.Kill(), s.running.Wait()); s.running.ProcessState.Exited() {
-		s.t.Errorf("the example stopped by itself: %v", err)
-	}
+	clustertest.Kill(s.t, s.running)
 	s.running = nil
 }
 

@@ -2,7 +2,6 @@ package outbox_test
 
 import (
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -72,12 +71,7 @@ func (m *merchant) launch(cmd *exec.Cmd) {
 }
 
 func (m *merchant) kill() {
-	if m.running == nil {
-		return
-	}
-	if err := errors.Join(m.running.Process.Kill(), m.running.Wait()); m.running.ProcessState.Exited() {
-		m.t.Errorf("the outbox stopped by itself: %v", err)
-	}
+	clustertest.Kill(m.t, m.running)
 	m.running = nil
 }
 

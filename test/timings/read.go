@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"google.golang.org/grpc"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
@@ -84,12 +86,10 @@ func (s *site) tail(in stretch) row {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		pages, err := s.stubs.Tail(s.authorized(ctx), &weirpb.TailRequest{From: in.from})
-		for got := 0; got < in.records && err == nil; {
-			var page *weirpb.Page
-			page, err = pages.Recv()
-			got += len(page.GetRecords())
+		if err != nil {
+			return err
 		}
-		return err
+		return receive(pages, in.records)
 	})
 	for way, c := range s.clients {
 		r.cells[way] = ready(func(ctx context.Context) error {
@@ -103,4 +103,16 @@ func (s *site) tail(in stretch) row {
 	}
 	r.cells[commandLine] = ready(s.weir(in.records, "tail", "--from", in.from, "--limit", in.records))
 	return r
+}
+
+// receive reads a tail until it has had so many records.
+func receive(pages grpc.ServerStreamingClient[weirpb.Page], records int) error {
+	for records > 0 {
+		page, err := pages.Recv()
+		if err != nil {
+			return err
+		}
+		records -= len(page.Records)
+	}
+	return nil
 }

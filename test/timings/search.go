@@ -137,12 +137,10 @@ func (s *site) tailFiltered(q search) row {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		pages, err := s.stubs.TailFiltered(s.authorized(ctx), &weirpb.FilteredTailRequest{Filter: weirpb.FromFilter(q.filter)})
-		for got := 0; got < q.records && err == nil; {
-			var page *weirpb.Page
-			page, err = pages.Recv()
-			got += len(page.GetRecords())
+		if err != nil {
+			return err
 		}
-		return err
+		return receive(pages, q.records)
 	})
 	for way, c := range s.clients {
 		r.cells[way] = ready(func(ctx context.Context) error {

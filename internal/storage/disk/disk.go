@@ -54,3 +54,17 @@ type File interface {
 	// preserves. It is the zero time on a file system that does not record it.
 	Born() (time.Time, error)
 }
+
+// WithFile calls use with an open file and its size, and then closes the file.
+func WithFile(fs FS, name string, use func(f File, size int64) error) error {
+	f, err := fs.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	return use(f, size)
+}

@@ -40,7 +40,7 @@ func Scavenge(fs disk.FS) (*Scavenger, error) {
 	for _, prefix := range []string{segmentPrefix, asidePrefix} {
 		for _, number := range numbersIn(names, prefix) {
 			file := scavenged{name: numberedName(prefix, number)}
-			err := withFile(fs, file.name, func(f disk.File, size int64) (err error) {
+			err := disk.WithFile(fs, file.name, func(f disk.File, size int64) (err error) {
 				file.header, err = readHeader(f, size, anySequence)
 				return err
 			})
@@ -76,7 +76,7 @@ func (s *Scavenger) From(index uint64) (best []Found, err error) {
 }
 
 func (s *Scavenger) scan(file scavenged, from uint64) (found []Found, err error) {
-	err = withFile(s.fs, file.name, func(f disk.File, size int64) error {
+	err = disk.WithFile(s.fs, file.name, func(f disk.File, size int64) error {
 		data, _, err := readSegment(f, size)
 		for frame := range goodFrames(data, framesOffset, file.seed) {
 			wanted := len(found) == 0 && frame.mark.Index >= from || len(found) > 0 && frame.mark.Index == found[len(found)-1].Mark.Index+1
@@ -97,17 +97,4 @@ func LostStart(fs disk.FS) (bool, error) {
 	names, err := fs.List()
 	firsts := numbersIn(names, firstPrefix)
 	return len(firsts) > 0 && !slices.Contains(names, segmentName(firsts[0])), err
-}
-
-func withFile(fs disk.FS, name string, use func(f disk.File, size int64) error) error {
-	f, err := fs.Open(name)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	return use(f, size)
 }

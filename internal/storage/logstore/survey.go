@@ -136,7 +136,7 @@ func (s *survey) readCandidate(sequence uint64, isLast bool) (c candidate, err e
 }
 
 func (s *survey) withFile(sequence uint64, use func(f disk.File, size int64) error) error {
-	return withFile(s.fs, segmentName(sequence), use)
+	return disk.WithFile(s.fs, segmentName(sequence), use)
 }
 
 // countLinked returns how many candidates, from the first, form a chain: each

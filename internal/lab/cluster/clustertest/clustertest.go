@@ -6,6 +6,7 @@ package clustertest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -107,5 +108,17 @@ func showLogs(t testing.TB, dir string) {
 		text, _ := os.ReadFile(path)
 		lines := strings.Split(string(text), "\n")
 		t.Logf("%s ends:\n%s", path, strings.Join(lines[max(len(lines)-shownLines, 0):], "\n"))
+	}
+}
+
+// Kill ends a program that a test has started, and fails the test if the program
+// had stopped by itself. It does nothing for nil.
+func Kill(t testing.TB, running *exec.Cmd) {
+	t.Helper()
+	if running == nil {
+		return
+	}
+	if err := errors.Join(running.Process.Kill(), running.Wait()); running.ProcessState.Exited() {
+		t.Errorf("%s stopped by itself: %v", running, err)
 	}
 }

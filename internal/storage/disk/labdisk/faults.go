@@ -41,28 +41,21 @@ func PowerLoss(dataDir, journalPath string, rng *rand.Rand) (err error) {
 // tear keeps none, some or all of the file's length beyond synced, and zeroes
 // none or a random share of the sectors in it.
 func tear(folder disk.FS, name string, synced int64, rng *rand.Rand) error {
-	f, err := folder.Open(name)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	size = [...]int64{synced, synced + rng.Int64N(size-synced), size}[rng.IntN(3)]
-	lostShare := [...]float64{0, rng.Float64(), rng.Float64()}[rng.IntN(3)]
-	var zeros [sectorBytes]byte
-	for from := synced; from < size; {
-		to := min(size, from-from%sectorBytes+sectorBytes)
-		if rng.Float64() < lostShare {
-			if _, err := f.WriteAt(zeros[:to-from], from); err != nil {
-				return err
+	return disk.WithFile(folder, name, func(f disk.File, size int64) error {
+		size = [...]int64{synced, synced + rng.Int64N(size-synced), size}[rng.IntN(3)]
+		lostShare := [...]float64{0, rng.Float64(), rng.Float64()}[rng.IntN(3)]
+		var zeros [sectorBytes]byte
+		for from := synced; from < size; {
+			to := min(size, from-from%sectorBytes+sectorBytes)
+			if rng.Float64() < lostShare {
+				if _, err := f.WriteAt(zeros[:to-from], from); err != nil {
+					return err
+				}
 			}
+			from = to
 		}
-		from = to
-	}
-	return f.Truncate(size)
+		return f.Truncate(size)
+	})
 }
 
 // FlipRecordByte flips one bit among the committed records in the folder of a
