@@ -13,11 +13,11 @@ The options below were weighed on paper unless a measurement is given. [The form
 | Replacing a suffix | A cut frame, with the position of the last entry kept. | Truncation costs a sync, and can take the vote back. Overriding by index alone would make the scan of one segment depend on the one before, for that position. |
 | A torn append | All or nothing: the state frame ends it. | Keeping whole entries without their state leaves entries of a term that was never stored. |
 | Frame headers | Uvarints: about 62 bytes for an entry and a state, 0.8% of a 15 MB/s disk at 2,000 appends a second. | Fixed fields would take 90. The synced offset stays fixed-width, so that a repair can rebuild a lost header at the same size. |
-| Rotation | The seal shares a data sync. The next segment has a temporary name until its first data sync. The extra cost is one folder sync. | Sealing, creating and naming in one go costs two more syncs. Creating under the final name makes a crash look like a destroyed segment. |
+| Rotation | The footer shares a data sync. The next segment has a temporary name until its first data sync. The extra cost is one folder sync. | Closing, creating and naming in one go costs two more syncs. Creating under the final name makes a crash look like a destroyed segment. |
 | The index | In the segment, about 5 bytes an entry, loaded on first use. | A file of its own needs its own sync and doubles the names. |
-| A flipped byte outside the entries | Two copies of the header; the seal is rebuilt from the frames. | Peers cannot supply either, because their segments end elsewhere. |
+| A flipped byte outside the entries | Two copies of the header; the footer is rebuilt from the frames. | Peers cannot supply either, because their segments end elsewhere. |
 | Recording a trim | Rename an empty file, sync the folder, then remove segments in any order. | A manifest needs free space. With no record, removals that reach the disk out of order look like lost segments. |
-| A suspect tail | Seal it as it is and start a new segment. | Truncating destroys what an operator might need, and a copy needs 64 MiB. |
+| A suspect tail | Close it as it is and start a new segment. | Truncating destroys what an operator might need, and a copy needs 64 MiB. |
 
 Two names of one counter file can come only from copying a folder over another, since a rename is atomic.
 That catches one restore that the counter misses: after the log restarts from a checkpoint, the restored segments are void and the log looks whole, though the folder's other files have gone back.
