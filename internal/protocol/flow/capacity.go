@@ -14,6 +14,8 @@ type capacity struct {
 	fixed  float64 // what a sync takes however little it holds
 	rate   float64 // bytes a second, at the wait that is worth having
 	slack  bool
+	// earned is the most burst room that commits have shown to be safe, in bytes.
+	earned float64
 
 	recent sample
 	// service is how long the recent commits would have taken at the wait that is worth having.
@@ -57,6 +59,7 @@ func (c *capacity) used(delay float64) float64 {
 
 func (c *capacity) learn(s sample) {
 	wait := c.wait()
+	c.earned += earnedRoom * s.bytes
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, leastMemory))
 	c.recent = c.recent.plus(part, s)

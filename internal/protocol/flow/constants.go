@@ -15,11 +15,13 @@ const (
 	// The wait.
 	waitOfTarget = 0.56  // of the target delay, at least
 	syncsOfWait  = 12.0  // fixed delays that a slow sync is worth waiting for
-	hostNoise    = 0.005 // seconds of fixed delay that are worth no longer wait
+	hostNoise    = 0.003 // seconds of fixed delay that are worth no longer wait
 	slowSyncWait = 0.185 // seconds beyond two fixed delays, at most
 
 	// Capacity.
 	startRate    = 6291456.0 // bytes a second, until commits say otherwise
+	startWait    = 0.09      // seconds; a longer wait lowers that in proportion
+	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
 	leastRate    = 65536.0   // bytes a second
 	mostHeadroom = 8.0       // times the present rate, that capacity may be taken to be
 	timerNoise   = 0.001     // seconds
@@ -28,13 +30,14 @@ const (
 	leastMemory  = 0.02      // seconds
 
 	// The dip.
-	dipAbove   = 0.6   // waits of delay, below which there is no need for one
-	dipDepth   = 0.2   // of the bytes at the disks, that it leaves
-	dipLength  = 0.11  // seconds, at least: longer than a throttle's slice
-	dipError   = 0.3   // of the delay that it finds
-	dipChange  = 1.3   // times; a change of capacity that calls for another
-	dipSpacing = 5.0   // horizons, at least
-	dipEvery   = 200.0 // horizons, at most
+	dipAbove   = 0.6  // waits of delay, below which there is no need for one
+	dipDepth   = 0.2  // of the bytes at the disks, that it leaves
+	dipLength  = 0.11 // seconds, at least: longer than a throttle's slice
+	dipError   = 0.3  // of the delay that it finds
+	dipChange  = 1.3  // times; a change of capacity that calls for another
+	dipSpacing = 5.0  // horizons, at least
+	dipEvery   = 50.0 // seconds, at most
+	dipCalm    = 1.5  // seconds of short delays, that make one needless where syncs are slow
 
 	// The queue.
 	shortWaits  = 0.7  // waits, below which even a write over its share is taken
@@ -46,9 +49,10 @@ const (
 	// Pressure, which tells a burst from overload.
 	firstBurst     = 0.26  // seconds of work that a burst may queue
 	laterBursts    = 0.7   // the same, where bursts have been seen
-	burstSpike     = 3.0   // times capacity, that a burst arrives at
+	burstSpike     = 2.5   // times capacity, that a burst arrives at
 	burstMemory    = 600.0 // seconds
 	standingWaits  = 0.32  // for which a long queue must grow, to be overload
+	spikePower     = 2.7   // that grows by this power of the spike
 	overflowWaits  = 0.85  // the same, for writes that find the burst room full
 	drainBursts    = 2.5   // times its length, that a burst may take to drain
 	slowedHorizons = 2.0   // of delay that no burst explains, which show that the disks have slowed
@@ -62,19 +66,24 @@ const (
 	firstShare     = 0.04 // of capacity
 	leastShare     = 25.0 // bytes a second
 	queueGain      = 0.4  // of capacity, for each wait that the queue is too long or short
+	starvedGain    = 10.0 // times the part of the demand that finds no credit
+	mostCut        = 0.7  // of the load, that this may cut it by
 	lagWrites      = 2.0  // of each heavy gateway, before a new rate shows
+	heavyLag       = 5.0  // horizons more, when all of the load follows the rate
 	leastHeavy     = 0.25 // of the load, that is taken to follow the rate
 	loadMemory     = 0.35 // waits
 	targetFullness = 0.75 // of a validator's ceiling, or of its queue of signature checks
 
 	// The split among validators.
 	demandMemory = 0.07     // seconds
+	leastWrites  = 40.0     // of an empty queue, that any validator may take
 	tripMargin   = 1.25     // times what is expected to be on its way from a validator
 	leastPart    = 0.015625 // of the demand, for a quiet validator
 	slackRate    = 0.8      // of capacity, while a validator needs room to catch up
 
 	// The gate.
 	bucketWrites   = 7.0  // a bucket's depth, beyond one horizon at the fair rate
+	mostDebt       = 2.0  // depths of its bucket, that a gateway may owe
 	useMemory      = 2.0  // seconds
 	gradedSpan     = 7.0  // across the graded credit, the use allowed falls by e to this power
 	gradedFullness = 0.85 // of the ceiling, above which that is graded too

@@ -64,9 +64,11 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 	}
 	c.load.writeBytes = cmp.Or(last.WriteBytes, TypicalWrite)
 	c.load.heavyBytes = c.load.writeBytes
+	// Slow syncs lengthen the queue in time, and must not multiply a guess in bytes.
+	c.capacity.rate *= min(1, startWait/c.capacity.wait())
 	if last.Window > 0 && last.Horizon > 0 {
 		c.capacity.rate = last.Window / last.Horizon.Seconds()
-		c.dip.knownAt, c.dip.knownRate = now, c.capacity.rate
+		c.capacity.earned, c.dip.knownAt, c.dip.knownRate = math.Inf(1), now, c.capacity.rate
 	}
 	if c.fair > 0 {
 		c.load.wanted, c.load.following = c.capacity.rate, 1
@@ -133,6 +135,9 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 	case c.dip.running():
 		c.dip.learn(now, commits[0].ProposedAt, s, &c.capacity)
 	default:
+		if c.dip.found == 0 { // the first entry may have met a disk that was busy with other work
+			c.capacity.fixed = min(c.capacity.fixed, s.delay())
+		}
 		c.capacity.learn(s)
 		c.dip.startIfDue(now, &c.capacity)
 	}
@@ -182,13 +187,13 @@ func (c *Controller) steer(elapsed float64, reported Report) {
 	if c.dip.running() {
 		return // the queue is the leader's own doing
 	}
-	c.pressure.step(step, &c.capacity, &c.load, reported)
+	c.pressure.step(step, &c.capacity, &c.load, reported, c.fair > 0)
 	standing := c.pressure.level >= overloaded
 	switch {
 	case c.fair > 0:
 		c.usualFair = math.Exp(toward(math.Log(c.usualFair), math.Log(float64(c.fair)), step, useMemory))
 		// A burst or a stall says nothing of shares.
-		if (standing || c.load.queue < c.capacity.queue(gradedWaits)) && c.load.waited < slowedHorizons*c.capacity.horizon() {
+		if (standing || c.pressure.spike < burstSpike) && c.load.waited < slowedHorizons*c.capacity.horizon() {
 			c.fair.steer(step, &c.capacity, &c.load, float64(reported.Starved)/elapsed)
 		}
 	case standing && (max(c.load.waited, c.lastDelay.Seconds()) > c.capacity.trip+c.capacity.wait()/2 || c.load.fullness > targetFullness):

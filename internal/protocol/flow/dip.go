@@ -17,8 +17,8 @@ type dip struct {
 	// any change in a disk would change that.
 	knownAt   time.Time
 	knownRate float64
-	// longSince is when the delay became long enough to matter.
-	longSince time.Time
+	// longSince is when the delay became long enough to matter, and shortSince when it stopped being so.
+	longSince, shortSince time.Time
 	// found is the last dip's result, and doubted is set until another confirms that it is so large.
 	found   float64
 	doubted bool
@@ -31,7 +31,10 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 	if short || d.longSince.IsZero() {
 		d.longSince = now
 	}
-	if short && !d.doubted {
+	if !short || d.shortSince.IsZero() {
+		d.shortSince = now
+	}
+	if short && !d.doubted && (!c.slowSyncs() || now.Sub(d.shortSince).Seconds() > dipCalm) {
 		d.knownAt, d.knownRate = now, c.rate
 		if c.slowSyncs() {
 			// A dip is dear on such disks, and capacity is only a guess until they are busy.
@@ -46,7 +49,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		d.knownRate = c.rate
 	}
 	changed := c.rate > dipChange*d.knownRate || d.knownRate > dipChange*c.rate
-	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > dipEvery*c.horizon() {
+	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > dipEvery {
 		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}

@@ -13,13 +13,15 @@ func (f *fairRate) steer(step float64, c *capacity, l *load, starved float64) {
 	taken := l.wanted / c.usable()
 	change := min(max(1-taken, -1)+queueGain*l.spare, (targetFullness/max(l.fullness, 1/mostHeadroom)-1)/2)
 	// A refusal pauses a whole gateway, so it hides more demand than it shows.
-	cut := starved / max(l.wanted, c.usable()*(1-l.fullness), 1)
+	cut := mostCut * math.Tanh(starvedGain/mostCut*starved/max(l.wanted, c.usable()*(1-l.fullness), 1))
 
 	// Only heavy gateways follow the rate, and each learns of it as it writes. An idle
 	// cluster need not wait for that, and a cut shows without waiting for commits.
 	learning := lagWrites * l.heavyBytes / float64(*f)
 	busy := clamp(max(min(taken, 1-l.spare), l.fullness/targetFullness), 0, 1)
-	speed := change/(c.horizon()+learning*busy*math.Sqrt(busy)) - cut/(DefaultTarget.Seconds()+c.trip+learning)
+	// Where most of the load follows, each step moves much of it, and chance must not steer.
+	care := heavyLag * l.following * l.following * c.horizon()
+	speed := change/(c.horizon()+(learning+care)*busy*math.Sqrt(busy)) - cut/(DefaultTarget.Seconds()+c.trip+learning)
 
 	rate := max(float64(*f)*math.Exp(speed*step/max(l.following, leastHeavy)), leastShare)
 	if *f = fairRate(rate); rate > 2*c.usable() {

@@ -27,9 +27,10 @@ type Gate struct {
 }
 
 type bucket struct {
-	emptyAt  float64 // on the virtual clock
-	inFlight float32
-	last     float32 // the latest charge, which may exceed the depth
+	emptyAt   float64 // on the virtual clock
+	chargedAt float64
+	inFlight  float32
+	last      float32 // the latest charge, which may exceed the depth
 
 	use     float32 // faded over useMemory
 	fadedAt uint32
@@ -67,7 +68,7 @@ type Verdict uint8
 // The verdicts.
 const (
 	Admit Verdict = iota
-	// AdmitSpare is over its share, but the disks would otherwise be idle. It does not count as demand.
+	// AdmitSpare is over its share, but the disks would otherwise be idle. Its gateway repays it later.
 	AdmitSpare
 	OverShare
 	NoCredit
@@ -83,8 +84,8 @@ type Room struct {
 // Judge decides on a gateway's write. ahead is what the gateway is about to be
 // charged for earlier writes of the same request.
 func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Verdict {
-	if g.Limiting() && g.level(gateway)+ahead > g.depth() {
-		if r.Held < r.Short && r.Fullness < shortWaits*targetFullness {
+	if level := g.level(gateway) + ahead; g.Limiting() && level > g.depth() {
+		if level < mostDebt*g.depth() && r.Held < r.Short && r.Fullness < shortWaits*targetFullness {
 			return AdmitSpare
 		}
 		return OverShare
@@ -127,7 +128,7 @@ func (g *Gate) bucket(gateway uint32) *bucket {
 func (g *Gate) level(gateway uint32) float64 {
 	b := g.bucket(gateway)
 	// A debt run up at a high fair rate must not take hours to repay at a low one.
-	b.emptyAt = min(b.emptyAt, g.clock+2*g.depth()+float64(b.last))
+	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth()+float64(b.last))
 	return max(b.emptyAt-g.clock, 0) + float64(b.inFlight)
 }
 
@@ -158,6 +159,6 @@ func (g *Gate) Charge(gateway uint32, amount float32) {
 	b.use += amount
 	if g.Limiting() {
 		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
-		b.last = amount
+		b.chargedAt, b.last = g.clock, amount
 	}
 }

@@ -22,7 +22,7 @@ type pressure struct {
 }
 
 // step takes a step of some seconds, in which the ingresses reported this demand.
-func (p *pressure) step(step float64, c *capacity, l *load, r Report) {
+func (p *pressure) step(step float64, c *capacity, l *load, r Report, limiting bool) {
 	long, room := l.queue > c.queue(longWaits)+longWrites*l.heavyBytes, p.openRoom(c)
 	p.burstsFor = max(p.burstsFor-step, 0)
 	if !long {
@@ -33,26 +33,32 @@ func (p *pressure) step(step float64, c *capacity, l *load, r Report) {
 	}
 	p.spike, p.wasLong = max(p.spike, l.wanted/c.usable()), long
 
-	var takes float64 // seconds, to rise by 1
-	switch {
-	case r.Starved > 0 && (long && l.queue > c.queue(openWaits)+room || l.fullness > targetFullness),
-		long && l.waited > slowedHorizons*c.horizon() && p.spike < burstSpike: // the disks have slowed, so the room is far too large
-		takes = overflowWaits * c.wait()
-	case long && float64(r.Wanted-r.Starved) > c.usable()*step:
-		// The steeper a spike, the likelier it is to end at once.
-		takes = standingWaits * c.wait() * math.Pow(max(p.spike-1, 1), 1.5)
-	case long:
-		takes = drainBursts * (c.trip + laterBursts)
-	default:
+	if !long && !(r.Starved > 0 && l.fullness > targetFullness) {
 		if l.starved <= calmStarved*l.wanted {
 			p.level = max(p.level-step/(calmWaits*c.wait()), 0)
 		}
 		return
 	}
-	if p.level >= overloaded {
-		takes += c.horizon() // for each narrowing of the room to show
+
+	// A growing queue is overload, but the steeper a spike, the likelier it is to end at once.
+	growth := float64(r.Wanted-r.Starved)/c.usable() - step
+	grace := standingWaits * c.wait() * math.Pow(max(p.spike-1, 1), spikePower)
+	if p.burstsFor > 0 && p.spike > burstSpike {
+		grace *= burstSpike
 	}
-	p.level = min(p.level+step/takes, closed)
+	if p.level >= overloaded {
+		growth, grace = clamp(growth, 0, step), standingWaits*c.wait()
+	}
+	rise := max(growth/grace, -step/(calmWaits*c.wait())) + step/(drainBursts*(c.trip+laterBursts))
+	overflows := r.Starved > 0 && (l.queue > c.queue(openWaits)+room || l.fullness > targetFullness)
+	slowed := limiting && l.waited > slowedHorizons*c.horizon() && p.spike < burstSpike // so the room is far too large
+	if overflows || slowed {
+		rise = step / (overflowWaits * c.wait())
+	}
+	if p.level >= overloaded && rise > 0 {
+		rise = step / (step/rise + c.horizon()) // for each narrowing of the room to show
+	}
+	p.level = clamp(p.level+rise, 0, closed)
 }
 
 func (p *pressure) openRoom(c *capacity) float64 {
@@ -60,7 +66,8 @@ func (p *pressure) openRoom(c *capacity) float64 {
 	if p.burstsFor > 0 {
 		burst = laterBursts
 	}
-	return max(c.usable()*burst-c.work(gradedWaits), c.work(1))
+	// A guess at capacity may be many times too large, so the room is earned by commits.
+	return min(max(c.usable()*burst-c.work(gradedWaits), c.work(1)), c.earned)
 }
 
 // room is the bytes that may queue beyond the graded credit. Once closed, it takes a little from that.

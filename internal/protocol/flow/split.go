@@ -35,6 +35,8 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	}
 	part := (claim.demand/max(demand, 1) + leastPart) / (min(demand, 1) + leastPart*float64(len(c.claims)))
 	rate := part * c.capacity.usable()
+	// A part of a very short queue would not hold one request, so those overlap.
+	part = max(part, min(leastWrites*c.load.writeBytes/c.capacity.work(1), 0.5))
 	limit := func(queue float64) float64 {
 		return max(float64(claim.Held)+tripMargin*rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
 	}

@@ -1,0 +1,39 @@
+package rush
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// On a disk this slow the whole queue is about a hundred writes, so chance matters.
+const tinyDisk = 1 << 19
+
+func TestATinyDiskRefusesNothingUnderCapacity(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := run(t, scenario{
+				seed: seed, recordBytes: 500, machine: machine{rate: tinyDisk, sync: 10 * time.Millisecond},
+				phases: []phase{{length: 10 * second, rate: 600}, {length: 5 * second, rate: 600, stall: 100 * time.Millisecond}},
+			})
+			atMost(t, "refusals", together(f...).refused, 0)
+		})
+	}
+}
+
+func TestIgnoringHintsGainsLittleOnATinyDisk(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			flood := phase{length: 5 * second, rate: 3000, rogueRate: 2000}
+			f := run(t, scenario{
+				seed: seed, machine: machine{rate: tinyDisk, sync: 4 * time.Millisecond, jitter: 2 * time.Millisecond},
+				merchants: 6, even: true, obeysHints: true, rogues: 2, phases: []phase{flood, flood},
+			})
+			flooder, obedient := float64(f[1].rogueCommitted)/2, float64(f[1].committed-f[1].rogueCommitted)/6
+			t.Logf("a flooder gets %.2f shares", flooder/obedient)
+			atMost(t, "a flooder's commits over an obedient gateway's", flooder/obedient, 1.5)
+		})
+	}
+}
