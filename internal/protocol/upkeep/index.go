@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -23,6 +24,13 @@ const (
 	// Records are read for sealing this much faster than they arrive.
 	readLead = 2
 
+	// A rush leaves records unsealed for this many bytes of log at most, since older ones may
+	// have left the page cache, and reading them back costs the disk as much as writing them did.
+	// A retention that outlasts any rush is spared that.
+	warmBytes                         = 640 << 20
+	warmPace                          = 2 * sealingPace // since a run is read before it is written
+	longRetentionBytes, longRetention = 128 << 30, 6 * time.Hour
+
 	// In spare time a step is about as large as one of the log's own syncs, so that a write
 	// that lands behind it hardly notices, and no larger than this. It grows if merging falls behind.
 	calmStep           = 32 << 10
@@ -41,6 +49,8 @@ type indexing struct {
 	perRecord float64
 	// overtaken is set once the trim point has passed the sealed IDs in this rush.
 	overtaken bool
+	// rushBytes and rushRecords have been applied in this rush.
+	rushBytes, rushRecords float64
 
 	roomAt time.Time
 }
@@ -71,6 +81,21 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		runWrites = 1 + (s.Applied.Position-min(s.TrimPoint.Position, s.Applied.Position))/runsInARetention
 	}
 	u.index.SealAhead(runWrites)
+	u.sealWhileWarm(now, s)
+}
+
+// sealWhileWarm keeps a rush that may outlast the retention from leaving a gap that is dear to seal.
+func (u *Upkeep) sealWhileWarm(now time.Time, s *Situation) {
+	x, cluster := &u.indexing, u.options.State.Cluster()
+	if u.calm(now) {
+		x.rushBytes, x.rushRecords = 0, 0
+	}
+	bytes, age := cluster.GetRetainBytes(), time.Duration(cluster.GetRetainSeconds())*time.Second
+	short := bytes > 0 && bytes < longRetentionBytes || age > 0 && age < longRetention
+	if warm := float64(cmp.Or(u.options.WarmBytes, warmBytes)); short && x.rushBytes > warm && s.Running && !s.ShortOfSpace {
+		x.perRecord = max(x.perRecord, warmPace)
+		u.index.Seal(s.Applied.Position - min(uint64(warm*x.rushRecords/x.rushBytes), s.Applied.Position))
+	}
 }
 
 func (u *Upkeep) indexDue(now time.Time, s *Situation) bool {

@@ -69,3 +69,17 @@ func TestWithoutARetentionNothingIsSealedAndFlushesComeInSmallSteps(t *testing.T
 		t.Errorf("upkeep cost %+v, and sealed through %d", c, r.index.Sealed())
 	}
 }
+
+func TestALongRushSealsRecordsBeforeTheyLeaveMemory(t *testing.T) {
+	const retained, warm = 256 << 20, 24 << 20
+	r := newRig(t, fastDisk, retained)
+	r.options.ReplayBytes, r.options.WarmBytes = 16*segmentBytes, warm
+	r.writesPerTick, r.situation.Rush = rushLoad, true
+	r.run(14 * time.Second)
+	applied := r.situation.Applied.Position
+	unsealedBytes := int64(applied-r.index.Sealed()) * r.log.Bytes() / int64(applied)
+	if r.log.Base().Index != 0 || r.log.Bytes() < 3*warm || unsealedBytes > 2*warm {
+		t.Errorf("of %d bytes after %v, %d are not sealed", r.log.Bytes(), r.log.Base(), unsealedBytes)
+	}
+	r.checkIDs()
+}

@@ -34,6 +34,9 @@ const (
 
 // Options is what upkeep works on, and how it reaches its validator.
 type Options struct {
+	// WarmBytes is how much recent log is taken to be in memory. Zero is the default.
+	WarmBytes int
+
 	Disk    disk.FS
 	Reserve *reserve.Reserve
 	Log     *logstore.Log
@@ -127,6 +130,8 @@ func (u *Upkeep) OnApplied(bytes int, records uint32) {
 	u.checkpoints.unsavedBytes += bytes
 	u.scrub.applied += bytes
 	u.indexing.applied += bytes
+	u.indexing.rushBytes += float64(bytes)
+	u.indexing.rushRecords += float64(records)
 	u.indexing.earned += u.indexing.perLogByte*float64(bytes) + u.indexing.perRecord*float64(records)
 }
 
