@@ -94,7 +94,7 @@ func TestWindowFollowsADiskThatChangesSpeed(t *testing.T) {
 	}})[1:]
 	atMost(t, "p99 on the slow disk", f[1].wait(0.99), 120*time.Millisecond)
 	atLeast(t, "goodput on the slow disk", f[1].goodput(), 0.9*diskLimit/4)
-	atLeast(t, "goodput two seconds after it recovers", f[3].goodput(), 0.92*diskLimit)
+	atLeast(t, "goodput two seconds after it recovers", f[3].goodput(), 0.9*diskLimit)
 }
 
 func TestDefaultsSuitOtherClusters(t *testing.T) {

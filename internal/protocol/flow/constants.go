@@ -65,7 +65,7 @@ const (
 	// The fair rate.
 	firstShare     = 0.04 // of capacity
 	leastShare     = 25.0 // bytes a second
-	queueGain      = 0.4  // of capacity, for each wait that the queue is too long or short
+	queueGain      = 0.5  // of capacity, for each wait that the queue is too long or short
 	starvedGain    = 10.0 // times the part of the demand that finds no credit
 	mostCut        = 0.7  // of the load, that this may cut it by
 	lagWrites      = 2.0  // of each heavy gateway, before a new rate shows
