@@ -1,4 +1,6 @@
-# The flow laws
+# The flow laws of release 0.1.0
+
+These laws were replaced. [The flow controller](flow-controller.md) says why, and what took their place.
 
 ## The problem
 

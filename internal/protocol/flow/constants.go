@@ -10,7 +10,7 @@ const (
 )
 
 // Every number in the laws, with its unit. A "wait" is the mean delay at the disks
-// that is worth having. journal/flow-laws.md says how they were chosen.
+// that is worth having. journal/flow-controller.md says how they were chosen.
 const (
 	// The wait.
 	waitOfTarget = 0.56  // of the target delay, at least

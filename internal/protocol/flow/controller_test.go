@@ -62,7 +62,7 @@ func TestWaitsShortenWhenSyncsBecomeQuick(t *testing.T) {
 	s.sync = 2 * ms
 	s.offer(20*mib, 20*second)
 	s.offer(20*mib, 2*second)
-	between(s, "the longest wait", s.longestWait, 50*ms, 2*DefaultTarget)
+	between(s, "the longest wait", s.longestWait, 50*ms, DefaultTarget)
 }
 
 func TestALongerTargetBuysGoodput(t *testing.T) {

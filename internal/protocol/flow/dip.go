@@ -19,7 +19,7 @@ type dip struct {
 	knownRate float64
 	// longSince is when the delay became long enough to matter, and shortSince when it stopped being so.
 	longSince, shortSince time.Time
-	// found is the last dip's result, and doubted is set until another confirms that it is so large.
+	// found is the last dip's result, and doubted is set if another should follow soon.
 	found   float64
 	doubted bool
 }
@@ -76,7 +76,8 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 	found = clamp(c.fixed, found-dipError*delay, found+dipError*delay)
 
 	// A dip that meets other work on the disks finds too much, so it takes two to raise the wait.
-	believed := *c
+	// One that shortens it much is repeated too, since its error was in proportion to the old wait.
+	believed, before := *c, c.wait()
 	believed.fixed, c.fixed = found, min(found, max(d.found, c.fixed))
-	d.found, d.doubted = found, believed.wait() > c.wait()
+	d.found, d.doubted = found, believed.wait() > c.wait() || before > dipChange*c.wait() && c.wait() > waitOfTarget*c.target
 }

@@ -1,0 +1,78 @@
+# The flow controller
+
+## The problem
+
+Release 0.1.0 reached 92% of the one disk that it was tuned on. With 50 ms syncs and no limit on bytes it took 4,424 writes a second, where a fixed window of 8 MB took 90,100.
+Its window followed the commit rate, while its fair rate held that rate down so that the window stayed half full. A fixed delay then read as a queue, and the two loops spiralled down. [Its own journal](flow-laws.md) has the details.
+
+## The yardstick
+
+`test/rush` runs the real ingresses, sequencer, sync spacing and client pacer over a model of Raft and the disks. It now draws environments from seeds: syncs of 0.1 to 100 ms, 0.5 to 300 MiB/s or no limit, rationed syncs, stalls,
+round trips to 150 ms, 3 to 15 unequal validators, 10 to a million gateways, and a change of machines in mid-run. Gateways' numbers and habits do not change in mid-run. Fast disks get larger records, so that a run stays under 8,000 commits a second.
+
+Each run is scored against the same machines under an ideal fixed window, which every validator sees without delay. Seeds under 1,000 were used for tuning, and the others were not.
+
+**The first score was too kind.** "The best fixed window's goodput at the same p99" is also reached by a controller that keeps a tiny window, and 0.1.0 had a median of 0.99 by it. So each run is also scored against the best window at any wait under the timeout.
+
+YARDSTICK
+
+## Two ways to find the wait
+
+Under group commit, commit delay = round trip + fixed delay + bytes at the disks ÷ the disks' rate. The hard part is the fixed delay. It cannot be fitted from passing commits: under a steady load the bytes in flight are the rate times the delay, so noise moves both together, and the line goes through the origin.
+
+- **Fit, chosen.** The leader briefly lets only a fifth of the bytes at the disks, and the rest wait at the leader. That *dip* gives a second point on the line, and admission never notices it. The wait follows from the fixed delay.
+- **Probe** (`1b87e25`, removed by `03f011d`). While gateways are limited, try a wait 1.5 times longer or shorter, and keep the longer only if the commit rate gains 4.5%.
+
+Both had the same credit and fair rate, as they stood at `17f7df0`. The scores are the worst, the fifth percentile and the median of seeds 1 to 100.
+
+| | Fit | Probe |
+| --- | --- | --- |
+| At the same p99 | 0.74, 0.90, 1.00 | 0.74, 0.90, 1.00 |
+| At any p99 | 0.60, 0.74, 0.98 | 0.69, 0.82, 0.99 |
+| Month-end, three kinds of traffic: p99 | all under 100 ms | 98, 111 and 177 ms |
+| 25 ms syncs, seconds 4 to 8 of a rush | over 37,000 | 27,600 |
+
+The probe did better on the yardstick than we expected, and is simpler. It lost on the main job: it spends much of a rush trying a wait that breaks the p99, and needs several seconds for each step.
+
+## What each part gave
+
+These are single runs of the model at the step that added the part, so they are not of one build.
+
+| Part | Without it | With it |
+| --- | --- | --- |
+| Capacity from the line, not from the commit rate | 35 syncs a second: 46,000; 25 ms syncs: 29,300 | 90,100; 39,300 |
+| Credit for each ingress's own round trip, from the whole cluster's queue | One follower 150 ms away, while outboxes drain: 17,800 | 43,400 |
+| A steep spike earns grace, a ramp does not | 0.59 s worth of writes waited over 90 ms at month-end's onset | 0.27 s |
+| Capacity moves only as far as commits and Little's law agree | At a tenfold flood it fell to half the truth | Within 1% of its value before |
+| Hints spread while the fair rate is still falling | 3,100 refused twice at the onset | 690 |
+| A write over its share is taken while the disks would idle | Worst of 36 environments 0.66 | 0.76 |
+| No dip on slow syncs once light load has shown the fixed delay | 0.76 | 0.88 |
+| Steps slow down as more of the load follows the rate | On a 0.5 MiB/s disk a flooder got 1.5 shares | 1.15, and 1.4 to 1.5 in the final tuning |
+
+**Bursts, both ways.** With a burst room of 450 ms from the start, a tenfold flood made 0.8 to 1.2 s worth of writes slow, against a budget of 0.4 s for its p99. With none, light gateways' first tries under synchronized timers were 0.67.
+So the room starts at 260 ms, and grows to 700 ms for ten minutes once a burst has been seen. The first large burst is refused in part, and a flood's first second has a p99 near 270 ms, where 0.1.0 had about 100.
+
+## What failed, and wrong guesses
+
+- **Sliding the whole credit down to close the burst room** refused light gateways along with the rest. Narrowing *who* may use the room keeps them in.
+- **A fair rate steered by demand less capacity** read paused gateways as low demand, and rose thirtyfold with 200 gateways.
+- **The first dips ran at the onset,** while the queue was growing, and found fixed delays of 0 and 13 ms for 2. They now wait for a steady queue, and it takes two to raise the wait.
+- **One stall of 600 ms cut capacity to a third** for seconds. A lone long gap is now left out.
+- **Sync spacing** took a burst's uneven syncs for a throttle. In the model it cut a tenfold flood's goodput from 10,600 to 7,000. It now counts only time that the bytes do not explain.
+- **A queue that is graded from its mean up** gave the model good p99s, and refused 1,500 writes a second on real processes. The model agreed only once its messages had a millisecond of jitter.
+- **The black-box check found** that on a 0.5 MiB/s disk flooders got 2.1 to 4 times an obedient gateway's share. The rate followed chance in a queue of a hundred writes. Shallower buckets for a long queue did not help. Slower steps and a harder cut brought it to 1.7, which is still above 0.1.0's 1.35.
+- **Fault tests found** that a leader with no figures multiplied its guess at capacity by a first sync that had met a busy disk. The burst room is now earned by commits.
+- The constants were searched by an evolution strategy over a dozen scenarios, and then moved by hand. The search overfitted single seeds, whose scores differ by a third. Several tests of the model pass by only 1 or 2%.
+
+## The model against real processes
+
+Ten unseen environments ran on 8-core machines, twice each, at `62ae2f2`. Real goodput was a median 5% lower than the model's: within 8% in seven, and 18%, 22% and 44% lower in three. The real p99 was a median 1.2 times the model's, and over twice it in three.
+The model has no ID index, checkpoints or handovers, and no limit on CPU.
+
+## Still weak
+
+- There are about sixty constants, where 0.1.0 had 33 and some unnamed. The window is now a model, but the fair rate and the pressure are still tuned feedback.
+- When the round trip jumps, its smoothed value lags, a dip takes it for a slow sync, and the queue overshoots. One of those ten environments timed out about 2,250 writes that way.
+- Long reads by upkeep look like slow syncs, and lengthen the wait until the next dip.
+- A dip lifts the p99 of its second to about 160 ms on the reference disk. One comes every 50 s of a rush.
+- If the sync time and the byte rate change together and capacity stays alike, that goes unnoticed until the next dip.
