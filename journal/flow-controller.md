@@ -14,7 +14,7 @@ Each run is scored against the same machines under an ideal fixed window, which 
 
 **The first score was too kind.** "The best fixed window's goodput at the same p99" is also reached by a controller that keeps a tiny window, and 0.1.0 had a median of 0.99 by it. So each run is also scored against the best window at any wait under the timeout.
 
-YARDSTICK
+The figures are below.
 
 ## Two ways to find the wait
 

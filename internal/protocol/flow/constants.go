@@ -49,10 +49,10 @@ const (
 	// Pressure, which tells a burst from overload.
 	firstBurst     = 0.26  // seconds of work that a burst may queue
 	laterBursts    = 0.7   // the same, where bursts have been seen
-	burstSpike     = 2.5   // times capacity, that a burst arrives at
+	burstSpike     = 2.5   // times capacity, at least, that a burst arrives at
 	burstMemory    = 600.0 // seconds
 	standingWaits  = 0.32  // for which a long queue must grow, to be overload
-	spikePower     = 2.7   // that grows by this power of the spike
+	spikePower     = 2.7   // the power of a spike by which that grows
 	overflowWaits  = 0.85  // the same, for writes that find the burst room full
 	drainBursts    = 2.5   // times its length, that a burst may take to drain
 	slowedHorizons = 2.0   // of delay that no burst explains, which show that the disks have slowed
@@ -63,8 +63,8 @@ const (
 	closedWaits    = 0.45  // that a closed burst room takes from the queue
 
 	// The fair rate.
-	firstShare     = 0.04 // of capacity
-	leastShare     = 25.0 // bytes a second
+	firstFairRate  = 0.04 // of capacity
+	leastFairRate  = 25.0 // bytes a second
 	queueGain      = 0.5  // of capacity, for each wait that the queue is too long or short
 	starvedGain    = 10.0 // times the part of the demand that finds no credit
 	mostCut        = 0.7  // of the load, that this may cut it by
@@ -87,12 +87,12 @@ const (
 	useMemory      = 2.0  // seconds
 	gradedSpan     = 7.0  // across the graded credit, the use allowed falls by e to this power
 	gradedFullness = 0.85 // of the ceiling, above which that is graded too
-	lightUse       = 0.44 // of the fair rate
+	lightPart      = 0.44 // of the fair rate
 
 	// Hints.
-	settleHorizons = 4.8  // that the fair rate takes to find its level
-	foresight      = 5.0  // times as long as limiting has lasted, that a hint trusts it to last
-	returnRate     = 0.38 // of capacity, for gateways told to come back for credit
-	longestQueue   = 2.0  // seconds, of those gateways
-	longestHint    = 60.0 // seconds
+	findingHorizons = 4.8  // that the fair rate takes to find its level
+	foresight       = 5.0  // times as long as limiting has lasted, that a hint trusts it to last
+	returnRate      = 0.38 // of capacity, for gateways told to come back for credit
+	longestQueue    = 2.0  // seconds, of those gateways
+	longestHint     = 60.0 // seconds
 )

@@ -197,7 +197,7 @@ func (c *Controller) steer(elapsed float64, reported Report) {
 			c.fair.steer(step, &c.capacity, &c.load, float64(reported.Starved)/elapsed)
 		}
 	case standing && (max(c.load.waited, c.lastDelay.Seconds()) > c.capacity.trip+c.capacity.wait()/2 || c.load.fullness > targetFullness):
-		c.usualFair = firstShare * c.capacity.rate
+		c.usualFair = firstFairRate * c.capacity.rate
 		c.fair = fairRate(c.usualFair)
 	default:
 		// Where commits are quick, a long queue only shows that capacity is more than was thought.

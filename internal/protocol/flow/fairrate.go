@@ -23,7 +23,7 @@ func (f *fairRate) steer(step float64, c *capacity, l *load, starved float64) {
 	care := heavyLag * l.following * l.following * c.horizon()
 	speed := change/(c.horizon()+(learning+care)*busy*math.Sqrt(busy)) - cut/(DefaultTarget.Seconds()+c.trip+learning)
 
-	rate := max(float64(*f)*math.Exp(speed*step/max(l.following, leastHeavy)), leastShare)
+	rate := max(float64(*f)*math.Exp(speed*step/max(l.following, leastHeavy)), leastFairRate)
 	if *f = fairRate(rate); rate > 2*c.usable() {
 		*f = 0
 	}

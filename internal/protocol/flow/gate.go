@@ -68,8 +68,8 @@ type Verdict uint8
 // The verdicts.
 const (
 	Admit Verdict = iota
-	// AdmitSpare is over its share, but the disks would otherwise be idle. Its gateway repays it later.
-	AdmitSpare
+	// AdmitOverShare is over its share, but the disks would otherwise be idle. Its gateway repays it later.
+	AdmitOverShare
 	OverShare
 	NoCredit
 )
@@ -86,7 +86,7 @@ type Room struct {
 func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Verdict {
 	if level := g.level(gateway) + ahead; g.Limiting() && level > g.depth() {
 		if level < mostDebt*g.depth() && r.Held < r.Short && r.Fullness < shortWaits*targetFullness {
-			return AdmitSpare
+			return AdmitOverShare
 		}
 		return OverShare
 	}

@@ -19,9 +19,9 @@ func (g *Gate) Wait(gateway uint32) time.Duration {
 	if rate := g.figures.FairRate; g.Limiting() {
 		// When limiting has just begun the rate is still falling, so an early return would be
 		// refused again. Yet after a burst or a stall, a low rate is gone again in a moment.
-		age, settling := g.clockAt.Sub(g.since).Seconds(), settleHorizons*spread
+		age, finding := g.clockAt.Sub(g.since).Seconds(), findingHorizons*spread
 		drain = clamp((g.level(gateway)-g.depth()/4)/rate, 0, foresight*age)
-		spread += min(g.figures.WriteBytes/rate, foresight*age) + settling*settling/max(age, settling)
+		spread += min(g.figures.WriteBytes/rate, foresight*age) + finding*finding/max(age, finding)
 	}
 	return duration(min(drain+g.random.Float64()*spread, longestHint))
 }

@@ -23,7 +23,29 @@ type pressure struct {
 
 // step takes a step of some seconds, in which the ingresses reported this demand.
 func (p *pressure) step(step float64, c *capacity, l *load, r Report, limiting bool) {
-	long, room := l.queue > c.queue(longWaits)+longWrites*l.heavyBytes, p.openRoom(c)
+	long := l.queue > c.queue(longWaits)+longWrites*l.heavyBytes
+	overflows := r.Starved > 0 && (long && l.queue > c.queue(openWaits)+p.openRoom(c) || l.fullness > targetFullness)
+	p.watchSpikes(step, long, l.wanted/c.usable())
+	// Long waits that no burst explains show that the disks have slowed, so the room is far too large.
+	slowed := long && limiting && l.waited > slowedHorizons*c.horizon() && p.spike < burstSpike
+
+	var rise float64
+	switch {
+	case overflows || slowed:
+		rise = step / (overflowWaits * c.wait())
+	case long:
+		rise = p.riseOfLongQueue(step, c, float64(r.Wanted-r.Starved)/c.usable()-step)
+	case l.starved <= calmStarved*l.wanted:
+		rise = -step / (calmWaits * c.wait())
+	}
+	if p.level >= overloaded && rise > 0 {
+		rise = step / (step/rise + c.horizon()) // for each narrowing of the room to show
+	}
+	p.level = clamp(p.level+rise, 0, closed)
+}
+
+// watchSpikes takes the demand, as a multiple of capacity.
+func (p *pressure) watchSpikes(step float64, long bool, demand float64) {
 	p.burstsFor = max(p.burstsFor-step, 0)
 	if !long {
 		if p.wasLong && p.spike > burstSpike {
@@ -31,34 +53,23 @@ func (p *pressure) step(step float64, c *capacity, l *load, r Report, limiting b
 		}
 		p.spike = 0
 	}
-	p.spike, p.wasLong = max(p.spike, l.wanted/c.usable()), long
+	p.spike, p.wasLong = max(p.spike, demand), long
+}
 
-	if !long && !(r.Starved > 0 && l.fullness > targetFullness) {
-		if l.starved <= calmStarved*l.wanted {
-			p.level = max(p.level-step/(calmWaits*c.wait()), 0)
-		}
-		return
-	}
-
-	// A growing queue is overload, but the steeper a spike, the likelier it is to end at once.
-	growth := float64(r.Wanted-r.Starved)/c.usable() - step
-	grace := standingWaits * c.wait() * math.Pow(max(p.spike-1, 1), spikePower)
-	if p.burstsFor > 0 && p.spike > burstSpike {
-		grace *= burstSpike
-	}
+// riseOfLongQueue takes the seconds of work by which the queue has grown in a step.
+// Growth is overload, but the steeper a spike, the likelier it is to end at once.
+// A queue that only drains is overload too, if it takes longer than any burst.
+func (p *pressure) riseOfLongQueue(step float64, c *capacity, growth float64) float64 {
+	grace := standingWaits * c.wait()
 	if p.level >= overloaded {
-		growth, grace = clamp(growth, 0, step), standingWaits*c.wait()
+		growth = clamp(growth, 0, step)
+	} else {
+		grace *= math.Pow(max(p.spike-1, 1), spikePower)
+		if p.burstsFor > 0 && p.spike > burstSpike {
+			grace *= burstSpike
+		}
 	}
-	rise := max(growth/grace, -step/(calmWaits*c.wait())) + step/(drainBursts*(c.trip+laterBursts))
-	overflows := r.Starved > 0 && (l.queue > c.queue(openWaits)+room || l.fullness > targetFullness)
-	slowed := limiting && l.waited > slowedHorizons*c.horizon() && p.spike < burstSpike // so the room is far too large
-	if overflows || slowed {
-		rise = step / (overflowWaits * c.wait())
-	}
-	if p.level >= overloaded && rise > 0 {
-		rise = step / (step/rise + c.horizon()) // for each narrowing of the room to show
-	}
-	p.level = clamp(p.level+rise, 0, closed)
+	return max(growth/grace, -step/(calmWaits*c.wait())) + step/(drainBursts*(c.trip+laterBursts))
 }
 
 func (p *pressure) openRoom(c *capacity) float64 {
@@ -80,7 +91,7 @@ func (p *pressure) room(c *capacity) float64 {
 // included, to use that room.
 func (p *pressure) lightUse(fair float64, l *load) float64 {
 	return min(
-		l.writeBytes+lightUse*fair*useMemory,
+		l.writeBytes+lightPart*fair*useMemory,
 		l.heavyBytes*(1+firstLightUse*math.Exp(lightUseSlope*(overloaded-p.level))),
 	)
 }

@@ -131,7 +131,7 @@ func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []a
 			in.addDemand(starved, c)
 			reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, session.credit)
 		default:
-			c.overShare = verdict == flow.AdmitSpare
+			c.overShare = verdict == flow.AdmitOverShare
 			return true
 		}
 	}

@@ -55,7 +55,7 @@ type session struct {
 
 // slot is an accepted write.
 type slot struct {
-	request *request // nil once answered, which a timeout does without settling
+	request *request // nil once answered, which a timeout does without finding
 	at      int32
 	gateway uint32
 	size    int32
