@@ -35,6 +35,7 @@ type Candidacy struct {
 type election struct {
 	heardLeader time.Time
 	beatAt      time.Time
+	unfitAt     time.Time // when this validator was last unfit
 
 	// turnsFrom is when the voter with the best log may campaign.
 	turnsFrom time.Time
@@ -50,6 +51,12 @@ type election struct {
 func (r *Raft) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
 	r.countTimeInReach(now)
+	if r.candidacy.Unfit {
+		e.unfitAt = now
+	} else {
+		// Until the others hear that it is fit again, they leave it no turn, and it would split their vote.
+		e.turnsFrom = later(e.turnsFrom, e.unfitAt.Add(2*r.turnLength()))
+	}
 	switch {
 	case r.Leading():
 		if now.Sub(e.beatAt) >= timeout/heartbeatsPerTimeout {
