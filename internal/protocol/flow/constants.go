@@ -40,11 +40,13 @@ const (
 	dipCalm    = 1.5  // seconds of short delays, that make one needless where syncs are slow
 
 	// The queue.
-	shortWaits  = 0.7  // waits, below which even a write over its share is taken
-	openWaits   = 1.45 // waits, up to which any write within its share is taken
-	gradedWaits = 1.68 // waits; up to here, the less a gateway has written the further it may go
-	longWaits   = 1.7  // waits, beyond which the queue is long
-	longWrites  = 7.0  // writes more, since a few large ones make no overload
+	shortWaits   = 0.7   // waits, below which even a write over its share is taken
+	openWaits    = 1.45  // waits, up to which any write within its share is taken
+	gradedWaits  = 1.68  // waits; up to here, the less a gateway has written the further it may go
+	chanceWrites = 120.0 // more for both, in a queue of few writes
+	chanceWaits  = 1.0   // but no more than this
+	longWaits    = 1.7   // waits, beyond which the queue is long
+	longWrites   = 7.0   // writes more, since a few large ones make no overload
 
 	// Pressure, which tells a burst from overload.
 	firstBurst     = 0.26  // seconds of work that a burst may queue

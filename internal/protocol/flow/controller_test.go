@@ -124,3 +124,11 @@ func TestAFarIngressGetsCreditForItsRoundTrip(t *testing.T) {
 	between(s, "half of capacity", s.Credit(far).Rate, 4.5*mib, 5.2*mib)
 	between(s, "its extra credit", s.Credit(far).Open-s.Credit(near).Open, onItsWay, 1.5*onItsWay)
 }
+
+func TestAFirstSyncThatMetABusyDiskIsSoonForgotten(t *testing.T) {
+	s := newScript(t, 150*ms, mib/2)
+	s.offer(mib, 3*second)
+	s.sync = 10 * ms
+	s.offer(mib, 25*second)
+	between(s, "the fixed delay", s.Figures().Fixed, 0, 14*ms)
+}

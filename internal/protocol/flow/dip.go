@@ -73,11 +73,16 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 		return // one write is much of the queue, so the dip shows little
 	}
 	found := max(delay-left*d.before.delay(), 0) / (1 - left)
-	found = clamp(c.fixed, found-dipError*delay, found+dipError*delay)
 
-	// A dip that meets other work on the disks finds too much, so it takes two to raise the wait.
-	// One that shortens it much is repeated too, since its error was in proportion to the old wait.
-	believed, before := *c, c.wait()
-	believed.fixed, c.fixed = found, min(found, max(d.found, c.fixed))
-	d.found, d.doubted = found, believed.wait() > c.wait() || before > dipChange*c.wait() && c.wait() > waitOfTarget*c.target
+	// Each dip can halve the fixed delay, and is then repeated. One that meets other work on
+	// the disks finds too much, so it takes two to raise it, and only beyond their error.
+	if dipChange*found < c.fixed {
+		c.fixed = max(found, c.fixed/2)
+		d.found, d.doubted = c.fixed, found < c.fixed && c.wait() > waitOfTarget*c.target
+		return
+	}
+	believed := *c
+	believed.fixed = max(c.fixed, found-dipError*delay)
+	c.fixed = min(believed.fixed, max(d.found, c.fixed))
+	d.found, d.doubted = believed.fixed, believed.wait() > c.wait()
 }

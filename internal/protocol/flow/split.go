@@ -46,7 +46,9 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	if c.fair > 0 {
 		forAll = min(room, 0)
 	}
-	open, graded := c.capacity.queue(openWaits), c.capacity.queue(gradedWaits)
+	// A queue of few writes swings by chance, and a refusal costs an obedient gateway more than a flooder.
+	chance := min(chanceWrites*c.load.writeBytes, c.capacity.work(chanceWaits), max(room, 0))
+	open, graded := c.capacity.queue(openWaits)+chance, c.capacity.queue(gradedWaits)+chance
 	return Credit{
 		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room),
 		LightUse: c.pressure.lightUse(min(float64(c.fair), c.usualFair), &c.load), Rate: rate,
