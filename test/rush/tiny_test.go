@@ -37,3 +37,16 @@ func TestIgnoringHintsGainsLittleOnATinyDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestOneFlooderCostsTheOthersLittleOnATinyDisk(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := run(t, scenario{
+				seed: seed, recordBytes: 500, machine: machine{rate: tinyDisk, sync: 10 * time.Millisecond, jitter: time.Millisecond}, even: true, rogues: 1,
+				phases: []phase{{length: 5 * second, rate: 600}, {length: 10 * second, rate: 600, rogueRate: 2000}},
+			})
+			atLeast(t, "light first tries", f[1].lightFraction(), 0.99)
+		})
+	}
+}

@@ -43,8 +43,9 @@ const (
 	shortWaits   = 0.7   // waits, below which even a write over its share is taken
 	openWaits    = 1.45  // waits, up to which any write within its share is taken
 	gradedWaits  = 1.68  // waits; up to here, the less a gateway has written the further it may go
-	chanceWrites = 120.0 // more for both, in a queue of few writes
-	chanceWaits  = 1.0   // but no more than this
+	chanceWrites = 140.0 // more for both, in a queue of few writes
+	chanceFades  = 0.2   // waits less, so that a queue of many gets none
+	lightChances = 2.0   // times that, for light gateways beyond the burst room
 	longWaits    = 1.7   // waits, beyond which the queue is long
 	longWrites   = 7.0   // writes more, since a few large ones make no overload
 

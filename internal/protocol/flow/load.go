@@ -55,3 +55,9 @@ func (l *load) measureSizes(e Commit, c *capacity) {
 	l.writeBytes += (bytes - float64(e.Writes)*l.writeBytes) / float64(e.Writes+1000)
 	l.heavyBytes += (e.SquaredBytes - bytes*l.heavyBytes) / (bytes + c.rate)
 }
+
+// chance is the bytes by which the queue may swing unrefused. A queue of few writes
+// swings much, and a refusal costs an obedient gateway more than a flooder.
+func (l *load) chance(c *capacity) float64 {
+	return clamp(chanceWrites*l.writeBytes-c.work(chanceFades), 0, c.work(1))
+}

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Claim is one ingress's use of the cluster.
 type Claim struct {
@@ -41,16 +44,16 @@ func (c *Controller) Credit(claim *Claim) Credit {
 		return max(float64(claim.Held)+tripMargin*rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
 	}
 	// The burst room is for every gateway until some are limited, and then for light ones.
+	// They can always go a little further than the rest, so that one flooder cannot fill it.
 	room := c.pressure.room(&c.capacity)
-	forAll := room
+	chance := clamp(room, 0, c.load.chance(&c.capacity))
+	forAll, usualFair := room, math.Inf(1)
 	if c.fair > 0 {
-		forAll = min(room, 0)
+		forAll, usualFair = min(room, chance), min(float64(c.fair), c.usualFair)
 	}
-	// A queue of few writes swings by chance, and a refusal costs an obedient gateway more than a flooder.
-	chance := min(chanceWrites*c.load.writeBytes, c.capacity.work(chanceWaits), max(room, 0))
-	open, graded := c.capacity.queue(openWaits)+chance, c.capacity.queue(gradedWaits)+chance
+	open, graded := c.capacity.queue(openWaits), c.capacity.queue(gradedWaits)
 	return Credit{
-		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room),
-		LightUse: c.pressure.lightUse(min(float64(c.fair), c.usualFair), &c.load), Rate: rate,
+		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room + lightChances*chance),
+		LightUse: c.pressure.lightUse(usualFair, &c.load), Rate: rate,
 	}
 }
