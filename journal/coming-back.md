@@ -28,6 +28,7 @@ Only the last was built, and the figures for the others are arithmetic. Eight wa
 
 A flush of the index and a checkpoint every 16 MiB cost about half a percent of a rush on the reference disk, by arithmetic, and leave four times as many runs to merge afterwards.
 A fast disk would pay that many times a second for nothing, so the interval is a time, 1.5 s, held between 16 and 64 MiB.
+That floor was wrong for very slow disks. At 0.5 MiB/s one validator replayed for 32 s after a power cut, while the others had begun 26 s earlier, and it did not catch up within a minute of rush. We first blamed flow control, twice. So 1 MiB is now enough after four seconds.
 
 ### The filters
 

@@ -16,6 +16,9 @@ const (
 	// writes, but after no less than a leastReplayPart of Options.ReplayBytes.
 	replayTime      = 1500 * time.Millisecond
 	leastReplayPart = 4
+	// A very slow disk would need half a minute to read even that, so a smaller part will do after a longer time.
+	slowReplayTime = 4 * time.Second
+	slowReplayPart = 64
 
 	// One page of gateways would hold a slow disk for longer than the window lasts.
 	// So a step is a small part of what the log took since the last, and is followed
@@ -62,6 +65,7 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 	}
 	return c.unsavedBytes >= u.options.ReplayBytes || u.trimWaits() ||
 		c.unsavedBytes >= u.options.ReplayBytes/leastReplayPart && now.Sub(c.beganAt) >= replayTime ||
+		c.unsavedBytes >= u.options.ReplayBytes/slowReplayPart && now.Sub(c.beganAt) >= slowReplayTime ||
 		commanded && now.Sub(c.changedAt) >= checkpointQuiet+time.Duration(s.Stagger*float64(checkpointSpread))
 }
 
@@ -73,7 +77,8 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 	if c.saving == nil {
 		c.saving = u.options.State.Snapshot().BeginSave(c.saved)
 		c.bytesAtStart, c.bytesAtStep, c.beganAt = c.unsavedBytes, c.unsavedBytes, now
-		u.index.BoundReplay(0, u.options.ReplayBytes/leastReplayPart/2)
+		most := u.options.ReplayBytes
+		u.index.BoundReplay(0, min(max(c.unsavedBytes, most/slowReplayPart), most/leastReplayPart)/2)
 	}
 	saving, applied := c.saving, c.unsavedBytes-c.bytesAtStep
 	c.bytesAtStep = c.unsavedBytes

@@ -9,7 +9,18 @@ import (
 
 // At this rate the log takes five seconds to reach Options.ReplayBytes.
 func TestARestartOnASlowDiskReplaysAboutTwoSecondsOfLog(t *testing.T) {
+	wantReplayWithin(t, newRig(t, referenceDisk, 0), 2*time.Second)
+}
+
+// Here it takes 80 seconds, and 20 to reach a quarter of it.
+func TestARestartOnAVerySlowDiskReplaysAboutFiveSecondsOfLog(t *testing.T) {
 	r := newRig(t, referenceDisk, 0)
+	r.options.ReplayBytes *= 16
+	wantReplayWithin(t, r, 5*time.Second)
+}
+
+func wantReplayWithin(t *testing.T, r *rig, most time.Duration) {
+	t.Helper()
 	r.writesPerTick = 8
 	for range 30 {
 		r.run(time.Second / 3)
@@ -18,7 +29,7 @@ func TestARestartOnASlowDiskReplaysAboutTwoSecondsOfLog(t *testing.T) {
 		applied := r.situation.Applied
 		unsaved := time.Duration(applied.Index-r.Checkpointed()) * tick
 		unindexed := time.Duration(applied.Position-index.Covered()) / time.Duration(r.writesPerTick) * tick
-		if max(unsaved, unindexed) > 2*time.Second {
+		if max(unsaved, unindexed) > most {
 			t.Fatalf("the checkpoint is %v behind, and the index %v", unsaved, unindexed)
 		}
 	}
