@@ -17,6 +17,8 @@ type load struct {
 	// following is the part of the load that follows the fair rate.
 	following float64
 
+	// busy is how near to capacity the load has been, from 0 to 1.
+	busy float64
 	// queue is the bytes that wait for the disks, and spare the waits by which it has been too short.
 	queue, spare float64
 	// waited is the age of the oldest uncommitted entry, in seconds.
