@@ -62,3 +62,8 @@ It is now measured from one step of its position to another. Slack ends only whe
 Smaller syncs would have smoothed the steps. But sizing them by time starves a disk whose syncs are slow whatever their size.
 
 Its sync time read 69 s, because that counted the wait behind 16 MiB of backlog. It now counts at most the sync before.
+
+## Stragglers after a power cut
+
+The power-cut test waits for all nine voters to be current in a rush. Release 0.1.0 passed because it left a third of that disk idle. With the disk full, a voter that came back a second late was still 6,200 writes behind a minute later, in one run of four on a loaded host.
+Slack for every voter that is behind would cost a fifth of the rate after each failover. So it is given only in the leader's first minute after its own restart, and only to a voter within eight seconds of the front.

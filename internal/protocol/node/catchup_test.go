@@ -70,3 +70,17 @@ func TestSlackEndsWhenTheValidatorStopsGaining(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANearValidatorJustAfterARestartIsAStraggler(t *testing.T) {
+	near, far := runRace(48*time.Second, time.Second, steady(1800)), runRace(10*time.Second, time.Second, steady(1000))
+	for _, c := range []struct {
+		name string
+		race *race
+		age  time.Duration
+		want int
+	}{{"near", near, 10 * time.Second, 1}, {"near, but later", near, 2 * time.Minute, 0}, {"far", far, 10 * time.Second, 0}} {
+		if got := stragglers(c.race.now, c.race.now.Add(-c.age), []*catchUp{&c.race.catchUp}); len(got) != c.want {
+			t.Errorf("%s, at a lag of %d: %d stragglers, want %d", c.name, c.race.latest.lag, len(got), c.want)
+		}
+	}
+}

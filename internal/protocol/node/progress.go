@@ -28,6 +28,8 @@ type progress struct {
 	catchUps   map[string]*catchUp
 	slack      slack
 	wantsSlack bool
+	// restartedAt is when this validator started, if its log had records by then.
+	restartedAt time.Time
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
@@ -45,6 +47,9 @@ func (n *Node) measureProgress(now time.Time) {
 	p := &n.progress
 	if now.Sub(p.sampledAt) < sampleEvery {
 		return
+	}
+	if p.sampledAt.IsZero() && n.log.Last().Position > 0 {
+		p.restartedAt = now
 	}
 	p.sampledAt = now
 	members := n.peers.Members(now)
@@ -64,7 +69,7 @@ func (n *Node) measureProgress(now time.Time) {
 }
 
 // followCatchUps measures those that are behind, and wants slack for them while no
-// current voter is to spare.
+// current voter is to spare, or the cluster has just restarted.
 func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	p := &n.progress
 	earlier, current := p.catchUps, 0
@@ -95,7 +100,7 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 		}
 	}
 	if current > n.peers.Roster().Majority() {
-		needed = nil
+		needed = stragglers(now, p.restartedAt, needed)
 	}
 	p.slack.decide(now, needed)
 	p.wantsSlack = p.slack.helped != nil

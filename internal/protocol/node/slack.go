@@ -13,6 +13,10 @@ const (
 	// of its spans. It is not tried again for slackPause.
 	slackPatience = 5 * time.Second
 	slackPause    = time.Minute
+
+	// For afterRestart, slack is also given to a validator that is at most stragglerLag behind.
+	afterRestart = time.Minute
+	stragglerLag = 8 * time.Second
 )
 
 // slack decides whether the cluster should hold back for a validator. Once begun,
@@ -22,6 +26,16 @@ type slack struct {
 	leastLag uint64
 	gainedAt time.Time
 	notUntil time.Time
+}
+
+// stragglers picks the validators that are worth slack though the cluster can spare them.
+// After a power cut they come back seconds apart, and on equal disks that a rush keeps
+// full, the last would stay behind for as long as it lasts.
+func stragglers(now, restartedAt time.Time, behind []*catchUp) []*catchUp {
+	return slices.DeleteFunc(behind, func(c *catchUp) bool {
+		intake, _ := c.rates(now)
+		return now.Sub(restartedAt) > afterRestart || float64(c.latest.lag) > intake*stragglerLag.Seconds()
+	})
 }
 
 // decide takes the catch-ups of the validators that the cluster needs, if it needs any.
