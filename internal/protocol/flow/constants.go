@@ -73,7 +73,7 @@ const (
 	mostCut        = 0.7  // of the load, that this may cut it by
 	lagWrites      = 2.0  // of each heavy gateway, before a new rate shows
 	heavyLag       = 5.0  // horizons more, when all of the load follows the rate
-	busyHorizons   = 3.0  // for which a lull in that load is not taken for idleness
+	busyHorizons   = 3.0  // for which a lull is not taken for idleness, in a queue of few writes
 	leastHeavy     = 0.25 // of the load, that is taken to follow the rate
 	loadMemory     = 0.35 // waits
 	targetFullness = 0.75 // of a validator's ceiling, or of its queue of signature checks

@@ -18,10 +18,12 @@ func (f *fairRate) steer(step float64, c *capacity, l *load, starved float64) {
 	// Only heavy gateways follow the rate, and each learns of it as it writes. An idle
 	// cluster need not wait for that, and a cut shows without waiting for commits.
 	learning := lagWrites * l.heavyBytes / float64(*f)
-	// Where the queue holds few writes, heavy gateways may all pause at once by chance.
 	busy := clamp(max(min(taken, 1-l.spare), l.fullness/targetFullness), 0, 1)
-	l.busy = max(busy, toward(l.busy, busy, step, busyHorizons*c.horizon()*l.chance(c)/c.work(1)+1e-9))
-	busy = l.busy
+	// Where the queue holds few writes, heavy gateways may all pause at once by chance.
+	if lull := busyHorizons * c.horizon() * l.chance(c) / c.work(1); lull > 0 {
+		busy = max(busy, toward(l.busy, busy, step, lull))
+	}
+	l.busy = busy
 	// Where most of the load follows, each step moves much of it, and chance must not steer.
 	care := heavyLag * l.following * l.following * c.horizon()
 	speed := change/(c.horizon()+(learning+care)*busy*math.Sqrt(busy)) - cut/(DefaultTarget.Seconds()+c.trip+learning)
