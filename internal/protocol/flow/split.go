@@ -53,7 +53,7 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	}
 	open, graded := c.capacity.queue(openWaits), c.capacity.queue(gradedWaits)
 	return Credit{
-		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room + lightChances*chance),
+		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room + lightChances*c.load.chance(&c.capacity)),
 		LightUse: c.pressure.lightUse(usualFair, &c.load), Rate: rate,
 	}
 }
