@@ -14,7 +14,7 @@ func (m *machine) startTwin(until time.Duration) {
 	if m.twin != nil && m.twin.downUntil != never || m.contested() || !m.canSpare(m) {
 		return
 	}
-	twin := &machine{world: m.world, number: m.number, name: m.name, isTwin: true, past: past{lives: map[uint64]*life{}}}
+	twin := &machine{world: m.world, number: m.number, name: m.name, installed: m.installed, isTwin: true, past: past{lives: map[uint64]*life{}}}
 	twin.drive = drive{disk: memdisk.New(), handles: map[string]*file{}}
 	if !m.past.tainted && m.chance(0.5) {
 		twin.drive.disk = m.drive.disk.Copy()
