@@ -14,7 +14,12 @@ Each run is scored against the same machines under an ideal fixed window, which 
 
 **The first score was too kind.** "The best fixed window's goodput at the same p99" is also reached by a controller that keeps a tiny window, and 0.1.0 had a median of 0.99 by it. So each run is also scored against the best window at any wait under the timeout.
 
-The figures are below.
+| Seeds 1,001 to 1,200: worst, fifth percentile, median | 0.1.0 | This controller |
+| --- | --- | --- |
+| At the same p99 | 0.002, 0.39, 0.99 | 0.67, 0.86, 1.00 |
+| At any p99 | 0.001, 0.11, 0.89 | 0.42, 0.77, 0.97 |
+
+The aim was 0.75 and 0.90 for the first two, and it is missed. The weakest environments have a few obedient gateways, with long round trips or slow syncs.
 
 ## Two ways to find the wait
 
@@ -62,6 +67,10 @@ So the room starts at 260 ms, and grows to 700 ms for ten minutes once a burst h
 - **A queue that is graded from its mean up** gave the model good p99s, and refused 1,500 writes a second on real processes. The model agreed only once its messages had a millisecond of jitter.
 - **The black-box check found** that on a 0.5 MiB/s disk flooders got 2.1 to 4 times an obedient gateway's share. The rate followed chance in a queue of a hundred writes. Shallower buckets for a long queue did not help. Slower steps and a harder cut brought it to 1.7, which is still above 0.1.0's 1.35.
 - **Fault tests found** that a leader with no figures multiplied its guess at capacity by a first sync that had met a busy disk. The burst room is now earned by commits.
+- **A dip tolerated an error as large as the fixed delay that it had measured,** so one wrong figure, taken during cold reads, stayed for good and held the wait at 250 ms. A dip may now forget it.
+- **In a queue of a hundred writes the fair rate swung between 140 and 380,** because a moment at which every heavy gateway paused read as idleness. Remembering the load for three horizons damped that, but slowed large clusters' recovery, so it applies to small queues only.
+- **Closing the burst room also took away light gateways' extra credit,** so on a tiny disk one flooder's onset cost them 4% of their writes. They now keep it.
+- **Never raising the fair rate while the queue is long** lifted one weak environment from 0.49 to 0.85, and broke the tests of bursts and restarts. It was dropped.
 - The constants were searched by an evolution strategy over a dozen scenarios, and then moved by hand. The search overfitted single seeds, whose scores differ by a third. Several tests of the model pass by only 1 or 2%.
 
 ## The model against real processes

@@ -6,7 +6,7 @@
 
 Every batch has a date that never goes back, so bisection over positions finds a time in about 20 reads of one batch each. The first probe is at the reader's own position, so a page after the first costs one read. A table of dates in each segment's footer would save most probes, but changes the format.
 
-The target is 50 ms in 100 million records, and it has not been measured: the one attempt ran out of time while it wrote that log. In 100,000 records, finding a time and reading 100 records takes 1 to 2 ms.
+The target is 50 ms in 100 million records. In one run of `BenchmarkSeek` over that many, on a busy machine, a search took 1.4 ms from the page cache and 12.3 ms cold. The slowest took 25.8 ms. In 100,000 records, finding a time and reading 100 records takes 1 to 2 ms.
 
 ## Finding a gateway
 

@@ -39,3 +39,9 @@ Two faults were found by the package's own tests while building it. When a trim'
 The first row is the gain of sealing ahead, and the last that of the smaller steps. In the first "before" run the machine's cores also waited 47 s in all for their host, against 2 s in the other.
 
 **The target of 14 ms at normal load was missed.** The guess was that the flush's large steps made the whole difference, and they made 3 ms of it. With the scrub turned off, a rough run at a tenth of the scale was no faster. The rest has not been traced. A rush longer than the retention was tested, but its goodput was not measured.
+
+## A rush that outlasts the retention
+
+Leaving every record unsealed until the trim point reached it passed the scaled tests, and failed on separate machines with 1 GiB of retention: goodput fell from 42,000 to 24,000, because a whole retention was then read back cold.
+A rush now seals 640 MiB behind the front, where the records should still be in memory. On real capped disks the trims then kept up, at 38,700 a second. On the modelled disk they did not, and the log grew to 8.5 GiB in 26 minutes: that page cache is direct-mapped, and by arithmetic loses half of such blocks.
+Sealing as records arrive would read nothing back. It is the next thing to try for short retentions.
