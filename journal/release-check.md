@@ -5,6 +5,9 @@
 The [black-box check](../test/blackbox/README.md) was run on commit `2a90a76`, on 6 January 2027. **It did not pass.** Of its 47 promises, the two on fairness broke, on a machine that was short of cores. The other 45 held, including every promise about data.
 On `951112a`, four commits earlier, the same two broke, and so did the one on validators that are out of service.
 
+Flow control was then changed so that light gateways keep their credit in a small queue. On that code, at a load average of 35 to 50, seeds 402, 404 and 409 and the quick run broke no promise, and between them exercised all 47.
+Light gateways got 99.0% to 100%, and the most served heavy gateway had 1.34 to 1.53 times the least. The heavily loaded runs were not repeated. The tables below are of the earlier commits.
+
 **Separate machines were not covered.** So these runs do not show that syncs are real, and include no power cut.
 
 ### How it was run
