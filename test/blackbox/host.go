@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/weirlog/weir/internal/lab/ports"
 )
 
 const (
@@ -65,6 +65,7 @@ type host struct {
 	api       client
 	out       *historyWriter
 	lives     []*life // one for each validator
+	ports     ports.Set
 }
 
 func (h *host) size() int { return len(h.lives) }
@@ -104,14 +105,14 @@ func (h *host) setUp(ctx context.Context, s settings) error {
 }
 
 func (h *host) layOut(ctx context.Context) error {
-	base, err := freePorts(h.size() * portsEach)
+	base, err := h.ports.ReserveRow(h.size() * portsEach)
 	if err != nil {
 		return err
 	}
 	args := []string{"init", "--dir", h.dir, "--no-client-tls", "--lab", "--lab-sync", fmt.Sprintf("%dus", syncMicros), "--lab-mib-per-s", fmt.Sprint(slowDisk)}
 	var endpoints []string
 	for node := range h.size() {
-		address := fmt.Sprintf("127.0.0.1:%d", base+node*portsEach)
+		address := ports.Address(base + node*portsEach)
 		args = append(args, name(node)+"="+address)
 		endpoints = append(endpoints, "http://"+address)
 	}
@@ -139,24 +140,6 @@ func (h *host) layOut(ctx context.Context) error {
 	}
 	h.api, err = newClient(endpoints, "", string(token[1]))
 	return err
-}
-
-// freePorts finds a run of ports below the range that outgoing connections use.
-func freePorts(count int) (int, error) {
-	for range 100 {
-		base, free := 10_000+rand.IntN(5000), 0
-		for ; free < count; free++ {
-			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", base+free))
-			if err != nil {
-				break
-			}
-			listener.Close()
-		}
-		if free == count {
-			return base, nil
-		}
-	}
-	return 0, fmt.Errorf("found no %d free ports in a row", count)
 }
 
 func (h *host) start(ctx context.Context, nodes []int) error {

@@ -1,5 +1,5 @@
 // Command blackbox checks Weir's promises from outside, through its commands and its HTTP API.
-// It was written from the manual, and shares no code with the product. See README.md.
+// It was written from the manual, and shares only the reserving of ports with the product. See README.md.
 package main
 
 import (
@@ -92,6 +92,7 @@ func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file s
 	h := &host{weir: weir, dir: filepath.Join(dir, "cluster"), out: out, lives: make([]*life, p.validators)}
 	defer func() {
 		h.kill(h.everyone())
+		h.ports.Release()
 		err = errors.Join(err, out.close())
 	}()
 	s := settingsFor(seed)

@@ -2,12 +2,14 @@
 //
 // A reservation must outlast a child that is killed and restarted, and must
 // hold against other labs on the machine. Binding the UDP port of the same
-// number does both, and ends with this process.
+// number does both, and ends with this process. On Linux the TCP port is held
+// too, so that an outgoing connection cannot take it while no child listens.
 package ports
 
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -17,17 +19,18 @@ import (
 // Host is the address that the ports belong to.
 const Host = "127.0.0.1"
 
-// The range lies below the ports that Linux and macOS give to outgoing connections.
+// The range lies below the ports that hosts usually give to outgoing connections,
+// and above 10080, the highest that browsers refuse to connect to.
 const (
-	lowest   = 20000
-	highest  = 32767
+	lowest   = 11000
+	highest  = 16383
 	attempts = 1000
 )
 
 // Set is a group of reservations. The zero value is empty and ready to use.
 type Set struct {
 	mu    sync.Mutex
-	locks []net.PacketConn
+	locks []io.Closer
 }
 
 // Address is port on Host.
@@ -36,32 +39,42 @@ func Address(port int) string { return net.JoinHostPort(Host, strconv.Itoa(port)
 // Reserve takes the given port, or any free one if that is zero.
 func (s *Set) Reserve(port int) (int, error) {
 	if port != 0 {
-		return port, s.take(port)
+		return port, s.take(port, 1)
 	}
-	var err error
+	return s.ReserveRow(1)
+}
+
+// ReserveRow takes count consecutive free ports, and returns the first.
+func (s *Set) ReserveRow(count int) (first int, err error) {
 	for range attempts {
-		port = lowest + rand.IntN(highest-lowest+1)
-		if err = s.take(port); err == nil {
-			return port, nil
+		first = lowest + rand.IntN(highest-lowest+2-count)
+		if err = s.take(first, count); err == nil {
+			return first, nil
 		}
 	}
 	return 0, fmt.Errorf("found no free port from %d to %d: %w", lowest, highest, err)
 }
 
-func (s *Set) take(port int) error {
-	lock, err := net.ListenPacket("udp4", Address(port))
-	if err != nil {
-		return unavailable(port, err)
-	}
-	if err := probe(port); err != nil {
-		lock.Close()
-		return unavailable(port, err)
+// take reserves all of a row of ports, or none.
+func (s *Set) take(first, count int) error {
+	var locks []io.Closer
+	for port := first; port < first+count; port++ {
+		for _, acquire := range []func(int) (io.Closer, error){lockUDP, hold} {
+			lock, err := acquire(port)
+			if err != nil {
+				closeAll(locks)
+				return unavailable(port, err)
+			}
+			locks = append(locks, lock)
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.locks = append(s.locks, lock)
+	s.locks = append(s.locks, locks...)
 	return nil
 }
+
+func lockUDP(port int) (io.Closer, error) { return net.ListenPacket("udp4", Address(port)) }
 
 func unavailable(port int, err error) error {
 	if opErr, ok := errors.AsType[*net.OpError](err); ok {
@@ -70,20 +83,16 @@ func unavailable(port int, err error) error {
 	return fmt.Errorf("cannot use port %d: %w", port, err)
 }
 
-func probe(port int) error {
-	listener, err := net.Listen("tcp4", Address(port))
-	if err != nil {
-		return err
+func closeAll(locks []io.Closer) {
+	for _, lock := range locks {
+		lock.Close()
 	}
-	return listener.Close()
 }
 
 // Release ends every reservation.
 func (s *Set) Release() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, lock := range s.locks {
-		lock.Close()
-	}
+	closeAll(s.locks)
 	s.locks = nil
 }

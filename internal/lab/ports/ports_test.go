@@ -33,3 +33,19 @@ func TestReservationKeepsOutOtherSetsButNotTheListener(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestEveryPortOfARowIsReserved(t *testing.T) {
+	const count = 5
+	var first, second Set
+	defer first.Release()
+	defer second.Release()
+	base, err := first.ReserveRow(count)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for port := base; port < base+count; port++ {
+		if _, err := second.Reserve(port); !errors.Is(err, syscall.EADDRINUSE) {
+			t.Errorf("port %d of the row from %d: got %v", port, base, err)
+		}
+	}
+}

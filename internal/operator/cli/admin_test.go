@@ -59,16 +59,11 @@ func TestMistakesNeedNoClusterToBeExplained(t *testing.T) {
 func freePorts(t *testing.T) int {
 	var reserved ports.Set
 	t.Cleanup(reserved.Release)
-	for {
-		first, err := reserved.Reserve(0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, second := reserved.Reserve(first + 1)
-		if _, third := reserved.Reserve(first + 2); second == nil && third == nil {
-			return first
-		}
+	first, err := reserved.ReserveRow(3)
+	if err != nil {
+		t.Fatal(err)
 	}
+	return first
 }
 
 func TestFoundingASecuredCluster(t *testing.T) {

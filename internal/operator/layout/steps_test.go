@@ -63,16 +63,11 @@ func (o *operator) restart(p *child.Program) {
 
 // place reserves three ports in a row, and returns an argument for init.
 func (o *operator) place(name string) string {
-	for {
-		port, err := o.ports.Reserve(0)
-		if err != nil {
-			o.t.Fatal(err)
-		}
-		_, second := o.ports.Reserve(port + 1)
-		if _, third := o.ports.Reserve(port + 2); second == nil && third == nil {
-			return fmt.Sprint(name, "=", ports.Address(port))
-		}
+	port, err := o.ports.ReserveRow(3)
+	if err != nil {
+		o.t.Fatal(err)
 	}
+	return fmt.Sprint(name, "=", ports.Address(port))
 }
 
 func TestPrintedStepsMakeAClusterThatGrowsAndChangesItsCA(t *testing.T) {
