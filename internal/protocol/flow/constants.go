@@ -26,7 +26,7 @@ const (
 	mostHeadroom = 8.0       // times the present rate, that capacity may be taken to be
 	timerNoise   = 0.001     // seconds
 	commitMemory = 3.0       // commit delays
-	stallSpacing = 4.0       // times its length; a stall that comes sooner after the last counts against capacity
+	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
 	leastMemory  = 0.02      // seconds
 
 	// The dip.

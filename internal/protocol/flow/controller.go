@@ -32,8 +32,10 @@ type Controller struct {
 	claims    []*Claim
 
 	// paced is the bytes that may be proposed while the cluster gives slack.
-	paced     float64
-	stalledAt time.Time
+	paced float64
+	// stalledAt ended the last stall. A long gap that begins before slowUntil is no stall.
+	stalledAt, slowUntil time.Time
+
 	lastDelay time.Duration
 	writeRate float64
 
@@ -127,8 +129,13 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 	s.busy, s.byteSeconds = c.pipeline.busy, c.pipeline.byteSeconds
 	c.pipeline.busy, c.pipeline.byteSeconds = 0, 0
 	// One long gap is a stall, and what it held up says nothing of capacity. Another soon after is a slower disk.
-	if s.busy > slowedHorizons*c.capacity.horizon() && now.Sub(c.stalledAt).Seconds() > stallSpacing*s.busy {
-		c.stalledAt, c.dip.limit = now, 0
+	if s.busy > slowedHorizons*c.capacity.horizon() {
+		if now.Add(-duration(s.busy)).After(c.slowUntil) {
+			c.stalledAt, c.dip.limit = now, 0
+		}
+		if until := now.Add(duration(stallSpacing * s.busy)); until.After(c.slowUntil) {
+			c.slowUntil = until
+		}
 	}
 	switch {
 	case s.bytes == 0 || commits[0].ProposedAt.Before(c.stalledAt):

@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -54,6 +56,24 @@ func TestAQueueIsNotTakenForASlowSync(t *testing.T) {
 	between(s, "the fixed delay", s.Figures().Fixed, 0, 8*ms)
 	between(s, "goodput", s.offer(20*mib, 3*second), 2.3*mib, 2.55*mib)
 	between(s, "the longest wait", s.longestWait, 50*ms, DefaultTarget)
+}
+
+// Gateways with few connections never fill a window that was learnt on a fast disk,
+// and their commits then come in lumps of any size.
+func TestASlowedDiskIsNoticedWhateverTheLumps(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		within := func(least, most float64) float64 { return least * math.Pow(most/least, random.Float64()) }
+		s := newScript(t, 0, 1000*mib)
+		load := within(10*mib, 100*mib)
+		s.offer(load, 2*second)
+		s.sync, s.rate, s.mostHeld = 2*ms, within(mib, 8*mib), within(mib, 10*mib)
+		s.offer(load, 2*second+3*duration(s.mostHeld/s.rate))
+		s.offer(load, 2*duration(s.mostHeld/s.rate))
+		if s.longestWait > 3*DefaultTarget {
+			t.Errorf("seed %d: writes still wait %v, with %+v", seed, s.longestWait, s.Figures())
+		}
+	}
 }
 
 func TestWaitsShortenWhenSyncsBecomeQuick(t *testing.T) {

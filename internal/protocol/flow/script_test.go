@@ -22,6 +22,7 @@ type script struct {
 	sync               time.Duration
 	rate               float64 // of the disk, in bytes a second
 	gateways, offered  float64 // bytes a second, in all
+	mostHeld           float64 // bytes that the gateways' connections can carry; zero is no limit
 	slack, stopped     bool
 	claim              Claim
 	waiting            int // at the leader
@@ -55,6 +56,7 @@ func (s *script) offer(bytesPerSecond float64, length time.Duration) float64 {
 
 func (s *script) admit() {
 	wanted := min(s.offered, s.gateways*cmp.Or(s.Figures().FairRate, math.Inf(1))) * tick.Seconds()
+	wanted = clamp(cmp.Or(s.mostHeld, math.Inf(1))-float64(s.claim.Held), 0, wanted)
 	taken := clamp(s.Credit(&s.claim).Graded-float64(s.claim.Held), 0, wanted)
 	report := Report{Wanted: int64(wanted), Starved: int64(wanted - taken)}
 	if wanted < s.offered*tick.Seconds() {

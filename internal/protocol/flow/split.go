@@ -46,14 +46,14 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	// The burst room is for every gateway until some are limited, and then for light ones.
 	// They can always go a little further than the rest, so that one flooder cannot fill it.
 	room := c.pressure.room(&c.capacity)
-	chance := clamp(room, 0, c.load.chance(&c.capacity))
+	chance := c.load.chance(&c.capacity)
 	forAll, usualFair := room, math.Inf(1)
 	if c.fair > 0 {
 		forAll, usualFair = min(room, chance), min(float64(c.fair), c.usualFair)
 	}
 	open, graded := c.capacity.queue(openWaits), c.capacity.queue(gradedWaits)
 	return Credit{
-		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room + lightChances*c.load.chance(&c.capacity)),
+		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room + lightChances*chance),
 		LightUse: c.pressure.lightUse(usualFair, &c.load), Rate: rate,
 	}
 }
