@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -58,11 +60,34 @@ func (p *echoingProxy) deliverCopies() {
 	}
 }
 
-// post sends a command with no ticket, as curl would.
-func (s *site) post(ctx context.Context, endpoint, command string) error {
+// ticketless is a command as curl would send it.
+func (s *site) ticketless(ctx context.Context, endpoint, command string) *http.Request {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint+api.PathAdmin, strings.NewReader(command))
 	s.must(err)
 	request.Header.Set("Authorization", "Bearer "+s.Token())
+	return request
+}
+
+// postAndGiveUp returns the connection, on which any late answer can still be read.
+func (s *site) postAndGiveUp(paused int, command string) net.Conn {
+	request := s.ticketless(s.context(), s.URL(paused), command)
+	conn, err := new(net.Dialer).DialContext(s.context(), "tcp", request.URL.Host)
+	s.must(err)
+	s.t.Cleanup(func() { conn.Close() })
+	s.must(request.Write(conn))
+	s.must(conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond)))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		s.t.Fatalf("a paused validator answered: %v", err)
+	}
+	// Close would tell the validator nothing while a program that another test is starting holds a copy of the socket.
+	s.must(conn.(*net.TCPConn).CloseWrite())
+	deadline, _ := s.context().Deadline()
+	s.must(conn.SetReadDeadline(deadline))
+	return conn
+}
+
+func (s *site) post(ctx context.Context, endpoint, command string) error {
+	request := s.ticketless(ctx, endpoint, command)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
@@ -115,14 +140,12 @@ func TestALateCommandChangesNothing(t *testing.T) {
 	s.must(err)
 	follower := (leader + 1) % s.Size()
 	s.must(s.Pause(follower))
-	impatient, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	if s.post(impatient, s.URL(follower), `{"set_bound": {"max_backlog": 3000}}`) == nil {
-		t.Fatal("a paused validator answered")
-	}
+	abandoned := s.postAndGiveUp(follower, `{"set_bound": {"max_backlog": 3000}}`)
 	s.must(s.post(s.context(), s.URL(leader), `{"set_bound": {"max_backlog": 4000}}`))
 	s.must(s.Resume(s.context(), follower))
-	time.Sleep(500 * time.Millisecond) // nothing shows that the request has been dropped
+	if answer, err := io.ReadAll(abandoned); err != nil || !bytes.Contains(answer, []byte("the command was dropped")) {
+		t.Errorf("the abandoned command got %q, %v", answer, err)
+	}
 	if got := s.currentStatus(follower).Bound.MaxBacklog; got != 4000 {
 		t.Errorf("the bound is %d", got)
 	}
