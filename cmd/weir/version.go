@@ -5,18 +5,21 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/internal/server"
 )
 
-// version is the release's, or what the Go toolchain recorded of the source.
+// version is what scripts/release has set, or else what the Go toolchain recorded of
+// the source. For a commit that follows no tag, that is a date and a hash.
 func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok && server.Version == "dev" && build.Main.Version != "(devel)" {
-		return cmp.Or(build.Main.Version, server.Version)
+	build, ok := debug.ReadBuildInfo()
+	if !ok || server.Version != server.Release || build.Main.Version == "(devel)" {
+		return server.Version
 	}
-	return server.Version
+	return strings.Replace(cmp.Or(build.Main.Version, server.Release), "v0.0.0-", server.Release+"+", 1)
 }
 
 func newVersionCommand() *cobra.Command {

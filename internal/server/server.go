@@ -21,8 +21,11 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk/labdisk"
 )
 
-// Version is set when a release is built.
-var Version = "dev"
+// Release is the one that this source belongs to.
+const Release = "0.2.0"
+
+// Version is Release, unless the build or the program knows better.
+var Version = Release
 
 // closeWait is how long a stopping validator waits for its clients, and then for its disk.
 const closeWait = 2 * time.Second
