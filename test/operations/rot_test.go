@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
@@ -240,4 +241,33 @@ func (s *site) contents(d *memdisk.Disk) (all []byte) {
 		all = append(all, data...)
 	}
 	return all
+}
+
+// Only the log of a run that did not finish says which gateway has which number.
+func TestASalvageGivesNoRecordToAnotherGateway(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(40)
+	s.backUp(dir)
+	finished := s.copyOf(dir)
+	for _, name := range []string{"first", "second"} {
+		key := seededKey(name, 1)
+		s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: name, PublicKey: key.PublicKey()}}))
+		s.must(s.gateway(key).Write(s.context(), &client.Entry{Payload: []byte(name)}))
+	}
+	s.backUp(dir)
+	for _, path := range s.files(finished, "*state-*") { // as if that run had stopped before its checkpoint
+		s.must(os.Rename(path, filepath.Join(dir, filepath.Base(path))))
+	}
+	s.withEntry(dir, 41, func(log *logstore.Log, _ logstore.State, index uint64) error {
+		registration, err := log.Locate(index - 1)
+		s.must(err)
+		return flipBit(filepath.Join(dir, registration.File), registration.Offset+registration.Bytes-1)
+	})
+
+	output := s.weir("restore", dir, "--config", s.wiped(), "--salvage")
+	s.weir("verify", s.DataDir(0))
+	if !strings.Contains(output, "with any records after position 40\n") {
+		t.Fatalf("the salvage does not say where it ends:\n%s", output)
+	}
 }

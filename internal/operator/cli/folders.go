@@ -41,9 +41,6 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 		if loss.Through.Position > loss.After.Position {
 			fmt.Fprintf(&text, "Lost        positions %d to %d, which now hold empty records of the gateway %s\n", loss.After.Position+1, loss.Through.Position, s.StandIn)
 		}
-		if loss.Through.Index > s.StateAt {
-			fmt.Fprintf(&text, "Lost        any administrative command in entries %d to %d\n", max(loss.After.Index, s.StateAt)+1, loss.Through.Index)
-		}
 	}
 	if s.LostEnd > 0 {
 		fmt.Fprintf(&text, "Lost        the last %d entries, with any records after position %d\n", s.LostEnd, r.End.Position)

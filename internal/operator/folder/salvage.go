@@ -24,11 +24,8 @@ type Salvaged struct {
 	// Losses are filled with empty records of the gateway StandIn.
 	Losses  []Loss
 	StandIn string
-	// LostEnd counts the entries that the backup once had after its last intact one.
+	// LostEnd counts the entries that the backup once had after the last that is saved.
 	LostEnd uint64
-	// StateAt is the entry through which the backup holds the state apart from its log.
-	// A command in a later loss is lost too.
-	StateAt uint64
 }
 
 // salvage is a damaged backup as a Source. It gives every intact entry, and
@@ -58,9 +55,15 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, allHistory bool, 
 		return what, current, err
 	}
 	stateAt := f.Snapshot.Checkpoint.Index
+	reached := max(stateAt, s.end.Index)
+	// Past the saved state, a loss may hide a command that numbered a gateway, and the
+	// records after it would go to the wrong ones. No finished run reaches so far.
+	if i := slices.IndexFunc(s.losses, func(l Loss) bool { return l.Through.Index > stateAt }); i >= 0 {
+		s.end, s.losses = s.losses[i].After, s.losses[:i]
+	}
 	r.End, r.KeptThrough = s.end, s.keptThrough()
 	r.term = max(r.term, s.end.Term+1)
-	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: max(stateAt, s.end.Index) - s.end.Index, StateAt: stateAt}
+	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index}
 	if current, err = f.stateAt(ctx, s, s.end); err != nil || len(s.losses) == 0 {
 		return restoring{s, s.start}, current, err
 	}
