@@ -45,6 +45,9 @@ type write struct {
 	returning bool
 	behind    bool // it arrived behind leftovers
 	outbox    api.OutboxReport
+	// A retry keeps its signature. In an outage retries outnumber the scenario's rate.
+	isSigned  bool
+	signature [api.SignatureBytes]byte
 }
 
 // isNew reports whether the write is still in its gateway's outbox, rather than
@@ -178,7 +181,7 @@ func (s *shard) followUp(w write, endpoint int, now time.Duration) {
 	if gw.draw(w.Seq, drawReadBack) < gw.group.ReadBack {
 		s.options.Observer.ReadBack(Receipt{w.Attempt, gw.name, w.id(), endpoint})
 	}
-	w.Retry, w.retries = false, 0
+	w.Retry, w.retries, w.isSigned = false, 0, false
 	if gw.draw(w.Seq, drawConflict) < gw.group.Conflicts {
 		w.Purpose, w.due = check.Conflict, now
 		s.sendAgain(w)

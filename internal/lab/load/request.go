@@ -124,13 +124,15 @@ func (c *scribe) sign(r *request) []api.Write {
 		}
 		c.bytes = w.appendPayload(c.bytes)
 		out.Payload = c.bytes[start:]
-		c.signed = api.AppendSigned(c.signed[:0], s.options.LogID, gw.name, out.ID, out.Payload)
-		signature := gw.signer.Sign(c.signed)
-		if w.Purpose == check.Forged {
-			signature[w.Seq%api.SignatureBytes] ^= 1
+		if !w.isSigned {
+			c.signed = api.AppendSigned(c.signed[:0], s.options.LogID, gw.name, out.ID, out.Payload)
+			w.signature, w.isSigned = gw.signer.Sign(c.signed), true
+			if w.Purpose == check.Forged {
+				w.signature[w.Seq%api.SignatureBytes] ^= 1
+			}
 		}
-		c.bytes = append(c.bytes, signature[:]...)
-		out.Signature = c.bytes[len(c.bytes)-len(signature):]
+		c.bytes = append(c.bytes, w.signature[:]...)
+		out.Signature = c.bytes[len(c.bytes)-len(w.signature):]
 		w.Digest = check.Digest(gw.name, &out.ID, out.Payload, out.Signature)
 		s.options.Ledger.Sending(&w.Attempt)
 	}

@@ -13,7 +13,7 @@ const (
 	requestCost     = 25e-6
 	writeCost       = 3e-6
 	payloadByteCost = 5e-9
-	ed25519Cost     = 25e-6
+	ed25519Cost     = 50e-6
 
 	// shardLoad is how busy a shard may be and still be punctual.
 	shardLoad = 0.45
