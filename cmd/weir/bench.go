@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -51,7 +52,7 @@ gateways there for good. It asks first, unless that cluster is a lab.`,
 	flags.BoolVar(&f.options.Keep, "keep", false, "keep the run's folder, with the validators' data and logs")
 	f.remote.declare(flags)
 
-	flags.StringVar(&tuning.Binary, "binary", "", "the weir `program` that validators and proxies run (default: this one)")
+	flags.StringVar(&tuning.Binary, "binary", "", "the weir `program` that validators run (default: this one)")
 	flags.IntVar(&tuning.MaxProcs, "max-procs", 0, "each validator's GOMAXPROCS (default: its part of half the cores, at least 2)")
 	flags.StringArrayVar(&tuning.Env, "env", nil, "`NAME=VALUE` for each validator's environment; may be repeated")
 	flags.DurationVar(&tuning.TargetDelay, "target-delay", 0, "each validator's target_delay")
@@ -123,8 +124,7 @@ func (f *benchFlags) prepare(cmd *cobra.Command, args []string) (err error) {
 	if err := o.Scenario.CheckOverrides(o.Scale); err != nil {
 		return err
 	}
-	if o.Cluster.Binary == "" {
-		o.Cluster.Binary, err = os.Executable()
-	}
+	o.ProxyBinary, err = os.Executable()
+	o.Cluster.Binary = cmp.Or(o.Cluster.Binary, o.ProxyBinary)
 	return errors.Join(err, f.outputs.check())
 }

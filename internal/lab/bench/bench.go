@@ -26,6 +26,8 @@ type Options struct {
 	// Cluster needs Binary, and may tune what a scenario cannot. The run's own
 	// folder is made inside its Dir, or else among the system's temporary files.
 	Cluster cluster.Options
+	// ProxyBinary holds the builtin proxy, and must be of this release. The default is the cluster's.
+	ProxyBinary string
 	// Keep leaves the run's folder behind.
 	Keep bool
 	// Remote, if set, is a running cluster to use in place of starting one.
@@ -73,7 +75,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	r.readers = newReaders(r, last+1)
 	r.readBacks = newReadBacks(r, ledger)
 	r.generator, err = load.New(load.Options{
-		Population: population, LogID: r.site.info.LogID, Endpoints: r.site.endpoints, Direct: r.site.direct,
+		Population: population, LogID: r.site.info.LogID, Endpoints: r.site.endpoints, Direct: r.site.direct, Trunks: r.site.trunks,
 		Connections: connectionBudget(r.scenario), Ledger: ledger, Observer: observer{r.readers, r.readBacks},
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ type site struct {
 
 	endpoints []load.Endpoint // where gateways send
 	direct    bool            // endpoints are the validators, in the same order
+	trunks    bool            // endpoints are builtin proxies
 
 	dir     string
 	local   *cluster.Cluster // nil for a cluster that runs elsewhere
@@ -134,9 +136,10 @@ func (r *run) startProxies(ctx context.Context) error {
 		upstreams = append(upstreams, v.http.Address)
 	}
 	r.say("Starting the proxies: %s, %d of them.", r.scenario.Proxy, r.scenario.Proxies)
+	s.trunks = proxy.Kind(r.scenario.Proxy) == proxy.Builtin
 	for i := range r.scenario.Proxies {
 		p, err := proxy.Start(ctx, proxy.Options{
-			Kind: proxy.Kind(r.scenario.Proxy), Binary: r.Cluster.Binary,
+			Kind: proxy.Kind(r.scenario.Proxy), Binary: cmp.Or(r.ProxyBinary, r.Cluster.Binary),
 			Dir: filepath.Join(s.dir, "proxy"+strconv.Itoa(i)), Upstreams: upstreams,
 		})
 		if err != nil {

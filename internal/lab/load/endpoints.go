@@ -55,6 +55,23 @@ func (e *endpoints) pick(via []int, turn int) (endpoint int, ok bool) {
 	return 0, false
 }
 
+type dialResult struct {
+	endpoint   int
+	connection *connection // nil if the dial failed
+}
+
+// dial shuns an endpoint that it cannot reach.
+func (e *endpoints) dial(endpoint int, greet bool) dialResult {
+	began := time.Now()
+	c, err := dial(e.list[endpoint], greet)
+	if err != nil {
+		e.shun(endpoint, time.Since(began))
+		return dialResult{endpoint: endpoint}
+	}
+	c.endpoint = endpoint
+	return dialResult{endpoint, c}
+}
+
 // shun follows a failure that took some time. A slow failure, as from a
 // machine that is cut off, costs more to repeat, so it is repeated less often.
 func (e *endpoints) shun(endpoint int, took time.Duration) {

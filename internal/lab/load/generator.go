@@ -41,6 +41,8 @@ type Options struct {
 	Endpoints  []Endpoint
 	// Direct says that each endpoint is one validator, and not a proxy.
 	Direct bool
+	// Trunks says that each endpoint is a builtin proxy, which takes many requests on one connection.
+	Trunks bool
 	// Connections is the most HTTP connections to hold at once, and the most
 	// requests that one shard has out.
 	Connections int
@@ -68,9 +70,12 @@ func New(options Options) (*Generator, error) {
 	for i := range count {
 		shard := newShard(g, i, count)
 		var err error
-		if s.Interface == scenario.GRPC {
+		switch {
+		case s.Interface == scenario.GRPC:
 			shard.transport, err = newStreamSet(shard)
-		} else {
+		case options.Trunks:
+			shard.transport = newTrunkSet(shard)
+		default:
 			shard.transport, err = newPool(shard, max(options.Connections/count, 1))
 		}
 		if err != nil {

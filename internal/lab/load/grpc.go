@@ -67,6 +67,8 @@ func (set *streamSet) send(r *request) bool {
 }
 
 // poll has nothing to do, since each stream has its own goroutines.
+func (*streamSet) flush() {}
+
 func (*streamSet) poll() bool { return false }
 
 func (set *streamSet) warm(int) {

@@ -42,11 +42,6 @@ type pool struct {
 	buffer []byte
 }
 
-type dialResult struct {
-	endpoint   int
-	connection *connection // nil if the dial failed
-}
-
 func newPool(s *shard, limit int) (transport, error) {
 	poller, err := poll.New()
 	count := len(s.endpoints.list)
@@ -109,19 +104,7 @@ func (p *pool) grow(endpoint int) {
 	}
 	p.count++
 	p.dialing[endpoint]++
-	go func() { p.dialed <- p.dial(endpoint, false) }()
-}
-
-// dial shuns an endpoint that it cannot reach. It is safe for concurrent use.
-func (p *pool) dial(endpoint int, greet bool) dialResult {
-	began := time.Now()
-	c, err := dial(p.shard.endpoints.list[endpoint], greet)
-	if err != nil {
-		p.shard.endpoints.shun(endpoint, time.Since(began))
-		return dialResult{endpoint: endpoint}
-	}
-	c.endpoint = endpoint
-	return dialResult{endpoint, c}
+	go func() { p.dialed <- p.shard.endpoints.dial(endpoint, false) }()
 }
 
 // adopt takes a connection that count already includes.
@@ -157,16 +140,19 @@ func (p *pool) drop(c *connection, result api.Result) {
 	unix.Close(c.socket.fd)
 }
 
-func (p *pool) poll() (more bool) {
-	for len(p.dialed) > 0 {
-		p.adoptDialed()
-	}
+func (p *pool) flush() {
 	p.clogged = slices.DeleteFunc(p.clogged, func(c *connection) bool {
 		if len(c.socket.unsent) > 0 && c.socket.flush() != nil {
 			p.drop(c, closed)
 		}
 		return len(c.socket.unsent) == 0
 	})
+}
+
+func (p *pool) poll() (more bool) {
+	for len(p.dialed) > 0 {
+		p.adoptDialed()
+	}
 	p.ready = p.poller.Ready(p.ready[:0], 0)
 	for _, fd := range p.ready {
 		// A child between fork and exec can keep a dropped socket in the poller.
@@ -214,7 +200,7 @@ func (p *pool) warm(inFlight int) {
 	for endpoint := range made {
 		dialers.Go(func() {
 			for range each {
-				c := p.dial(endpoint, true).connection
+				c := p.shard.endpoints.dial(endpoint, true).connection
 				if c == nil {
 					return
 				}

@@ -25,6 +25,8 @@ const (
 type transport interface {
 	// send reports false if there is no room for the request now.
 	send(r *request) bool
+	// flush sends what send has left in buffers.
+	flush()
 	// poll takes in answers, and reports whether more may be waiting.
 	poll() bool
 	warm(inFlight int)
@@ -110,6 +112,7 @@ func (s *shard) run(ctx context.Context) {
 			handed++
 		}
 		waiting = slices.Delete(waiting, 0, handed)
+		s.transport.flush()
 		if !more && handed < sendBatch {
 			poll.Rest()
 		}

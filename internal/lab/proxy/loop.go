@@ -47,6 +47,11 @@ type conn struct {
 	busy      bool // from a whole request until its answer
 	wantsBody bool // the request is not a HEAD
 	closing   bool // once unsent has gone
+
+	// A trunk has calls, by tag. Each is a client for one request, on the trunk's socket.
+	calls map[uint32]*conn
+	trunk *conn
+	tag   uint32
 }
 
 // arrival is a new connection, or the failure of a dial.
@@ -205,7 +210,11 @@ func (l *loop) flush() {
 }
 
 func (l *loop) close(c *conn) {
-	unix.Close(c.fd)
-	l.conns[c.fd] = nil
+	if c.trunk != nil {
+		delete(c.trunk.calls, c.tag)
+	} else {
+		unix.Close(c.fd)
+		l.conns[c.fd] = nil
+	}
 	*c = conn{fd: -1, upstream: c.upstream}
 }

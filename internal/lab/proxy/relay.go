@@ -19,7 +19,7 @@ var (
 // takeRequests moves a client on, given all its unread bytes. It has one request
 // in flight at a time, which keeps pipelined ones in order.
 func (l *loop) takeRequests(c *conn, data []byte) {
-	for !c.busy && !c.closing && len(c.unsent) == 0 && len(data) > 0 {
+	for c.calls == nil && !c.busy && !c.closing && len(c.unsent) == 0 && len(data) > 0 {
 		h, err := findRequest(data)
 		if errors.Is(err, errIncomplete) {
 			break
@@ -28,15 +28,22 @@ func (l *loop) takeRequests(c *conn, data []byte) {
 			l.answer(c, refusal(err), true)
 			break
 		}
-		c.busy, c.wantsBody = true, !bytes.HasPrefix(h.first, []byte("HEAD "))
-		l.route(c, data[:h.end()])
+		if string(h.first) == trunkLine {
+			c.calls = map[uint32]*conn{}
+		} else {
+			c.busy, c.wantsBody = true, !bytes.HasPrefix(h.first, []byte("HEAD "))
+			l.route(c, data[:h.end()])
+		}
 		data = data[h.end():]
 	}
-	if c.closing && len(c.unsent) == 0 {
+	switch {
+	case c.calls != nil:
+		l.takeFrames(c, data)
+	case c.closing && len(c.unsent) == 0:
 		l.close(c)
-		return
+	default:
+		c.keep(data)
 	}
-	c.keep(data)
 }
 
 // takeAnswer passes an upstream connection's answer on, once data holds all of it.
@@ -70,6 +77,10 @@ func (l *loop) takeAnswer(b *conn, data []byte) {
 
 // answer ends a client's request. The caller then moves it on with takeRequests.
 func (l *loop) answer(c *conn, message []byte, thenClose bool) {
+	if c.trunk != nil {
+		l.answerCall(c, message)
+		return
+	}
 	l.write(c, message)
 	c.peer, c.busy, c.closing = nil, false, thenClose
 }
@@ -82,6 +93,9 @@ func (l *loop) fail(c *conn, why error) {
 // drop closes a connection and ends its request. A client that leaves takes its
 // upstream connection along, so a stalled upstream holds no more than there are clients.
 func (l *loop) drop(c *conn, why error) {
+	for _, call := range c.calls {
+		l.drop(call, why)
+	}
 	peer, u := c.peer, c.upstream
 	l.close(c)
 	switch {
