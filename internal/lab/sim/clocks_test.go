@@ -81,3 +81,31 @@ func TestAWrongClockTrimsNothingEarly(t *testing.T) {
 		})
 	}
 }
+
+// A deposed leader holds old entries that never committed. Their positions go to
+// other records, whose age it must not speak for.
+func TestReplacedEntriesLendNoAgeToTheirPositions(t *testing.T) {
+	schedule(t, 5, func(w *world, deposed *machine, rest []*machine) {
+		fillSegments := func(m *machine) {
+			w.plan.payloadBytes = 2 * int(w.plan.segmentBytes)
+			for range 4 {
+				w.submit(m.process, w.newWrite(w.load.gateways[0]).attempt())
+				w.pass(20 * ms)
+			}
+			w.plan.payloadBytes = 50
+		}
+		w.retainByAge()
+		w.separate([]*machine{deposed}, w.now+2*time.Second)
+		fillSegments(deposed)
+		deposed.drive.hungUntil = never
+		w.pass(3 * time.Second)
+
+		leader := w.leader()
+		late := without(rest, leader)[:2]
+		w.inject(faultNamed("hung disk"), late, w.now+maxAge+3*time.Second)
+		fillSegments(leader)
+		w.pass(maxAge + 5*time.Second)
+		deposed.drive.hungUntil = 0
+		w.awaitExpiry()
+	})
+}

@@ -40,7 +40,7 @@ func (n *Node) tendRetention(now time.Time) {
 	span, agreed := n.agreedTime(now)
 	seconds := cluster.GetRetainSeconds()
 	if agreed && seconds > 0 {
-		e.vote = &wire.Expired{Seconds: seconds, Position: e.ages.Expired(n.log.Segments(), span, seconds)}
+		e.vote = &wire.Expired{Seconds: seconds, Position: e.ages.Expired(n.log.Segments(), n.applied.Index, span, seconds)}
 	}
 	if agreed || seconds == 0 || n.knownLeader().Name == "" {
 		e.agreedAt, e.warned = now, false
@@ -95,7 +95,7 @@ func (n *Node) previewRetention(r *api.Retention) api.CommandResult {
 	trimPoint := func(c *wire.Cluster) uint64 {
 		limits := upkeep.Limits{MaxBytes: c.RetainBytes, Needed: state.BackupLimit(c)}
 		if c.RetainSeconds > 0 {
-			limits.Expired = ages.Expired(segments, span, c.RetainSeconds)
+			limits.Expired = ages.Expired(segments, n.applied.Index, span, c.RetainSeconds)
 		}
 		return max(limits.TrimPoint(segments, n.applied).Position, c.Trim.GetPosition())
 	}

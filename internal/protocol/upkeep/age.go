@@ -29,9 +29,14 @@ type Ages struct {
 }
 
 // Expired returns the position through which records are at least so many seconds old.
-func (a *Ages) Expired(segments []logstore.SegmentInfo, now peers.Span, seconds int64) (position uint64) {
+// It speaks only of entries that have been applied: a later leader may replace the
+// others, and give their positions to records that are new.
+func (a *Ages) Expired(segments []logstore.SegmentInfo, applied uint64, now peers.Span, seconds int64) (position uint64) {
 	old := func(date time.Time) bool { return now.Earliest.Sub(date).Seconds() >= float64(seconds) }
 	for i, segment := range segments {
+		if segment.Last.Index > applied {
+			break
+		}
 		date := segment.Closed
 		if date.After(now.Latest) {
 			if i+1 < len(segments) && !segments[i+1].Closed.IsZero() {

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestRecordsExpireByTheEarliestOfTheAgreedClocks(t *testing.T) {
 		"undated, before an old segment":  {[]time.Time{undated, undated, second(0)}, 30},
 		"undated, before a young segment": {[]time.Time{second(0), undated, second(90)}, 10},
 	} {
-		if got := new(Ages).Expired(segmentsClosed(c.dates...), now, 60); got != c.want {
+		if got := new(Ages).Expired(segmentsClosed(c.dates...), math.MaxUint64, now, 60); got != c.want {
 			t.Errorf("%s: expired through %d, want %d", name, got, c.want)
 		}
 	}
@@ -46,9 +47,16 @@ func TestALastSegmentWithNoDateAgesFromWhenItIsSeen(t *testing.T) {
 	var ages Ages
 	segments := segmentsClosed(SegmentDate(&peers.Clock{}, noon))
 	for _, step := range []struct{ at, want int }{{1000, 0}, {1059, 0}, {1060, 10}} {
-		if got := ages.Expired(segments, peers.Span{Earliest: second(step.at), Latest: second(step.at)}, 60); got != uint64(step.want) {
+		if got := ages.Expired(segments, math.MaxUint64, peers.Span{Earliest: second(step.at), Latest: second(step.at)}, 60); got != uint64(step.want) {
 			t.Errorf("at %d: expired through %d, want %d", step.at, got, step.want)
 		}
+	}
+}
+
+func TestEntriesThatMayBeReplacedDoNotExpire(t *testing.T) {
+	segments, now := segmentsClosed(second(0), second(1), second(2)), peers.Span{Earliest: second(100), Latest: second(100)}
+	if got := new(Ages).Expired(segments, 1, now, 60); got != 10 {
+		t.Errorf("expired through %d, and only the positions through 10 are applied", got)
 	}
 }
 
