@@ -136,7 +136,8 @@ func (s *storage) chunkAt(index, firstRecent uint64) *chunk {
 		// The log store lists damage for repair, and a trim shows in the next pulse.
 		entries, _ = s.log.Entries(index, firstRecent, chunkBytes)
 	}, func() {
-		if c.entries = entries; len(entries) == 0 {
+		// Its life starts now, or a read that took longer than that would never be used.
+		if c.entries, c.usedAt = entries, s.now(); len(entries) == 0 {
 			s.forget(c)
 		}
 	})

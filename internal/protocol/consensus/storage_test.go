@@ -93,3 +93,19 @@ func TestEntriesMayAnswerNoneYet(t *testing.T) {
 		t.Fatalf("once they have been read, the leader sent %v; want entries 1 to %d", sent, last)
 	}
 }
+
+func TestEntriesThatWereSlowToReadAreKeptUntilAskedFor(t *testing.T) {
+	h, now := &heldJobs{}, time.Unix(1e9, 0)
+	s := coldStorage(t, h, 5, 1)
+	s.now = func() time.Time { return now }
+	_, err := s.Entries(1, 6, maxMessageBytes)
+	must(t, err)
+	now = now.Add(5 * chunkLife)
+	for _, job := range h.jobs {
+		job()
+	}
+	s.expireChunks(now.Add(chunkLife))
+	if entries, err := s.Entries(1, 6, maxMessageBytes); len(entries) != 5 {
+		t.Fatalf("got %d of the 5 entries that were read, and %v", len(entries), err)
+	}
+}
