@@ -15,6 +15,8 @@ import (
 const (
 	timeout = 3 * time.Second
 	pause   = 100 * time.Millisecond // after a failure, and between looks for work
+	// maxDoublings bounds how far the timeout grows for pieces that no source gives in time.
+	maxDoublings = 4
 )
 
 // Want is one piece that a validator lacks.
@@ -41,12 +43,16 @@ type Fetcher struct {
 	notUntil time.Time
 	failures int // each moves on to another peer
 	trouble  error
+	// overdue counts the answers that were given up on, since one last came within timeout.
+	overdue int
 }
 
-// Expire gives up on an answer that is overdue.
+// Expire gives up on an answer that is overdue. Once every source has been too slow, it
+// waits twice as long: a piece has the same size however slow the disks and links are.
 func (f *Fetcher) Expire(now time.Time, roundTrip time.Duration) {
-	if f.asked != nil && now.Sub(f.askedAt) > timeout+4*roundTrip {
+	if f.asked != nil && now.Sub(f.askedAt) > timeout<<min(f.overdue/len(f.asked.Sources), maxDoublings)+4*roundTrip {
 		f.asked = nil
+		f.overdue++
 		f.Done(errors.New("no answer"))
 	}
 }
@@ -78,9 +84,12 @@ func (f *Fetcher) OnFetched(peer string, answer *wire.Fetched) {
 	}
 	if f.asked = nil; answer.Error != "" {
 		f.Done(errors.New(answer.Error))
-	} else {
-		asked.Take(answer)
+		return
 	}
+	if f.Now().Sub(f.askedAt) <= timeout {
+		f.overdue = 0
+	}
+	asked.Take(answer)
 }
 
 // OnLinkDown stops waiting for a peer.

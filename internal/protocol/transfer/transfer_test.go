@@ -90,6 +90,23 @@ func TestEveryKindOfFailureMovesOnToAnotherPeer(t *testing.T) {
 	r.after(pause, "a")
 }
 
+func TestAPieceThatNoPeerGivesInTimeGetsLonger(t *testing.T) {
+	r := newRig(t)
+	r.after(0, "a")
+	for _, next := range []string{"b", "c", "a"} {
+		r.after(timeout + 1)
+		r.after(pause, next)
+	}
+	for _, took := range []time.Duration{2 * timeout, 2 * timeout, timeout} {
+		r.after(took)
+		r.answer("a", "")
+		r.finishStoring()
+		r.after(0, "a")
+	}
+	r.after(timeout + 1) // the last came in time
+	r.after(pause, "b")
+}
+
 func TestOnlyTheAwaitedAnswerCounts(t *testing.T) {
 	r := newRig(t)
 	r.after(0, "a")
