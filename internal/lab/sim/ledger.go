@@ -229,6 +229,9 @@ func (l *ledger) append(e *raftpb.Entry) {
 		l.checkAge(before, l.state.Cluster())
 		l.onCluster()
 	}
+	if level := l.state.Level(); level > before.Level() {
+		l.checkAllRead(level)
+	}
 	for position, r := range l.recordsOf(e).From(0) {
 		if mark.Position++; position != mark.Position {
 			l.w.failf("position %d follows position %d", position, mark.Position-1)

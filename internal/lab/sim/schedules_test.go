@@ -15,6 +15,12 @@ import (
 // under all the usual checks. The cluster must then heal.
 func schedule(t *testing.T, validators int, script func(w *world, leader *machine, followers []*machine), changes ...func(*plan)) {
 	t.Helper()
+	scheduleFrom(t, (*world).found, validators, script, changes...)
+}
+
+// scheduleFrom is schedule for a cluster that is founded in another way.
+func scheduleFrom(t *testing.T, found func(*world), validators int, script func(w *world, leader *machine, followers []*machine), changes ...func(*plan)) {
+	t.Helper()
 	for seed := range uint64(3) {
 		p := plan{
 			validators: validators, segmentBytes: 2 << 10, indexSpan: 32,
@@ -26,7 +32,7 @@ func schedule(t *testing.T, validators int, script func(w *world, leader *machin
 		}
 		w := newWorld(newRandom(seed), p, storyWriter())
 		_, err := w.play(func() {
-			w.found()
+			found(w)
 			w.write(w.leader(), 3)
 			w.pass(2 * time.Second)
 			script(w, w.leader(), without(w.machines, w.leader()))

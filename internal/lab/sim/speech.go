@@ -86,6 +86,8 @@ func (p *process) hear(from *machine, m *wire.Message) {
 		p.heard[from.number] = m.Pulse
 	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
 		p.asked[from.number] = logEnd{m.Raft.GetLogTerm(), m.Raft.GetIndex()}
+	case kind == raftpb.MsgApp:
+		p.checkReadable(m.Raft.GetEntries())
 	case m.Grant != nil:
 		s := cmp.Or(p.sessions[m.Grant.Session], &session{})
 		p.sessions[m.Grant.Session] = s

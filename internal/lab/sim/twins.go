@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // startTwin runs a second process under a machine's name until some time, with an
@@ -15,6 +16,10 @@ func (m *machine) startTwin(until time.Duration) {
 		return
 	}
 	twin := &machine{world: m.world, number: m.number, name: m.name, installed: m.installed, isTwin: true, past: past{lives: map[uint64]*life{}}}
+	if twin.installed < record.NewestLevel && m.chance(0.5) {
+		twin.installed = record.NewestLevel
+		m.reach("new twin of an old release")
+	}
 	twin.drive = drive{disk: memdisk.New(), handles: map[string]*file{}}
 	if !m.past.tainted && m.chance(0.5) {
 		twin.drive.disk = m.drive.disk.Copy()

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func TestALiveValidatorKeepsItsVoteBesideATwin(t *testing.T) {
@@ -41,5 +43,36 @@ func TestAValidatorThatComesBackTakesItsPlaceFromATwin(t *testing.T) {
 		if w.pass(3 * time.Second); original.twin.process == nil || w.ledger.roster().Member(original.name).Voter != roster {
 			w.failf("the original did not keep the vote while the twin ran")
 		}
+	})
+}
+
+// The ledger checks the release of whoever holds each place when the level rises.
+func TestANewTwinRaisesTheLevelOnlyOnceItHoldsThePlace(t *testing.T) {
+	foundOld := func(w *world) {
+		w.beginOnOldRelease()
+		w.found()
+	}
+	upgrade := func(m *machine) {
+		m.kill()
+		m.installed = record.NewestLevel
+		m.start()
+	}
+	scheduleFrom(t, foundOld, 3, func(w *world, original *machine, others []*machine) {
+		for _, m := range others {
+			upgrade(m)
+			w.write(m, 1)
+		}
+		w.pass(2 * time.Second)
+		original.startTwin(w.now + 20*time.Second)
+		original.kill()
+		upgrade(original.twin)
+		w.await("the level rises", func() string {
+			if w.ledger.state.Level() != record.NewestLevel {
+				return "it has not"
+			}
+			return ""
+		})
+		w.write(others[0], 1)
+		upgrade(original)
 	})
 }

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -28,6 +31,36 @@ func (w *world) upgrade() {
 	}
 }
 
+// holderOf is the machine or its twin, whichever has the Raft ID that holds a member's place.
+func (w *world) holderOf(member *wire.Member) *machine {
+	m := w.named(member.Name)
+	if m.twin != nil && m.twin.past.lives[cmp.Or(member.Voter, member.Learner)] != nil {
+		return m.twin
+	}
+	return m
+}
+
+// checkAllRead holds a level that the log uses to the release of whoever has each place.
+func (l *ledger) checkAllRead(level record.Level) {
+	for _, member := range l.roster().Members {
+		if installed := l.w.holderOf(member).installed; installed < level {
+			l.w.failf("the log uses level %d, and %s reads %d", level, member.Name, installed)
+		}
+	}
+}
+
+// checkReadable holds what a validator is sent to the level that it reads.
+func (p *process) checkReadable(entries []*raftpb.Entry) {
+	if p.installed == record.NewestLevel {
+		return
+	}
+	for _, e := range entries {
+		if d, err := record.Describe(e); err != nil || d.Level > p.installed {
+			p.failf("%s reads level %d, and is sent entry %d: %+v, %v", p, p.installed, e.GetIndex(), d, err)
+		}
+	}
+}
+
 // checkFormat holds the next entry to the level of the log and to the true time.
 func (l *ledger) checkFormat(e *raftpb.Entry) {
 	w := l.w
@@ -38,11 +71,10 @@ func (l *ledger) checkFormat(e *raftpb.Entry) {
 	if d.Kind != record.KindBatch {
 		return
 	}
-	for _, member := range l.roster().Members {
-		if installed := w.named(member.Name).installed; d.Level > min(installed, l.state.Level()) {
-			w.failf("entry %d needs level %d, but the log is at %d and %s reads %d", d.Index, d.Level, l.state.Level(), member.Name, installed)
-		}
+	if d.Level > l.state.Level() {
+		w.failf("entry %d needs level %d, but the log is at %d", d.Index, d.Level, l.state.Level())
 	}
+	l.checkAllRead(d.Level)
 	if d.Level < l.lastBatch.Level || d.Date.UnixMilli < l.lastBatch.Date.UnixMilli {
 		w.failf("the batch %+v follows %+v", d, l.lastBatch)
 	}

@@ -19,6 +19,8 @@ func (l *Leader) raiseLevel(v *View) {
 
 // levelOfAll is the highest level that every member reads, voter or not. A member out
 // of reach may have gone back to an older release, so what it said before does not count.
+// Nor does a process that has yet to take the member's place: it may be a clone, and the
+// folder that holds the place may come back on the older release.
 func (v *View) levelOfAll() record.Level {
 	level := v.Reads
 	for _, m := range v.Cluster.Roster.Members {
@@ -26,7 +28,7 @@ func (v *View) levelOfAll() record.Level {
 			continue
 		}
 		p := v.peer(m.Name)
-		if p == nil {
+		if p == nil || m.Voter != 0 && m.Voter != p.RaftId || m.Learner != 0 && m.Learner != p.RaftId {
 			return record.Level1
 		}
 		level = min(level, p.Reads())

@@ -130,5 +130,7 @@ func TestTheLevelThatAllRead(t *testing.T) {
 		{"all are new", func(*View) {}, "2"},
 		{"one is old", func(v *View) { v.peer("d").ReadsLevel = 0 }, "1"},
 		{"one is out of reach", func(v *View) { v.Peers = v.Peers[1:] }, "1"},
+		{"one has not taken its place", func(v *View) { v.peer("d").RaftId = 9 }, "1"},
+		{"another process is learning in one's place", func(v *View) { v.Roster.Member("d").Learner = 9 }, "1"},
 	})
 }
