@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,33 +24,17 @@ func afterAStorm(t *testing.T, leftOut []string, act func(*world), mustReach ...
 	}, mustReach...)
 }
 
-// eachSeed plays a script on newly founded clusters. The operator's commands
-// draw on the process's one source of randomness, so the seeds take turns.
+// eachSeed plays a script on newly founded clusters, side by side.
 func eachSeed(t *testing.T, leftOut []string, script func(*world), mustReach ...string) {
 	t.Helper()
 	const share = 10 // of the seeds of TestSeeds
-	reached := map[string]int{}
-	// So few seeds can miss a path by chance, so more are played until each is reached.
+	reached, count := map[string]int{}, max(*seedCount/share, 1)
 	missed := func() bool {
 		return *seedCount >= quickSeeds && slices.ContainsFunc(mustReach, func(path string) bool { return reached[path] == 0 })
 	}
-	for i, least := uint64(0), max(*seedCount/share, 1); i < least || i < 3*least && missed(); i++ {
-		seed := *firstSeed + i
-		cryptotest.SetGlobalRandom(t, seed)
-		random := newRandom(seed)
-		p := drawPlan(random)
-		p.faults = slices.DeleteFunc(append(p.faults, faultNamed("partition")), func(f fault) bool { return slices.Contains(leftOut, f.name) })
-		w := newWorld(random, p, storyWriter())
-		report, err := w.play(func() {
-			w.found()
-			script(w)
-		})
-		if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-		for path, count := range report.Reached {
-			reached[path] += count
-		}
+	// So few seeds can miss a path by chance, so more are played until each is reached.
+	for round := uint64(0); round == 0 || round < 3 && missed(); round++ {
+		playSeeds(t, *firstSeed+round*count, count, reached, func(seed uint64) (Report, error) { return playScript(seed, leftOut, script) })
 	}
 	for _, path := range mustReach {
 		t.Logf("%9d %s", reached[path], path)
@@ -59,6 +42,17 @@ func eachSeed(t *testing.T, leftOut []string, script func(*world), mustReach ...
 			t.Errorf("no run reached %q", path)
 		}
 	}
+}
+
+func playScript(seed uint64, leftOut []string, script func(*world)) (Report, error) {
+	random := newRandom(seed)
+	p := drawPlan(random)
+	p.faults = slices.DeleteFunc(append(p.faults, faultNamed("partition")), func(f fault) bool { return slices.Contains(leftOut, f.name) })
+	w := newWorld(random, p, storyWriter())
+	return w.play(func() {
+		w.found()
+		script(w)
+	})
 }
 
 // stopForWork keeps validators down, with sound disks, and returns the voters whose folders are intact.
@@ -95,7 +89,7 @@ func TestVouchingLosesNothing(t *testing.T) {
 		for _, m := range moved {
 			w.pass(w.around(200 * ms))
 			w.stopForWork([]*machine{m})
-			if err := datafolder.Vouch(m.drive.disk, m.name); err != nil {
+			if err := datafolder.Vouch(m.drive.disk, m.name, w.random.Uint64); err != nil {
 				w.failf("vouching for %s: %v", m, err)
 			}
 			m.downUntil = 0
@@ -114,7 +108,7 @@ func TestALateVouchLeavesARejoinedVoterAlone(t *testing.T) {
 		w.passUntil("changing members: PROMOTE")
 		w.pass(50 * ms)
 		m.kill()
-		if err := datafolder.Vouch(m.drive.disk, m.name); err != nil {
+		if err := datafolder.Vouch(m.drive.disk, m.name, w.random.Uint64); err != nil {
 			w.failf("vouching for %s: %v", m, err)
 		}
 	})
@@ -167,7 +161,7 @@ func TestARolledBackFounderWaitsForItsPeers(t *testing.T) {
 // forceRecovery follows the runbook on the first folder that allows it, and empties the others.
 func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit uint64) {
 	for _, m := range candidates {
-		options := datafolder.RecoveryOptions{Founder: datafolder.Founder{Name: m.name, Lab: true, SegmentBytes: w.plan.segmentBytes}}
+		options := datafolder.RecoveryOptions{Founder: datafolder.Founder{Name: m.name, Lab: true, SegmentBytes: w.plan.segmentBytes, Random: w.random.Uint64}}
 		recovery, err := datafolder.PlanRecovery(context.Background(), m.drive.disk, options, new(datafolder.Progress))
 		if err != nil {
 			w.tell("%s cannot be recovered: %v", m, err)

@@ -48,15 +48,15 @@ func (h backupHost) Sleep(_ context.Context, d time.Duration) error {
 	return nil
 }
 
-// wait reports whether a condition came true within the timeout.
-func (h backupHost) wait(met func() bool) bool {
-	for deadline := h.now + h.Timeout(); !met() && h.now < deadline; {
+// wait reports whether a condition came true within a timeout.
+func (h backupHost) wait(timeout time.Duration, met func() bool) bool {
+	for deadline := h.now + timeout; !met() && h.now < deadline; {
 		h.pass(2 * ms)
 	}
 	return met()
 }
 
-func (h backupHost) Fetch(_ context.Context, validator int, request *wire.Fetch) (answer *wire.Fetched, epoch uint64, err error) {
+func (h backupHost) Fetch(_ context.Context, validator int, request *wire.Fetch, timeout time.Duration) (answer *wire.Fetched, epoch uint64, err error) {
 	p := h.endpoints[validator].process
 	if p == nil {
 		return nil, 0, errSilent
@@ -77,7 +77,7 @@ func (h backupHost) Fetch(_ context.Context, validator int, request *wire.Fetch)
 			}
 		})
 	})
-	if !h.wait(func() bool { return fetched != nil || refusal != nil }) {
+	if !h.wait(timeout, func() bool { return fetched != nil || refusal != nil }) {
 		return nil, 0, errSilent
 	}
 	return fetched, p.node.Info().Epoch, refusal
@@ -86,7 +86,7 @@ func (h backupHost) Fetch(_ context.Context, validator int, request *wire.Fetch)
 func (h backupHost) Admin(_ context.Context, _ api.LogID, _ uint64, command api.Command) error {
 	outcome := errSilent
 	h.sendOnce(&command, func(_ api.CommandResult, err error) { outcome = err })
-	h.wait(func() bool { return !errors.Is(outcome, errSilent) })
+	h.wait(h.Timeout(), func() bool { return !errors.Is(outcome, errSilent) })
 	return outcome
 }
 
@@ -103,6 +103,7 @@ type archive struct {
 func (w *world) runBackup(dir *memdisk.Disk, path string) (archiver.Result, error) {
 	acknowledged := w.ledger.last
 	options := archiver.Options{Path: path, Prune: w.chance(0.3), SegmentBytes: w.plan.segmentBytes}
+	options.Random = newRandom(uint64(w.now)).Uint64
 	result, err := archiver.RunOn(context.Background(), dir, backupHost{w, shuffled(w.random, w.machines)}, options, new(datafolder.Progress))
 	w.tell("backup into %s: %+v, %v", path, result, err)
 	if err == nil && result.Last < acknowledged {
@@ -225,51 +226,62 @@ func namesIn(roster *wire.Roster) string {
 // A backup follows the cluster through a storm. A restore is refused while that cluster
 // lives. Once it is lost, it grows again from the backup, while old folders come back.
 func TestARestoreKeepsWhatItsBackupHeld(t *testing.T) {
-	eachSeed(t, nil, func(w *world) {
-		a := w.backUpInAStorm()
-		roster := w.ledger.roster()
-		members := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return roster.Member(m.name).GetVoter() == 0 })
-		founder := pick(w.random, members...)
+	eachSeed(t, nil, (*world).backUpAndRestore, backedUpInAStorm, scratchIgnored, refusedWhileLive, restoreLostWrites, restoredChangedMembers, superseded)
+}
 
-		w.startLoad(w.now + time.Second)
-		if _, _, err := w.restore(a.disk, founder); !errors.Is(err, datafolder.ErrLive) {
-			w.failf("a restore beside the live cluster gave %v", err)
+func TestARestoreReplaysExactly(t *testing.T) {
+	for seed := range uint64(2) {
+		first, _ := playScript(seed, nil, (*world).backUpAndRestore)
+		if second, _ := playScript(seed, nil, (*world).backUpAndRestore); first.Trace != second.Trace {
+			t.Errorf("seed %d left the traces %x and %x", seed, first.Trace, second.Trace)
 		}
-		w.reach(refusedWhileLive)
+	}
+}
 
-		w.stopForWork(w.machines)
-		w.pass(time.Second)
-		acknowledged, oldEpoch := w.ledger.last, w.ledger.state.Cluster().Epoch
-		dir, recovery, err := w.restore(pick(w.random, w.stillKnown(a.copies)...), founder)
-		if err != nil {
-			w.failf("restoring: %v", err)
-		}
-		w.tell("%s is restored, through %+v", founder, recovery.End)
-		if got, want := namesIn(recovery.Cluster.Roster), namesIn(roster); got != want {
-			w.failf("the members were %s, and are restored as %s", want, got)
-		}
-		for _, m := range w.machines {
-			if m.past.backups = nil; m == founder || w.chance(0.6) {
-				m.wipe()
-			}
-		}
-		founder.drive.disk = dir
-		common, _ := w.ledger.beginEpoch(founder, recovery.End.Index)
-		if common.Position < acknowledged {
-			w.reach(restoreLostWrites)
-		}
-		if len(roster.Members) != w.plan.validators {
-			w.reach(restoredChangedMembers)
-		}
+func (w *world) backUpAndRestore() {
+	a := w.backUpInAStorm()
+	roster := w.ledger.roster()
+	members := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return roster.Member(m.name).GetVoter() == 0 })
+	founder := pick(w.random, members...)
 
-		w.startLoad(w.now + 2*time.Second)
-		w.healAll()
-		for _, m := range members {
-			if kept, known := m.process.node.Info().KeptSince(oldEpoch); !known || kept != common.Position {
-				w.failf("%s says that the restore kept all through position %d, and it kept %d", m, kept, common.Position)
-			}
+	w.startLoad(w.now + time.Second)
+	if _, _, err := w.restore(a.disk, founder); !errors.Is(err, datafolder.ErrLive) {
+		w.failf("a restore beside the live cluster gave %v", err)
+	}
+	w.reach(refusedWhileLive)
+
+	w.stopForWork(w.machines)
+	w.pass(time.Second)
+	acknowledged, oldEpoch := w.ledger.last, w.ledger.state.Cluster().Epoch
+	dir, recovery, err := w.restore(pick(w.random, w.stillKnown(a.copies)...), founder)
+	if err != nil {
+		w.failf("restoring: %v", err)
+	}
+	w.tell("%s is restored, through %+v", founder, recovery.End)
+	if got, want := namesIn(recovery.Cluster.Roster), namesIn(roster); got != want {
+		w.failf("the members were %s, and are restored as %s", want, got)
+	}
+	for _, m := range w.machines {
+		if m.past.backups = nil; m == founder || w.chance(0.6) {
+			m.wipe()
 		}
-	}, backedUpInAStorm, scratchIgnored, refusedWhileLive, restoreLostWrites, restoredChangedMembers, superseded)
+	}
+	founder.drive.disk = dir
+	common, _ := w.ledger.beginEpoch(founder, recovery.End.Index)
+	if common.Position < acknowledged {
+		w.reach(restoreLostWrites)
+	}
+	if len(roster.Members) != w.plan.validators {
+		w.reach(restoredChangedMembers)
+	}
+
+	w.startLoad(w.now + 2*time.Second)
+	w.healAll()
+	for _, m := range members {
+		if kept, known := m.process.node.Info().KeptSince(oldEpoch); !known || kept != common.Position {
+			w.failf("%s says that the restore kept all through position %d, and it kept %d", m, kept, common.Position)
+		}
+	}
 }
 
 // Without its checkpoint, an old folder must not take the new epoch's and replay its own entries on top.
@@ -292,4 +304,48 @@ func TestAnOldFolderThatLostItsCheckpointIsStillStopped(t *testing.T) {
 			w.failf("%s was never told to empty its folder", old)
 		}
 	})
+}
+
+func TestABackupOutwaitsASlowDisk(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+		w.plan.payloadBytes = 20_000
+		w.write(leader, 70)
+		w.plan.payloadBytes, w.plan.bytesPerSecond = 50, 200_000 // so a piece of 1 MiB takes five timeouts
+		for _, m := range w.machines {
+			clear(m.drive.cached[:])
+		}
+		if !w.continueArchive(&archive{disk: memdisk.New()}) {
+			w.failf("the backup gave up")
+		}
+	})
+}
+
+func TestARestoredValidatorNeedNotReadItsLogBack(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.plan.payloadBytes = 10_000
+		w.write(leader, 100)
+		a := &archive{disk: memdisk.New()}
+		w.continueArchive(a)
+		w.stopForWork(w.machines)
+		dir, recovery, err := w.restore(a.disk, leader)
+		if err != nil {
+			w.failf("restoring: %v", err)
+		}
+		for _, m := range append(followers, leader) {
+			m.wipe()
+		}
+		leader.drive.disk = dir
+		clear(leader.drive.cached[:])
+		w.ledger.beginEpoch(leader, recovery.End.Index)
+
+		w.plan.payloadBytes, w.plan.bytesPerSecond = 50, 100_000 // so reading the log takes 8 s
+		w.mend([]*machine{leader})
+		if w.pass(4 * time.Second); leader.process.node.Status().Phase != api.PhaseLeader {
+			w.failf("it does not lead yet:\n%s", w.describe())
+		}
+		for position := range w.ledger.last {
+			w.ledger.lookUp(leader.process, w.ledger.at[position+1])
+		}
+		w.plan.bytesPerSecond = 1 << 20
+	}, func(p *plan) { p.segmentBytes = 64 << 10 })
 }

@@ -32,7 +32,7 @@ var mustReach = []string{
 	"over_capacity", "over_share", "no_leader", "no_space", "leader_lost", "backlog over half the bound",
 	"ordered request that followed another", "out_of_order", "upgrade_needed",
 	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed",
-	"late command answered as before", "late command refused", "twin kept out", "twin let in",
+	"late command answered as before", "late command refused", "twin kept out", "twin let in", "new twin of an old release",
 	"trim by age beside a wrong clock", "trimmed the log",
 	"log with both formats", "compressed batch", "dated batch",
 	"data destroyed", "rollback with no local trace", "exit on a disk failure", "graceful stop",
@@ -57,16 +57,15 @@ func storyWriter() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) {
+// playSeeds plays seeds side by side, adds up the paths that they reach, and returns their simulated time.
+func playSeeds(t *testing.T, first, count uint64, reached map[string]int, play func(seed uint64) (Report, error)) (elapsed time.Duration) {
 	var mu sync.Mutex
-	var elapsed time.Duration
-	reached := map[string]int{}
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range *seedCount {
+	for i := range count {
 		runs.Go(func() error {
-			seed := *firstSeed + i
-			report, err := Run(seed, storyWriter())
+			seed := first + i
+			report, err := play(seed)
 			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -83,8 +82,14 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	if runs.Wait() != nil {
-		t.Log("to replay one: go test ./internal/lab/sim -run TestSeeds -seeds 1 -story -first SEED")
+		t.Logf("to replay one: go test ./internal/lab/sim -run '%s$' -seeds 1 -story -first SEED", t.Name())
 	}
+	return elapsed
+}
+
+func TestSeeds(t *testing.T) {
+	reached := map[string]int{}
+	elapsed := playSeeds(t, *firstSeed, *seedCount, reached, func(seed uint64) (Report, error) { return Run(seed, storyWriter()) })
 	t.Logf("%d seeds, %v of simulated time", *seedCount, elapsed.Round(time.Second))
 	for _, path := range slices.Sorted(maps.Keys(reached)) {
 		t.Logf("%9d %s", reached[path], path)

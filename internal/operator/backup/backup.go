@@ -8,7 +8,7 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -46,6 +46,7 @@ type Options struct {
 	Rely bool
 	// SegmentBytes and LeastCheckBytes are zero for the defaults.
 	SegmentBytes, LeastCheckBytes int64
+	Random                        folder.Random
 }
 
 // Result is the backup after a run.
@@ -90,10 +91,10 @@ func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, p
 	}
 	progress.Set("reaching the cluster", 0, 0)
 	cluster := &cluster{Validators: validators, logID: found.label.LogID, epoch: found.label.Epoch}
-	if err := prepare(ctx, dir, found, cluster); err != nil {
+	if err := prepare(ctx, dir, found, cluster, o.Random); err != nil {
 		return Result{}, err
 	}
-	f, err := folder.Open(dir, o.SegmentBytes)
+	f, err := folder.Open(dir, o.SegmentBytes, o.Random)
 	if err != nil {
 		return Result{}, err
 	}
@@ -143,14 +144,15 @@ func examine(dir disk.FS) (condition, error) {
 }
 
 // prepare readies the folder for writing, once the cluster has shown that it can fill it.
-func prepare(ctx context.Context, dir disk.FS, found condition, cluster *cluster) error {
+func prepare(ctx context.Context, dir disk.FS, found condition, cluster *cluster, random folder.Random) error {
 	answer, err := cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
 	switch {
 	case err != nil:
 		return err
 	case found.label.Kind != folder.Backup:
 		label := folder.Label{Kind: folder.Backup, LogID: cluster.logID, Epoch: cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0}
-		_, _ = rand.Read(label.ID[:]) // it never fails
+		binary.LittleEndian.PutUint64(label.ID[:], random.Draw())
+		binary.LittleEndian.PutUint64(label.ID[8:], random.Draw())
 		return label.Write(dir)
 	case found.broken == nil && found.last.Index > 0:
 		return logstore.Vouch(dir, logstore.Options{}) // a backup may be moved at will
@@ -193,7 +195,7 @@ func (r *run) catchUp(ctx context.Context) error {
 	if err := f.CheckIDs(budget, r.progress); err != nil {
 		return err
 	}
-	if err := f.FillIDs(ctx, r.cluster, snapshot.Checkpoint.Cluster, r.progress); err != nil {
+	if err := f.FillIDs(ctx, r.cluster, snapshot.Checkpoint.Cluster, f.Log.Last().Position, r.progress); err != nil {
 		return err
 	}
 	if err := f.SaveSnapshot(snapshot); err != nil {

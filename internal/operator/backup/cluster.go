@@ -14,7 +14,11 @@ import (
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
-const roundPause = 200 * time.Millisecond
+const (
+	roundPause = 200 * time.Millisecond
+	// maxDoublings bounds how far the timeout grows for pieces that do not arrive in time.
+	maxDoublings = 4
+)
 
 // errOtherLog reports a cluster that the backup is not of.
 var errOtherLog = errors.New("the folder is a backup of another log or epoch")
@@ -39,6 +43,11 @@ type cluster struct {
 	// base is where the current validator's log started. It is nil until that
 	// validator has shown which log it holds.
 	base *wire.Mark
+
+	// A piece has the same size however slow the disks and links are. So if no validator
+	// gives one, and one of them was only overdue with it, the timeout for pieces doubles.
+	overdue   bool
+	doublings int
 }
 
 func (c *cluster) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
@@ -58,6 +67,7 @@ func (c *cluster) SealedThrough() uint64 { return c.base.GetPosition() }
 func (c *cluster) fetch(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {
 	for deadline := c.Now().Add(c.Timeout()); ; {
 		var failures []error
+		c.overdue = false
 		for range c.Names() {
 			answer, err := c.ask(ctx, request)
 			if err == nil || ctx.Err() != nil {
@@ -68,6 +78,10 @@ func (c *cluster) fetch(ctx context.Context, request *wire.Fetch) (*wire.Fetched
 			}
 			failures = append(failures, err)
 			c.current, c.base = (c.current+1)%len(c.Names()), nil
+		}
+		if c.overdue && c.doublings < maxDoublings {
+			c.doublings++
+			continue
 		}
 		if err := final(failures); err != nil {
 			return nil, err
@@ -163,14 +177,19 @@ func (c *cluster) checkEpoch(epoch uint64) error {
 
 // post returns the answer even with an error, if the validator gave that in it.
 func (c *cluster) post(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {
-	answer, epoch, err := c.Fetch(ctx, c.current, request)
+	began, timeout, isPiece := c.Now(), c.Timeout(), request.Piece != wire.Fetch_CHECKPOINT
+	if isPiece {
+		timeout <<= c.doublings
+	}
+	answer, epoch, err := c.Fetch(ctx, c.current, request, timeout)
+	c.overdue = c.overdue || err != nil && isPiece && c.Now().Sub(began) >= timeout
 	if failure, answered := errors.AsType[*api.Error](err); answered {
 		return nil, failure
 	} else if err != nil {
 		return nil, silence{err}
 	}
 	// Behind a proxy, each answer may be another validator's.
-	if epoch != 0 && request.Piece != wire.Fetch_CHECKPOINT {
+	if epoch != 0 && isPiece {
 		if err := c.checkEpoch(epoch); err != nil {
 			return nil, err
 		}

@@ -25,10 +25,10 @@ type Validators interface {
 	Names() []string
 	// Fetch asks one validator, and also returns the epoch that it stated, or zero.
 	// An error is an *api.Error if the validator answered.
-	Fetch(ctx context.Context, validator int, request *wire.Fetch) (answer *wire.Fetched, epoch uint64, err error)
+	Fetch(ctx context.Context, validator int, request *wire.Fetch, timeout time.Duration) (answer *wire.Fetched, epoch uint64, err error)
 	// Admin carries out a command in one epoch of one log.
 	Admin(ctx context.Context, log api.LogID, epoch uint64, command api.Command) error
-	// Timeout is how long one validator gets to answer.
+	// Timeout is how long one validator gets to answer, unless it is sending a large piece.
 	Timeout() time.Duration
 	Now() time.Time
 	Sleep(ctx context.Context, d time.Duration) error
@@ -65,8 +65,8 @@ func (h *overHTTP) Sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-func (h *overHTTP) Fetch(ctx context.Context, validator int, request *wire.Fetch) (*wire.Fetched, uint64, error) {
-	ctx, cancel := context.WithTimeout(endpoint.WithLog(ctx, h.cfg.LogID), h.Timeout())
+func (h *overHTTP) Fetch(ctx context.Context, validator int, request *wire.Fetch, timeout time.Duration) (*wire.Fetched, uint64, error) {
+	ctx, cancel := context.WithTimeout(endpoint.WithLog(ctx, h.cfg.LogID), timeout)
 	defer cancel()
 	body, err := proto.Marshal(request)
 	if err != nil {

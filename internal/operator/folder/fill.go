@@ -59,14 +59,14 @@ func (f *Folder) sync() error {
 	return f.Log.Sync()
 }
 
-// FillIDs gets the IDs of the records that the log lacks, and of those that the
-// source has sealed, which a restored validator then need not index.
-func (f *Folder) FillIDs(ctx context.Context, source Source, cluster *wire.Cluster, progress *Progress) error {
+// FillIDs gets the IDs of the records before the log's start, and of those through
+// the position last that the source has sealed, which a restore then need not index.
+func (f *Folder) FillIDs(ctx context.Context, source Source, cluster *wire.Cluster, last uint64, progress *Progress) error {
 	if err := f.openIndex(cluster); err != nil {
 		return err
 	}
 	for {
-		through := max(f.Log.Base().Position, min(source.SealedThrough(), f.Log.Last().Position))
+		through := max(f.Log.Base().Position, min(source.SealedThrough(), last))
 		request := f.index.Want(through)
 		if request == nil {
 			return f.mergeIDs(ctx, progress)

@@ -44,22 +44,22 @@ type Folder struct {
 
 // Inspect opens a folder, and changes nothing in it.
 func Inspect(dir disk.FS) (*Folder, error) {
-	return open(dir, logstore.OpenReadOnly, 0)
+	return open(dir, logstore.OpenReadOnly, 0, 0)
 }
 
 // Open opens a folder for writing. Zero segmentBytes means the default.
-func Open(dir disk.FS, segmentBytes int64) (*Folder, error) {
-	return open(dir, logstore.Open, segmentBytes)
+func Open(dir disk.FS, segmentBytes int64, random Random) (*Folder, error) {
+	return open(dir, logstore.Open, segmentBytes, random.Draw())
 }
 
 type logOpener func(disk.FS, logstore.Options) (*logstore.Log, logstore.Recovery, error)
 
-func open(dir disk.FS, openLog logOpener, segmentBytes int64) (f *Folder, err error) {
+func open(dir disk.FS, openLog logOpener, segmentBytes int64, salt uint64) (f *Folder, err error) {
 	f = &Folder{dir: dir, segmentBytes: cmp.Or(segmentBytes, logstore.DefaultSegmentBytes)}
 	if f.Label, err = readLabel(dir); err != nil {
 		return nil, err
 	}
-	if f.Log, f.found, err = openLog(dir, logstore.Options{SegmentBytes: segmentBytes, Salt: random()}); err != nil {
+	if f.Log, f.found, err = openLog(dir, logstore.Options{SegmentBytes: segmentBytes, Salt: salt}); err != nil {
 		return nil, err
 	}
 	f.reader = reader.New(f.Log, &state.State{}, batches.DefaultCacheBytes)
@@ -184,7 +184,14 @@ func applyAll(s *state.State, entries []*raftpb.Entry) error {
 	return nil
 }
 
-func random() uint64 {
+// Random is a source of IDs and salts. It is nil outside a simulation.
+type Random func() uint64
+
+// Draw returns the source's next number, or one that nobody can predict if there is no source.
+func (r Random) Draw() uint64 {
+	if r != nil {
+		return r()
+	}
 	var bytes [8]byte
 	_, _ = rand.Read(bytes[:]) // it never fails
 	return binary.LittleEndian.Uint64(bytes[:])

@@ -27,7 +27,7 @@ func (o Founder) members(old *wire.Roster) (members []*wire.Member) {
 	for _, name := range slices.Sorted(maps.Keys(addresses)) {
 		m := &wire.Member{Name: name, Address: addresses[name], Replica: old.Member(name).GetReplica()}
 		if name == o.Name {
-			m.Voter, m.Replica = wire.RaftID(o.random()), false
+			m.Voter, m.Replica = wire.RaftID(o.Random.Draw()), false
 		}
 		members = append(members, m)
 	}
@@ -65,11 +65,4 @@ func (o Founder) checkListed(old *wire.Roster) error {
 			"correct that, or give --new-addresses if the cluster is moving", o.Name, m.Address, o.Peers[o.Name])
 	}
 	return nil
-}
-
-func (o Founder) random() uint64 {
-	if o.Random == nil {
-		return random()
-	}
-	return o.Random()
 }

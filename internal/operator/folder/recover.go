@@ -36,8 +36,7 @@ type Founder struct {
 	// folder cannot know what epochs other copies of it have begun.
 	Now        time.Time
 	EpochAbove uint64
-	// Random makes the founder's Raft ID. It is nil outside a simulation.
-	Random func() uint64
+	Random     Random
 }
 
 // RecoveryOptions says how to force a recovery.
@@ -193,7 +192,7 @@ func (r *Recovery) Carry(ctx context.Context) error {
 			return err
 		}
 	}
-	f, err := Open(r.dir, r.founder.SegmentBytes)
+	f, err := Open(r.dir, r.founder.SegmentBytes, r.founder.Random)
 	if err != nil {
 		return err
 	}

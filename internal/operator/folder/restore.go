@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -47,7 +47,15 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 	if err := claim(dir, r.label); err != nil {
 		return nil, err
 	}
-	f, err := Open(dir, o.SegmentBytes)
+	// An earlier attempt may have indexed stand-ins, or copied the IDs of records that a salvage loses.
+	removeIDs := ids.RemoveDerived
+	if o.Salvage {
+		removeIDs = ids.RemoveAll
+	}
+	if err := removeIDs(dir); err != nil {
+		return nil, err
+	}
+	f, err := Open(dir, o.SegmentBytes, o.Random)
 	if err != nil {
 		return nil, err
 	}
@@ -138,8 +146,8 @@ func (f *Folder) copyFrom(ctx context.Context, what restoring, r *Recovery, prog
 			return err
 		}
 	}
-	if err := f.FillLog(ctx, what, wire.MarkOf(r.End), progress); err != nil {
+	if err := f.FillIDs(ctx, what, r.old, r.End.Position, progress); err != nil {
 		return err
 	}
-	return f.FillIDs(ctx, what, r.old, progress)
+	return f.fillAndIndexLog(ctx, what, r.End, progress)
 }

@@ -46,10 +46,15 @@ func parseName(name, prefix string, k kind) (s shape, ok bool) {
 }
 
 // RemoveDerived durably deletes the runs that the log can rebuild. No Index may be at work.
-func RemoveDerived(fs disk.FS) error {
+func RemoveDerived(fs disk.FS) error { return removeFiles(fs, coarsePrefix) }
+
+// RemoveAll durably deletes the whole index. No Index may be at work.
+func RemoveAll(fs disk.FS) error { return removeFiles(fs, filePrefix) }
+
+func removeFiles(fs disk.FS, prefix string) error {
 	names, err := fs.List()
 	for _, name := range names {
-		if strings.HasPrefix(name, coarsePrefix) {
+		if strings.HasPrefix(name, prefix) {
 			err = errors.Join(err, fs.Remove(name))
 		}
 	}
