@@ -6,6 +6,7 @@ package pki
 import (
 	"crypto/x509"
 	"net"
+	"slices"
 	"strings"
 	"time"
 )
@@ -45,6 +46,13 @@ func (a *Authority) ForBrowsers(hosts []string, expires time.Time) ([]byte, erro
 			template.PermittedDNSDomains = append(template.PermittedDNSDomains, strings.TrimPrefix(host, "*."))
 		}
 	}
+	// A permitted name brings all those under it, which for a host called "app" is a
+	// whole top-level domain. A leading dot means only those under it.
+	for _, name := range template.PermittedDNSDomains {
+		if !slices.ContainsFunc(hosts, func(host string) bool { return isUnder(host, name) }) {
+			template.ExcludedDNSDomains = append(template.ExcludedDNSDomains, "."+name)
+		}
+	}
 	return sign(template, a.cert.PublicKey, expires, &Authority{cert: template, key: a.key})
 }
 
@@ -53,4 +61,8 @@ func onlyAddress(ip net.IP) *net.IPNet {
 		ip = short
 	}
 	return &net.IPNet{IP: ip, Mask: net.CIDRMask(8*len(ip), 8*len(ip))}
+}
+
+func isUnder(host, domain string) bool {
+	return strings.HasSuffix(strings.ToLower(host), "."+strings.ToLower(domain))
 }

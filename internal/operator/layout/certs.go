@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/pki"
@@ -25,6 +26,10 @@ func (a authority) parse() (*pki.Authority, error) {
 	return pki.ParseAuthority(pki.Pair{Cert: []byte(a.Cert), Key: []byte(a.Key)})
 }
 
+// maxEndorsements keeps a client port's chain short. Java refuses one of over ten
+// certificates, even if it trusts the newest CA. deploy/nginx.conf repeats the number.
+const maxEndorsements = 4
+
 // successor makes the CA that replaces a.
 func (a authority) successor() (authority, error) {
 	old, err := a.parse()
@@ -40,7 +45,8 @@ func (a authority) successor() (authority, error) {
 		return made, nil
 	}
 	endorsement, err := old.Endorse(next)
-	made.Endorsements = string(endorsement) + a.Endorsements
+	earlier := strings.SplitAfter(a.Endorsements, "-----END CERTIFICATE-----\n")
+	made.Endorsements = string(endorsement) + strings.Join(earlier[:min(len(earlier), maxEndorsements-1)], "")
 	return made, err
 }
 

@@ -1,9 +1,11 @@
 package layout
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,18 +18,18 @@ import (
 
 func TestTheBrowsersCASpeaksOnlyForTheCluster(t *testing.T) {
 	f := must(Create(t.TempDir(), threeHosts()))
-	check(t, f.Add(must(ParseMembers([]string{"v4=10.0.0.4"}, f.Members()))...))
+	check(t, f.Add(must(ParseMembers([]string{"v4=10.0.0.4", "v5=app", "v6=v6.weir.example"}, f.Members()))...))
 	for _, m := range f.Members() {
 		dir := f.ValidatorDir(m.Name)
 		port := must(pki.ServerConfig(filepath.Join(dir, clientPair.cert), filepath.Join(dir, clientPair.key)))
 		_, err := handshake(trusting(f, browserCAFile, m.Host), port)
 		check(t, err)
 	}
-	for _, host := range []string{"bank.example", "10.0.0.5", "2001:db8::2"} {
+	for _, host := range []string{"bank.example", "bank.app", "www.a.example", "10.0.0.5", "2001:db8::2"} {
 		pair := must(must(f.signer()).IssueServer("other", []string{host}, time.Hour))
 		other := &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(pair.Cert, pair.Key))}}
 		_, err := handshake(trusting(f, browserCAFile, host), other)
-		expectError(t, err, "not permitted by any constraint")
+		expectError(t, err, "not authorized to sign for this name")
 	}
 	block, _ := pem.Decode(must(os.ReadFile(filepath.Join(f.dir, browserCAFile))))
 	if life := time.Until(must(x509.ParseCertificate(block.Bytes)).NotAfter); life > pki.CertificateLife {
@@ -51,5 +53,26 @@ func TestRenewalGoesWhereTheUnitAndTheContainerRead(t *testing.T) {
 		if !want.MatchString(out.String()) {
 			t.Errorf("%s reads %s, but the steps are:\n%s", file, dir, &out)
 		}
+	}
+}
+
+// Java refuses a chain of over ten certificates, whichever CA it trusts, and nginx
+// follows only as many endorsements as its file says.
+func TestEndorsementsStayWithinWhatClientsFollow(t *testing.T) {
+	f := must(Create(t.TempDir(), threeHosts()))
+	var bundles []*tls.Config
+	for range 11 {
+		bundles = append(bundles, trusting(f, bundleFile, "a.example"))
+		check(t, f.AddCA())
+		must(f.Renew(nil, time.Hour))
+		check(t, f.DropOldCA())
+	}
+	dir := f.ValidatorDir("v1")
+	cert, key := filepath.Join(dir, clientPair.cert), filepath.Join(dir, clientPair.key)
+	_, err := handshake(bundles[len(bundles)-4], must(pki.ServerConfig(cert, key)))
+	check(t, err)
+	shown := len(must(tls.LoadX509KeyPair(cert, key)).Certificate) - 1
+	if setting := fmt.Sprintf("proxy_ssl_verify_depth %d;", shown); !bytes.Contains(must(os.ReadFile("../../../deploy/nginx.conf")), []byte(setting)) || shown > 5 {
+		t.Errorf("a client port shows %d endorsements, which is over five, or nginx.conf lacks %q", shown, setting)
 	}
 }

@@ -158,7 +158,7 @@ func (m Member) check(earlier []Member) error {
 		return errors.New("a name is " + api.NameRule)
 	}
 	// Names become folders, and some file systems ignore case.
-	if strings.ContainsAny(m.Name[:1], ".-") || slices.Contains([]string{authorityDir, ProfileFile, bundleFile}, strings.ToLower(m.Name)) {
+	if strings.ContainsAny(m.Name[:1], ".-") || slices.Contains([]string{authorityDir, ProfileFile, bundleFile, browserCAFile}, strings.ToLower(m.Name)) {
 		return errors.New("that name cannot be a folder here; choose another")
 	}
 	if err := checkHost(m.Host); err != nil {
