@@ -29,17 +29,22 @@ type congestion struct {
 type linkSample struct {
 	leader string
 	// known is false while the lag says nothing of this validator's own link.
-	known      bool
-	lag, limit time.Duration
+	known bool
+	// behind is true while the log has not caught up.
+	behind                    bool
+	lag, timeout, commitDelay time.Duration
 }
 
 func (c *congestion) observe(now time.Time, s linkSample) {
-	if s.leader != "" && s.leader != c.leader {
+	// The thin part may be at this end. If so, a new leader's link fills as it brings the missing log.
+	if doubted := c.congested && s.behind; s.leader != "" && s.leader != c.leader && !doubted {
 		*c = congestion{leader: s.leader}
 	}
-	evidence, needed := s.lag > s.limit, congestedAfter
+	// If the leader's own link is the thin one, the commit delay grows with the lag. So a long
+	// delay is a reason to stay, but none to come back: a stall of the disks makes one too.
+	evidence, needed := s.lag > s.timeout+2*s.commitDelay, congestedAfter
 	if c.congested {
-		evidence, needed = s.lag < s.limit/2, c.clearFor
+		evidence, needed = s.lag < s.timeout/2, c.clearFor
 	}
 	switch {
 	case !s.known || !evidence:
@@ -61,13 +66,15 @@ func (n *Node) watchLink(now time.Time) {
 	leader := n.knownLeader().Name
 	peer := n.peers.Named(leader)
 	lag, known := n.peers.BulkLag(now, peer)
-	// If the leader has stopped, every follower's lag grows. If its own link is the
-	// thin one, the commit delay grows with the lag.
-	leaderLives := n.peers.Reachable(now, peer) || n.progress.behind(n.applied.Index)
+	behind := n.progress.behind(n.applied.Index)
+	// If the leader has stopped, every follower's lag grows.
+	leaderLives := n.peers.Reachable(now, peer) || behind
 	commitDelay := time.Duration(n.Ingress.RecentGrant(now).GetCommitDelayMicros()) * time.Microsecond
 	if peer != nil {
 		// A far validator is not congested. The cap keeps a queue from passing for distance.
 		lag -= min(peer.RoundTrip, n.peers.Timeout())
 	}
-	n.congestion.observe(now, linkSample{leader: leader, known: known && leaderLives, lag: lag, limit: n.peers.Timeout() + 2*commitDelay})
+	n.congestion.observe(now, linkSample{
+		leader: leader, known: known && leaderLives, behind: behind, lag: lag, timeout: n.peers.Timeout(), commitDelay: commitDelay,
+	})
 }

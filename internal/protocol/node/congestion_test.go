@@ -13,7 +13,7 @@ type linkRig struct {
 }
 
 func newLinkRig() *linkRig {
-	return &linkRig{now: time.Unix(1e9, 0), sample: linkSample{leader: "v1", known: true, limit: 400 * time.Millisecond}}
+	return &linkRig{now: time.Unix(1e9, 0), sample: linkSample{leader: "v1", known: true, timeout: 400 * time.Millisecond}}
 }
 
 // changesAfter returns how long a lag takes to change the verdict, or zero if a minute does not.
@@ -42,7 +42,7 @@ func TestALinkThatRefusingClearsIsTriedLessAndLessOften(t *testing.T) {
 
 func TestALagNearTheLimitChangesNothing(t *testing.T) {
 	r := newLinkRig()
-	near := r.sample.limit * 3 / 4
+	near := r.sample.timeout * 3 / 4
 	if r.changesAfter(near) != 0 || r.changesAfter(time.Second) == 0 || r.changesAfter(near) != 0 {
 		t.Error("the verdict changed without cause")
 	}
@@ -53,5 +53,23 @@ func TestALagNearTheLimitChangesNothing(t *testing.T) {
 	r.sample.leader = "v2"
 	if r.observe(r.now, r.sample); r.congested {
 		t.Error("a new leader's link inherited the verdict")
+	}
+}
+
+func TestAStallOfCommitsClearsNoLink(t *testing.T) {
+	r := newLinkRig()
+	r.changesAfter(time.Second)
+	r.sample.commitDelay = 3 * time.Second
+	if back := r.changesAfter(time.Second); !r.congested {
+		t.Errorf("it came back after %v, with the same lag", back)
+	}
+}
+
+func TestAValidatorThatIsBehindTriesANewLeadersLinkFirst(t *testing.T) {
+	r := newLinkRig()
+	r.changesAfter(time.Second)
+	r.sample.leader, r.sample.behind = "v2", true
+	if back := r.changesAfter(0); back != leastClear {
+		t.Errorf("it came back after %v", back)
 	}
 }
