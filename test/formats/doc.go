@@ -1,10 +1,10 @@
-// Package formats holds a data folder and a backup in each released set of
-// formats, and tests that this release still opens them.
+// Package formats holds samples of all that each release stores, and tests that
+// this release still opens them: a validator's data folder, a backup, a log with
+// waypoints, an outbox's folder, and the note of an unfinished `weir write`.
 //
-// When a stored format changes, keep the old folders and add new ones:
+// When a stored format changes, keep the old samples and add new ones:
 //
-//	go test ./test/formats -write NAME
+//	go test ./test/formats -run WriteSamples -write NAME
 //
-// That runs a validator, and saves its folder and a backup as testdata/NAME.
-// It needs another try if a lookup has let one write overtake another in its batch.
+// That runs a validator, and saves the samples as testdata/NAME.
 package formats

@@ -3,7 +3,6 @@ package formats
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,7 +17,6 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
 
 // What every sample holds.
@@ -29,19 +27,37 @@ const (
 	readToken = "a token for the samples, and no secret"
 )
 
-var write = flag.String("write", "", "first save new samples as testdata/`NAME`, in place of any of that name")
-
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
 
+// setsWith lists the sets that have a kind of sample.
+func setsWith(t *testing.T, kind string) (sets []string) {
+	samples, err := filepath.Glob(filepath.Join("testdata", "*", kind))
+	if err != nil || len(samples) == 0 {
+		t.Fatal("there is no sample of", kind, err)
+	}
+	for _, sample := range samples {
+		sets = append(sets, filepath.Dir(sample))
+	}
+	return sets
+}
+
+func copyOf(t *testing.T, set, kind string) string {
+	copied := t.TempDir()
+	must(t, os.CopyFS(copied, os.DirFS(filepath.Join(set, kind))))
+	return copied
+}
+
+// restored returns a validator that has been restored from a set's backup, and not started.
+func restored(t *testing.T, set string) *cluster.Cluster {
+	c, backup := start(t), copyOf(t, set, "backup")
+	must(t, c.Wipe(0))
+	weir(t, "verify", backup)
+	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token")
+	return c
+}
+
 func TestSamplesStillOpen(t *testing.T) {
-	if *write != "" {
-		writeSamples(t, filepath.Join("testdata", *write))
-	}
-	sets, err := filepath.Glob("testdata/*")
-	if err != nil || len(sets) == 0 {
-		t.Fatal("there are no samples", err)
-	}
-	for _, set := range sets {
+	for _, set := range setsWith(t, "data") {
 		t.Run(filepath.Base(set)+"/data", func(t *testing.T) {
 			c := start(t)
 			must(t, c.Wipe(0))
@@ -51,23 +67,15 @@ func TestSamplesStillOpen(t *testing.T) {
 			check(t, c, trimmed+1, records)
 		})
 		t.Run(filepath.Base(set)+"/backup continued", func(t *testing.T) { continueBackup(t, set) })
-		t.Run(filepath.Base(set)+"/backup", func(t *testing.T) {
-			c, backup := start(t), t.TempDir()
-			must(t, c.Wipe(0))
-			must(t, os.CopyFS(backup, os.DirFS(filepath.Join(set, "backup"))))
-			weir(t, "verify", backup)
-			weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token")
-			check(t, c, trimmed+1, records)
-		})
+		t.Run(filepath.Base(set)+"/backup", func(t *testing.T) { check(t, restored(t, set), trimmed+1, records) })
 	}
 }
 
 // continueBackup requires the sample's backup to go on, and retention to follow that and no newer one.
 func continueBackup(t *testing.T, set string) {
-	c, backup := start(t), t.TempDir()
+	c, backup := start(t), copyOf(t, set, "backup")
 	must(t, c.Wipe(0))
 	must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
-	must(t, os.CopyFS(backup, os.DirFS(filepath.Join(set, "backup"))))
 	admit(t, c.DataDir(0), c.Token())
 	weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
 	check(t, c, trimmed+1, records)
@@ -99,6 +107,11 @@ func check(t *testing.T, c *cluster.Cluster, first, last int) {
 	reader := connect(t, c, 0)
 	awaitStatus(t, reader, func(status api.Status) bool { return status.Ready })
 	checkReads(t, reader, first, last)
+	info, err := reader.Info(t.Context())
+	must(t, err)
+	if _, known := info.KeptSince(1); !known {
+		t.Fatalf("the log has forgotten how its epoch began: %+v", info)
+	}
 	for position := 1; position <= last+1; position++ {
 		if e := commit(t, reader, position, position)[0]; e.Result.Duplicate != (position <= last) {
 			t.Fatalf("the write for position %d got %+v", position, e.Result)
@@ -121,51 +134,9 @@ func checkReads(t *testing.T, reader *client.Client, first, last int) {
 	}
 }
 
-func writeSamples(t *testing.T, set string) {
-	c, ctx := start(t), t.Context()
-	admin := func(command api.Command) {
-		_, err := c.Admin(ctx, command)
-		must(t, err)
-	}
-	hash := sha256.Sum256([]byte(readToken))
-	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
-	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
-	reader := connect(t, c, 0)
-	commitBatches(t, reader, 1, rotatedAt)
-	admin(api.Command{RotateGateway: &api.RotateGateway{Name: "shop", PublicKey: keyAt(rotatedAt + 1).PublicKey()}})
-	replica, err := c.AddValidator(ctx, true) // so that the log holds changes of members
-	must(t, err)
-	must(t, c.WaitReady(ctx, replica))
-	must(t, c.RemoveValidator(ctx, replica))
-	awaitStatus(t, reader, func(status api.Status) bool { return len(status.Validators) == 1 })
-	must(t, c.Kill(replica))
-	commitBatches(t, reader, rotatedAt+1, records)
-	before, err := reader.Status(ctx)
-	must(t, err)
-	admin(api.Command{Trim: &api.Through{Position: trimmed}})
-	awaitStatus(t, reader, func(status api.Status) bool { return status.Storage.LogBytes < before.Storage.LogBytes*3/4 })
-
-	must(t, os.RemoveAll(set))
-	backup := t.TempDir() // the log records this path
-	weir(t, "backup", backup, "--profile", c.ProfilePath())
-	must(t, os.CopyFS(filepath.Join(set, "backup"), os.DirFS(backup)))
-	must(t, c.Stop(ctx, 0))
-	reserved, err := filepath.Glob(filepath.Join(c.DataDir(0), reserve.Prefix+"*"))
-	must(t, err)
-	for _, path := range reserved { // they hold nothing but space
-		must(t, os.Remove(path))
-	}
-	must(t, os.CopyFS(filepath.Join(set, "data"), os.DirFS(c.DataDir(0))))
-}
-
 func entryAt(position int) *client.Entry {
 	e := &client.Entry{Payload: fmt.Append(nil, "transfer ", position)}
 	binary.BigEndian.PutUint64(e.ID[:], uint64(position))
-	if position > records {
-		// A rising time is never looked up, which would let the rest of its batch go first.
-		binary.BigEndian.PutUint64(e.ID[:], uint64(1_800_000_000_000+position)<<16|0x7000)
-		e.ID[8] = 0x80
-	}
 	return e
 }
 
@@ -184,7 +155,7 @@ func commit(t *testing.T, c *client.Client, first, last int) (entries []*client.
 	for position := first; position <= last; position++ {
 		entries = append(entries, entryAt(position))
 	}
-	must(t, g.Write(t.Context(), entries...))
+	must(t, g.WriteOrdered(t.Context(), entries...))
 	for i, e := range entries {
 		if e.Result.Position != uint64(first+i) {
 			t.Fatalf("the write for position %d got %+v", first+i, e.Result)

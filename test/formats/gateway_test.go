@@ -1,0 +1,106 @@
+package formats
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/outbox"
+)
+
+// sampleStates are the transfers of a sample outbox. Each one's reference and payload are its state.
+var sampleStates = []outbox.State{outbox.Committed, outbox.Waiting, outbox.Cancelled}
+
+// writeGatewayFiles saves an outbox and a run's note, whose writes the set's backup lacks.
+func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
+	must(t, c.Restart(0))
+	must(t, c.WaitReady(t.Context(), 0))
+	if output, err := writeLines(t, c, filepath.Join(set, "notes"), "first\nbad\rline\n"); err == nil {
+		t.Fatal("the run has finished:", output)
+	}
+	for _, state := range sampleStates { // each opening moves the earlier ones into the store's tables
+		box := openOutbox(t, c, filepath.Join(set, "outbox"))
+		_, err := box.Put(string(state), []byte(state))
+		must(t, err)
+		if state == outbox.Committed {
+			awaitPosition(t, box, state, records+2)
+			must(t, c.Stop(t.Context(), 0))
+		} else if state == outbox.Cancelled {
+			_, err = box.Cancel(string(state))
+		}
+		must(t, err)
+		must(t, box.Close())
+	}
+}
+
+func TestSampleOutboxesStillOpen(t *testing.T) {
+	for _, set := range setsWith(t, "outbox") {
+		c := restored(t, set)
+		box := openOutbox(t, c, copyOf(t, set, "outbox"))
+		for _, state := range sampleStates {
+			if transfer, err := box.Get(string(state)); err != nil || transfer.State != state {
+				t.Fatalf("%s: the %s transfer is now %+v, %v", set, state, transfer, err)
+			}
+		}
+		must(t, c.Restart(0))
+		// The restore has undone the first, so both are sent.
+		awaitPosition(t, box, outbox.Waiting, records+2)
+		awaitPosition(t, box, outbox.Committed, records+1)
+		page, err := connect(t, c, 0).Read(t.Context(), client.Query{})
+		must(t, err)
+		if added := page.Records[records-trimmed:]; len(added) != 2 || string(added[0].Payload) != "committed" || string(added[1].Payload) != "waiting" {
+			t.Fatalf("%s: the outbox wrote %+v", set, added)
+		}
+	}
+}
+
+func TestSampleRunsStillResume(t *testing.T) {
+	for _, set := range setsWith(t, "notes") {
+		c, notes := restored(t, set), copyOf(t, set, "notes")
+		must(t, c.Restart(0))
+		must(t, c.WaitReady(t.Context(), 0))
+		paths, err := filepath.Glob(filepath.Join(notes, "*", "*.run"))
+		must(t, err)
+		run := strings.TrimSuffix(filepath.Base(paths[0]), ".run") // which is also its first line's ID
+		if output, err := writeLines(t, c, notes, "first\n", "--resume", run); err != nil || !strings.Contains(output, "with ID "+run) {
+			t.Fatalf("%s: resuming run %s gave %v:\n%s", set, run, err, output)
+		}
+	}
+}
+
+// writeLines pipes text to `weir write`.
+func writeLines(t *testing.T, c *cluster.Cluster, notes, text string, flags ...string) (output string, err error) {
+	key := filepath.Join(t.TempDir(), "shop.key")
+	must(t, client.SaveKey(key, keyAt(records)))
+	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"write", "--endpoint", c.URL(0), "--key", key}, flags...)...)
+	cmd.Env, cmd.Stdin = append(os.Environ(), "WEIR_STATE_DIR="+notes, "WEIR_PROFILE="), strings.NewReader(text)
+	printed, err := cmd.CombinedOutput()
+	return string(printed), err
+}
+
+func openOutbox(t *testing.T, c *cluster.Cluster, dir string) *outbox.Outbox {
+	box, err := outbox.Open(outbox.Config{
+		Dir: dir, Cluster: client.Config{Endpoints: []string{c.URL(0)}}, Key: keyAt(records), Ordered: true,
+		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	must(t, err)
+	t.Cleanup(func() { _ = box.Close() })
+	return box
+}
+
+func awaitPosition(t *testing.T, box *outbox.Outbox, reference outbox.State, position uint64) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if transfer, err := box.Wait(ctx, string(reference)); err != nil || transfer.Position != position {
+		t.Fatalf("want position %d, got %+v, %v", position, transfer, err)
+	}
+}
