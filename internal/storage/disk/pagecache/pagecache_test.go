@@ -23,3 +23,19 @@ func TestOnlyBlocksThatAreNotInMemoryAreCold(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNewestFilesStayAndTheOldestGo(t *testing.T) {
+	const cached, files, fileBytes = 16, 40, 1000 * BlockBytes
+	cache := make(Cache, cached*fileBytes/BlockBytes)
+	for file := range uint64(files) {
+		cache.Touch(file, 0, fileBytes)
+	}
+	for age := range uint64(cached - 2) {
+		if cold := cache.Touch(files-1-age, 0, fileBytes); cold > 0 {
+			t.Errorf("%d bytes were cold of a file with %d after it, in a cache of %d", cold, age, cached)
+		}
+	}
+	if cold := cache.Touch(files-cached-3, 0, fileBytes); cold != fileBytes {
+		t.Errorf("only %d bytes were cold of a file older than the cache", cold)
+	}
+}
