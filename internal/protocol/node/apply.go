@@ -58,6 +58,6 @@ func (n *Node) applyRecords(e *raftpb.Entry) error {
 		n.Ingress.Committed(n.tickedAt, batch)
 	}
 	n.applied = record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: position}
-	n.upkeep.OnApplied(batch.StoredBytes, batch.Count)
+	n.upkeep.OnApplied(&batch.Description)
 	return nil
 }

@@ -3,12 +3,14 @@ package upkeep
 import (
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
 	rushLoad = 430
-	// flushedBytes and sealedBytes are somewhat more than what the index writes for a record.
-	flushedBytes, sealedBytes = 8, 24
+	// flushedBytes is somewhat more than what a flush writes for a record.
+	flushedBytes = 8
 )
 
 func (r *rig) checkIDs() {
@@ -46,17 +48,69 @@ func TestARushShorterThanTheRetentionSealsNothing(t *testing.T) {
 	r.checkIDs()
 }
 
-func TestARushLongerThanTheRetentionSealsRecordsWhileTheyAreNew(t *testing.T) {
-	const retained = 48 << 20
-	r := newRig(t, fastDisk, retained)
+func TestARushLongerThanTheRetentionReadsNothingBackAndWritesEvenly(t *testing.T) {
+	for name, c := range map[string]struct {
+		level    record.Level
+		retained int64
+	}{
+		"the trim point comes first": {record.Level1, 24 << 20},
+		"memory fills first":         {record.Level1, 80 << 20},
+		"records that compress":      {record.Level2, 24 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, referenceDisk, c.retained)
+			r.options.ReplayBytes, r.level = 16*segmentBytes, c.level
+			r.writesPerTick, r.situation.Rush = rushLoad, true
+			const part, records = 2 * time.Second, 200 * rushLoad
+			for range 8 {
+				if cost := r.run(part); cost.logRead > 0 || cost.indexWritten > records*40 || cost.largestStep > 2*indexStep {
+					t.Fatalf("for %d records, upkeep cost %+v", records, cost)
+				}
+				if r.log.Bytes() > c.retained+8*segmentBytes {
+					t.Fatalf("the log has grown to %d bytes", r.log.Bytes())
+				}
+			}
+			if r.log.Base().Index == 0 {
+				t.Error("nothing was trimmed")
+			}
+			r.checkIDs()
+		})
+	}
+}
+
+func TestAShortRushLeavesNothingToReadBack(t *testing.T) {
+	r := newRig(t, referenceDisk, longRetentionBytes)
 	r.options.ReplayBytes = 16 * segmentBytes
 	r.writesPerTick, r.situation.Rush = rushLoad, true
-	r.run(14 * time.Second)
-	before := r.situation.Applied.Position
-	c := r.run(6 * time.Second)
-	records, unsealed := int(r.situation.Applied.Position-before), r.situation.Applied.Position-r.index.Sealed()
-	if unsealed > 2*span || c.indexWritten > (records+span)*(flushedBytes+sealedBytes) || r.log.Bytes() > retained+4*segmentBytes {
-		t.Errorf("%d records are not sealed, the log has %d bytes, and %d records cost %+v", unsealed, r.log.Bytes(), records, c)
+	r.run(4 * time.Second)
+	sealed := r.index.Sealed()
+	r.writesPerTick, r.situation.Rush, r.situation.Behind = 0, false, true // which stops the scrub
+	if c := r.run(3 * time.Second); sealed > 0 || c.logRead > 0 || r.index.Sealed()+span/4 < r.index.Covered() {
+		t.Errorf("%d records were sealed in the rush; afterwards upkeep cost %+v, and sealed through %d", sealed, c, r.index.Sealed())
+	}
+}
+
+func TestALongRetentionSealsNothingInALongRush(t *testing.T) {
+	r := newRig(t, referenceDisk, longRetentionBytes)
+	r.options.ReplayBytes = 16 * segmentBytes
+	r.writesPerTick, r.situation.Rush = rushLoad, true
+	if c := r.run(8 * time.Second); c.logRead > 0 || r.index.Sealed() > 0 || r.index.Gathered() > heldSpans*span {
+		t.Errorf("upkeep cost %+v, sealed through %d and holds %d entries", c, r.index.Sealed(), r.index.Gathered())
+	}
+}
+
+// A restart, or a retention that is set in a rush, leaves records that must be read back.
+func TestRecordsAreReadBackInSmallSteps(t *testing.T) {
+	const retained = 48 << 20
+	r := newRig(t, referenceDisk, 0)
+	r.options.ReplayBytes = 16 * segmentBytes
+	r.writesPerTick, r.situation.Rush = rushLoad, true
+	r.run(4 * time.Second)
+	r.retainBytes, r.options.State.Cluster().RetainBytes = retained, retained
+	c := r.run(12 * time.Second)
+	if c.logRead == 0 || c.largestStep > 4*indexStep || r.log.Bytes() > retained+8*segmentBytes {
+		t.Errorf("the log has %d bytes, and upkeep cost %+v", r.log.Bytes(), c)
 	}
 	r.checkIDs()
 }
@@ -68,18 +122,4 @@ func TestWithoutARetentionNothingIsSealedAndFlushesComeInSmallSteps(t *testing.T
 	if c := r.run(5 * time.Second); c.indexWritten == 0 || c.largestWrite > indexStep/2 || r.index.Sealed() > 0 {
 		t.Errorf("upkeep cost %+v, and sealed through %d", c, r.index.Sealed())
 	}
-}
-
-func TestALongRushSealsRecordsBeforeTheyLeaveMemory(t *testing.T) {
-	const retained, warm = 256 << 20, 24 << 20
-	r := newRig(t, fastDisk, retained)
-	r.options.ReplayBytes, r.options.WarmBytes = 16*segmentBytes, warm
-	r.writesPerTick, r.situation.Rush = rushLoad, true
-	r.run(14 * time.Second)
-	applied := r.situation.Applied.Position
-	unsealedBytes := int64(applied-r.index.Sealed()) * r.log.Bytes() / int64(applied)
-	if r.log.Base().Index != 0 || r.log.Bytes() < 3*warm || unsealedBytes > 2*warm {
-		t.Errorf("of %d bytes after %v, %d are not sealed", r.log.Bytes(), r.log.Base(), unsealedBytes)
-	}
-	r.checkIDs()
 }

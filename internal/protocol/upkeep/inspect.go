@@ -40,7 +40,7 @@ func (u *Upkeep) inspect(now time.Time, s *Situation) {
 	trimThrough := u.trimmable(s)
 	if u.index != nil {
 		stats := u.index.Stats()
-		u.indexing.perLogByte, u.indexing.runs = float64(stats.BytesOwed)/payoffBytes, stats.Runs
+		u.indexing.payoff, u.indexing.runs = float64(stats.BytesOwed)/float64(u.index.Span()), stats.Runs
 	}
 	u.run("inspecting the log", func() (err error) {
 		if trimThrough != 0 {

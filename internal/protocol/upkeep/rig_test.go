@@ -46,6 +46,7 @@ type rig struct {
 	bytesPerSecond float64
 	writesPerTick  int
 	retainBytes    int64
+	level          record.Level // at Level2 the records compress to a third
 
 	step     func() // the end of the step under way
 	stepEnds time.Time
@@ -57,6 +58,8 @@ type rig struct {
 type cost struct {
 	busy                                time.Duration
 	logRead, indexWritten, largestWrite int
+	// largestStep is the most bytes that one step read and wrote.
+	largestStep int
 }
 
 type rigFile struct {
@@ -136,11 +139,12 @@ func (r *rig) must(err error) {
 }
 
 func (r *rig) start(_ host.Worker, work, done func()) {
-	before := r.cost.busy
+	before, moved := r.cost.busy, r.cost.logRead+r.cost.indexWritten
 	r.inStep = true
 	work()
 	r.inStep = false
 	took := r.cost.busy - before
+	r.cost.largestStep = max(r.cost.largestStep, r.cost.logRead+r.cost.indexWritten-moved)
 	r.step, r.stepEnds = done, r.now.Add(took)
 }
 
@@ -165,23 +169,27 @@ func (r *rig) run(length time.Duration) cost {
 
 func (r *rig) commit() {
 	s := &r.situation
-	data := make([]byte, record.RowsHeaderBytes)
-	record.PutRowsHeader(data, s.Applied.Position+1, uint32(r.writesPerTick))
-	for range r.writesPerTick {
+	first, records := s.Applied.Position+1, make([][]byte, r.writesPerTick)
+	for i := range records {
 		s.Applied.Position++
 		write := record.Record{Key: keyAt(s.Applied.Position), KeyVersion: 1, Payload: make([]byte, payloadBytes), Signature: make([]byte, api.SignatureBytes)}
-		data = write.Append(data)
+		records[i] = write.Append(nil)
 		r.index.Add(s.Applied.Position, write.Key)
 	}
+	draft, err := record.Pack(r.level, records, record.Quick)
+	r.must(err)
+	data := draft.Place(first, record.Date{})
 	s.Applied.Index, s.Applied.Term = s.Applied.Index+1, 1
 	e := &raftpb.Entry{Index: new(s.Applied.Index), Term: new(s.Applied.Term), Data: data}
 	r.must(r.log.Append([]*raftpb.Entry{e}, logstore.State{Term: 1, Commit: s.Applied.Index}))
 	r.must(r.log.Sync())
-	_, err := r.options.State.Apply(e)
+	_, err = r.options.State.Apply(e)
+	r.must(err)
+	batch, err := r.reader.OpenNext(e)
 	r.must(err)
 	r.index.BoundReplay(len(data), r.options.ReplayBytes)
 	r.reader.Publish(s.Applied)
-	r.OnApplied(len(data), uint32(r.writesPerTick))
+	r.OnApplied(&batch.Description)
 
 	s.NeededByPeers = s.Applied.Index
 	limits := Limits{MaxBytes: r.retainBytes, Needed: s.Applied.Position}

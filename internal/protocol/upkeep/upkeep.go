@@ -34,9 +34,6 @@ const (
 
 // Options is what upkeep works on, and how it reaches its validator.
 type Options struct {
-	// WarmBytes is how much recent log is taken to be in memory. Zero is the default.
-	WarmBytes int
-
 	Disk    disk.FS
 	Reserve *reserve.Reserve
 	Log     *logstore.Log
@@ -125,14 +122,12 @@ func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
 	u.checkpoints.saved, u.index = saved, index
 }
 
-// OnApplied takes the stored size of an entry that has been applied, and its number of records.
-func (u *Upkeep) OnApplied(bytes int, records uint32) {
-	u.checkpoints.unsavedBytes += bytes
-	u.scrub.applied += bytes
-	u.indexing.applied += bytes
-	u.indexing.rushBytes += float64(bytes)
-	u.indexing.rushRecords += float64(records)
-	u.indexing.earned += u.indexing.perLogByte*float64(bytes) + u.indexing.perRecord*float64(records)
+// OnApplied takes an entry that has been applied.
+func (u *Upkeep) OnApplied(d *record.Description) {
+	u.checkpoints.unsavedBytes += d.StoredBytes
+	u.scrub.applied += d.StoredBytes
+	u.indexing.recordBytes += d.RecordBytes
+	u.indexing.earned += (u.indexing.payoff + u.indexing.perRecord) * float64(d.Count)
 }
 
 // Trouble is the failure of a job that has not succeeded since, or nil.

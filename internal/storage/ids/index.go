@@ -84,6 +84,7 @@ type Index struct {
 	added       atomic.Uint64         // the last position put in a table
 	target      atomic.Uint64         // the highest position that Seal asked for
 	aheadWrites atomic.Uint64         // as SealAhead last set it
+	aheadHolds  atomic.Bool           // likewise
 	aheadStatus atomic.Pointer[aheadStatus]
 	// vainReads counts the runs that Find has read for nothing since the last merge or load.
 	vainReads atomic.Uint64
@@ -184,6 +185,9 @@ func (x *Index) IsNew(key record.Key) bool {
 	}
 	return true
 }
+
+// Span is the number of writes in a table.
+func (x *Index) Span() uint64 { return x.span }
 
 // Covered is the last position that the index knows.
 func (x *Index) Covered() uint64 { return max(x.added.Load(), x.view.Load().chain.end()) }

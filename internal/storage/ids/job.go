@@ -59,6 +59,9 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 			return spent, err
 		}
 	}
+	if b.Write == 0 {
+		return spent, nil
+	}
 	if j.writer == nil {
 		if j.writer, err = x.createWriter(j.shape, filePrefix+j.temp+tempSuffix); err != nil {
 			return spent, err

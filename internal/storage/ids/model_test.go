@@ -66,7 +66,7 @@ func (m *model) act() {
 			m.apply()
 		}
 	case n < 62:
-		m.SealAhead(m.rng.Uint64N(3) * m.rng.Uint64N(m.span+1))
+		m.SealAhead(m.rng.Uint64N(3)*m.rng.Uint64N(m.span+1), m.rng.IntN(3) == 0)
 	case n < 65:
 		m.Seal(m.rng.Uint64N(m.history.last() + 1))
 	case n < 70:
@@ -171,7 +171,7 @@ func (m *model) sample() {
 func (m *model) recover() {
 	m.failing = false
 	if m.base > m.Sealed() {
-		m.SealAhead(0)
+		m.SealAhead(0, false)
 	}
 	m.disk.SetCapacity(memdisk.Unlimited)
 	// The first round may lose a job whose unfinished file was damaged, and

@@ -77,7 +77,7 @@ func (x *Index) Urgency() Urgency {
 
 // Budget bounds one step.
 type Budget struct {
-	// Write is how many bytes it may write and sync.
+	// Write is how many bytes it may write and sync. With none, it only reads.
 	Write int
 	// Read is about how many bytes of old records it may read, and ReadNew how many
 	// of those just added, which are likely to be in memory.
@@ -91,7 +91,7 @@ type Spent struct{ Written, Read int }
 
 // Work is Step for a caller that need not limit reads.
 func (x *Index) Work(maxBytes int, spare bool) (written int, err error) {
-	spent, err := x.Step(Budget{Write: maxBytes, Read: scanStepBytes, ReadNew: scanStepBytes, Spare: spare})
+	spent, err := x.Step(Budget{Write: max(maxBytes, 1), Read: scanStepBytes, ReadNew: scanStepBytes, Spare: spare})
 	return spent.Written, err
 }
 
@@ -103,7 +103,7 @@ func (x *Index) Step(b Budget) (Spent, error) {
 	defer x.publishAhead()
 	x.prepareTable()
 	x.abandonOvertaken()
-	b.Write, b.Read, b.ReadNew = max(b.Write, 1), max(b.Read, 1), max(b.ReadNew, 1)
+	b.Read, b.ReadNew = max(b.Read, 1), max(b.ReadNew, 1)
 	v := x.view.Load()
 	_, sealDue := x.toSeal(v)
 	j := x.worker.ahead.gathering
@@ -126,19 +126,21 @@ func (x *Index) step(b Budget) (Spent, error) {
 		return Spent{}, x.installWaiting()
 	}
 	_, sealDue := x.toSeal(v)
-	sealsAhead, scanDue := x.sealsAhead(), sealDue || v.broken.run != nil
+	sealsAhead, scanDue := x.writesAhead(), sealDue || v.broken.run != nil
 	x.planScan(v, sealDue || sealsAhead && b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.
 	if c, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < c.last || w.scanFailed) {
 		w.flushing = newFlushJob(c, v.chain.end()+1)
 	}
-	switch ahead := w.ahead.writing; {
+	switch ahead := w.ahead.gathered; {
 	case w.flushing != nil:
 		return x.advance(&w.flushing, b)
 	case x.loadDue(v):
 		return Spent{}, x.load(v, stepEntries)
-	case ahead != nil && (sealsAhead || sealDue && ahead.first == v.sealed+1):
-		// This goes before a scan, or it would fall behind and leave the next gap.
+	case w.scanning != nil && w.scanning.entries != nil && scanDue && x.hasRoomAhead(w.ahead.unwritten()+x.span):
+		return x.advanceScan(b)
+	case len(ahead) > 0 && (sealsAhead || sealDue && ahead[0].first == v.sealed+1):
+		// Short of room, this goes before any scan, or it would stop and leave the next gap.
 		return x.writeAheadBesideScan(b, scanDue || b.Spare)
 	case w.scanning != nil && scanDue:
 		return x.advanceScan(b)

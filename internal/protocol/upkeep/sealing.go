@@ -1,0 +1,43 @@
+package upkeep
+
+import "time"
+
+const (
+	// A trim may have to wait for a whole run, so each is a small part of the log.
+	runsInARetention = 16
+	// heldSpans is how much of a rush is gathered in memory before any of it is written.
+	// That is over a minute on the reference disk, for 96 MiB.
+	heldSpans = 3
+	// A retention this long outlasts any rush, so sealing can wait for its end.
+	longRetentionBytes, longRetention = 128 << 30, 6 * time.Hour
+
+	// While runs are written, each record earns sealingPace bytes, which is a little under what
+	// it needs for a flush and a sealed entry, and pacePerSpan more for each span that waits.
+	// So a short queue stays, and the disk's load is even.
+	sealingPace, pacePerSpan = 28, 3
+)
+
+// planSealing has the index seal ahead of a retention, from records that are still in
+// memory. A rush begins by holding the entries there, so that a short one pays nothing.
+// One that outgrows that writes them as they come, unless the retention will outlast it.
+func (u *Upkeep) planSealing(now time.Time, s *Situation) {
+	x, cluster, rush := &u.indexing, u.options.State.Cluster(), !u.calm(now)
+	sealed, span := u.index.Sealed(), u.index.Span()
+	x.outgrown = rush && (x.outgrown || s.Applied.Position > sealed+heldSpans*span)
+	x.overtaken = rush && (x.overtaken || s.TrimPoint.Position > sealed)
+
+	bytes, age := cluster.GetRetainBytes(), time.Duration(cluster.GetRetainSeconds())*time.Second
+	short := bytes > 0 && bytes < longRetentionBytes || age > 0 && age < longRetention
+	able := (bytes > 0 || age > 0) && s.Running && !s.ShortOfSpace && s.Applied.Position >= u.index.Covered()
+	runWrites := 1 + (s.Applied.Position-min(s.TrimPoint.Position, s.Applied.Position))/runsInARetention
+
+	switch x.perRecord = flushingPace; {
+	case able && (!rush || x.overtaken || x.outgrown && short):
+		x.perRecord = sealingPace + pacePerSpan*float64(u.index.Gathered())/float64(span)
+		u.index.SealAhead(runWrites, false)
+	case able && !x.outgrown:
+		u.index.SealAhead(runWrites, true)
+	default:
+		u.index.SealAhead(0, false)
+	}
+}
