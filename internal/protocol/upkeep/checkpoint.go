@@ -11,14 +11,10 @@ const (
 	// After a command each validator waits its turn, so that a majority's disks stay free.
 	checkpointQuiet, checkpointSpread = time.Second, 4 * time.Second
 
-	// A restart reads the log since the last checkpoint and flush of the index. A disk
-	// reads about as fast as it writes, so they come after replayTime of the log's
-	// writes, but after no less than a leastReplayPart of Options.ReplayBytes.
-	replayTime      = 1500 * time.Millisecond
-	leastReplayPart = 4
-	// A very slow disk would need half a minute to read even that, so a smaller part will do after a longer time.
-	slowReplayTime = 4 * time.Second
-	slowReplayPart = 64
+	// fullReplayTime is how long Options.ReplayBytes of log may go unsaved. See replayLimit.
+	fullReplayTime = 750 * time.Millisecond
+	// A flush of the index covers at least this part of Options.ReplayBytes, so that an idle log makes few runs.
+	leastFlushPart = 128
 
 	// One page of gateways would hold a slow disk for longer than the window lasts.
 	// So a step is a small part of what the log took since the last, and is followed
@@ -63,10 +59,16 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 	if c.changed != u.options.State.Changed() {
 		c.changed, c.changedAt = u.options.State.Changed(), now
 	}
-	return c.unsavedBytes >= u.options.ReplayBytes || u.trimWaits() ||
-		c.unsavedBytes >= u.options.ReplayBytes/leastReplayPart && now.Sub(c.beganAt) >= replayTime ||
-		c.unsavedBytes >= u.options.ReplayBytes/slowReplayPart && now.Sub(c.beganAt) >= slowReplayTime ||
+	return float64(c.unsavedBytes) >= u.replayLimit(now.Sub(c.beganAt)) || u.trimWaits() ||
 		commanded && now.Sub(c.changedAt) >= checkpointQuiet+time.Duration(s.Stagger*float64(checkpointSpread))
+}
+
+// replayLimit is how much log may be unsaved at some time after the last checkpoint.
+// A restart reads that log, and a disk reads about as fast as it writes. So the limit
+// falls steeply with time: at 11 MiB/s it is met in 1.5 s, and at a tenth of that in 3 s.
+func (u *Upkeep) replayLimit(age time.Duration) float64 {
+	overdue := max(age.Seconds()/fullReplayTime.Seconds(), 1)
+	return float64(u.options.ReplayBytes) / (overdue * overdue)
 }
 
 // trimWaits ends all pacing, since the disk may be filling.
@@ -77,8 +79,7 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 	if c.saving == nil {
 		c.saving = u.options.State.Snapshot().BeginSave(c.saved)
 		c.bytesAtStart, c.bytesAtStep, c.beganAt = c.unsavedBytes, c.unsavedBytes, now
-		most := u.options.ReplayBytes
-		u.index.BoundReplay(0, min(max(c.unsavedBytes, most/slowReplayPart), most/leastReplayPart)/2)
+		u.index.BoundReplay(0, max(c.unsavedBytes/2, u.options.ReplayBytes/leastFlushPart))
 	}
 	saving, applied := c.saving, c.unsavedBytes-c.bytesAtStep
 	c.bytesAtStep = c.unsavedBytes
