@@ -19,7 +19,7 @@ func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 		m = &wire.Message{Counter: m.Counter, Raft: m.ThinAppend.Append}
 	case m.Missing != nil:
 		p.reach("relay failed")
-	case m.Pulse != nil:
+	case m.Pulse.GetPhase() != "": // a pulse to a removed validator says nothing of its sender
 		p.checkPulse(m.Pulse)
 	}
 	if p.life == nil {

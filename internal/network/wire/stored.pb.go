@@ -543,8 +543,11 @@ type Cluster struct {
 	RaisedLevel         uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`   // see Cluster.Level
 	// Oldest first. Only a forced recovery changes them, so a release that does
 	// not know the field carries it along unread.
-	Recoveries    []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	Backup        *Backup     `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
+	Recoveries []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Backup     *Backup     `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The names of validators that have been removed and not added again, oldest
+	// first. Their certificates are no longer honoured. Kept from level 2 on.
+	Removed       []string `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +725,13 @@ func (x *Cluster) GetRecoveries() []*Recovery {
 func (x *Cluster) GetBackup() *Backup {
 	if x != nil {
 		return x.Backup
+	}
+	return nil
+}
+
+func (x *Cluster) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -1422,7 +1432,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x97\x06\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xb1\x06\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1450,7 +1460,8 @@ const file_stored_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
 	"recoveries\x12)\n" +
-	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\"0\n" +
+	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12\x18\n" +
+	"\aremoved\x18  \x03(\tR\aremoved\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"b\n" +

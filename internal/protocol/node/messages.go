@@ -11,7 +11,7 @@ import (
 // OnLinkUp starts the comparison of notes that a link must begin with.
 func (n *Node) OnLinkUp(peer string) {
 	now := n.options.Now()
-	n.peers.Pulse(now, n.peers.OnLinkUp(now, peer), n.pulse())
+	n.sendPulse(now, n.peers.OnLinkUp(now, peer))
 }
 
 // OnLinkDown ends all that ran over a link.
@@ -30,6 +30,10 @@ func (n *Node) OnLinkDown(peer string) {
 // OnMessage takes a message from a peer.
 func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	now := n.options.Now()
+	if n.wasRemoved(peer) {
+		n.peers.Ignore(now, peer, lane)
+		return
+	}
 	from, forgot := n.peers.OnMessage(now, peer, lane, m)
 	if forgot || from != nil && n.running() && n.raft.ProvesLoss(from, m.Raft) {
 		n.onForgot()

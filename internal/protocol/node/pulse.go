@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
 const pulseEvery = 50 * time.Millisecond
@@ -31,8 +33,23 @@ func (n *Node) sendPulses(now time.Time) {
 	}
 	n.said = pulseSummary{now, news}
 	for _, p := range n.peers.Linked() {
+		n.sendPulse(now, p)
+	}
+}
+
+func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
+	if n.wasRemoved(p.Name) {
+		n.peers.Dismiss(now, p)
+	} else {
 		n.peers.Pulse(now, p, n.pulse())
 	}
+}
+
+// wasRemoved reports whether a peer's certificate is void. It goes by the applied state, since
+// until then this validator may need the peer's word that the removal has committed. A member
+// that knows of a later addition under that name makes the certificate good again.
+func (n *Node) wasRemoved(peer string) bool {
+	return n.peers.Roster().Member(peer) == nil && slices.Contains(n.State.Cluster().GetRemoved(), peer)
 }
 
 func (n *Node) pulse() *wire.Pulse {

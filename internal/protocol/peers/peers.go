@@ -235,6 +235,13 @@ func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Me
 	return p, forgot
 }
 
+// Ignore takes a message of which nothing may be believed, and forgets what its sender has said before.
+func (t *Table) Ignore(now time.Time, name string, lane wire.Lane) {
+	if p := t.Named(name); p != nil {
+		p.heard[lane], p.Pulse = now, nil
+	}
+}
+
 func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) (forgot bool) {
 	p.Pulse, p.pulseAt = pulse, now
 	if pulse.EchoMicros > 0 {
@@ -298,6 +305,13 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 	}
 	t.Send(p.Name, wire.Bulk, p.beat(pulse.ClockMicros))
 	t.Send(p.Name, wire.Control, &wire.Message{Pulse: pulse})
+}
+
+// Dismiss is the pulse for a validator that has been removed. It keeps its link only to
+// learn that it is no member, so that it stops serving clients.
+func (t *Table) Dismiss(now time.Time, p *Peer) {
+	p.Pulse = nil
+	t.Pulse(now, p, &wire.Pulse{})
 }
 
 // Tend drops dead links and fits the timeout to the round trips.

@@ -33,6 +33,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	cluster.Recoveries = cluster.Recoveries[max(0, len(cluster.Recoveries)-api.MaxRecoveries):]
 	cluster.Epoch = f.Epoch
 	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName)}
+	noteRemoved(cluster, s.Checkpoint.Cluster.Roster.Members)
 	cluster.Conf = &raftpb.ConfState{}
 	for _, m := range f.Members {
 		if m.Voter != 0 {

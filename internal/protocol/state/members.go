@@ -15,7 +15,11 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const maxMembers = 32
+const (
+	maxMembers = 32
+	// maxRemoved bounds the names that are remembered as removed. The oldest go first.
+	maxRemoved = 1024
+)
 
 // Founding is what a new log is made from.
 type Founding struct {
@@ -80,10 +84,23 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 	}
 	roster.Members = append(roster.Members, &wire.Member{Name: r.Name, Address: r.Address, Replica: replica})
 	slices.SortFunc(roster.Members, byName)
+	noteRemoved(draft, nil)
 	if err := checkBound(draft); err != nil {
 		return api.CommandResult{}, err
 	}
 	return done("%s is listed at %s, and joins once it runs with an empty folder", r.Name, r.Address)
+}
+
+// noteRemoved brings the removed names up to date with the roster, which held earlier before it changed.
+func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
+	if draft.Level() < record.Level2 {
+		return
+	}
+	for _, m := range earlier {
+		draft.Removed = append(draft.Removed, m.Name)
+	}
+	draft.Removed = slices.DeleteFunc(draft.Removed, func(name string) bool { return draft.Roster.Member(name) != nil })
+	draft.Removed = draft.Removed[max(0, len(draft.Removed)-maxRemoved):]
 }
 
 func markLeaving(draft *wire.Cluster, name string) (api.CommandResult, error) {
@@ -146,6 +163,7 @@ func (s *State) applyConfChange(data []byte) (Applied, error) {
 		return Applied{Err: err}, nil //nolint:nilerr // it fails on every validator alike, and changes nothing
 	}
 	draft.Roster.Index = s.index
+	noteRemoved(draft, s.Cluster().Roster.Members)
 	draft.Regrowing = draft.Regrowing && !regrown(draft.Roster)
 	s.cluster.Store(draft)
 	return Applied{ConfChange: &change}, nil

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+func (w *world) remove(m *machine) {
+	w.insist(&api.Command{RemoveValidator: &api.Named{Name: m.name}})
+	w.passUntil("changing members: REMOVE")
+	w.pass(time.Second)
+}
+
+// Each of these would harm a validator that believed it. The run's own checks show that none does.
+func TestARemovedValidatorIsNotBelieved(t *testing.T) {
+	for name, claim := range map[string]func(said *wire.Pulse, to *process){
+		"a later epoch": func(said *wire.Pulse, _ *process) { said.Epoch++ },
+		"a trim":        func(said *wire.Pulse, to *process) { said.Trim = to.said.Applied },
+		"a note": func(said *wire.Pulse, to *process) {
+			said.Notes = []*wire.Note{{Name: to.name, RaftId: to.said.RaftId, Highest: 1 << 40}}
+		},
+		"other members": func(said *wire.Pulse, _ *process) {
+			said.Roster = &wire.Roster{Index: 1 << 40, Members: []*wire.Member{{Name: "v9", Address: "v9:1"}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+				removed, restarted := followers[0], followers[1]
+				w.write(leader, 40)
+				w.remove(removed)
+				restarted.kill()
+				restarted.start()
+				w.pass(time.Second)
+				for _, m := range []*machine{leader, restarted} {
+					p, said := m.process, proto.CloneOf(removed.process.said)
+					claim(said, p)
+					for range 20 {
+						p.onLoop(func() { p.node.OnMessage(removed.name, wire.Control, &wire.Message{Pulse: said}) })
+						w.pass(10 * ms)
+					}
+					if s := p.node.Status(); m.process != p || !s.Ready || len(s.Validators) != 4 || p.said.Trim.GetIndex() != 0 {
+						w.failf("%s believed it:\n%s", m, w.describe())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestARemovedValidatorIsToldOnlyThatUntilItIsAddedAgain(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		removed, other := followers[0], followers[1]
+		removed.kill()
+		w.remove(removed)
+		removed.start()
+		w.pass(time.Second)
+		if p := removed.process; p.node.Status().Phase != api.PhaseRemoved || p.heard[leader.number].Applied != nil {
+			w.failf("it is %s, and has heard %v", p.node.Status().Phase, p.heard[leader.number])
+		}
+		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: removed.name, Address: removed.address()}})
+		w.passUntil("changing members: PROMOTE")
+		w.pass(time.Second)
+		leader.kill()
+		w.write(other, 1)
+	})
+}
