@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/outbox"
 )
@@ -32,6 +33,28 @@ func TestAnOutboxThatLosesItsFolderAcceptsNothingAndStops(t *testing.T) {
 			must(t, harm(s.cfg.Dir, filepath.Join(t.TempDir(), "aside")))
 			wantRefusal(t, outbox.Stopped)(s.Put("after", []byte("after")))
 			if err := s.Close(); err == nil || !strings.Contains(err.Error(), "deleted, moved or replaced") {
+				t.Errorf("it closed with %v", err)
+			}
+		})
+	}
+}
+
+func TestAnOutboxThatLosesAnyFileOfItsStoreStops(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"*.sst", "MANIFEST-*", "marker.*"} {
+		t.Run(pattern, func(t *testing.T) {
+			s := newShop(t, outbox.Config{})
+			s.commit("before")
+			must(t, s.Close())
+			s.open() // which moves the write-ahead log into a table
+			paths, err := filepath.Glob(filepath.Join(s.cfg.Dir, "store", pattern))
+			must(t, err)
+			must(t, os.Remove(paths[len(paths)-1]))
+			// The folder's timestamp may be too coarse to show it at once.
+			for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+				_, err = s.Put("after", []byte("after"))
+			}
+			if err := s.Close(); err == nil || !strings.Contains(err.Error(), paths[len(paths)-1]) {
 				t.Errorf("it closed with %v", err)
 			}
 		})
