@@ -21,9 +21,10 @@ const (
 	noteVersion = 2
 	noteSuffix  = ".run"
 	hashBytes   = 8
-	// maxNoted bounds a note at 128 MiB. Later lines are known only by their number.
-	maxNoted = 1 << 24
 )
+
+// maxNoted bounds a note at 128 MiB. Later lines are known only by their number. Tests lower it.
+var maxNoted uint64 = 1 << 24
 
 // lineHash stands for a payload. Two that collide cause a question or a conflict,
 // since the cluster compares the payloads themselves.
@@ -147,7 +148,7 @@ func (n *note) write(text []byte) error {
 }
 
 // full reports whether earlier runs may have sent lines that the note does not list.
-func (n *note) full() bool { return len(n.sent) >= maxNoted }
+func (n *note) full() bool { return uint64(len(n.sent)) >= maxNoted }
 
 // forget ends a run for good: the same input will be new writes. A note that
 // came back after a power cut would swallow those, so its removal is synced.

@@ -85,6 +85,9 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 			return r, fmt.Errorf("another command has just worked on run %s; run this one again", match.First)
 		}
 	}
+	if err := r.checkUnlisted(); err != nil {
+		return r, err
+	}
 	for _, n := range notes {
 		if r.own == nil || n.First != r.own.First {
 			r.others = append(r.others, newPool(n))
@@ -111,6 +114,19 @@ func (r *run) resume(name api.ID) error {
 	}
 	if r.resumed = append(r.resumed, newPool(n)); r.own == nil {
 		r.own = n
+	}
+	return nil
+}
+
+// checkUnlisted stops a job that would give other IDs to the lines that a full note knows
+// only by their number. A changed pipe cannot be told in advance, and ends in a conflict.
+func (r *run) checkUnlisted() error {
+	for _, p := range r.resumed {
+		changed := p.Digest != "" && r.job.file != nil && p.fingerprint != r.job.fingerprint
+		if p.full() && (changed || p.note != r.own) {
+			return cli.Usagef("run %s sent more than the %s lines that its note lists, so only its own input can finish it.\n"+
+				"Run that input again unchanged, and name this run first in --resume", p.First, cli.Number(maxNoted))
+		}
 	}
 	return nil
 }
