@@ -46,8 +46,7 @@ The backup rule needs no new metric. It compares the backup's position with the 
 
 ## One key, two gateways
 
-The commands ask, and the API does not, since sharing a key can be deliberate and programs cannot be asked. The commands find a holder by reading the whole list of gateways, which needs no index and works against 0.1.0.
-The cost of adding one gateway therefore grows with the number registered. If that comes to matter, give `GET /v1/admin/gateways` a filter by key.
+The commands ask, and the API does not, since sharing a key can be deliberate and programs cannot be asked. [Two lookups by key](lookups-by-key.md#who-has-this-public-key) says how they find a key's holder.
 
 ## Key files in Java
 

@@ -30,11 +30,13 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 		box := openOutbox(t, c, filepath.Join(set, "outbox"))
 		_, err := box.Put(string(state), []byte(state))
 		must(t, err)
-		if state == outbox.Committed {
+		switch state {
+		case outbox.Committed:
 			awaitPosition(t, box, state, records+2)
-			must(t, c.Stop(t.Context(), 0))
-		} else if state == outbox.Cancelled {
+			err = c.Stop(t.Context(), 0)
+		case outbox.Cancelled:
 			_, err = box.Cancel(string(state))
+		default:
 		}
 		must(t, err)
 		must(t, box.Close())

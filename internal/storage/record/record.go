@@ -1,7 +1,7 @@
 // Package record is the stored form of writes, and of the Raft entries that
 // hold them. An ingress encodes a record as below, and its size in that form is
 // what flow control counts. The leader packs a batch of them once, and those bytes
-// are replicated and stored. docs/format-log.md describes both.
+// are replicated and stored. docs/format-entries.md describes both.
 //
 //	record: gateway number (uvarint) | key version (uvarint) | payload length (uvarint)
 //	        | ID (16) | signature (64) | payload
