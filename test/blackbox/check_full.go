@@ -71,7 +71,7 @@ func checkNoSpace(f *facts, v *verdict) {
 		for _, t := range f.tries {
 			if t.Flaw == "" && t.req.HTTP != 0 && noticed.holds(f.firstSent(t)) && noticed.holds(t.req.End) {
 				said = said || t.Reason == "no_space"
-				v.expect(t.refusedForOrder() || t.Outcome == refused && slices.Contains([]string{"no_space", "no_leader", "catching_up"}, t.Reason), t.String)
+				v.expect(t.needNotNameOutage() || t.Outcome == refused && slices.Contains([]string{"no_space", "no_leader", "catching_up"}, t.Reason), t.String)
 			}
 		}
 		v.expect(said, func() string { return fmt.Sprintf("no write was refused with no_space during %q", fault.Name) })

@@ -6,10 +6,22 @@ import (
 	"slices"
 )
 
-// refusedForOrder reports whether the attempt got one of the refusals that docs/ordered.md adds.
+// refusedForOrder reports whether the attempt got one of the refusals that docs/ordered.md adds, with
+// a hint. No write is before the first of a sequence. checkOrderEpoch judges whether an epoch was wrong.
 func (t try) refusedForOrder() bool {
-	return t.req.Order != nil && t.req.HTTP == http.StatusOK && t.Outcome == refused && (t.Reason == "out_of_order" || t.Reason == "wrong_epoch")
+	if t.req.Order == nil || t.req.HTTP != http.StatusOK || t.Outcome != refused || t.RetryAfterMS <= 0 {
+		return false
+	}
+	return t.Reason == "wrong_epoch" || t.Reason == "out_of_order" && (t.req.Order.Offset > 0 || !t.leadsRequest())
 }
+
+// needNotNameOutage reports whether a validator that takes no writes may give the attempt an
+// ordered refusal. A client acts on a request's first result, so that must say what is wrong.
+func (t try) needNotNameOutage() bool {
+	return t.refusedForOrder() && (t.Reason == "wrong_epoch" || !t.leadsRequest())
+}
+
+func (t try) leadsRequest() bool { return t.attempt == &t.req.Attempts[0] }
 
 // checkOrder finds, for each ordered write in the log, the one that it follows.
 func checkOrder(f *facts, v *verdict) {

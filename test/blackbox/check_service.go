@@ -12,7 +12,7 @@ func checkOut(f *facts, v *verdict) {
 		for _, ready := range fault.Out {
 			v.expect(ready.HTTP == http.StatusServiceUnavailable, func() string { return fmt.Sprintf("/readyz (%v) during %q", ready, fault.Name) })
 			for _, t := range f.tries {
-				if t.req.Node == ready.Node && late.holds(t.req.Start) && t.Flaw == "" && t.req.HTTP != 0 && !t.refusedForOrder() {
+				if t.req.Node == ready.Node && late.holds(t.req.Start) && t.Flaw == "" && t.req.HTTP != 0 && !t.needNotNameOutage() {
 					v.expect(t.Outcome == refused && t.Scope == "validator", func() string { return fmt.Sprintf("%v during %q", t, fault.Name) })
 				}
 			}

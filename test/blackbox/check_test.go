@@ -86,7 +86,7 @@ func soundHistory() *history {
 
 			reqOrdered:    inOrder(order{Sequence: "s"}, sent(answered(9100, 9110, 200), classOrdered, "i", 111, result{Outcome: committed, Position: 6})),
 			reqFollowing:  inOrder(order{Sequence: "s", Offset: 1}, sent(answered(9101, 9110, 200), classOrdered, "j", 112, result{Outcome: committed, Position: 7})),
-			reqOtherEpoch: inOrder(order{Epoch: 2}, sent(answered(9200, 9201, 200), classOrdered, "k", 113, result{Outcome: refused, Reason: "wrong_epoch"})),
+			reqOtherEpoch: inOrder(order{Epoch: 2}, sent(answered(9200, 9201, 200), classOrdered, "k", 113, result{Outcome: refused, Reason: "wrong_epoch", RetryAfterMS: 50})),
 			reqOut:        sent(answered(3500, 3501, 503), classLight, "l", 114, result{Outcome: refused, Reason: "no_leader", RetryAfterMS: 50, Scope: "validator"}),
 		},
 		Reads: []read{
@@ -138,6 +138,12 @@ func (h *history) alsoHolds(d digest) {
 }
 
 // retainByAge leaves the trim in the history with no cause but the wrong clock.
+// refuseAsOutOfOrder makes a request an ordered one, whose only write gets that refusal.
+func (h *history) refuseAsOutOfOrder(req, offset int) {
+	h.Requests[req] = inOrder(order{Sequence: "other", Offset: offset}, h.Requests[req])
+	h.Requests[req].HTTP, h.answer(req).result = 200, result{Outcome: refused, Reason: "out_of_order", RetryAfterMS: 10}
+}
+
 func (h *history) retainByAge() {
 	h.Header.Initial.Retention.Bytes, h.Header.Initial.Retention.Seconds = 0, 3600
 }
@@ -221,6 +227,9 @@ var alsoPlanted = []struct {
 	{"answers carry their status and hint", "an ordered refusal for an ordinary write", func(h *history) { h.Requests[reqOtherEpoch].Order = nil }},
 	{"a validator out of service says so", "it says that it is ready", func(h *history) { h.Faults[0].Out[0].HTTP = 200 }},
 	{"a request for another log is refused", "it commits all the same", func(h *history) { h.alsoHolds(115) }},
+	{"answers carry their status and hint", "out of order with nothing before it", func(h *history) { h.refuseAsOutOfOrder(reqRefused, 0) }},
+	{"answers carry their status and hint", "an ordered refusal with no hint", func(h *history) { h.answer(reqOtherEpoch).RetryAfterMS = 0 }},
+	{"a validator out of service says so", "it blames the order", func(h *history) { h.refuseAsOutOfOrder(reqOut, 1) }},
 	{"a request for another log is refused", "so is one for this log", func(h *history) { h.answer(reqOut).Reason = "wrong_log" }},
 	{"a command takes effect once, and in turn", "the repeat gets another answer", func(h *history) { h.Replays[0].Repeat.HTTP = 428 }},
 	{"a command takes effect once, and in turn", "the held one runs", func(h *history) { h.Replays[0].Held.HTTP = 200 }},
