@@ -84,9 +84,11 @@ func (p *process) Go(worker host.Worker, work, done func()) {
 		*ws.external = job{work, done}
 	case worker == host.Packers && p.now >= p.faultsEnd:
 		// Packing reads no disk, so only in a storm is it held up like a cold read.
+		ws.reading++
 		p.after(p.around(ms/2), func() {
 			p.do(func() {
 				work()
+				ws.reading--
 				p.after(p.around(ms/2), func() { p.do(func() { p.onLoop(done) }) })
 			})
 		})
