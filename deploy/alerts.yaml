@@ -177,11 +177,13 @@ groups:
           summary: "{{ $labels.instance }} has not checked its whole log for three days."
 
       # It suits a daily backup. A log that has never had one stays quiet, and so does an idle one.
+      # A restore sets the position to 0, and retention then waits for a new backup.
       - alert: WeirBackupStopped
         expr: |
-          (max by (job) (weir_backed_up_position) > 0)
+          max by (job) (weir_backed_up_position)
           < max by (job) (weir_last_position)
           < max by (job) (weir_last_position offset 26h)
+          and max by (job) (max_over_time(weir_backed_up_position[2w])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

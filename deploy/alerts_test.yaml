@@ -259,7 +259,7 @@ tests:
           - exp_labels: {job: weir, instance: v1, certificate: peer, severity: warning}
             exp_annotations: {summary: "The peer certificate of v1 expires within 30 days, or cannot be used."}
 
-  - name: one backup stops, one log is idle, and one has no backup
+  - name: one backup stops, one log is idle, one has no backup, and one has had none since its restore
     interval: 1m
     input_series:
       - {series: 'weir_last_position{job="weir", instance="v1"}', values: 100+1x1600}
@@ -268,6 +268,8 @@ tests:
       - {series: 'weir_backed_up_position{job="weir-idle", instance="v1"}', values: 100x1600}
       - {series: 'weir_last_position{job="weir-none", instance="v1"}', values: 100+1x1600}
       - {series: 'weir_backed_up_position{job="weir-none", instance="v1"}', values: 0x1600}
+      - {series: 'weir_last_position{job="weir-restored", instance="v1"}', values: 100+1x1600}
+      - {series: 'weir_backed_up_position{job="weir-restored", instance="v1"}', values: 100x10 0x1589}
     alert_rule_test:
       - {eval_time: 25h, alertname: WeirBackupStopped, exp_alerts: []}
       - eval_time: 26h30m
@@ -275,6 +277,8 @@ tests:
         exp_alerts:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
+          - exp_labels: {job: weir-restored, severity: warning}
+            exp_annotations: {summary: "weir-restored has records over 26 hours old that its backup lacks."}
 
   - name: a cut-off validator hears no clocks, and later the rest disagree
     interval: 1m
