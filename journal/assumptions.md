@@ -1,6 +1,7 @@
 # What Weir relies on
 
 Before the first release we read the code against the documents or source of what it builds on, and ran each suspicion on the network side against real servers.
+What release 0.2.0 added was read in the same way, and is in [the last section](#added-in-020).
 When one of these versions rises, read its rows again.
 
 ## The network
@@ -18,7 +19,7 @@ When one of these versions rises, read its rows again.
 | `Stop` ends a graceful stop at once | Not promised: `stop` in `server.go` first waits for handshakes | No test | Left: a silent connection to the gRPC port delays the exit by up to 10 s. Writes have been answered by then. |
 | Our own check of peer certificates runs on every handshake, in both directions | Go 1.26.8, `tls.Config.VerifyConnection`; resumption is off | `TestOnlyPeerCertificatesOfTheCAGetAnAnswer` | None |
 | Only a key's holder can sign for it | `crypto/ed25519` accepts keys of small order, so we refuse to register them | `TestAKeyThatAnyoneCanSignForIsRefused`, `TestSigningVectors` | None |
-| A proxy sends a POST on only if it was never sent, and passes refusals through | HAProxy 2.6's manual, `retry-on`; observed in nginx 1.22 | `TestNothingIsResentAndNoUpstreamIsShunned`, `TestRefusalsGetThroughWhenNoUpstreamIsReady` | Mended: with no leader HAProxy answered 503 itself, so writes were `unknown` and `min_position` reads failed. |
+| A proxy sends a POST on only if it was never sent or says that it was, and passes refusals through | HAProxy 2.6's manual, `retry-on`; observed in nginx 1.22 | `TestNoRefusalIsResentAndNoUpstreamIsShunnedForOne`, `TestRefusalsGetThroughWhenNoUpstreamIsReady` | Mended: with no leader HAProxy answered 503 itself, so writes were `unknown` and `min_position` reads failed. |
 | A proxy streams tails, keeps idle ones, and lets Weir name an oversized body | Observed in both, over TLS: a tail idle for 75 s, and bodies of 4.5 MB | `TestTailsStreamOrAreRefusedByName` | None |
 | Nothing caches a read | `Cache-Control: no-store` | `TestNoReadMayBeCached` | Mended: no such header was sent. |
 | The validator is started again after any death | Observed in systemd 252 and Podman 4.3, in a virtual machine | No test | Mended: `on-failure` covers neither SIGHUP in systemd nor a reboot in Podman. |
@@ -31,7 +32,7 @@ The same reading found these between Weir's own parts:
 | Both clients stayed with a validator that was at its own connection or byte limit | They move on over HTTP. Over gRPC a refusal for bytes looks like any other, and they stay | `TestWritesLeaveAValidatorThatIsAtALimitOfItsOwn` |
 | A command that a stop interrupted was answered `catching_up`, though it might take effect | It says `leader_lost` | `TestACommandThatAStopInterruptsMayHaveTakenEffect` |
 | A scan that failed after some records would have made a page look like the end of the log. Today's reader never does so | The page names the true end | `TestAPageCutShortIsNotTheEndOfTheLog` |
-| Pages and lookups do not name their log | Left: a running client does not notice a new log founded at the same address with the same token. Tails and writes do | No test |
+| Pages and lookups do not name their log | Since 0.2.0 every request names its log | The conformance case "an address passes…" |
 
 ## Raft
 
@@ -61,3 +62,43 @@ Manual pages are those of Linux man-pages 6.03.
 | A birth time is set at creation and never changes | statx(2), inode(7); it may be absent, and on macOS a copy can keep it | `suspect_test.go` | A limit, in [the log's format](../docs/format-log.md). |
 | A sync on macOS is `F_FULLFSYNC` | Go 1.26, `os.File.Sync` | Only compiled | None |
 | A bad sector reads as `EIO`, and writing its whole block heals it | Not promised; modelled, and never tried on a drive | `badblock_test.go` | Mended: it was not handled. |
+
+## Added in 0.2.0
+
+### Stores
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| Decompressing a batch takes no more memory than its header states | klauspost/compress 1.20.4: `WithDecodeAllCapLimit` and `WithDecoderMaxMemory`, and `DecodeAll` in `decoder.go` | `TestTheUnpackedSizeIsCapped` | None |
+| A frame decompresses to what went in | Not taken on trust: the leader decompresses each frame before it proposes it | `TestRecordsComeBackUnchangedFromEveryFormat` | None |
+| `EncodeAll` and `DecodeAll` keep no state between calls | The same library. Empty input gives no frame, and we never compress under 128 bytes | The same test | None |
+| The outbox's store tells damage from an unfinished write | Pebble 2.1.7, `FormatWALSyncChunks`. But `readAheadForCorruption` looks only in later blocks of 32 KiB | No test | Left: damage in the last block of its write-ahead log drops the transfers from there on, with no message. |
+| A failure of that store comes back as an error | Not promised: a failed write of its manifest calls `Logger.Fatalf`, on any goroutine | No test | Left: the process ends. Nothing is lost. |
+| One outbox has a folder at a time | Pebble's `vfs.Lock`: an `fcntl` lock between processes, and a map of path names within one | `TestTheCommandGuardsItsFolderAndItsAddress` | Left: one Go process can open a folder twice, through a symbolic link. |
+
+### Certificates
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| A client that trusts an old CA follows the endorsements to the present one | Observed in curl, HAProxy 2.6, nginx 1.22 and Java 17 | `TestEndorsementsStayWithinWhatClientsFollow` | Mended: nginx follows one by default, and answered 502 after a second replacement. Its file now sets `proxy_ssl_verify_depth`. |
+| Endorsements do a client that trusts the present CA no harm | Not so in Java, which refuses a chain of over ten certificates | The same test | Mended: a port shows the last four. After ten replacements, every Java client would have been cut off. |
+| A name constraint permits only that name | Not so: it permits every name under it too | `TestTheBrowsersCASpeaksOnlyForTheCluster` | Mended: with a host called `app`, the browser's CA could sign for `bank.app`. Those names are now excluded, and Chromium and curl still accept the cluster's own. |
+| A validator of 0.1.0 completes a handshake that offers our protocol for inquiries, and chooses none | Go 1.26.8: `negotiateALPN` and `checkALPN` | `live_test.go`, with a stand-in | None |
+
+### Proxies, clients and alerts
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| With `proxy_next_upstream http_503 non_idempotent`, nginx moves a write on after a 503 and after nothing else | `ngx_http_upstream_next`, which requires every bit of the failure to be listed | `TestAnUnansweredWriteIsNeverResentUnmarked` | None |
+| `$upstream_bytes_sent` ends in 0 only if the last attempt sent nothing | The same function, and `ngx_http_upstream_finalize_request` | The same test, without TLS | None |
+| HAProxy gives a check `inter` to connect, and not the shorter `fastinter` | Its manual, `timeout check`, and its source | `TestACutOffOrPausedUpstreamLeavesTheRotation` | None |
+| A proxy's own 3xx or 4xx, other than 408 and 429, means that no validator saw the write | True of both shipped files. Not promised by a firewall that blocks answers | `TestOnlyAValidatorsWordMakesARefusal` | Left: behind one, a write that committed could be called `refused`. Its retry is still a duplicate. |
+| A backed-up position of 0 means that a log never had a backup | Not so after a restore, when retention waits for a new one | `alerts_test.yaml` | Mended: `WeirBackupStopped` stayed silent. |
+
+### Linux
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| `POLLRDHUP` shows that a command's sender has gone | poll(2). It also shows a sender that has closed only its sending half | `TestALateCommandChangesNothing` | Such a sender worked in 0.1.0, so the changelog lists it. |
+| Go raises the limit on open files at start-up | Go 1.26.8, `syscall/rlimit.go`: to one less than the hard limit | `TestIdleConnectionsLeaveAValidatorItsFiles` | None, since we read the limit afterwards |
+| The systemd unit allows the calls that the release added: `poll`, `fadvise64` and `prlimit64` | `systemd-analyze syscall-filter @system-service` | No test; the unit was not run again | None |

@@ -93,7 +93,7 @@ One more background job gave every seed a new schedule. Running 40,000 of them, 
 
 | Bug | Fix | Held by |
 | --- | --- | --- |
-| Status showed a replaced voter as current before any disk held the commit that ended the joint configuration. A power cut and a second lost disk of three then stopped the cluster, in 7 of 12 scripted runs. | A pulse says whether the seat is saved, and status waits for that. It also names the stall. | `TestACurrentVoterKeepsItsSeatThroughAPowerCut`, `TestStatusNamesAChangeOfMembersThatLostItsMajority` |
+| Status showed a replaced voter as current before any disk held the commit that ended the joint configuration. A power cut and a second lost disk of three then stopped the cluster, in 7 of 12 scripted runs. | A pulse says whether the seat is saved, and status waits for that. It also names the stall. | `TestACurrentVoterKeepsItsVoteThroughAPowerCut`, `TestStatusNamesAChangeOfMembersThatLostItsMajority` |
 | A leader whose disk stalled during a promotion handed over to the new voter, again and again. Its own Raft took that for a learner, and ignored it. One seed in 20,000. | Choose among the voters that it has applied. | `TestAStalledLeaderHandsOverToAVoterThatItKnows` |
 | A founder that was rolled back to when it was the only voter elected itself. Once warned, it rejoined with the entries that it had committed alone, and its state differed from the others' unnoticed. | A sole voter waits 300 ms for notes, and stops for good on a warning. | `TestARolledBackFounderWaitsForItsPeers`; `TestASoleVoterThatWasRolledBackStopsForGood`, in `internal/protocol/node` |
 
