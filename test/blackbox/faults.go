@@ -74,24 +74,37 @@ func (in injector) recipes() []recipe {
 func (in injector) inject(ctx context.Context, p plan, seed uint64) error {
 	// This one goes first, so that what it lets be acknowledged must survive all the others.
 	in.rng = rand.New(rand.NewPCG(seed, 1))
-	if err := in.play(ctx, in.fillWithReserve()); err != nil {
+	if err := in.play(ctx, in.fillWithReserve(), 0); err != nil {
 		return err
 	}
 	in.rng = rand.New(rand.NewPCG(seed, 0))
-	recipes := slices.DeleteFunc(in.recipes(), func(r recipe) bool { return slices.Contains(p.skipped, r.name) })
+	recipes := slices.DeleteFunc(in.recipes(), func(r recipe) bool {
+		return slices.Contains(p.skipped, r.name) || slices.Contains(p.closing, r.name)
+	})
 	in.rng.Shuffle(len(recipes), func(i, j int) { recipes[i], recipes[j] = recipes[j], recipes[i] })
 	for _, r := range recipes {
-		if err := in.play(ctx, r); err != nil {
+		if err := in.play(ctx, r, 0); err != nil {
+			return err
+		}
+	}
+	recipes = in.recipes()
+	for _, name := range p.closing {
+		r := recipes[slices.IndexFunc(recipes, func(r recipe) bool { return r.name == name })]
+		if err := in.play(ctx, r, in.size()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (in injector) play(ctx context.Context, r recipe) error {
+// play waits for a leader that counts at least so many voters as current.
+func (in injector) play(ctx context.Context, r recipe, current int) error {
 	var leader sample
-	if !sleep(ctx, time.Second) || !await(ctx, drainLimit, func() (ok bool) { leader, ok = in.api.leader(); return ok && leader.Status.Ready }) {
-		return errors.Join(fmt.Errorf("no leader before the fault %q, although none was in force", r.name), ctx.Err())
+	if !sleep(ctx, time.Second) || !await(ctx, drainLimit, func() (ok bool) {
+		leader, ok = in.api.leader()
+		return ok && leader.Status.Ready && len(leader.Status.currentVoters()) >= current
+	}) {
+		return errors.Join(fmt.Errorf("before the fault %q no leader was ready with %d current voters, although no fault was in force", r.name, current), ctx.Err())
 	}
 	f := fault{Name: r.name, Nodes: in.choose(r.victims, leader.Node)}
 	spared := leader.Status.currentVoters()

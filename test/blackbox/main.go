@@ -57,7 +57,7 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	flags := flag.NewFlagSet("run", flag.ExitOnError)
 	weir := flags.String("weir", "weir", "the `program` to check")
 	dir := flags.String("dir", "", "a `folder` for each seed's history, data and validators' output")
-	quick := flags.Bool("quick", false, "three validators and under half the faults, in about a minute")
+	quick := flags.Bool("quick", false, "three validators and about half the faults, in about a minute")
 	if err := flags.Parse(args); err != nil || *dir == "" || flags.NArg() == 0 {
 		return 0, errors.New(usage)
 	}

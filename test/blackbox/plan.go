@@ -5,6 +5,8 @@ type plan struct {
 	validators int
 	// skipped names the faults that are left out, and excused the promises that may then go unexercised.
 	skipped, excused []string
+	// closing names faults that are played after the shuffled ones, each once every validator is current.
+	closing []string
 }
 
 var (
@@ -13,10 +15,13 @@ var (
 	quickPlan = plan{
 		validators: 3,
 		skipped: []string{
-			"stop gracefully", "pause", "cut outgoing", "cut incoming", "cut bulk traffic", "slow disks", "slow a majority of disks",
+			"stop gracefully", "cut outgoing", "cut incoming", "cut bulk traffic", "slow disks",
 			"full disks", "fill a majority of disks, without reserves", "old copy in an empty folder",
 			"delay", "delay everywhere", "thin links", "a follower's thin link", "clocks a day ahead", "clocks a day behind",
 		},
+		// With few faults, it is otherwise luck whether a write waits long enough to count
+		// against the bound, and whether a minority fails while all the others are current.
+		closing: []string{"slow a majority of disks", "pause"},
 		excused: []string{"a majority with no room acknowledges nothing", "full disks acknowledge only what they store", "a wrong clock deletes nothing"},
 	}
 )
