@@ -29,6 +29,7 @@ func TestRetentionBySize(t *testing.T) {
 	s.backUp(dir)
 	s.weir("verify", dir)
 	stop()
+	s.backUp(dir) // retention now waits for it, and any number of writes may have come since
 	for i := range 3 {
 		status := s.await(i, "the log to shrink", func(status api.Status) bool { return status.Storage.LogBytes < 2*limit })
 		if kept := (s.last() + 1 - status.FirstPosition) * recordBytes; kept < limit {
