@@ -32,8 +32,8 @@ const (
 var ErrLocked = errors.New("another outbox is using this folder")
 
 // store runs steps one at a time, and commits those that arrive together with one
-// sync. Reads are steps too: Pebble shows a change before it is synced, and nobody
-// may act on one that a power cut could undo.
+// sync, during which it runs the next ones. Reads are steps too: Pebble shows a change
+// before it is synced, and nobody may act on one that a power cut could undo.
 type store struct {
 	db    *pebble.DB
 	lock  *pebble.Lock
@@ -42,10 +42,11 @@ type store struct {
 	closing sync.RWMutex
 	closed  bool
 
-	transactions atomic.Uint64 // how many have committed
+	applied      summary       // of the last transaction that Pebble shows; only for the loop
+	transactions atomic.Uint64 // how many Pebble shows
 	additions    additions
 
-	steps   chan step // unbuffered, so the only queue is of callers that wait
+	steps   chan step
 	quit    chan struct{}
 	done    chan struct{}
 	err     error // why it stopped by itself; set before done is closed
@@ -56,8 +57,16 @@ type store struct {
 
 type step struct {
 	run    func(*tx)
-	synced chan error
+	synced chan struct{}
 }
+
+// group is a transaction and the steps that wait for its sync.
+type group struct {
+	tx
+	steps []step
+}
+
+func (g *group) full() bool { return len(g.steps) >= groupSteps || g.batch.Len() >= groupBytes }
 
 func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)) (*store, error) {
 	lock, err := pebble.LockDirectory(dir, fs)
@@ -85,11 +94,12 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	s := &store{db: db, lock: lock, files: files, steps: make(chan step), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
+	s := &store{db: db, lock: lock, files: files, steps: make(chan step, groupSteps), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
 	s.additions.seed = maphash.MakeSeed()
 	if err := s.loadSummary(); err != nil {
 		return nil, errors.Join(err, db.Close(), lock.Close())
 	}
+	s.applied = *s.summary()
 	go s.loop()
 	return s, nil
 }
@@ -118,10 +128,14 @@ func (s *store) summary() *summary { return s.durable.Load() }
 
 // do returns once what run did, and all that it saw, is on disk.
 func (s *store) do(run func(*tx)) error {
-	synced := make(chan error, 1)
+	synced := make(chan struct{})
 	select {
 	case s.steps <- step{run, synced}:
-		return <-synced
+	case <-s.done:
+	}
+	select {
+	case <-synced:
+		return nil
 	case <-s.done:
 		return s.stopped()
 	}
@@ -143,44 +157,76 @@ func (s *store) stopped() error {
 }
 
 // loop stops at the first error, since after a failed sync only a restart can tell what is on disk.
+// So that nothing is written after one, a group is applied only once the one before it is synced.
 func (s *store) loop() {
 	defer close(s.done)
+	var (
+		open    *group
+		syncing chan error // nil unless a sync is under way
+	)
 	for s.err == nil {
+		steps := s.steps
+		if open != nil && open.full() {
+			steps = nil
+		}
+		if open != nil && syncing == nil && len(steps) == 0 {
+			syncing, s.err = s.commit(open)
+			open = nil
+			continue
+		}
 		select {
-		case first := <-s.steps:
-			s.runGroup(first)
+		case next := <-steps:
+			if open == nil {
+				open = s.begin()
+			}
+			next.run(&open.tx)
+			open.steps = append(open.steps, next)
+		case s.err = <-syncing:
+			syncing = nil
 		case <-s.quit:
+			if syncing != nil {
+				s.err = <-syncing
+			}
 			return
 		}
 	}
 }
 
-func (s *store) runGroup(first step) {
-	t := &tx{
-		summary: *s.summary(), batch: s.db.NewIndexedBatch(), now: time.Now().UTC().Truncate(time.Millisecond),
+func (s *store) begin() *group {
+	return &group{tx: tx{
+		summary: s.applied, batch: s.db.NewIndexedBatch(), now: time.Now().UTC().Truncate(time.Millisecond),
 		number: s.transactions.Load() + 1, additions: &s.additions,
-	}
-	first.run(t)
-	group := []step{first}
-	for more := true; more && len(group) < groupSteps && t.batch.Len() < groupBytes; {
-		select {
-		case next := <-s.steps:
-			next.run(t)
-			group = append(group, next)
-		default:
-			more = false
-		}
-	}
-	var answer error
-	if s.err = s.commit(t); s.err != nil {
-		answer = s.stopped()
-	}
-	for _, step := range group {
-		step.synced <- answer
-	}
+	}}
 }
 
-func (s *store) commit(t *tx) (err error) {
+// commit applies a group, and answers its steps in the background once that is synced.
+func (s *store) commit(g *group) (synced chan error, err error) {
+	changed, err := s.apply(&g.tx)
+	if err != nil {
+		return nil, err
+	}
+	s.applied = g.summary
+	s.transactions.Store(g.number)
+	synced = make(chan error, 1)
+	go func() {
+		if changed {
+			g.fail(g.batch.SyncWait())
+		}
+		if err := cmp.Or(g.err, g.batch.Close(), s.files.check()); err != nil {
+			synced <- err
+			return
+		}
+		s.durable.Store(new(g.summary))
+		synced <- nil
+		for _, step := range g.steps {
+			close(step.synced)
+		}
+		s.onSettled(g.settled)
+	}()
+	return synced, nil
+}
+
+func (s *store) apply(t *tx) (changed bool, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			fatal, ok := cause.(storeFailure)
@@ -191,20 +237,14 @@ func (s *store) commit(t *tx) (err error) {
 		}
 	}()
 	t.findOldest()
-	if changed := !t.batch.Empty() || t.summary != *s.summary(); changed && t.err == nil {
+	if changed = !t.batch.Empty() || t.summary != s.applied; changed && t.err == nil {
 		text, err := json.Marshal(t.summary)
 		t.fail(err)
 		if t.set(summaryTable.key(nil), text); t.err == nil {
-			t.fail(t.batch.Commit(pebble.Sync))
+			t.fail(s.db.ApplyNoSyncWait(t.batch, pebble.Sync))
 		}
 	}
-	if err := cmp.Or(t.err, t.batch.Close(), s.files.check()); err != nil {
-		return err
-	}
-	s.durable.Store(new(t.summary))
-	s.transactions.Store(t.number)
-	s.onSettled(t.settled)
-	return nil
+	return changed, t.err
 }
 
 func (s *store) close() error {
