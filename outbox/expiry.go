@@ -75,14 +75,10 @@ func (e *expiry) drop(ctx context.Context) (newest row, blocked bool) {
 }
 
 func (t *tx) newestCommit() (newest row) {
-	cursor, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: positions.key(nil), UpperBound: (positions + 1).key(nil)})
-	if err != nil {
-		t.fail(err)
-		return row{}
-	}
-	if cursor.Last() {
-		newest = t.row(api.ID(cursor.Value()))
-	}
-	t.fail(cursor.Close())
+	t.walk(positions, nil, func(cursor *pebble.Iterator) {
+		if cursor.Last() {
+			newest = t.row(api.ID(cursor.Value()))
+		}
+	})
 	return newest
 }

@@ -7,31 +7,51 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Looking for a new reference is most of the work of a Put, and may read the disk.
-// So each caller does it for itself before its step, and the step looks again only
-// if the reference may have been added in between. See journal/outbox.md.
+// Reading is most of the work of a Put and of a claim, and may wait for the disk. So each
+// reads for itself before its step, and the step reads again only what may have changed
+// in between. What was read may not be synced yet, but is once the step is. See journal/outbox.md.
 
-// additions notes, by their hashes, the last transaction that added each reference.
+// changes notes, by their hashes, the last transaction that changed each reference.
 // A collision only costs a second look.
-type additions struct {
+type changes struct {
 	seed maphash.Seed
-	last [1 << 14]uint64
+	last [1 << 16]uint64
 }
 
-func (a *additions) of(reference string) *uint64 {
-	return &a.last[maphash.String(a.seed, reference)%uint64(len(a.last))]
+func (c *changes) of(reference string) *uint64 {
+	return &c.last[maphash.String(c.seed, reference)%uint64(len(c.last))]
+}
+
+// lookAhead is how a read outside any transaction ended.
+type lookAhead struct {
+	// after is a transaction that it saw.
+	after uint64
+	err   error
+}
+
+func (t *tx) changedSince(read lookAhead, reference string) bool {
+	return *t.changes.of(reference) > read.after
+}
+
+// lookAhead reads one moment of the store. It is for the sender, which ends before the store closes.
+func (s *store) lookAhead(read func(*view)) lookAhead {
+	after := s.transactions.Load()
+	moment := s.db.NewSnapshot()
+	v := view{reader: moment}
+	read(&v)
+	v.fail(moment.Close())
+	return lookAhead{after, v.err}
 }
 
 // sighting is what a caller saw of a reference outside any transaction.
 type sighting struct {
+	lookAhead
 	reference string
 	missing   bool
-	// after is a transaction that had committed by then.
-	after uint64
 }
 
-func (s *store) lookAhead(reference string) sighting {
-	seen := sighting{reference: reference, after: s.transactions.Load()}
+func (s *store) lookFor(reference string) sighting {
+	seen := sighting{reference: reference, lookAhead: lookAhead{after: s.transactions.Load()}}
 	s.closing.RLock()
 	defer s.closing.RUnlock()
 	if s.closed {
@@ -47,7 +67,7 @@ func (s *store) lookAhead(reference string) sighting {
 
 // findAgain is find, for a reference that its caller has looked for.
 func (t *tx) findAgain(seen sighting) (r row, found bool) {
-	if seen.missing && *t.additions.of(seen.reference) <= seen.after {
+	if seen.missing && !t.changedSince(seen.lookAhead, seen.reference) {
 		return row{}, false
 	}
 	return t.find(seen.reference)

@@ -162,7 +162,7 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 		return Transfer{}, err
 	}
 	given := row{Transfer: Transfer{Reference: reference, State: Waiting}, digest: digestOf(payload), payloadBytes: len(payload)}
-	seen, revived := o.store.lookAhead(reference), false
+	seen, revived := o.store.lookFor(reference), false
 	transfer, err := o.ask(func(t *tx) (row, error) {
 		old, found := t.findAgain(seen)
 		next := given

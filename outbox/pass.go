@@ -76,11 +76,13 @@ func (p *pass) run(ctx context.Context) (failure error) {
 			}
 		}
 		p.calls -= len(ended)
-		claims, err := p.turn(ended, ctx.Err() == nil)
+		claims, err := p.turn(ended, p.mayClaim(ctx))
 		if failure = cmp.Or(failure, err); err != nil {
 			stop()
 		} else if len(claims) > 0 {
 			p.send(ctx, claims)
+			continue
+		} else if p.mayClaim(ctx) { // all that it read had been cancelled
 			continue
 		}
 		done := ctx.Done()
@@ -103,13 +105,15 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	p.commits = nil
 	p.mu.Unlock()
 	defer p.unstored.Add(-int64(len(commits)))
-	limits := p.window()
-	mayClaim = mayClaim && p.calls < limits.calls && later(p.store.summary().LastID, p.after)
 	if len(commits)+len(ended) == 0 && !mayClaim {
 		return nil, nil
 	}
 	if len(commits) > 0 {
 		p.health.noteCommit()
+	}
+	var next upcoming
+	if mayClaim {
+		next = p.readNext()
 	}
 	err = p.store.do(func(t *tx) {
 		for _, c := range commits {
@@ -120,11 +124,13 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 				p.giveBack(t, c)
 			}
 		}
-		if mayClaim {
-			claims = p.claim(t, limits)
-		}
+		claims = p.claim(t, next)
 	})
 	return claims, err
+}
+
+func (p *pass) mayClaim(ctx context.Context) bool {
+	return ctx.Err() == nil && p.calls < p.window().calls && later(p.store.summary().LastID, p.after)
 }
 
 func (p *pass) window() window {
@@ -141,23 +147,48 @@ func (p *pass) window() window {
 	return w
 }
 
-func (p *pass) claim(t *tx, limits window) (claims []*claim) {
-	bytes := 0
-	for id := range t.scan(waiting, t.startAfter(waiting, p.after)) {
-		old := t.row(api.ID(id))
-		c := &claim{row: old, Entry: client.Entry{ID: old.ID, Payload: t.payload(&old)}}
+// upcoming is claims that have been read, and are not yet stored.
+type upcoming struct {
+	lookAhead
+	claims []*claim
+}
+
+// readNext moves on past the next transfers.
+func (p *pass) readNext() (next upcoming) {
+	held, limits := p.store.summary(), p.window() // before the view, which therefore holds all that it counts
+	next.lookAhead = p.store.lookAhead(func(v *view) {
+		bytes := 0
+		for r, payload := range v.waitingFrom(held.startAfter(waiting, p.after)) {
+			next.claims = append(next.claims, &claim{row: r, Entry: client.Entry{ID: r.ID, Payload: payload}})
+			if p.after, bytes = r.ID, bytes+len(payload); len(next.claims) == limits.writes || bytes >= limits.bytes {
+				return
+			}
+		}
+		if later(held.LastID, p.after) {
+			p.after = held.LastID
+		}
+	})
+	return next
+}
+
+// claim stores the upcoming claims, less any that has been cancelled since it was read.
+func (p *pass) claim(t *tx, next upcoming) (claims []*claim) {
+	t.fail(next.err)
+	for _, c := range next.claims {
+		if t.changedSince(next.lookAhead, c.row.Reference) {
+			if c.row, _ = t.find(c.row.Reference); c.row.ID != c.ID || c.row.State != Waiting {
+				continue
+			}
+		}
+		old := c.row
 		c.NeverSent, c.InDoubt = old.exposure == unsent, old.exposure != unsent
 		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
 		if c.row.exposure = sent; c.NeverSent {
 			c.row.exposure = claimed
 		}
 		t.replace(old, c.row)
-		claims, bytes, p.after = append(claims, c), bytes+len(c.Payload), old.ID
-		if len(claims) == limits.writes || bytes >= limits.bytes {
-			return claims
-		}
+		claims = append(claims, c)
 	}
-	p.after = t.LastID
 	return claims
 }
 

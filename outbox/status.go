@@ -95,9 +95,9 @@ func (o *Outbox) List(state State, after api.ID) ([]Transfer, error) {
 }
 
 // startAfter returns the key from which to scan an index for the IDs above after.
-func (t *tx) startAfter(index table, after api.ID) []byte {
-	if index == waiting && later(t.Oldest, after) {
-		return t.Oldest[:]
+func (s *summary) startAfter(index table, after api.ID) []byte {
+	if index == waiting && later(s.Oldest, after) {
+		return s.Oldest[:]
 	}
 	return append(after[:], 0)
 }

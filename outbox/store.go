@@ -44,7 +44,7 @@ type store struct {
 
 	applied      summary       // of the last transaction that Pebble shows; only for the loop
 	transactions atomic.Uint64 // how many Pebble shows
-	additions    additions
+	changes      changes
 
 	steps   chan step
 	quit    chan struct{}
@@ -95,7 +95,7 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 		return nil, errors.Join(err, lock.Close())
 	}
 	s := &store{db: db, lock: lock, files: files, steps: make(chan step, groupSteps), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
-	s.additions.seed = maphash.MakeSeed()
+	s.changes.seed = maphash.MakeSeed()
 	if err := s.loadSummary(); err != nil {
 		return nil, errors.Join(err, db.Close(), lock.Close())
 	}
@@ -193,9 +193,10 @@ func (s *store) loop() {
 }
 
 func (s *store) begin() *group {
+	batch := s.db.NewIndexedBatch()
 	return &group{tx: tx{
-		summary: s.applied, batch: s.db.NewIndexedBatch(), now: time.Now().UTC().Truncate(time.Millisecond),
-		number: s.transactions.Load() + 1, additions: &s.additions,
+		summary: s.applied, view: view{reader: batch}, batch: batch, now: time.Now().UTC().Truncate(time.Millisecond),
+		number: s.transactions.Load() + 1, changes: &s.changes,
 	}}
 }
 

@@ -1,11 +1,7 @@
 package outbox
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"iter"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,90 +9,31 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// tx is one transaction. After its first error, its reads find nothing and it
-// never commits, so that those who use it need not check each step.
+// tx is one transaction. It never commits after an error.
 type tx struct {
 	summary
-	batch     *pebble.Batch
-	number    uint64
-	additions *additions
-	now       time.Time
-	err       error
+	view
+	batch   *pebble.Batch
+	number  uint64
+	changes *changes
+	now     time.Time
 	// settled lists the references that have stopped waiting.
 	settled []string
-}
-
-func (t *tx) fail(err error) { t.err = cmp.Or(t.err, err) }
-
-// get returns nil if the key is missing.
-func (t *tx) get(key []byte) []byte {
-	if t.err != nil {
-		return nil
-	}
-	value, closer, err := t.batch.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			t.fail(err)
-		}
-		return nil
-	}
-	defer closer.Close()
-	return bytes.Clone(value)
 }
 
 func (t *tx) set(key, value []byte) { t.fail(t.batch.Set(key, value, nil)) }
 func (t *tx) delete(key []byte)     { t.fail(t.batch.Delete(key, nil)) }
 
-// scan yields a table's keys, without their first byte, and their values. They
-// are valid for one turn of the loop, which does not see its own changes.
-func (t *tx) scan(in table, from []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		cursor, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: in.key(from), UpperBound: (in + 1).key(nil)})
-		if err != nil {
-			t.fail(err)
-			return
-		}
-		for cursor.First(); t.err == nil && cursor.Valid() && yield(cursor.Key()[1:], cursor.Value()); {
-			cursor.Next()
-		}
-		t.fail(cursor.Close())
-	}
-}
-
-func (t *tx) decode(id api.ID, data []byte) row {
-	r, err := decodeRow(id, data)
-	t.fail(err)
-	return r
-}
-
-func (t *tx) row(id api.ID) row { return t.decode(id, t.get(rows.key(id[:]))) }
-
-func (t *tx) find(reference string) (r row, found bool) {
-	id := t.get(references.key([]byte(reference)))
-	if id == nil {
-		return row{}, false
-	}
-	return t.row(api.ID(id)), true
-}
-
-func (t *tx) payload(r *row) []byte {
-	payload := t.get(payloads.key(r.ID[:]))
-	if digestOf(payload) != r.digest {
-		t.fail(fmt.Errorf("the payload of transfer %s is missing or damaged", r.ID))
-	}
-	return payload
-}
-
 // replace is the one way to add, change or remove a row. It keeps the indexes and
 // the summary in step. Whoever gives a row a payload must store that too.
 func (t *tx) replace(old, next row) {
+	*t.changes.of(cmp.Or(next.Reference, old.Reference)) = t.number
 	switch {
 	case next.State == "":
 		t.delete(rows.key(old.ID[:]))
 		t.delete(references.key([]byte(old.Reference)))
 	case old.State == "":
 		t.set(references.key([]byte(next.Reference)), next.ID[:])
-		*t.additions.of(next.Reference) = t.number
 		fallthrough
 	default:
 		t.set(rows.key(next.ID[:]), next.encode())
