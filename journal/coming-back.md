@@ -67,3 +67,12 @@ Its sync time read 69 s, because that counted the wait behind 16 MiB of backlog.
 
 The power-cut test waits for all nine voters to be current in a rush. Release 0.1.0 passed because it left a third of that disk idle. With the disk full, a voter that came back a second late was still 6,200 writes behind a minute later, in one run of four on a loaded host.
 Slack for every voter that is behind would cost a fifth of the rate after each failover. So it is given only in the leader's first minute after its own restart, and only to a voter within eight seconds of the front.
+
+That is a special case, and we looked for one rule to replace it. None was built, since each fails on arithmetic:
+
+| Rule | Why not |
+| --- | --- |
+| Slack for any voter within eight seconds of the front, at once or after a wait | A leader that is killed and restarted costs its whole downtime again, with three voters to spare. A disk 10% slower than the rest would set the cluster's pace. |
+| Less slack for each voter that is to spare | With one of nine behind, 2.5% takes two minutes to make up three seconds. |
+| A budget of slack that refills slowly | It is full at the first failover too. |
+| No slack while a voter is to spare | After a power cut the last voter stays behind for minutes, and the power-cut test fails. |

@@ -28,6 +28,25 @@ The generator found three ways to collapse, and each is a small copy of the prob
 Batches of 100 over HTTP ran at 1.2 million writes a second against the stand-in, on about 6 cores. Two later tries, at load averages of 35 and more, were not valid.
 Against three real validators, 1 million a second was offered in valid runs over both HTTP and gRPC, with an own lag of 6 to 28 ms at p99.
 
+## Why rushes were still not valid
+
+On a quiet 32-core machine, `chaos`, `slow-sync`, `bursts` and some runs of `month-end-json` were marked not valid, mostly at a rush's onset. We suspected the garbage collector or a lock.
+Timing each loop's steps, in runs at a quarter of full size, showed no pass over 30 ms. There were two other causes.
+
+- **Sockets.** Each request in flight held a connection, and the process could open 20,000 files. At the onset of `slow-sync`, 35,000 writes a second wait half a second, and a burst may queue 30,000.
+  Requests waited for dials, and then for the limit.
+- **Signatures.** In `chaos` the loops spent 60% to 85% of their time sending, which includes signing with Ed25519. After an outage every gateway retries, and each retry was signed again.
+
+| Option for the sockets | Verdict |
+| --- | --- |
+| Ask for a higher limit | Not every machine allows it, and the dials remain. |
+| Several generator processes | Faults, and a phase that ends when outboxes are empty, need one process. Not built. |
+| HTTP pipelining | A refusal would wait behind another gateway's commit. Not built. |
+| **Tagged requests on one connection to each builtin proxy** | Chosen. That leg is the lab's own, and validators still get a connection for each request in flight. |
+
+A retry now keeps its signature, and Ed25519 gets more loops. With both changes, one full-size run of each scenario was valid. No attempt was late in `slow-sync`, `bursts` or `month-end-json`, and under 200 were in `chaos`. The two changes were not timed apart.
+Direct runs, and those behind nginx or HAProxy, still use a connection for each request.
+
 ## Outboxes that cost nothing
 
 A full rush leaves 120 million writes waiting. Keeping only their arrival times would take a gigabyte. Instead each gateway's arrivals are a seeded Poisson process, placed by the

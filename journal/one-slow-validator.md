@@ -43,6 +43,9 @@ It cannot change a request between tries, so it resends nothing. Faster checks a
 | Writes wait long | Refusing writes removes the signal, so the validator would flap. |
 | **The round trip on the bulk lane** | Raft keeps up to 16 MiB in flight to a follower that is behind. So the queue stands for as long as the link is thin, with or without writes, and is gone as soon as it is not. |
 
+The black-box check once saw such a follower ready again for 1.1 s, just after commits had stalled. We found two ways for that to happen, and could not tell which it had been.
+The lag that counted as clear rose with the commit delay, so a stall cleared a link that had not changed. And a new leader cleared the verdict outright. Now only a short lag clears it, or a new leader together with a current log.
+
 The lab's `link` fault gives each connection its own turns, so grants overtake the log, and the old code left no write `unknown` under it. A real link has one queue. The lab shows that the validator leaves and comes back, and only separate machines show the harm.
 
 On nine separate machines at 25,000 writes a second, one follower's network was capped at 20 Mbit/s for 14 s (one run). Goodput stayed at the offered rate, and about 100 writes were left `unknown` in all, 9 of them after the first 3 s.

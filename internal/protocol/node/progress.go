@@ -69,7 +69,8 @@ func (n *Node) measureProgress(now time.Time) {
 }
 
 // followCatchUps measures those that are behind, and wants slack for them while no
-// current voter is to spare, or the cluster has just restarted.
+// current voter is to spare, or if this validator has just restarted. Only a leader's
+// wish counts, and one that has just restarted is the sign that all of them have.
 func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	p := &n.progress
 	earlier, current := p.catchUps, 0
