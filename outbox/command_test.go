@@ -2,14 +2,17 @@ package outbox_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
@@ -28,6 +31,7 @@ func TestTheCommandGuardsItsFolderAndItsAddress(t *testing.T) {
 		"another outbox is using this folder": {"--dir", m.dir, "--listen", "127.0.0.1:0"},
 		"address already in use":              {"--dir", fresh, "--listen", "unix:" + socket},
 		"--allow-remote":                      {"--dir", fresh, "--listen", ":0"},
+		"takes HOST:PORT":                     {"--dir", fresh, "--listen", "8400"},
 		"--dir":                               {"--listen", "127.0.0.1:0"},
 		"above zero":                          {"--dir", fresh, "--listen", "127.0.0.1:0", "--keep", "0"},
 	} {
@@ -49,4 +53,27 @@ func TestTheCommandGuardsItsFolderAndItsAddress(t *testing.T) {
 	must(t, m.running.Process.Signal(syscall.SIGTERM))
 	must(t, m.running.Wait())
 	m.running = nil
+}
+
+func TestIdleCallersLeaveTheOutboxItsFiles(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	weir := m.weir("outbox", "--dir", m.dir, "--listen", m.listen)
+	limited := exec.Command("sh", append([]string{"-c", `ulimit -n 200 && exec "$@"`, "sh"}, weir.Args...)...)
+	limited.Env = weir.Env
+	m.launch(limited)
+	m.status() // whose connection stays open for the transfers
+	for range 220 {
+		idle, err := net.Dial("tcp", m.listen)
+		must(t, err)
+		defer idle.Close()
+	}
+	// These fill several memory tables, each of which needs new files.
+	payload := strings.Repeat("x", api.MaxPayloadBytes)
+	for i := range 128 {
+		if status := m.call(http.MethodPut, fmt.Sprint("/v1/outbox/", i), payload, nil); status != http.StatusAccepted {
+			t.Fatalf("transfer %d got status %d", i, status)
+		}
+	}
+	waitFor(t, "an empty outbox", func() bool { return m.status().Waiting == 0 })
 }

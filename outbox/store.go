@@ -15,8 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/outbox/internal/openfiles"
 )
 
 // The store's memory, whatever it holds. See journal/outbox.md.
@@ -77,13 +79,14 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	}
 	files := &watchedFS{FS: fs}
 	options := &pebble.Options{
-		FS: files, Lock: lock, Logger: storeLog{log},
+		FS: files, Lock: lock, Logger: storeLog{log, &rate.Sometimes{Interval: time.Second}},
 		// The default for damage is a panic. The read that met it also fails, which stops the store.
 		EventListener: &pebble.EventListener{DataCorruption: func(damage pebble.DataCorruptionInfo) {
 			log.Error("a file of the outbox is damaged", "path", damage.Path)
 		}},
 		// This format tells damage in the write-ahead log from an unfinished write.
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		MaxOpenFiles:               openfiles.Store(),
 		CacheSize:                  cacheBytes,
 		MemTableSize:               memTableBytes,
 		L0StopWritesThreshold:      24,
@@ -258,11 +261,17 @@ func (s *store) close() error {
 }
 
 // storeLog keeps Pebble's routine messages out of the log.
-type storeLog struct{ *slog.Logger }
+type storeLog struct {
+	*slog.Logger
+	// failures are spaced out, since Pebble tries a failed flush again at once.
+	failures *rate.Sometimes
+}
 
 // storeFailure is the panic with which Fatalf ends, since Pebble does not allow it to return.
 type storeFailure struct{ error }
 
-func (l storeLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
-func (l storeLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
-func (storeLog) Fatalf(format string, args ...any)   { panic(storeFailure{fmt.Errorf(format, args...)}) }
+func (l storeLog) Infof(format string, args ...any) { l.Debug(fmt.Sprintf(format, args...)) }
+func (l storeLog) Errorf(format string, args ...any) {
+	l.failures.Do(func() { l.Error(fmt.Sprintf(format, args...)) })
+}
+func (storeLog) Fatalf(format string, args ...any) { panic(storeFailure{fmt.Errorf(format, args...)}) }

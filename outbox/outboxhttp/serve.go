@@ -15,13 +15,12 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/internal/openfiles"
 )
 
 const (
-	// maxConnections bounds the requests in memory. Further callers wait to connect.
-	maxConnections = 4096
-	minTokenBytes  = 16
-	stopWithin     = 5 * time.Second
+	minTokenBytes = 16
+	stopWithin    = 5 * time.Second
 )
 
 // Serve answers on the listener until ctx ends or the outbox stops. It does not
@@ -37,7 +36,8 @@ func Serve(ctx context.Context, listener net.Listener, box *outbox.Outbox, token
 		MaxHeaderBytes:    16 << 10,
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	// The limit also bounds the requests in memory. Further callers wait to connect.
+	go func() { failed <- server.Serve(netutil.LimitListener(listener, openfiles.Callers())) }()
 	select {
 	case err := <-failed:
 		return err
