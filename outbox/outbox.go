@@ -38,7 +38,7 @@ const (
 
 // Config says where an outbox is, and what it writes to.
 type Config struct {
-	// Dir is made if it is missing. It then belongs to one gateway and one log for good.
+	// Dir is made if it is missing. From its first transfer, it belongs to one gateway and one log for good.
 	Dir string
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
 	Cluster client.Config
@@ -134,6 +134,9 @@ func syncFolder(fs vfs.FS, path string) error {
 // both, so under another of either, a transfer in doubt could commit a second time.
 func (o *Outbox) adopt() (err error) {
 	stored, cluster, gateway := o.store.summary(), o.cfg.Cluster, o.cfg.Key.Gateway
+	if stored.LastID == (api.ID{}) { // it has never taken a transfer, so a wrong first start binds nobody
+		stored = &summary{}
+	}
 	if stored.Gateway != "" && stored.Gateway != gateway {
 		return fmt.Errorf("it belongs to gateway %q, but the key is for %q", stored.Gateway, gateway)
 	}
@@ -144,7 +147,7 @@ func (o *Outbox) adopt() (err error) {
 	if o.sender, err = newSender(o.store, cluster, &o.cfg); err != nil {
 		return err
 	}
-	return o.store.do(func(t *tx) { t.Gateway = gateway })
+	return o.store.do(func(t *tx) { t.Gateway, t.LogID, t.Epoch = gateway, stored.LogID, stored.Epoch })
 }
 
 // Close stops sending and unlocks the folder. It returns the error with which the

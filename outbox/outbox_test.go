@@ -489,3 +489,14 @@ func TestAFolderKeepsToItsGatewayAndItsLog(t *testing.T) {
 		t.Error("another log got the transfer")
 	}
 }
+
+func TestAWrongFirstStartDoesNotSpoilAnEmptyFolder(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	waitFor(t, "the log's ID", func() bool { return s.Status().LogID != api.LogID{} })
+	must(t, s.Close())
+	s.log = fakelog.New()
+	s.cfg.Cluster, s.cfg.Key.Gateway = s.log.Cluster(), "other"
+	s.open()
+	s.commit("a")
+	s.wantLog("a")
+}
