@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/internal/operator/cli"
@@ -62,6 +64,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
 	flags.BoolVar(&o.config.Ordered, "ordered", false, "commit transfers in the order in which they were accepted")
 	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
+	flags.Lookup("max-size").DefValue = humanize.IBytes(outbox.DefaultMaxBytes)
 	flags.Var(&o.keep, "keep", "how long to keep a committed payload, for a restore; longer if the log's backup lacks it")
 	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")
 	return cmd
@@ -116,7 +119,10 @@ func (o *outboxFlags) address() (net.Addr, error) {
 		return net.ResolveUnixAddr("unix", path)
 	}
 	address, err := net.ResolveTCPAddr("tcp", o.listen)
-	if err == nil && !address.IP.IsLoopback() && !o.allowRemote {
+	if err != nil {
+		return nil, fmt.Errorf("--listen takes HOST:PORT, such as 127.0.0.1:8400, or unix:PATH: %w", err)
+	}
+	if !address.IP.IsLoopback() && !o.allowRemote {
 		err = errors.New("other machines could reach " + o.listen + ", and the outbox speaks plain HTTP; " +
 			"listen on 127.0.0.1, or give --allow-remote if the network is private")
 	}

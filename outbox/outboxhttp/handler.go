@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -28,7 +29,11 @@ var OpenAPI []byte
 // MaxWait is the longest that one request may wait for a commit.
 const MaxWait = time.Minute
 
-const transferPrefix = "/v1/outbox/"
+const (
+	transferPrefix = "/v1/outbox/"
+	// maxDiscarded is about a second of reading from loopback.
+	maxDiscarded = 1 << 30
+)
 
 type handler struct {
 	box   *outbox.Outbox
@@ -78,13 +83,21 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if strings.HasPrefix(path, transferPrefix) {
 		path = transferPrefix
 	}
-	route, known := h.routes[path][r.Method]
+	method := r.Method
+	if method == http.MethodHead { // as many health checks ask
+		method = http.MethodGet
+	}
+	route, known := h.routes[path][method]
 	if !route.open && !h.admits(r) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return api.Errorf(api.Unauthorized, `send the outbox's token, which is in its token file, as "Authorization: Bearer TOKEN"`)
 	}
 	if !known {
-		return api.Errorf(api.Malformed, "the outbox has no %s %s; /openapi.yaml lists what it has", r.Method, r.URL.EscapedPath())
+		advice := "/openapi.yaml lists what it has"
+		if methods := h.routes[path]; methods != nil {
+			advice = "that path takes " + strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
+		}
+		return api.Errorf(api.Malformed, "the outbox has no %s %s; %s", r.Method, r.URL.EscapedPath(), advice)
 	}
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -113,7 +126,7 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return badField("Content-Encoding", "the body is stored as it is, so it cannot be sent as %q", encoding)
 	}
-	payload, err := io.ReadAll(io.LimitReader(r.Body, api.MaxPayloadBytes+1)) // which Put refuses
+	payload, err := readPayload(r.Body)
 	if err != nil {
 		return badField("payload", "the body did not arrive whole: %v", err)
 	}
@@ -130,6 +143,16 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 		return answer(w, http.StatusOK, transfer)
 	}
 	return answer(w, http.StatusAccepted, transfer)
+}
+
+// readPayload returns just enough of a body that is too large for Put to refuse it.
+func readPayload(body io.Reader) ([]byte, error) {
+	payload, err := io.ReadAll(io.LimitReader(body, api.MaxPayloadBytes+1))
+	if len(payload) > api.MaxPayloadBytes {
+		// Many libraries send a whole body before they read. One that is cut off sees no answer, and so asks again.
+		_, _ = io.CopyN(io.Discard, body, maxDiscarded)
+	}
+	return payload, err
 }
 
 func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) error {

@@ -1,10 +1,13 @@
 package outboxhttp
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -141,7 +144,7 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 		"PUT /v1/outbox/": "reference", "PUT /v1/outbox/a%0A": "control", "PUT /v1/outbox/caf%E9": "UTF-8",
 		"PUT /v1/outbox/" + strings.Repeat("x", 201): "200 bytes",
 		"PUT /v1/outbox/a?7":                         "%3F", "PUT /v1/outbox/a?wait=5": "unit", "PUT /v1/outbox/a?wait=2m": "at most 60s",
-		"POST /v1/outbox/a": "has no POST", "GET /v1/outbox": "waiting or lost", "GET /v1/outbox?state=lost&after=7": "after",
+		"POST /v1/outbox/a": "takes DELETE, GET, PUT", "PUT /v1/box/a": "openapi.yaml", "GET /v1/outbox": "waiting or lost", "GET /v1/outbox?state=lost&after=7": "after",
 		"POST /v1/prune": "before", "POST /v1/prune?before=2027-01-01T00:00:00Z&lost=maybe": "true or false",
 	} {
 		s.want(line, "pay", 400, cause)
@@ -151,6 +154,31 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 	if status := s.box.Status(); status.Bytes != 0 {
 		t.Errorf("the status is %+v", status)
 	}
+}
+
+func TestACallerThatSendsAllOfAHugeBodyBeforeItReadsIsToldWhy(t *testing.T) {
+	const size = 64 << 20 // more than the sockets' buffers hold
+	s := newSite(t, 0)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, s.server.URL+"/v1/outbox/a", bytes.NewReader(make([]byte, size)))
+	must(t, err)
+	request.Header = s.header
+	conn, err := net.Dial("tcp", request.Host)
+	must(t, err)
+	defer conn.Close()
+	must(t, request.Write(conn))
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	must(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusRequestEntityTooLarge {
+		t.Errorf("the answer is %s", response.Status)
+	}
+}
+
+func TestAHealthCheckMayUseHead(t *testing.T) {
+	s := newSite(t, 0)
+	s.header = http.Header{}
+	s.want("HEAD /healthz", "", 200, "")
+	s.want("HEAD /v1/status", "", 401, "")
 }
 
 func TestAFullOutboxSaysSo(t *testing.T) {
