@@ -92,7 +92,9 @@ func (s *shard) pump(gw *gateway, now time.Duration) {
 				w = s.takeUnsent(gw)
 			}
 			w.due, w.returning = max(w.due, allowed), gw.told
-			w.outbox = api.NewOutboxReport(int64(waiting-count), now-w.arrived)
+			if !gw.group.NoReports {
+				w.outbox = api.NewOutboxReport(int64(waiting-count), now-w.arrived)
+			}
 			s.pack(gw.lane, &w)
 		}
 		waiting, gw.told = waiting-count, false

@@ -41,7 +41,9 @@ func (c *codec) encode(r *request, host string) []byte {
 	}
 	wire := append(append(c.wire[:0], "POST "...), path...)
 	wire = append(append(wire, " HTTP/1.1\r\nHost: "...), host...)
-	wire = writes[0].Outbox.AppendHeader(append(wire, "\r\n"+api.HeaderOutbox+": "...))
+	if writes[0].Outbox.Given {
+		wire = writes[0].Outbox.AppendHeader(append(wire, "\r\n"+api.HeaderOutbox+": "...))
+	}
 	wire = append(wire, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	wire = append(strconv.AppendInt(wire, int64(len(c.body)), 10), "\r\n\r\n"...)
 	c.wire = append(wire, c.body...)

@@ -10,9 +10,10 @@ import (
 const (
 	// estimateAfter is how long after a rush the cluster's time to clear is judged.
 	estimateAfter = 10 * time.Second
-	// The count is judged while the outboxes hold this part of their peak. Below it, the
-	// writes in flight, which the lab counts and gateways do not report, are most of them.
-	judgedFrom = 0.25
+	// The count is judged while the outboxes hold this part of their peak. Below it lie a rush's
+	// first seconds, when the heaviest gateways are paused and cannot report, and normal load,
+	// when the lab counts little but the writes in flight, which gateways leave out.
+	judgedFrom = 0.1
 )
 
 // Reported is what a validator's status said of the gateways' outboxes at one moment.

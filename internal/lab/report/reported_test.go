@@ -12,7 +12,7 @@ func TestAccuracyOfTheReportedOutboxes(t *testing.T) {
 		own := min(3000*second, 1000*(40-second))
 		run.Outboxes, run.Reported = append(run.Outboxes, own), append(run.Reported, Reported{Waiting: own * 98 / 100})
 	}
-	run.Reported[0].Waiting = 0 // too small a backlog to be judged
+	run.Reported[37].Waiting = 0 // too small a backlog to be judged
 	run.Reported[19] = Reported{Waiting: 22_000, ClearSeconds: 25}
 	want := Accuracy{WaitingErrorMedian: 0.02, WaitingErrorWorst: 0.1, ClearEstimate: 25, ClearActual: 20, ClearError: 0.25}
 	if got := accuracyOf(run); got == nil || *got != want {

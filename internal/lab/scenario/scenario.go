@@ -86,6 +86,7 @@ type Group struct {
 	BadSignatures float64        `yaml:"bad_signatures"`
 	Via           []int          `yaml:"via"`
 	ReadBack      float64        `yaml:"read_back"`
+	NoReports     bool           `yaml:"no_reports"`
 
 	payloads payloads
 }
