@@ -271,3 +271,34 @@ func TestASalvageGivesNoRecordToAnotherGateway(t *testing.T) {
 		t.Fatalf("the salvage does not say where it ends:\n%s", output)
 	}
 }
+
+func TestARestoreKeepsNoStandInOfAnInterruptedSalvage(t *testing.T) {
+	t.Parallel()
+	s, whole := start(t, cluster.Options{Validators: 1}), memdisk.New()
+	s.write(100)
+	_, err := s.inMemory(whole, backup.Options{})
+	s.must(err)
+	damaged, err := spoiler{"log-segment-0000000000000001", 4 << 10}.spoil(whole)
+	s.must(err)
+	restore := func(from, into disk.FS, salvage bool) error {
+		founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
+		_, err := folder.Restore(t.Context(), from, into, folder.RestoreOptions{Founder: founder, Salvage: salvage}, new(folder.Progress))
+		return err
+	}
+	uninterrupted := memdisk.New()
+	s.must(restore(damaged, uninterrupted, true))
+	restored := memdisk.New()
+	restored.CrashAt(uninterrupted.Changes() - 1) // as it removes its label
+	if restore(damaged, restored, true) == nil {
+		t.Fatal("the salvage was not interrupted")
+	}
+	restored.Restart()
+
+	s.must(restore(whole, restored, false))
+	saved := s.contents(restored)
+	for position := uint64(1); position <= s.last(); position++ {
+		if !bytes.Contains(saved, s.at(position).Payload) {
+			t.Fatalf("position %d is missing", position)
+		}
+	}
+}

@@ -37,6 +37,8 @@ type Label struct {
 	Finished time.Time `json:"finished,omitzero"`
 	// Through is the last entry of the backup that is being restored.
 	Through uint64 `json:"through,omitempty"`
+	// Salvaged says that a salvage has been tried in the folder that is being restored.
+	Salvaged bool `json:"salvaged,omitempty"`
 
 	// ID tells a backup from any other of the same log. Release 0.1.0 gave none.
 	ID api.ID `json:"id,omitzero"`

@@ -44,12 +44,12 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 		return nil, err
 	}
 	r.dir = dir
-	if err := claim(dir, r.label); err != nil {
+	if r.label, err = claim(dir, r.label); err != nil {
 		return nil, err
 	}
-	// An earlier attempt may have indexed stand-ins, or copied the IDs of records that a salvage loses.
+	// A salvage shares nothing with another attempt, which may have seen other damage or none.
 	removeIDs := ids.RemoveDerived
-	if o.Salvage {
+	if r.label.Salvaged {
 		removeIDs = ids.RemoveAll
 	}
 	if err := removeIDs(dir); err != nil {
@@ -80,7 +80,7 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 	if err != nil {
 		return nil, what, err
 	}
-	r.label = Label{Format: labelFormat, Kind: Restoring, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Through: r.End.Index}
+	r.label = Label{Format: labelFormat, Kind: Restoring, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Through: r.End.Index, Salvaged: o.Salvage}
 	if err := r.force(ctx, current); err != nil {
 		return nil, what, err
 	}
@@ -120,28 +120,30 @@ func (f *Folder) stateAt(ctx context.Context, source Source, end record.Mark) (s
 	return s.Snapshot(), nil
 }
 
-// claim labels a folder that holds no log, or finds the same restore in it.
-func claim(dir disk.FS, label Label) error {
+// claim labels a folder that holds no log, or finds the same restore in it. It returns the folder's label.
+func claim(dir disk.FS, label Label) (Label, error) {
 	f, err := Inspect(dir)
 	if err != nil {
-		return err
+		return label, err
 	}
+	label.Salvaged = label.Salvaged || f.Label.Salvaged
+	f.Label.Salvaged = label.Salvaged
 	// A validator that has been started with no cluster to join holds only an identity.
 	blank := f.Label.Kind == Validator && f.Snapshot.Checkpoint == nil && f.Log.Last().Index == 0 && f.Lost() == nil
 	switch err := f.Close(); {
-	case err != nil || f.Label == label:
-		return err
+	case err != nil:
+		return label, err
+	case f.Label == label:
 	case f.Label.Kind == Restoring:
-		return errors.New("the data folder holds an unfinished restore of another backup; empty it first")
+		return label, errors.New("the data folder holds an unfinished restore of another backup; empty it first")
 	case !blank:
-		return errors.New("the data folder already holds a log; move it aside, and restore into an empty one")
+		return label, errors.New("the data folder already holds a log; move it aside, and restore into an empty one")
 	}
-	return label.Write(dir)
+	return label, label.Write(dir)
 }
 
 func (f *Folder) copyFrom(ctx context.Context, what restoring, r *Recovery, progress *Progress) error {
-	// A salvage does not go on from an earlier attempt, which may have seen other damage.
-	if f.Log.Base() != what.start || r.Salvaged != nil {
+	if f.Log.Base() != what.start || r.label.Salvaged {
 		if err := f.Log.Reset(what.start); err != nil {
 			return err
 		}
