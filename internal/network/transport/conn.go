@@ -28,16 +28,32 @@ type conn struct {
 	tls    *tls.Conn
 	socket *socket
 	// keep frees the connection from its handshake's context.
-	keep func() bool
+	keep func()
 }
 
-// secure completes TLS, as tls.Client or tls.Server, and returns the peer's
-// name. The socket closes when ctx ends, unless the conn is kept.
-func (t *Transport[M]) secure(ctx context.Context, tcp *net.TCPConn, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, string, error) {
-	capped := cappedConn{tcp, &t.faults}
+// pending is a connection that closes when its handshake's context ends, unless it has been kept.
+type pending struct {
+	tcp     *net.TCPConn
+	settled sync.Once
+}
+
+func newPending(ctx context.Context, c net.Conn) *pending {
+	p := &pending{tcp: c.(*net.TCPConn)}
+	context.AfterFunc(ctx, p.close)
+	return p
+}
+
+// close returns only once the descriptor is free, or has been kept.
+func (p *pending) close() { p.settled.Do(func() { p.tcp.Close() }) }
+
+func (p *pending) keep() { p.settled.Do(func() {}) }
+
+// secure completes TLS, as tls.Client or tls.Server, and returns the peer's name.
+func (t *Transport[M]) secure(ctx context.Context, p *pending, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, string, error) {
+	capped := cappedConn{p.tcp, &t.faults}
 	s := &socket{Conn: capped, in: capped}
-	c := &conn{tls: side(s, t.tls), socket: s, keep: context.AfterFunc(ctx, func() { tcp.Close() })}
-	if err := limitSilence(tcp, deadAfter); err != nil {
+	c := &conn{tls: side(s, t.tls), socket: s, keep: p.keep}
+	if err := limitSilence(p.tcp, deadAfter); err != nil {
 		return nil, "", err
 	}
 	if err := c.tls.HandshakeContext(ctx); err != nil {

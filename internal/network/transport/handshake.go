@@ -140,7 +140,7 @@ func (p *peer[M]) connect(ctx context.Context, address string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, name, err := p.transport.secure(ctx, socket.(*net.TCPConn), tls.Client)
+	c, name, err := p.transport.secure(ctx, newPending(ctx, socket), tls.Client)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +166,7 @@ func ask(c *conn, h hello) (hello, error) {
 }
 
 func (t *Transport[M]) acceptLoop() {
-	recent := make([]context.CancelFunc, cmp.Or(t.options.MaxHandshakes, maxHandshakes))
+	recent := make([]func(), cmp.Or(t.options.MaxHandshakes, maxHandshakes))
 	for next := 0; ; next = (next + 1) % len(recent) {
 		socket, err := t.listener.Accept()
 		if err != nil {
@@ -180,10 +180,14 @@ func (t *Transport[M]) acceptLoop() {
 			endOldest()
 		}
 		ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
-		recent[next] = cancel
+		greeted := newPending(ctx, socket)
+		recent[next] = func() {
+			cancel()
+			greeted.close() // left to the context, closing could fall any way behind accepting
+		}
 		t.workers.Go(func() {
 			defer cancel() // closes the connection, unless it became part of a link
-			if err := t.greet(ctx, socket.(*net.TCPConn)); err != nil && !isHangUp(err) {
+			if err := t.greet(ctx, greeted); err != nil && !isHangUp(err) {
 				t.acceptLog.Do(func() {
 					t.options.Log.Warn("refused a connection to the peer port", "from", socket.RemoteAddr(), "error", err)
 				})
@@ -193,7 +197,7 @@ func (t *Transport[M]) acceptLoop() {
 }
 
 // greet is the listener's side of one connection's handshake.
-func (t *Transport[M]) greet(ctx context.Context, socket *net.TCPConn) error {
+func (t *Transport[M]) greet(ctx context.Context, socket *pending) error {
 	c, name, err := t.secure(ctx, socket, t.tlsServer)
 	if err != nil {
 		return err
