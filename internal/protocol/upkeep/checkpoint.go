@@ -59,15 +59,15 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 	if c.changed != u.options.State.Changed() {
 		c.changed, c.changedAt = u.options.State.Changed(), now
 	}
-	return float64(c.unsavedBytes) >= u.replayLimit(now.Sub(c.beganAt)) || u.trimWaits() ||
+	return float64(c.unsavedBytes) >= u.replayLimit(now.Sub(c.beganAt), s) || u.trimWaits() ||
 		commanded && now.Sub(c.changedAt) >= checkpointQuiet+time.Duration(s.Stagger*float64(checkpointSpread))
 }
 
 // replayLimit is how much log may be unsaved at some time after the last checkpoint.
 // A restart reads that log, and a disk reads about as fast as it writes. So the limit
 // falls steeply with time: at 11 MiB/s it is met in 1.5 s, and at a tenth of that in 3 s.
-func (u *Upkeep) replayLimit(age time.Duration) float64 {
-	overdue := max(age.Seconds()/fullReplayTime.Seconds(), 1)
+func (u *Upkeep) replayLimit(age time.Duration, s *Situation) float64 {
+	overdue := max(age.Seconds()/s.outOfStep(fullReplayTime.Seconds()), 1)
 	return float64(u.options.ReplayBytes) / (overdue * overdue)
 }
 

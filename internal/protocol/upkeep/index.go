@@ -64,11 +64,11 @@ func (u *Upkeep) indexDue(now time.Time, s *Situation) bool {
 	case urgency == ids.Pressing || calm:
 		return true
 	}
-	return urgency == ids.Due && (x.writeDue(now) || x.readDue())
+	return urgency == ids.Due && (x.writeDue(now, s) || x.readDue())
 }
 
-func (x *indexing) writeDue(now time.Time) bool {
-	return x.earned >= indexStep || now.Sub(x.steppedAt) >= slowestStep
+func (x *indexing) writeDue(now time.Time, s *Situation) bool {
+	return x.earned >= s.outOfStep(indexStep) || now.Sub(x.steppedAt) >= slowestStep
 }
 
 // readDue keeps reads of old records, which may be cold, as small as the writes.
@@ -77,17 +77,17 @@ func (x *indexing) readDue() bool {
 }
 
 // dropIdleSavings leaves merges to go at the pace of spare time.
-func (u *Upkeep) dropIdleSavings(now time.Time) {
+func (u *Upkeep) dropIdleSavings(now time.Time, s *Situation) {
 	if u.index.Urgency() <= ids.Spare {
 		u.indexing.recordBytes = 0
-		u.indexing.forgoSavings(u.calm(now))
+		u.indexing.forgoSavings(u.calm(now), s)
 	}
 }
 
 // forgoSavings keeps bytes that were earned with nothing to write from being
 // spent in one step, which would stall the disk.
-func (x *indexing) forgoSavings(calm bool) {
-	if x.earned = min(x.earned, indexStep); calm {
+func (x *indexing) forgoSavings(calm bool, s *Situation) {
+	if x.earned = min(x.earned, s.outOfStep(indexStep)); calm {
 		x.earned = min(x.earned, leastStep)
 	}
 }
@@ -96,7 +96,7 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 	x, index := &u.indexing, u.index
 	calm := u.calm(now)
 	// On a fast disk a step of the usual size would be all sync and no bytes.
-	budget := ids.Budget{Write: min(max(indexStep, int(x.earned)), largestStep), Spare: calm}
+	budget := ids.Budget{Write: min(int(max(s.outOfStep(indexStep), x.earned)), largestStep), Spare: calm}
 	budget.ReadNew = max(indexStep, readLead*x.recordBytes)
 	budget.Read = min(budget.ReadNew, max(indexStep, x.readSize.bytes()))
 	// Steps are gentle while writes could notice them and nothing is falling behind.
@@ -107,7 +107,7 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 		budget.Write, budget.Read = min(max(least, int(x.earned)), largestStep), x.readSize.bytes()
 	case x.recordBytes == 0:
 		budget.Read = max(budget.Read, x.readSize.bytes())
-	case !calm && !x.writeDue(now) && index.Urgency() != ids.Pressing:
+	case !calm && !x.writeDue(now, s) && index.Urgency() != ids.Pressing:
 		budget.Write = 0
 	}
 	x.recordBytes, u.scrub.wentLast = 0, false
@@ -134,7 +134,7 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 			u.rest(ended, took)
 		}
 		if x.readBack = spent.Read > 0; spent.Written == 0 {
-			x.forgoSavings(calm)
+			x.forgoSavings(calm, s)
 		} else {
 			x.earned, x.steppedAt = max(x.earned-float64(spent.Written), 0), ended
 		}

@@ -77,6 +77,10 @@ type Situation struct {
 	Stagger float64
 }
 
+// outOfStep varies a period by up to a fifth, differently on each validator. They all see the same
+// writes, so they would otherwise pause their logs at the same moments, and commits with them.
+func (s *Situation) outOfStep(period float64) float64 { return period * (0.8 + 0.4*s.Stagger) }
+
 // A job is one kind of work, which is done in steps.
 type job struct {
 	due  func(*Upkeep, time.Time, *Situation) bool
@@ -147,7 +151,7 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 	}
 	if u.index != nil {
 		u.planSealing(now, &s)
-		u.dropIdleSavings(now)
+		u.dropIdleSavings(now, &s)
 	}
 	if u.working || s.Replaying { // scrubbing and loading filters would compete with it for the disk
 		return
