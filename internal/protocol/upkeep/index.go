@@ -35,9 +35,6 @@ type indexing struct {
 	steppedAt           time.Time
 	runs                int
 
-	// recent counts the records of about the last runTime, as of recentAt.
-	recent   float64
-	recentAt time.Time
 	// outgrown is set once this rush has left more unsealed than may wait in memory,
 	// and overtaken once the trim point has passed the sealed IDs in it.
 	outgrown, overtaken bool

@@ -1,9 +1,6 @@
 package upkeep
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// A trim may have to wait for a whole run, so each is a small part of the log.
@@ -18,14 +15,6 @@ const (
 	// it needs for a flush and a sealed entry, and pacePerSpan more for each span that waits.
 	// So a short queue stays, and the disk's load is even.
 	sealingPace, pacePerSpan = 28, 3
-
-	// In a long rush a sealed run holds runTime of writes, so that it can stand in for the flush.
-	// One is gathered while the last is written. Small runs stop well short of forcing merges.
-	runTime       = 1700 * time.Millisecond
-	unflushedRuns = 2.4
-	mostSmallRuns = 1600
-	// A record then needs 24 bytes, or 32 while the sealed runs are too far behind.
-	paceWithoutFlush, paceWithFlush = 31, 34
 )
 
 // planSealing has the index seal ahead of a retention, from records that are still in
@@ -42,17 +31,7 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 	able := (bytes > 0 || age > 0) && s.Running && !s.ShortOfSpace && s.Applied.Position >= u.index.Covered()
 	runWrites := 1 + (s.Applied.Position-min(s.TrimPoint.Position, s.Applied.Position))/runsInARetention
 
-	x.recent, x.recentAt = x.recent*math.Exp(-now.Sub(x.recentAt).Seconds()/runTime.Seconds()), now
-	var unflushed uint64
-	defer func() { u.index.SpareFlushes(unflushed) }()
-
 	switch x.perRecord = flushingPace; {
-	case able && (x.overtaken || x.outgrown && short) && x.runs < mostSmallRuns:
-		unflushed = uint64(unflushedRuns * x.recent)
-		if x.perRecord = paceWithoutFlush; s.Applied.Position > sealed+unflushed {
-			x.perRecord = paceWithFlush + pacePerSpan*float64(u.index.Gathered())/float64(span)
-		}
-		u.index.SealAhead(min(runWrites, 1+uint64(x.recent)), false)
 	case able && (!rush || x.overtaken || x.outgrown && short):
 		x.perRecord = sealingPace + pacePerSpan*float64(u.index.Gathered())/float64(span)
 		u.index.SealAhead(runWrites, false)

@@ -130,7 +130,6 @@ func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
 func (u *Upkeep) OnApplied(d *record.Description) {
 	u.checkpoints.unsavedBytes += d.StoredBytes
 	u.scrub.applied += d.StoredBytes
-	u.indexing.recent += float64(d.Count)
 	u.indexing.recordBytes += d.RecordBytes
 	u.indexing.earned += (u.indexing.payoff + u.indexing.perRecord) * float64(d.Count)
 }

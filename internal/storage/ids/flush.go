@@ -31,14 +31,9 @@ func (x *Index) BoundReplay(bytes, limit int) {
 	x.update(func(v *view) { v.cut = c })
 }
 
-// SpareFlushes leaves keys out of derived runs while the sealed ones are within so
-// many of the newest. Those then bound the replay, and each key is written only once.
-func (x *Index) SpareFlushes(writes uint64) { x.unflushed.Store(min(writes, x.span*3/4)) }
-
 // toFlush returns the keys that wait for a derived run, if any do.
-func (x *Index) toFlush(v *view) (c cut, due bool) {
+func (v *view) toFlush() (c cut, due bool) {
 	switch {
-	case x.added.Load() < v.sealed+x.unflushed.Load() && v.frozen < maxFrozen && (v.frozen == 0 || v.tables[0].last > v.sealed):
 	case v.frozen > 0:
 		t := v.tables[0]
 		return cut{t, t.last, t.summary}, true

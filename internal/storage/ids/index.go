@@ -85,7 +85,6 @@ type Index struct {
 	target      atomic.Uint64         // the highest position that Seal asked for
 	aheadWrites atomic.Uint64         // as SealAhead last set it
 	aheadHolds  atomic.Bool           // likewise
-	unflushed   atomic.Uint64         // as SpareFlushes last set it
 	aheadStatus atomic.Pointer[aheadStatus]
 	// vainReads counts the runs that Find has read for nothing since the last merge or load.
 	vainReads atomic.Uint64

@@ -60,7 +60,7 @@ func (x *Index) toSeal(v *view) (e extent, due bool) {
 func (x *Index) Urgency() Urgency {
 	v := x.view.Load()
 	_, sealDue := x.toSeal(v)
-	_, flushDue := x.toFlush(v)
+	_, flushDue := v.toFlush()
 	switch {
 	case v.frozen >= maxFrozen,
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
@@ -129,7 +129,7 @@ func (x *Index) step(b Budget) (Spent, error) {
 	sealsAhead, scanDue := x.writesAhead(), sealDue || v.broken.run != nil
 	x.planScan(v, sealDue || sealsAhead && b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.
-	if c, due := x.toFlush(v); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < c.last || w.scanFailed) {
+	if c, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < c.last || w.scanFailed) {
 		w.flushing = newFlushJob(c, v.chain.end()+1)
 	}
 	switch ahead := w.ahead.gathered; {
