@@ -3,8 +3,9 @@ package upkeep
 import "time"
 
 const (
-	// A trim may have to wait for a whole run, so each is a small part of the log.
-	runsInARetention = 16
+	// Up to two runs are not yet sealed when a rush begins, so each is a small part of the log.
+	// Those written in a rush are larger, since lookups must search them unmerged until it ends.
+	runsInARetention, rushRunsInARetention = 16, 4
 	// heldSpans is how much of a rush is gathered in memory before any of it is written.
 	// That is over a minute on the reference disk, for 96 MiB.
 	heldSpans = 3
@@ -29,15 +30,18 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 	bytes, age := cluster.GetRetainBytes(), time.Duration(cluster.GetRetainSeconds())*time.Second
 	short := bytes > 0 && bytes < longRetentionBytes || age > 0 && age < longRetention
 	able := (bytes > 0 || age > 0) && s.Running && !s.ShortOfSpace && s.Applied.Position >= u.index.Covered()
-	runWrites := 1 + (s.Applied.Position-min(s.TrimPoint.Position, s.Applied.Position))/runsInARetention
+	retained := s.Applied.Position - min(s.TrimPoint.Position, s.Applied.Position)
 
-	switch x.perRecord = flushingPace; {
-	case able && (!rush || x.overtaken || x.outgrown && short):
+	var runWrites uint64 // none are gathered
+	hold := rush && !x.overtaken && !x.outgrown
+	switch {
+	case able && (!rush || hold):
+		runWrites = 1 + retained/runsInARetention
+	case able && (short || x.overtaken):
+		runWrites = 1 + retained/rushRunsInARetention
+	}
+	u.index.SealAhead(runWrites, hold)
+	if x.perRecord = flushingPace; runWrites > 0 && !hold {
 		x.perRecord = sealingPace + pacePerSpan*float64(u.index.Gathered())/float64(span)
-		u.index.SealAhead(runWrites, false)
-	case able && !x.outgrown:
-		u.index.SealAhead(runWrites, true)
-	default:
-		u.index.SealAhead(0, false)
 	}
 }
