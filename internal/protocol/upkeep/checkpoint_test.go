@@ -34,3 +34,16 @@ func wantReplayWithin(t *testing.T, r *rig, most time.Duration) {
 		}
 	}
 }
+
+func TestValidatorsWithTheSameWritesSaveAtDifferentMoments(t *testing.T) {
+	savedBy := map[uint64]float64{}
+	for _, stagger := range []float64{0, 1.0 / 3, 2.0 / 3} {
+		r := newRig(t, referenceDisk, 0)
+		r.writesPerTick, r.situation.Stagger = 8, stagger
+		r.run(5 * time.Second)
+		if other, same := savedBy[r.Checkpointed()]; same {
+			t.Errorf("staggers %.2f and %.2f both saved at entry %d", other, stagger, r.Checkpointed())
+		}
+		savedBy[r.Checkpointed()] = stagger
+	}
+}
