@@ -25,6 +25,10 @@ Pebble shows a change to readers before it is synced. If the sender saw a transf
 So one goroutine runs every step, reads included, and commits the steps that arrive together with one sync. Nobody hears an answer before that sync. The counts are stored in the same transaction, so a restart reads one key.
 After a kill, Pebble replays bytes that may never have been synced. It flushes them to a synced table before `Open` returns (read in its `open.go`), so a power cut that follows a kill undoes nothing that was acted on.
 
+Pebble takes damage in the last 32 KiB of its write-ahead log for an unfinished write, and silently drops the rest. One flipped bit cost 48 of 50 accepted transfers.
+So the summary counts its transactions, and after each sync the count is written to a file of its own, `store/witness`. A store that is behind its witness does not open.
+The witness is not synced until the outbox closes, since a second sync would double each caller's wait. After a power cut it may lag by what the kernel had not yet written, and damage to just those transactions then goes unseen.
+
 The first version also looked up each reference in that goroutine. I had expected syncs to be the limit, but a profile showed the lookups taking 61% of its time at half a million transfers.
 Callers now look first, in parallel, and the writer looks again only if a reference with the same hash has been added since. I did not time this change by itself on a quiet machine.
 

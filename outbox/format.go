@@ -38,6 +38,8 @@ type summary struct {
 	// Epoch is the one that every stored position belongs to.
 	Epoch  uint64 `json:"epoch"`
 	LastID api.ID `json:"last_id"`
+	// Saved counts the transactions that have changed the store.
+	Saved uint64 `json:"saved"`
 
 	Waiting   int64 `json:"waiting"`
 	Committed int64 `json:"committed"`

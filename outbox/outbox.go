@@ -10,6 +10,9 @@
 //
 // A refusal is an *api.Error, whose reason [client.HasReason] tests. Package
 // outboxhttp serves an Outbox to programs in other languages.
+//
+// A disk failure stops the Outbox, and its methods then return errors. The exception is a
+// failure while its store reorganises files in the background, which can panic the process.
 package outbox
 
 import (

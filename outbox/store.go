@@ -37,9 +37,10 @@ var ErrLocked = errors.New("another outbox is using this folder")
 // sync, during which it runs the next ones. Reads are steps too: Pebble shows a change
 // before it is synced, and nobody may act on one that a power cut could undo.
 type store struct {
-	db    *pebble.DB
-	lock  *pebble.Lock
-	files *watchedFS
+	db      *pebble.DB
+	lock    *pebble.Lock
+	files   *watchedFS
+	witness witness
 	// closing guards the reads that are made outside the loop.
 	closing sync.RWMutex
 	closed  bool
@@ -84,7 +85,7 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 		EventListener: &pebble.EventListener{DataCorruption: func(damage pebble.DataCorruptionInfo) {
 			log.Error("a file of the outbox is damaged", "path", damage.Path)
 		}},
-		// This format tells damage in the write-ahead log from an unfinished write.
+		// This format tells damage in the write-ahead log from an unfinished write, except near its end.
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		MaxOpenFiles:               openfiles.Store(),
 		CacheSize:                  cacheBytes,
@@ -103,6 +104,9 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 		return nil, errors.Join(err, db.Close(), lock.Close())
 	}
 	s.applied = *s.summary()
+	if s.witness, err = openWitness(fs, dir, s.applied.Saved); err != nil {
+		return nil, errors.Join(err, db.Close(), lock.Close())
+	}
 	go s.loop()
 	return s, nil
 }
@@ -214,7 +218,9 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 	synced = make(chan error, 1)
 	go func() {
 		if changed {
-			g.fail(g.batch.SyncWait())
+			if g.fail(g.batch.SyncWait()); g.err == nil {
+				g.fail(s.witness.record(g.Saved))
+			}
 		}
 		if err := cmp.Or(g.err, g.batch.Close(), s.files.check()); err != nil {
 			synced <- err
@@ -242,6 +248,7 @@ func (s *store) apply(t *tx) (changed bool, err error) {
 	}()
 	t.findOldest()
 	if changed = !t.batch.Empty() || t.summary != s.applied; changed && t.err == nil {
+		t.Saved++
 		text, err := json.Marshal(t.summary)
 		t.fail(err)
 		if t.set(summaryTable.key(nil), text); t.err == nil {
@@ -257,7 +264,7 @@ func (s *store) close() error {
 	s.closing.Lock()
 	defer s.closing.Unlock()
 	s.closed = true
-	return cmp.Or(s.err, s.db.Close(), s.lock.Close())
+	return cmp.Or(s.err, s.db.Close(), s.witness.close(), s.lock.Close())
 }
 
 // storeLog keeps Pebble's routine messages out of the log.
