@@ -28,6 +28,8 @@ func TestALogWithBothFormatsServesEveryOperation(t *testing.T) {
 	replica, err := c.AddValidator(ctx, true)
 	must(t, err)
 	must(t, c.WaitReady(ctx, replica))
+	// What is damaged below must not be in the replica's last write, which it would take for unfinished.
+	checkReads(t, connect(t, c, replica), trimPoint+1, end-200)
 	commitBatches(t, reader, end-199, end)
 	checkReads(t, connect(t, c, replica), trimPoint+1, end)
 

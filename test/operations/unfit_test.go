@@ -114,7 +114,7 @@ func TestAnIdleValidatorThatLosesAFileStopsEvenIfNobodyReadsItsLog(t *testing.T)
 	s.must(s.Kill(1)) // so that every write needs the first, which has that to log
 	s.must(s.gateway(s.key, 0).Write(s.context(), &client.Entry{ID: client.NewID(), Payload: []byte("x")}))
 
-	s.must(os.Remove(filepath.Join(s.DataDir(0), "state-checkpoint")))
+	s.must(os.Remove(filepath.Join(s.DataDir(0), "log-segment-0000000000000001"))) // a checkpoint might be written again in time
 	v.awaitFailure(t)
 }
 
