@@ -18,7 +18,7 @@ So age counts from when a majority has the record on disk. That is well before i
 
 **Copying IDs first** lets the restore index in one pass, but it broke the salvage: a failed ordinary restore now left the saved IDs of records that the salvage then lost. An existing test showed that. A salvage now begins with no index.
 
-**Replaying side by side.** The seeds took turns because the operator's commands drew on the process's one source of randomness. Passing in the IDs was not enough, and 3 seeds of 30 still left two different traces, until the log's salt was passed in too.
+**Replaying side by side.** The seeds took turns because the operator's commands drew on the process's one source of randomness. Passing in the IDs was not enough, and 3 seeds of 30 still left two different traces, until the log's salt and its clock were passed in too. Both go into checksums, and so change a frame's length by a byte now and then.
 
 ## A clone on the new release
 
@@ -39,3 +39,4 @@ A removed validator could not fetch, open a session or send a command. But its p
 
 A validator goes by its own applied state, and not by a peer's newer list. Until it has applied the removal, the removed validator may be the only one that can tell it that this committed.
 One cost remains. A validator that missed the later addition of the same name ignores that peer until another member has told it.
+Another is that a removed validator's note can no longer show that a member's folder has gone back in time. Restore seed 3939 reached that case, where no member had the newer note, so the simulation no longer counts such a note as a warning.

@@ -19,7 +19,12 @@ type boundChange struct {
 
 // boundInForce is the largest that any validator may still be acting on.
 func (l *ledger) boundInForce() (writes int64) {
+	var ahead int64
 	for _, m := range l.w.machines {
+		// The ledger lags while the only copies of an applied entry are damaged.
+		if p := m.process; p != nil && !p.stale() && p.node.State.Index() > l.applied().Index {
+			ahead = max(ahead, p.node.State.Cluster().GetMaxBacklog())
+		}
 		if p := m.process; p != nil && p.said.GetCanLead() {
 			next, _ := slices.BinarySearchFunc(l.bounds, p.node.State.Index()+1, func(b boundChange, index uint64) int {
 				return cmp.Compare(b.index, index)
@@ -32,9 +37,9 @@ func (l *ledger) boundInForce() (writes int64) {
 	}
 	oldest := slices.IndexFunc(l.bounds, func(b boundChange) bool { return b.heldAt != 0 && l.w.now-b.heldAt < grantLife })
 	if oldest < 0 {
-		return writes
+		return max(writes, ahead)
 	}
-	return slices.MaxFunc(l.bounds[oldest:], func(a, b boundChange) int { return cmp.Compare(a.writes, b.writes) }).writes
+	return max(slices.MaxFunc(l.bounds[oldest:], func(a, b boundChange) int { return cmp.Compare(a.writes, b.writes) }).writes, ahead)
 }
 
 // checkBound uses hindsight in place of any validator's count. A write that did

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -82,6 +83,7 @@ func (p *process) checkForward(f *wire.Forward) {
 // hear notes what the checks need of a message on its way in.
 func (p *process) hear(from *machine, m *wire.Message) {
 	switch kind := m.Raft.GetType(); {
+	case slices.Contains(p.node.State.Cluster().GetRemoved(), from.name): // it must not be believed
 	case m.Pulse != nil:
 		p.heard[from.number] = m.Pulse
 	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
