@@ -41,7 +41,7 @@ while its validator was stopped. An older one can lose acknowledged writes.`,
 				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), "If this is not the newest copy of the folder, acknowledged writes may be lost."); err != nil {
 					return err
 				}
-				if err := folder.Vouch(dir, founder.Name, nil); err != nil {
+				if err := folder.Vouch(dir, founder.Name, folder.Simulated{}); err != nil {
 					return err
 				}
 				_, err = fmt.Fprintf(out, "\nVouched. Start %s, and never start another copy of this folder.\n", founder.Name)

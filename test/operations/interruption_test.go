@@ -106,7 +106,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		return nil
 	}, sound(600, 1001))
 
-	interrupt(t, recovered.Copy(), func(d *memdisk.Disk) error { return folder.Vouch(d, "v1", nil) }, sound(600, 1001), func(d *memdisk.Disk) error {
+	interrupt(t, recovered.Copy(), func(d *memdisk.Disk) error { return folder.Vouch(d, "v1", folder.Simulated{}) }, sound(600, 1001), func(d *memdisk.Disk) error {
 		verdict, err := folder.Verify(ctx, d, progress)
 		if verdict.Suspect != "" {
 			return errors.New(verdict.Suspect)

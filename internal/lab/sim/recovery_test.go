@@ -55,6 +55,10 @@ func playScript(seed uint64, leftOut []string, script func(*world)) (Report, err
 	})
 }
 
+func (w *world) simulated() datafolder.Simulated {
+	return datafolder.Simulated{Random: w.random.Uint64, Now: w.trueTime}
+}
+
 // stopForWork keeps validators down, with sound disks, and returns the voters whose folders are intact.
 func (w *world) stopForWork(machines []*machine) (intact []*machine) {
 	for _, m := range machines {
@@ -89,7 +93,7 @@ func TestVouchingLosesNothing(t *testing.T) {
 		for _, m := range moved {
 			w.pass(w.around(200 * ms))
 			w.stopForWork([]*machine{m})
-			if err := datafolder.Vouch(m.drive.disk, m.name, w.random.Uint64); err != nil {
+			if err := datafolder.Vouch(m.drive.disk, m.name, w.simulated()); err != nil {
 				w.failf("vouching for %s: %v", m, err)
 			}
 			m.downUntil = 0
@@ -108,7 +112,7 @@ func TestALateVouchLeavesARejoinedVoterAlone(t *testing.T) {
 		w.passUntil("changing members: PROMOTE")
 		w.pass(50 * ms)
 		m.kill()
-		if err := datafolder.Vouch(m.drive.disk, m.name, w.random.Uint64); err != nil {
+		if err := datafolder.Vouch(m.drive.disk, m.name, w.simulated()); err != nil {
 			w.failf("vouching for %s: %v", m, err)
 		}
 	})
@@ -161,7 +165,7 @@ func TestARolledBackFounderWaitsForItsPeers(t *testing.T) {
 // forceRecovery follows the runbook on the first folder that allows it, and empties the others.
 func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit uint64) {
 	for _, m := range candidates {
-		options := datafolder.RecoveryOptions{Founder: datafolder.Founder{Name: m.name, Lab: true, SegmentBytes: w.plan.segmentBytes, Random: w.random.Uint64}}
+		options := datafolder.RecoveryOptions{Founder: datafolder.Founder{Name: m.name, Lab: true, SegmentBytes: w.plan.segmentBytes, Simulated: w.simulated()}}
 		recovery, err := datafolder.PlanRecovery(context.Background(), m.drive.disk, options, new(datafolder.Progress))
 		if err != nil {
 			w.tell("%s cannot be recovered: %v", m, err)

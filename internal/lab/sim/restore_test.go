@@ -103,7 +103,7 @@ type archive struct {
 func (w *world) runBackup(dir *memdisk.Disk, path string) (archiver.Result, error) {
 	acknowledged := w.ledger.last
 	options := archiver.Options{Path: path, Prune: w.chance(0.3), SegmentBytes: w.plan.segmentBytes}
-	options.Random = newRandom(uint64(w.now)).Uint64
+	options.Simulated = datafolder.Simulated{Random: newRandom(uint64(w.now)).Uint64, Now: w.trueTime}
 	result, err := archiver.RunOn(context.Background(), dir, backupHost{w, shuffled(w.random, w.machines)}, options, new(datafolder.Progress))
 	w.tell("backup into %s: %+v, %v", path, result, err)
 	if err == nil && result.Last < acknowledged {
@@ -189,7 +189,7 @@ func (w *world) restore(from *memdisk.Disk, m *machine) (*memdisk.Disk, *datafol
 	w.pass(3 * time.Second)
 	answered := maps.Clone(standings)
 	founder := datafolder.Founder{
-		Name: m.name, Peers: peers, Lab: true, SegmentBytes: w.plan.segmentBytes, Random: w.random.Uint64,
+		Name: m.name, Peers: peers, Lab: true, SegmentBytes: w.plan.segmentBytes, Simulated: w.simulated(),
 		Inquire: func(_ context.Context, address string) (wire.Standing, error) {
 			if standing, ok := answered[address]; ok {
 				return standing, nil
@@ -314,8 +314,9 @@ func TestABackupOutwaitsASlowDisk(t *testing.T) {
 		for _, m := range w.machines {
 			clear(m.drive.cached[:])
 		}
-		if !w.continueArchive(&archive{disk: memdisk.New()}) {
-			w.failf("the backup gave up")
+		// Its report to the cluster gets one attempt here, which may wait behind its own reads.
+		if result, err := w.runBackup(memdisk.New(), "archive"); result.Last != w.ledger.last {
+			w.failf("the backup gave up: %v", err)
 		}
 	})
 }

@@ -46,7 +46,7 @@ type Options struct {
 	Rely bool
 	// SegmentBytes and LeastCheckBytes are zero for the defaults.
 	SegmentBytes, LeastCheckBytes int64
-	Random                        folder.Random
+	Simulated                     folder.Simulated
 }
 
 // Result is the backup after a run.
@@ -91,10 +91,10 @@ func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, p
 	}
 	progress.Set("reaching the cluster", 0, 0)
 	cluster := &cluster{Validators: validators, logID: found.label.LogID, epoch: found.label.Epoch}
-	if err := prepare(ctx, dir, found, cluster, o.Random); err != nil {
+	if err := prepare(ctx, dir, found, cluster, o.Simulated); err != nil {
 		return Result{}, err
 	}
-	f, err := folder.Open(dir, o.SegmentBytes, o.Random)
+	f, err := folder.Open(dir, o.SegmentBytes, o.Simulated)
 	if err != nil {
 		return Result{}, err
 	}
@@ -144,15 +144,15 @@ func examine(dir disk.FS) (condition, error) {
 }
 
 // prepare readies the folder for writing, once the cluster has shown that it can fill it.
-func prepare(ctx context.Context, dir disk.FS, found condition, cluster *cluster, random folder.Random) error {
+func prepare(ctx context.Context, dir disk.FS, found condition, cluster *cluster, simulated folder.Simulated) error {
 	answer, err := cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
 	switch {
 	case err != nil:
 		return err
 	case found.label.Kind != folder.Backup:
 		label := folder.Label{Kind: folder.Backup, LogID: cluster.logID, Epoch: cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0}
-		binary.LittleEndian.PutUint64(label.ID[:], random.Draw())
-		binary.LittleEndian.PutUint64(label.ID[8:], random.Draw())
+		binary.LittleEndian.PutUint64(label.ID[:], simulated.Draw())
+		binary.LittleEndian.PutUint64(label.ID[8:], simulated.Draw())
 		return label.Write(dir)
 	case found.broken == nil && found.last.Index > 0:
 		return logstore.Vouch(dir, logstore.Options{}) // a backup may be moved at will

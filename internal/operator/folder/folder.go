@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -44,22 +45,22 @@ type Folder struct {
 
 // Inspect opens a folder, and changes nothing in it.
 func Inspect(dir disk.FS) (*Folder, error) {
-	return open(dir, logstore.OpenReadOnly, 0, 0)
+	return open(dir, logstore.OpenReadOnly, logstore.Options{})
 }
 
 // Open opens a folder for writing. Zero segmentBytes means the default.
-func Open(dir disk.FS, segmentBytes int64, random Random) (*Folder, error) {
-	return open(dir, logstore.Open, segmentBytes, random.Draw())
+func Open(dir disk.FS, segmentBytes int64, simulated Simulated) (*Folder, error) {
+	return open(dir, logstore.Open, simulated.logOptions(segmentBytes))
 }
 
 type logOpener func(disk.FS, logstore.Options) (*logstore.Log, logstore.Recovery, error)
 
-func open(dir disk.FS, openLog logOpener, segmentBytes int64, salt uint64) (f *Folder, err error) {
-	f = &Folder{dir: dir, segmentBytes: cmp.Or(segmentBytes, logstore.DefaultSegmentBytes)}
+func open(dir disk.FS, openLog logOpener, o logstore.Options) (f *Folder, err error) {
+	f = &Folder{dir: dir, segmentBytes: cmp.Or(o.SegmentBytes, logstore.DefaultSegmentBytes)}
 	if f.Label, err = readLabel(dir); err != nil {
 		return nil, err
 	}
-	if f.Log, f.found, err = openLog(dir, logstore.Options{SegmentBytes: segmentBytes, Salt: salt}); err != nil {
+	if f.Log, f.found, err = openLog(dir, o); err != nil {
 		return nil, err
 	}
 	f.reader = reader.New(f.Log, &state.State{}, batches.DefaultCacheBytes)
@@ -184,13 +185,20 @@ func applyAll(s *state.State, entries []*raftpb.Entry) error {
 	return nil
 }
 
-// Random is a source of IDs and salts. It is nil outside a simulation.
-type Random func() uint64
+// Simulated replaces the machine's randomness and clock. It is zero outside a simulation.
+type Simulated struct {
+	Random func() uint64
+	Now    func() time.Time
+}
 
-// Draw returns the source's next number, or one that nobody can predict if there is no source.
-func (r Random) Draw() uint64 {
-	if r != nil {
-		return r()
+func (s Simulated) logOptions(segmentBytes int64) logstore.Options {
+	return logstore.Options{SegmentBytes: segmentBytes, Salt: s.Draw(), Now: s.Now}
+}
+
+// Draw returns a random number. Outside a simulation, nobody can predict it.
+func (s Simulated) Draw() uint64 {
+	if s.Random != nil {
+		return s.Random()
 	}
 	var bytes [8]byte
 	_, _ = rand.Read(bytes[:]) // it never fails

@@ -27,7 +27,7 @@ func (o Founder) members(old *wire.Roster) (members []*wire.Member) {
 	for _, name := range slices.Sorted(maps.Keys(addresses)) {
 		m := &wire.Member{Name: name, Address: addresses[name], Replica: old.Member(name).GetReplica()}
 		if name == o.Name {
-			m.Voter, m.Replica = wire.RaftID(o.Random.Draw()), false
+			m.Voter, m.Replica = wire.RaftID(o.Simulated.Draw()), false
 		}
 		members = append(members, m)
 	}

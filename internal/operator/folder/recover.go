@@ -36,7 +36,7 @@ type Founder struct {
 	// folder cannot know what epochs other copies of it have begun.
 	Now        time.Time
 	EpochAbove uint64
-	Random     Random
+	Simulated  Simulated
 }
 
 // RecoveryOptions says how to force a recovery.
@@ -192,7 +192,7 @@ func (r *Recovery) Carry(ctx context.Context) error {
 			return err
 		}
 	}
-	f, err := Open(r.dir, r.founder.SegmentBytes, r.founder.Random)
+	f, err := Open(r.dir, r.founder.SegmentBytes, r.founder.Simulated)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 	if err := removeIDs(dir); err != nil {
 		return nil, err
 	}
-	f, err := Open(dir, o.SegmentBytes, o.Random)
+	f, err := Open(dir, o.SegmentBytes, o.Simulated)
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ func (f *Folder) vouchedIdentity(name string) (*wire.Local, error) {
 
 // Vouch takes an operator's word that the named validator's folder was moved on
 // purpose, and is its newest and only copy, so that it goes on as the voter it was.
-func Vouch(dir disk.FS, name string, random Random) error {
+func Vouch(dir disk.FS, name string, simulated Simulated) error {
 	f, err := Inspect(dir)
 	if err != nil {
 		return err
@@ -61,10 +61,10 @@ func Vouch(dir disk.FS, name string, random Random) error {
 	if err = errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	if err := logstore.Vouch(dir, logstore.Options{Salt: random.Draw()}); err != nil || local == nil {
+	if err := logstore.Vouch(dir, simulated.logOptions(0)); err != nil || local == nil {
 		return err
 	}
-	if f, err = Open(dir, 0, random); err != nil {
+	if f, err = Open(dir, 0, simulated); err != nil {
 		return err
 	}
 	stored := f.found.State
