@@ -3,7 +3,7 @@
 ## The problem
 
 Every (gateway, ID) must be remembered for ever in about 150 MiB, on a disk that the log already fills: at 246 bytes a
-record, each 2.5 bytes of index a write costs 1% of goodput. The CPU and memory figures are in [docs/format-ids.md](../docs/format-ids.md#measurements).
+record, each 2.5 bytes of index a write costs 1% of goodput. The CPU and memory figures are [below](#measurements-of-010).
 
 ## What an entry holds
 
@@ -74,6 +74,34 @@ A cache miss took about 190 ns on the test machine, and the first version paid t
 | Skip the table when the ID is above its gateway's highest in it | 300 ns in order, 470 ns when shuffled by seconds |
 
 Filters first had atomic words, so that the newest could be added to in place. That cost 105 ns a key. Copying it for each flush is simpler.
+
+## Measurements of 0.1.0
+
+Each figure is from one run, with two cores of a busy AMD EPYC virtual machine, Go 1.26, and all files in the page cache. The log is synthetic:
+35,000 gateways of Zipf-distributed sizes, 160-byte payloads, and IDs up to 3 s out of order. CPU is the whole process's, which includes
+flushing, sealing, merging and making up the records, but not reading a real log. Retention keeps 8 million writes.
+
+```sh
+go test ./internal/storage/ids -run - -bench 'History/^ordered$' -benchtime 1x -cpu 2 -timeout 0 -v -writes 1000000000
+```
+
+| Workload | Writes | CPU a write, by fifths of the run (µs) | Bytes written a write, last fifth | Live heap / peak RSS (MiB) | Need a lookup, last fifth | Finding an old ID |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ordered`, with merges | **1 billion** | 1.0, 1.3, 1.3, 1.3, 1.1 | 7.6 (10.3 over the whole run) | 95 / 161 | 0.002% | 194 µs |
+| `million-gateways`: a rush, so no merges | 100 million | 0.9, 1.0, 1.0, 1.0, 0.9 | 4.3 | 120 / 231 | 0.001% | 131 µs |
+| `retention-rush`: large gateways fall behind | 110 million | 1.4, 1.6, 1.6, 1.7, 1.5 | 26.7 | 106 / 160 | 0.007% | 39 µs |
+| `retention`, with merges | 350 million | 1.7, 1.7, 1.7, 2.8, 1.7 | 49 (67 over the whole run) | 106 / 179 | 0.002% | 44 µs |
+| `stragglers`: a tenth come late, by up to the whole run | 100 million | 0.8, 1.3, 2.6, 5.3, 5.3 | 6.9 | 95 / 205 | 4.8% | 111 µs |
+| `random`, stopped after four fifths of 100 million | 80 million | 3.3, 5.8, 17, 43 | 7.1 | 94 / not taken | 100% | not taken |
+| `random-retention` | 40 million | 1.6, 4.1, 5.8, 7.6, 8.9 | 32.5 | 94 / 203 | 6.1% | 50 µs |
+
+That release's derived runs took 3.7 bytes a key. Today's take 5, each time that a key is written, because they hold exact positions.
+The benchmark flushes whole tables. A validator flushes parts, and their watermarks add about 1 byte a write.
+
+A recent ID is found in under 1 µs. Opening the index took 1 to 4 ms. Loading the filters then took
+1 to 3 s from derived runs, and 9 to 12 s from sealed ones.
+
+The consensus loop's share of a write (`-bench Loop`, median of three) is 0.30 µs for IDs in order, and 0.47 µs when they are up to 3 s out of it.
 
 ## Wrong guesses
 

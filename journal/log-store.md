@@ -61,6 +61,19 @@ The first guess was that a sleep in the kernel would be close enough. It was 5% 
 
 The lab's power loss tears only bytes added since a file's last sync. It keeps overwrites and changes to names, which the disk in memory also loses.
 
+## Measurements of 0.1.0
+
+That release had no waypoints and read the whole last segment at start-up. The figures are from `go test -run - -bench . ./internal/storage/logstore`, on a shared 32-core AMD EPYC virtual machine with ext4 and a warm page cache. Records have 336 bytes.
+
+| Operation | Time |
+| --- | --- |
+| Append an entry of 1, 20 or 200 records, without the disk's sync | 4, 21 or 130 µs |
+| Read 1 or 150 entries of 20 records, checksums included | 9 µs or 1.2 ms |
+| Start with a full last segment and 256 closed ones (as for 50 million records) | 96 ms |
+| Start with a full last segment and 10,000 closed ones | 287 ms |
+
+The start-up benchmark uses small closed segments, since only their ends are read.
+
 ## Known gap
 
 If the only proof that a damaged entry was synced lies in a torn append, start-up lists the damage and cuts that proof off.
