@@ -49,6 +49,21 @@ func TestSlackHoldsHoweverRarelyTheValidatorSyncs(t *testing.T) {
 	}
 }
 
+func TestSlackOutlastsALongSyncAfterShortOnes(t *testing.T) {
+	r := runRace(40*time.Second, time.Second, func(elapsed time.Duration) float64 {
+		switch {
+		case elapsed > 4*time.Second && elapsed < 20*time.Second:
+			return 0
+		case elapsed == 20*time.Second:
+			return 160_000 // all that the long sync held, in one sample
+		}
+		return 1000
+	})
+	if r.changes != 1 {
+		t.Errorf("slack changed %d times", r.changes)
+	}
+}
+
 func TestThereIsNoSlackForAValidatorThatWouldNotGain(t *testing.T) {
 	for _, rate := range []float64{0, 500, 800} {
 		if r := runRace(time.Minute, time.Second, steady(rate)); r.changes != 0 {

@@ -9,9 +9,11 @@ const (
 	// worthSlack is the part of the cluster's full rate that a lagging validator
 	// must manage, to gain on it once the cluster holds back.
 	worthSlack = 0.85
-	// Slack is given up if the validator has not gained for slackPatience and two
-	// of its spans. It is not tried again for slackPause.
+	// Slack is given up if the validator has advanced without gaining for slackPatience, or
+	// has not advanced for longestSync, and for two of its spans more. A catch-up's first
+	// syncs are small, and say nothing of the next. It is not tried again for slackPause.
 	slackPatience = 5 * time.Second
+	longestSync   = 30 * time.Second
 	slackPause    = time.Minute
 
 	// For afterRestart, slack is also given to a validator that is at most stragglerLag behind.
@@ -45,7 +47,7 @@ func (s *slack) decide(now time.Time, needed []*catchUp) {
 		s.helped = nil
 	case c.latest.lag < s.leastLag:
 		s.leastLag, s.gainedAt = c.latest.lag, now
-	case now.Sub(s.gainedAt) > slackPatience+2*c.span():
+	case c.latest.at.Sub(s.gainedAt) > slackPatience+2*c.span(), now.Sub(c.latest.at) > longestSync+2*c.span():
 		s.helped, s.notUntil = nil, now.Add(slackPause)
 	}
 	if s.helped != nil || now.Before(s.notUntil) {
