@@ -2,6 +2,9 @@ package flow
 
 import "math"
 
+// slackRecovery is the seconds of quick commits in which capacity makes up most of a fall during slack.
+const slackRecovery = 1.0
+
 // capacity is what commits have shown of the cluster. It rests on one line,
 //
 //	commit delay = round trip + fixed delay + bytes at the disks / the disks' rate
@@ -14,6 +17,8 @@ type capacity struct {
 	fixed  float64 // what a sync takes however little it holds
 	rate   float64 // bytes a second, at the wait that is worth having
 	slack  bool
+	// beforeSlack is the rate when slack began.
+	beforeSlack float64
 	// earned is the most burst room that commits have shown to be safe, in bytes.
 	earned float64
 
@@ -59,6 +64,9 @@ func (c *capacity) used(delay float64) float64 {
 
 func (c *capacity) learn(s sample) {
 	wait := c.wait()
+	if !c.slack {
+		c.beforeSlack = c.rate
+	}
 	c.earned += earnedRoom * s.bytes
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, leastMemory))
@@ -79,7 +87,9 @@ func (c *capacity) learn(s sample) {
 	least, most := min(byCommits, byLittle), max(byCommits, byLittle)
 	c.steady = max(most, c.rate) < dipChange*min(least, c.rate)
 	switch {
-	case c.slack && delay < wait: // the leader is holding back, so commits say little
+	case c.slack && delay < wait:
+		// The leader is holding back, so commits cannot show that a fall, as from a checkpoint, is over.
+		c.rate = max(c.rate, toward(c.rate, c.beforeSlack, s.busy, slackRecovery))
 	case least > c.rate:
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
 	case most < c.rate && delay > 2*c.fixed+timerNoise:
