@@ -130,6 +130,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 	c.pipeline.busy, c.pipeline.byteSeconds = 0, 0
 	// One long gap is a stall, and what it held up says nothing of capacity. Another soon after is a slower disk.
 	if s.busy > slowedHorizons*c.capacity.horizon() {
+		c.stalledAt = time.Time{}
 		if now.Add(-duration(s.busy)).After(c.slowUntil) {
 			c.stalledAt, c.dip.limit = now, 0
 		}
