@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/ingress"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -39,6 +40,8 @@ type cluster struct {
 	ingresses []*ingress.Ingress
 	sequencer *sequencer.Sequencer
 	due       []time.Duration // of each ingress's timer, then the leader's
+	// reports stands for every validator's table of the gateways' outboxes.
+	reports *outboxes.Table
 
 	uncommitted [][]byte
 }
@@ -77,10 +80,12 @@ func (c *cluster) boot() {
 			c.fromLeader(i, func() { c.ingresses[i].OnGrant(c.time(), "a", m.Grant) })
 		},
 	})
+	c.reports = outboxes.New(c.time())
 	c.ingresses = make([]*ingress.Ingress, c.validators)
 	for i := range c.ingresses {
 		c.ingresses[i] = ingress.New(ingress.Options{
 			State: &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
+			OnOutboxReport: c.reports.Take,
 			// Signatures are no part of the model.
 			RunChecks: func(int, func(int)) float64 { return 0 },
 			Wake:      func() { c.after(0, func() { c.advance(i) }) },

@@ -43,6 +43,8 @@ type scenario struct {
 	roguesObey         bool
 
 	phases []phase
+	// watch is called as the first phase begins.
+	watch func(*traffic)
 }
 
 type phase struct {

@@ -63,6 +63,9 @@ func play(t *testing.T, s scenario) []*figures {
 		tr.cumulative = append(tr.cumulative, sum)
 	}
 	tr.runUntil(time.Second)
+	if s.watch != nil {
+		s.watch(tr)
+	}
 	var all []*figures
 	for i, p := range s.phases {
 		if i > 0 && p.change != nil {
@@ -212,6 +215,9 @@ func (tr *traffic) attempt(g int, w write, count int) {
 	writes, results := make([]api.Write, count), make([]api.Result, count)
 	for i := range writes {
 		writes[i] = tr.newWrite(g)
+	}
+	if tr.obeys(g) {
+		writes[0].Outbox = api.NewOutboxReport(int64(len(gw.outbox)), 0) // the model keeps no ages
 	}
 	via, returning := 1, gw.refused
 	if gw.refused = false; !tr.oneIngress {

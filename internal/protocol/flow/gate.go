@@ -127,9 +127,13 @@ func (g *Gate) bucket(gateway uint32) *bucket {
 
 func (g *Gate) level(gateway uint32) float64 {
 	b := g.bucket(gateway)
-	// A debt run up at a high fair rate must not take hours to repay at a low one.
-	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth()+float64(b.last))
+	g.capDebt(b)
 	return max(b.emptyAt-g.clock, 0) + float64(b.inFlight)
+}
+
+// capDebt keeps a debt run up at a high fair rate from taking hours to repay at a low one.
+func (g *Gate) capDebt(b *bucket) {
+	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth()+float64(b.last))
 }
 
 // faded returns a gateway's bucket with its use brought up to date.
@@ -158,6 +162,7 @@ func (g *Gate) Charge(gateway uint32, amount float32) {
 	b := g.faded(gateway)
 	b.use += amount
 	if g.Limiting() {
+		g.capDebt(b) // or a debt that the gateway has waited out at another ingress would be owed afresh here
 		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
 		b.chargedAt, b.last = g.clock, amount
 	}

@@ -76,3 +76,15 @@ func TestAGatewayThatWaitsAsHintedIsAdmitted(t *testing.T) {
 		t.Errorf("after %v the verdict is %d", wait, got)
 	}
 }
+
+// Every ingress charges a gateway for its commits, but a proxy may not have sent it to this one for a while.
+func TestADebtThatWasWaitedOutElsewhereIsNotOwedAgain(t *testing.T) {
+	here, now := limitingGate()
+	there, _ := limitingGate()
+	now = now.Add(there.Wait(flooder))
+	here.Advance(now)
+	here.Charge(flooder, TypicalWrite)
+	if got := here.Judge(flooder, 0, TypicalWrite, Room{Credit: Credit{Open: mib}}); got != Admit {
+		t.Errorf("its second write after the pause has verdict %d", got)
+	}
+}
