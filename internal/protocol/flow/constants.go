@@ -74,6 +74,8 @@ const (
 	lagWrites      = 2.0  // of each heavy gateway, before a new rate shows
 	heavyLag       = 5.0  // horizons more, when all of the load follows the rate
 	busyHorizons   = 3.0  // for which a lull is not taken for idleness, in a queue of few writes
+	lullAfterBurst = 1.0  // seconds, for which the rate rises more slowly
+	riseAfterBurst = 0.4  // of its usual speed
 	leastHeavy     = 0.25 // of the load, that is taken to follow the rate
 	loadMemory     = 0.35 // waits
 	targetFullness = 0.75 // of a validator's ceiling, or of its queue of signature checks

@@ -27,6 +27,10 @@ func (f *fairRate) steer(step float64, c *capacity, l *load, starved float64) {
 	// Where most of the load follows, each step moves much of it, and chance must not steer.
 	care := heavyLag * l.following * l.following * c.horizon()
 	speed := change/(c.horizon()+(learning+care)*busy*math.Sqrt(busy)) - cut/(DefaultTarget.Seconds()+c.trip+learning)
+	// The lull after a burst is no lasting room. If the rate rose to fill it, the next burst would overflow.
+	if speed > 0 && l.bursting {
+		speed *= riseAfterBurst
+	}
 
 	rate := max(float64(*f)*math.Exp(speed*step/max(l.following, leastHeavy)), leastFairRate)
 	if *f = fairRate(rate); rate > 2*c.usable() {

@@ -19,6 +19,8 @@ type load struct {
 
 	// busy is how near to capacity the load has been, from 0 to 1.
 	busy float64
+	// bursting is set during a burst, and in the lull after it.
+	bursting bool
 	// queue is the bytes that wait for the disks, and spare the waits by which it has been too short.
 	queue, spare float64
 	// waited is the age of the oldest uncommitted entry, in seconds.

@@ -26,6 +26,7 @@ func (p *pressure) step(step float64, c *capacity, l *load, r Report, limiting b
 	long := l.queue > c.queue(longWaits)+longWrites*l.heavyBytes
 	overflows := r.Starved > 0 && (long && l.queue > c.queue(openWaits)+p.openRoom(c) || l.fullness > targetFullness)
 	p.watchSpikes(step, long, l.wanted/c.usable())
+	l.bursting = p.spike > burstSpike || p.burstsFor > burstMemory-lullAfterBurst
 	// Long waits that no burst explains show that the disks have slowed, so the room is far too large.
 	slowed := long && limiting && l.waited > slowedHorizons*c.horizon() && p.spike < burstSpike
 
