@@ -76,6 +76,23 @@ func TestASlowedDiskIsNoticedWhateverTheLumps(t *testing.T) {
 	}
 }
 
+func TestAWindowForAFastDiskIsNotFilledOnceCommitsAreOverdue(t *testing.T) {
+	s := newScript(t, 0, 1000*mib)
+	s.offer(20*mib, 2*second)
+	s.sync, s.rate = 2*ms, 2*mib
+	s.offer(20*mib, 20*second)
+	between(s, "the longest wait", s.longestWait, second, 3500*ms)
+}
+
+func TestALongerRoundTripIsNotTakenForASlowSync(t *testing.T) {
+	s := inARush(t)
+	s.trip = 120 * ms
+	s.offer(20*mib, 12*second)
+	between(s, "the longest wait", s.longestWait, s.trip, 450*ms)
+	between(s, "the fixed delay", s.Figures().Fixed, 0, 8*ms)
+	between(s, "goodput", s.offer(20*mib, 3*second), 9*mib, 10.1*mib)
+}
+
 func TestWaitsShortenWhenSyncsBecomeQuick(t *testing.T) {
 	s := newScript(t, 50*ms, 10*mib)
 	s.offer(20*mib, 10*second)

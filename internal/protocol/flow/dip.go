@@ -22,6 +22,8 @@ type dip struct {
 	// found is the last dip's result, and doubted is set if another should follow soon.
 	found   float64
 	doubted bool
+	// trip is the round trip as the last dip ended.
+	trip float64
 }
 
 func (d *dip) running() bool { return d.limit > 0 }
@@ -68,6 +70,8 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 		return
 	}
 	d.limit, d.knownAt, d.knownRate, d.longSince, d.doubted = 0, now, c.rate, now, false
+	tripRose := c.trip > dipChange*d.trip+hostNoise
+	d.trip = c.trip
 	left := d.during.atDisks(c.trip) / d.before.atDisks(c.trip)
 	if !(left < 2*dipDepth) {
 		return // one write is much of the queue, so the dip shows little
@@ -79,6 +83,11 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 	if dipChange*found < c.fixed {
 		c.fixed = max(found, c.fixed/2)
 		d.found, d.doubted = c.fixed, found < c.fixed && c.wait() > waitOfTarget*c.target
+		return
+	}
+	// The measure of a round trip that has jumped takes seconds to follow, and the rest looks like a fixed delay.
+	if tripRose {
+		d.found, d.doubted = c.fixed, true
 		return
 	}
 	believed := *c

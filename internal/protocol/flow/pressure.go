@@ -19,6 +19,8 @@ type pressure struct {
 	// larger for burstsFor seconds more, since bursts come by timers, and so come again.
 	wasLong   bool
 	burstsFor float64
+	// overdue is set while a commit takes longer than capacity or any burst explains.
+	overdue bool
 }
 
 // step takes a step of some seconds, in which the ingresses reported this demand.
@@ -27,8 +29,8 @@ func (p *pressure) step(step float64, c *capacity, l *load, r Report, limiting b
 	overflows := r.Starved > 0 && (long && l.queue > c.queue(openWaits)+p.openRoom(c) || l.fullness > targetFullness)
 	p.watchSpikes(step, long, l.wanted/c.usable())
 	l.bursting = p.spike > burstSpike || p.burstsFor > burstMemory-lullAfterBurst
-	// Long waits that no burst explains show that the disks have slowed, so the room is far too large.
-	slowed := long && limiting && l.waited > slowedHorizons*c.horizon() && p.spike < burstSpike
+	p.overdue = l.waited > slowedHorizons*c.horizon() && p.spike < burstSpike
+	slowed := long && limiting && p.overdue // so the room is far too large
 
 	var rise float64
 	switch {

@@ -19,10 +19,14 @@ type script struct {
 	t   *testing.T
 	now time.Time
 
-	sync               time.Duration
-	rate               float64 // of the disk, in bytes a second
-	gateways, offered  float64 // bytes a second, in all
-	mostHeld           float64 // bytes that the gateways' connections can carry; zero is no limit
+	sync              time.Duration
+	rate              float64 // of the disk, in bytes a second
+	gateways, offered float64 // bytes a second, in all
+	mostHeld          float64 // bytes that the gateways' connections can carry; zero is no limit
+	// trip is added to every commit, and knownTrip is the leader's measure of it, which lags.
+	trip, knownTrip    time.Duration
+	returning          []synced
+	uncommitted        []time.Time // when each entry was proposed
 	slack, stopped     bool
 	claim              Claim
 	waiting            int // at the leader
@@ -32,13 +36,23 @@ type script struct {
 	longestWait        time.Duration
 }
 
+// synced is commits that the leader will hear of at a time.
+type synced struct {
+	commits []Commit
+	heardAt time.Time
+}
+
 func newScript(t *testing.T, sync time.Duration, rate float64) *script {
 	now := time.Unix(1_800_000_000, 0)
 	return &script{Controller: New(now, DefaultTarget, sync, Figures{}), t: t, now: now, sync: sync, rate: rate, gateways: 1000}
 }
 
 func (s *script) advance() {
-	s.Advance(s.now, Situation{Claims: []*Claim{&s.claim}, Slack: s.slack, Stopped: s.stopped})
+	var oldest time.Duration
+	if len(s.uncommitted) > 0 {
+		oldest = s.now.Sub(s.uncommitted[0])
+	}
+	s.Advance(s.now, Situation{Claims: []*Claim{&s.claim}, Oldest: oldest, RoundTrip: s.knownTrip, Slack: s.slack, Stopped: s.stopped})
 }
 
 // offer runs for a time, and returns the bytes a second that committed.
@@ -50,6 +64,7 @@ func (s *script) offer(bytesPerSecond float64, length time.Duration) float64 {
 		s.admit()
 		s.propose()
 		s.turnDisk()
+		s.hear()
 	}
 	return s.committed / length.Seconds()
 }
@@ -70,6 +85,7 @@ func (s *script) propose() {
 	if bytes := min(s.waiting, s.Room()); bytes > 0 {
 		s.waiting -= bytes
 		s.OnPropose(s.now, bytes)
+		s.uncommitted = append(s.uncommitted, s.now)
 		s.received = append(s.received, Commit{Writes: bytes / TypicalWrite, Bytes: bytes, SquaredBytes: float64(bytes * TypicalWrite), ProposedAt: s.now})
 	}
 }
@@ -79,15 +95,24 @@ func (s *script) turnDisk() {
 		return
 	}
 	if len(s.syncing) > 0 {
-		s.claim.Held -= int64(bytesOf(s.syncing))
-		s.committed += bytesOf(s.syncing)
-		s.longestWait = max(s.longestWait, s.now.Sub(s.syncing[0].ProposedAt))
-		s.OnCommits(s.now, s.syncing)
+		s.returning = append(s.returning, synced{s.syncing, s.now.Add(s.trip)})
 	} else {
 		s.syncEnds = s.now
 	}
 	if s.syncing, s.received = s.received, nil; len(s.syncing) > 0 {
 		s.syncEnds = s.syncEnds.Add(s.sync + duration(bytesOf(s.syncing)/s.rate))
+	}
+}
+
+func (s *script) hear() {
+	s.knownTrip += (min(s.trip, 2*s.knownTrip+time.Millisecond) - s.knownTrip) / 800
+	for ; len(s.returning) > 0 && !s.now.Before(s.returning[0].heardAt); s.returning = s.returning[1:] {
+		commits := s.returning[0].commits
+		s.claim.Held -= int64(bytesOf(commits))
+		s.committed += bytesOf(commits)
+		s.longestWait = max(s.longestWait, s.now.Sub(commits[0].ProposedAt))
+		s.uncommitted = s.uncommitted[len(commits):]
+		s.OnCommits(s.now, commits)
 	}
 }
 

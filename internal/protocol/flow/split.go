@@ -40,7 +40,13 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	rate := part * c.capacity.usable()
 	// A part of a very short queue would not hold one request, so those overlap.
 	part = max(part, min(leastWrites*c.load.writeBytes/c.capacity.work(1), 0.5))
+	// Until an overdue commit comes, the disks may have become any amount slower, so only the first guess at capacity holds.
+	longest := math.Inf(1)
+	if c.pressure.overdue {
+		longest = startRate * firstBurst
+	}
 	limit := func(queue float64) float64 {
+		queue = min(queue, longest)
 		return max(float64(claim.Held)+tripMargin*rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
 	}
 	// The burst room is for every gateway until some are limited, and then for light ones.
