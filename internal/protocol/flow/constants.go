@@ -69,7 +69,10 @@ const (
 	firstFairRate  = 0.04 // of capacity
 	leastFairRate  = 25.0 // bytes a second
 	queueGain      = 0.5  // of capacity, for each wait that the queue is too long or short
+	nearGain       = 0.15 // of that, when the queue is nearly right
+	steerGain      = 1.8  // times the change that is wanted, for each lag before it shows
 	starvedGain    = 10.0 // times the part of the demand that finds no credit
+	passingGain    = 2.0  // the same, with no pressure: a short stall says little of shares
 	mostCut        = 0.7  // of the load, that this may cut it by
 	lagWrites      = 2.0  // of each heavy gateway, before a new rate shows
 	heavyLag       = 5.0  // horizons more, when all of the load follows the rate

@@ -202,7 +202,7 @@ func (c *Controller) steer(elapsed float64, reported Report) {
 		c.usualFair = math.Exp(toward(math.Log(c.usualFair), math.Log(float64(c.fair)), step, useMemory))
 		// A burst or a stall says nothing of shares.
 		if (standing || c.pressure.spike < burstSpike) && c.load.waited < slowedHorizons*c.capacity.horizon() {
-			c.fair.steer(step, &c.capacity, &c.load, float64(reported.Starved)/elapsed)
+			c.fair.steer(step, &c.capacity, &c.load, float64(reported.Starved)/elapsed, c.pressure.level)
 		}
 	case standing && (max(c.load.waited, c.lastDelay.Seconds()) > c.capacity.trip+c.capacity.wait()/2 || c.load.fullness > targetFullness):
 		c.usualFair = firstFairRate * c.capacity.rate
