@@ -2,6 +2,7 @@ package rush
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -47,6 +48,22 @@ func TestOneFlooderCostsTheOthersLittleOnATinyDisk(t *testing.T) {
 				phases: []phase{{length: 5 * second, rate: 600}, {length: 10 * second, rate: 600, rogueRate: 2000}},
 			})
 			atLeast(t, "light first tries", f[1].lightFraction(), 0.99)
+		})
+	}
+}
+
+// The heavy gateways overflow so small a queue at every short stall. The light ones
+// write twice a second, which is much more than once, and far less than their share.
+func TestLightGatewaysOutlastStallsOnATinyDisk(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rush := phase{length: second, rate: 300, rogueRate: 6500, stall: 60 * time.Millisecond}
+			f := run(t, scenario{
+				seed: seed, validators: 3, machine: machine{rate: tinyDisk, sync: 4 * time.Millisecond, jitter: 2 * time.Millisecond},
+				merchants: 150, even: true, obeysHints: true, rogues: 8, phases: slices.Repeat([]phase{rush}, 12),
+			})
+			atLeast(t, "light first tries", together(f[4:]...).lightFraction(), 0.999)
 		})
 	}
 }

@@ -91,10 +91,13 @@ func (p *pressure) room(c *capacity) float64 {
 }
 
 // lightUse is the most that a gateway may have written lately, its present write
-// included, to use that room.
-func (p *pressure) lightUse(fair float64, l *load) float64 {
-	return min(
-		l.writeBytes+lightPart*fair*useMemory,
-		l.heavyBytes*(1+firstLightUse*math.Exp(lightUseSlope*(overloaded-p.level))),
-	)
+// included, to use that room. It narrows with the pressure. But a queue of few writes
+// overflows by chance all through a rush, so there the fair rate, once set, tells who is light.
+func (p *pressure) lightUse(fair float64, c *capacity, l *load) float64 {
+	byPressure := l.heavyBytes * (1 + firstLightUse*math.Exp(lightUseSlope*(overloaded-p.level)))
+	if fair == 0 {
+		return byPressure
+	}
+	byShare := l.writeBytes + lightPart*fair*useMemory
+	return min(byShare, max(byPressure, byShare*l.chance(c)/c.work(1)))
 }

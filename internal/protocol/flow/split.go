@@ -53,13 +53,13 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	// They can always go a little further than the rest, so that one flooder cannot fill it.
 	room := c.pressure.room(&c.capacity)
 	chance := c.load.chance(&c.capacity)
-	forAll, usualFair := room, math.Inf(1)
+	forAll := room
 	if c.fair > 0 {
-		forAll, usualFair = min(room, chance), min(float64(c.fair), c.usualFair)
+		forAll = min(room, chance)
 	}
 	open, graded := c.capacity.queue(openWaits), c.capacity.queue(gradedWaits)
 	return Credit{
 		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room + lightChances*chance),
-		LightUse: c.pressure.lightUse(usualFair, &c.load), Rate: rate,
+		LightUse: c.pressure.lightUse(min(float64(c.fair), c.usualFair), &c.capacity, &c.load), Rate: rate,
 	}
 }
