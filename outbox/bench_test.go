@@ -1,16 +1,20 @@
 package outbox_test
 
 import (
+	"bufio"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -31,6 +35,37 @@ var (
 
 func orderFlag() string { return fmt.Sprint("--ordered=", *inOrder) }
 
+// connection is one caller's. It does without http.Client, which would take half as
+// much CPU time as the outbox does, from the same cores.
+type connection struct {
+	net.Conn
+	token   string
+	request []byte
+	answers *bufio.Reader
+}
+
+func (m *merchant) dial(b *testing.B) *connection {
+	conn, err := net.Dial("tcp", m.listen)
+	must(b, err)
+	return &connection{Conn: conn, token: m.token, answers: bufio.NewReader(conn)}
+}
+
+func (c *connection) put(reference string, payload []byte) error {
+	const head = "PUT /v1/outbox/%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+	c.request = fmt.Appendf(c.request[:0], head, reference, c.token, len(payload), payload)
+	if _, err := c.Write(c.request); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(c.answers, nil)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusAccepted {
+		err = fmt.Errorf("a transfer got %s", response.Status)
+	}
+	return errors.Join(err, response.Body.Close()) // which reads it to its end
+}
+
 // fill puts transfers of 250 random bytes under random references, which is the
 // hardest case for the store. It reports the rate of all, and of the last tenth.
 func (m *merchant) fill(b *testing.B, n int64) {
@@ -41,18 +76,20 @@ func (m *merchant) fill(b *testing.B, n int64) {
 		waits    = make([][]time.Duration, *callers)
 	)
 	m.status()
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // a heap this small would be collected dozens of times a second
 	start := time.Now()
 	for caller := range *callers {
+		payload, conn := make([]byte, 250), m.dial(b)
 		running.Go(func() {
-			payload := make([]byte, 250)
+			defer conn.Close()
 			for i := taken.Add(1); i <= n && !b.Failed(); i = taken.Add(1) {
 				rand.Read(payload)
 				began := time.Now()
 				if i == n-n/10 {
 					lastFrom = began
 				}
-				if status := m.call(http.MethodPut, "/v1/outbox/"+rand.Text(), string(payload), nil); status != http.StatusAccepted {
-					b.Errorf("a transfer got status %d", status)
+				if err := conn.put(rand.Text(), payload); err != nil {
+					b.Error(err)
 				}
 				waits[caller] = append(waits[caller], time.Since(began))
 			}
