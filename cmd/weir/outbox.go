@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -22,10 +21,6 @@ import (
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/outboxhttp"
 )
-
-// outboxGCPercent is low because most of the heap is the store's cache, which costs
-// little to collect and would otherwise be counted twice in the outbox's memory.
-const outboxGCPercent = 50
 
 type outboxFlags struct {
 	connection  cli.Connection
@@ -92,9 +87,7 @@ func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
 	signal.Ignore(syscall.SIGPIPE) // the end of the log's reader must not end the outbox
 	cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(outboxGCPercent)
-	}
+	tuneForOutbox()
 	box, err := outbox.Open(cfg)
 	if err != nil {
 		return err
