@@ -38,10 +38,27 @@ Two faults were found by the package's own tests while building it. When a trim'
 
 The first row is the gain of sealing ahead, and the last that of the smaller steps. In the first "before" run the machine's cores also waited 47 s in all for their host, against 2 s in the other.
 
-**The target of 14 ms at normal load was missed.** The guess was that the flush's large steps made the whole difference, and they made 3 ms of it. With the scrub turned off, a rough run at a tenth of the scale was no faster. The rest has not been traced. A rush longer than the retention was tested, but its goodput was not measured.
+A rush that outlasts the retention is the subject of [sealing from memory](sealing-from-memory.md).
 
-## A rush that outlasts the retention
+## The p99 at normal load
 
-Leaving every record unsealed until the trim point reached it passed the scaled tests, and failed on separate machines with 1 GiB of retention: goodput fell from 42,000 to 24,000, because a whole retention was then read back cold.
-A rush now seals 640 MiB behind the front, where the records should still be in memory. On real capped disks the trims then kept up, at 38,700 a second. On the modelled disk they did not, and the log grew to 8.5 GiB in 26 minutes: that page cache is direct-mapped, and by arithmetic loses half of such blocks.
-Sealing as records arrive would read nothing back. It is the next thing to try for short retentions.
+The target was the 14 ms of `f28009c`. The first guess was that the flush's large steps made the whole difference, and they made 3 ms of it.
+To find the rest, jobs were turned off in a trial build. Each figure is one run of five validators at 25,000 writes a second, over gRPC, on one 8-core machine.
+
+| Upkeep that runs | p99, ms |
+| --- | --- |
+| None | 13.8 |
+| The scrub | 14.6 |
+| Checkpoints | 15.2 |
+| Checkpoints and flushes | 16.1 |
+| All | 18.2 |
+
+So upkeep is the cause, and no one job is. `f28009c` flushed once in a million writes, and needed 41 s to restart for it. Checkpoints and flushes every two seconds are the price of the quick restart.
+
+The validators see the same writes, so they all saved at the same moments. `cc58d8c` gives each its own period and step size. Three alternating runs on that machine gave a p99 of 15.2 to 16.1 ms before it, 14.1 to 18.2 with it, and 13.1 to 13.4 for `f28009c`.
+**That is no measurable gain, and the target is missed by about 2 ms.** It should matter more with nine validators, where a majority can do without four, but nine overloaded that machine.
+
+## When a checkpoint is due
+
+There were three thresholds: 64 MiB, 16 MiB after 1.5 s, and 1 MiB after 4 s. They lie near one curve, on which the limit falls with the square of the time since the last checkpoint, and that is now the rule.
+A limit that falls only in proportion to the time was tried on paper. It would leave a disk of 100 KB/s with 16 s to replay, against 7 s.
