@@ -53,7 +53,7 @@ To find the rest, jobs were turned off in a trial build. Each figure is one run 
 | Checkpoints and flushes | 16.1 |
 | All | 18.2 |
 
-So upkeep is the cause, and no one job is. `f28009c` flushed once in a million writes, and needed 41 s to restart for it. Checkpoints and flushes every two seconds are the price of the quick restart.
+So upkeep is the cause, and no one job is. `f28009c` flushed only once in a million writes, which made [restarts slow](id-index.md#bounding-the-replay). Checkpoints and flushes every two seconds are the price of the quick restart.
 
 The validators see the same writes, so they all saved at the same moments. `cc58d8c` gives each its own period and step size. Three alternating runs on that machine gave a p99 of 15.2 to 16.1 ms before it, 14.1 to 18.2 with it, and 13.1 to 13.4 for `f28009c`.
 **That is no measurable gain, and the target is missed by about 2 ms.** It should matter more with nine validators, where a majority can do without four, but nine overloaded that machine.
