@@ -12,7 +12,8 @@ The restore simulation backs up through a storm, and then restores. It played it
 ## Wrong guesses and other options
 
 **Age from the commit.** The first guess for 7892 was that the record had been dated long before it committed. It had waited on a minority of disks for 3 s, but the vote is meant to cover that: a majority must each have held the record for the whole retention.
-So age counts from when a majority has the record on disk. That is well before its commit only if the cluster has no leader in between, and then the records that committed just before age unread too. Counting from the commit would need a second stored date for each file, so it was not built.
+So that guess was wrong for this seed, and I left age to count from when a majority has the record on disk. Seed 9532 of `TestSeeds` then showed that the vote is not enough. Two of four voters had held a record for 2 s when a third let it commit. The fourth was removed, the two were a majority, and the record went after 780 ms.
+A validator now ages a file from its commit, if it saw that come after the file was closed. It keeps this in memory, since storing it needs a second date for each file. So a gap remains: a record that waits uncommitted for long, then a restart of its holders, and then a removal, all within one retention.
 
 **Smaller pieces.** A backup could ask for half as much after a timeout. But pages of gateways and of IDs have their own sizes, and a validator of 0.1.0 would ignore the request. A longer wait serves for all of them. It grows only when a validator that has just answered is late with a piece, so a cluster that is down is still reported as quickly.
 

@@ -109,3 +109,20 @@ func TestReplacedEntriesLendNoAgeToTheirPositions(t *testing.T) {
 		w.awaitExpiry()
 	})
 }
+
+// Two of four hold records for long before a third lets them commit. Once the fourth is removed, those two are a majority.
+func TestARemovalDoesNotAgeRecordsThatCommittedLate(t *testing.T) {
+	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+		w.retainByAge()
+		w.inject(faultNamed("hung disk"), followers[:2], w.now+maxAge+3*time.Second)
+		w.plan.payloadBytes = 2 * int(w.plan.segmentBytes)
+		for range 4 {
+			w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+			w.pass(20 * ms)
+		}
+		w.plan.payloadBytes = 50
+		w.pass(maxAge + 4*time.Second)
+		w.remove(followers[0])
+		w.awaitExpiry()
+	})
+}

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,32 @@ type Ages struct {
 	// dated when it is first seen: these are its last index, and that time.
 	undated uint64
 	seenAt  time.Time
+
+	// late holds the segments that were closed before they committed, by their last index.
+	// They age from when the commit was seen, which is the zero time until then.
+	late       map[uint64]time.Time
+	observedAt time.Time
+}
+
+// Observe notes which closed segments still wait for their commit, at the validator's monotonic time.
+// Their dates alone would do while the voters stay the same, since a majority must find a record old.
+// But after a removal, the minority that held one for long may be a majority.
+func (a *Ages) Observe(now time.Time, segments []logstore.SegmentInfo, committed uint64) {
+	late := map[uint64]time.Time{}
+	for _, segment := range segments {
+		last := segment.Last.Index
+		if at, wasLate := a.late[last]; last > committed && !segment.Closed.IsZero() {
+			late[last] = time.Time{}
+		} else if wasLate {
+			late[last] = cmp.Or(at, now)
+		}
+	}
+	a.late, a.observedAt = late, now
+}
+
+func (a *Ages) committedLately(last uint64, seconds int64) bool {
+	at, late := a.late[last]
+	return late && (at.IsZero() || a.observedAt.Sub(at).Seconds() < float64(seconds))
 }
 
 // Expired returns the position through which records are at least so many seconds old.
@@ -34,7 +61,7 @@ type Ages struct {
 func (a *Ages) Expired(segments []logstore.SegmentInfo, applied uint64, now peers.Span, seconds int64) (position uint64) {
 	old := func(date time.Time) bool { return now.Earliest.Sub(date).Seconds() >= float64(seconds) }
 	for i, segment := range segments {
-		if segment.Last.Index > applied {
+		if segment.Last.Index > applied || a.committedLately(segment.Last.Index, seconds) {
 			break
 		}
 		date := segment.Closed

@@ -60,6 +60,18 @@ func TestEntriesThatMayBeReplacedDoNotExpire(t *testing.T) {
 	}
 }
 
+func TestASegmentThatCommitsLateAgesFromItsCommit(t *testing.T) {
+	var ages Ages
+	segments := segmentsClosed(second(0), second(1))
+	for _, step := range []struct{ at, committed, want uint64 }{{100, 1, 10}, {200, 2, 10}, {259, 2, 10}, {260, 2, 20}} {
+		now := second(int(step.at))
+		ages.Observe(now, segments, step.committed)
+		if got := ages.Expired(segments, step.committed, peers.Span{Earliest: now, Latest: now}, 60); got != step.want {
+			t.Errorf("at %d: expired through %d, want %d", step.at, got, step.want)
+		}
+	}
+}
+
 func TestAMinorityOfVotesExpiresNothing(t *testing.T) {
 	vote := func(position uint64, seconds int64) *wire.Expired {
 		return &wire.Expired{Position: position, Seconds: seconds}
