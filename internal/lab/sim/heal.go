@@ -21,15 +21,16 @@ const (
 
 var lastingFaults = []string{"partition", "mute", "deaf", "bulk lane cut", "pause", "kill", "power loss", "slow disk", "hung disk", "full disk"}
 
-// await lets time pass until nothing is in the way of a goal.
+// await lets time pass until nothing is in the way of a goal. Its patience counts from the
+// last healing, since a group may turn out to need another member to be a majority.
 func (w *world) await(goal string, obstacle func() string) {
-	for deadline := w.now + patience; ; w.pass(pollEvery) {
+	for began := w.now; ; w.pass(pollEvery) {
 		why := obstacle()
 		if why == "" {
 			w.tell("DONE %s", goal)
 			return
 		}
-		if w.now > deadline {
+		if w.now > max(began, w.healedAt)+patience {
 			w.failf("no success within %v: %s; %s\n%s", patience, goal, why, w.describe())
 		}
 	}
@@ -116,6 +117,7 @@ func (w *world) healMajority() {
 // mend ends the faults of a group, and on the paths inside it.
 func (w *world) mend(group []*machine) {
 	w.tell("HEAL %v", group)
+	w.healedAt = w.now
 	w.onPaths(group, group, func(p *path) { *p = path{} })
 	for _, m := range group {
 		m.downUntil, m.drive.hungUntil, m.drive.slowUntil = 0, 0, 0
