@@ -19,7 +19,8 @@ Each run is scored against the same machines under an ideal fixed window, which 
 | At the same p99 | 0.002, 0.39, 0.99 | 0.67, 0.86, 1.00 |
 | At any p99 | 0.001, 0.11, 0.89 | 0.42, 0.77, 0.97 |
 
-The aim was 0.75 and 0.90 for the first two, and it is missed. The weakest environments have a few obedient gateways, with long round trips or slow syncs.
+After the changes under "The swing in the fair rate", the unseen seeds 2,001 to 2,200 gave a worst of 0.79 and a fifth percentile of 0.89 at the same p99, and a worst of 0.42 at any.
+The aims were 0.75 and 0.90, so the second is just missed: 188 environments reach 0.90, and 190 should. The weakest environments have a few obedient gateways, with long round trips or slow syncs.
 
 ## Two ways to find the wait
 
