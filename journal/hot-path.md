@@ -44,3 +44,17 @@ Between sites 80 ms apart the window and the fair rate wait for each other, and 
 
 Ed25519 signatures are checked one at a time. Checking them in batches could halve their cost, but the batch equation accepts some signatures that the single one refuses,
 so every validator and `weir verify` would have to change together. It was not tried.
+
+## What stops nine machines
+
+Nine 8-core virtual machines commit 520,000 to 600,000 records of 250 bytes a second, which is a third of what their disks take. No core is saturated, and commits take 40 ms or more although syncs take a few. Four short trials on one set of machines, offered a million a second, found the cause. Each is one run of 12 s, read from the load generators' own lines.
+
+| Trial | Result |
+| --- | --- |
+| As usual | About 510,000 a second |
+| The data folders in memory | About 520,000, so it is not the disks |
+| Payloads of 16 bytes, stored in 91 | About 880,000, so it is bytes and not writes. That is near the limit of the leader's loop |
+| No Weir: every machine sends to the other eight | A median of 279 MB/s reaches each, and 159 MB/s the slowest |
+
+At 520,000 a second every follower receives about 140 MB/s, and passes on nearly as much. Each follower waits for every relay, so the slowest machine's link sets the pace, and the delay is the queue at that link. The machines' traffic goes through tunnels in user space.
+On a faster network the next limit is the leader's loop, at half the disks' rate.
