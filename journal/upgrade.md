@@ -7,21 +7,23 @@ Everything here used the real 0.1.0, built from commit `f0506b4`.
 `go test -tags extras ./test/operations -run Upgrade` overloads a cluster by slowing its syncs. It cannot use the lab's limit on bytes, whose model of the page cache takes all that 0.1.0 wrote for cold.
 So the upgrade was also run by hand on separate machines, with each validator's disk capped at 5 MiB/s from outside its virtual machine.
 
-0.1.0 founded the log, took 300,000 writes, made a backup and trimmed 289,881 of them. Its own `weir bench` then offered 40,000 writes a second from 5,000 gateways over gRPC, with TLS and synthetic signatures.
-Each validator was moved as [the runbook](../docs/runbook.md#an-upgrade) says. `weir backup` ran every 10 seconds throughout, first the old program and then the new, into the same folder.
+Nine validators had two cores each. 0.1.0 founded the log, took 300,000 writes, made a backup and trimmed about 290,000 of them. Its own `weir bench` then offered 40,000 writes a second from 5,000 gateways over gRPC, with TLS and synthetic signatures.
+Each validator was moved as [the runbook](../docs/runbook.md#an-upgrade) says. `weir backup` ran every 10 seconds throughout, first the old program and then the new, into the same folder. Each column is one run.
 
-| | Commit `5cbf444`, one run |
-| --- | --- |
-| Validators, of two cores each | 9 |
-| Each was down for | 0.2 to 0.3 s |
-| The whole upgrade took | 18 s |
-| Longest gap between acknowledgements | 181 ms |
-| Acknowledged writes checked, and lost or doubled | 5,920,944, and none |
-| Goodput before, and from the first restart on | 11,683 and 16,577 a second |
-| Runs of `weir backup`, and failures | 48, and none |
+| | Restarted at once, to `5cbf444` | Page cache emptied, to `7827976` |
+| --- | --- | --- |
+| Each validator was down for | 0.2 to 0.3 s | 3 to 4 s |
+| Moved under overload | all nine, in 18 s | five, in 240 s |
+| Longest gap between acknowledgements | 181 ms | 159 ms |
+| Acknowledged writes checked, and lost or doubled | 5,920,944, and none | 4,103,741, and none |
+| Goodput a second before, and from the first restart on | 11,683 and 16,577 | 11,013 and 15,321 |
+| Runs of `weir backup`, and failures | 48, and none | 30, and none |
+| Validators whose records `weir verify --cluster` found equal | all nine | eight; the ninth was restarting |
 
-Afterwards `weir verify` passed the backup and the cluster. The backup was restored into a new cluster of three, whose 4,498,817 retained records had the same SHA-256 as the original's.
-All 300,000 of the first writes were still answered as duplicates, before the restore and after it.
+In both runs `weir verify` passed the backup, and all 300,000 of the first writes were still answered as duplicates.
+The first run's backup was restored into a new cluster of three, whose 4,498,817 retained records had the same SHA-256 as the original's. It too knew the trimmed IDs.
+
+In the second run, each validator took 21 to 65 s to become current again, since its disk had little more speed than the log needed. The load ended before the last four were moved.
 
 ## Programs written for 0.1.0
 
