@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +22,16 @@ func floodedDisk(sync time.Duration) cluster.Disk {
 	return cluster.Disk{Sync: sync, MiBPerSecond: floodedLimit * bulkyBytes / float64(mebibyte)}
 }
 
+// floodable is the cluster that a flood starts with. On a few cores, the load's thread is one
+// of some thirty, and gets too little time to send the flood. Its writes then time out unsent.
+func floodable() cluster.Options {
+	o := cluster.Options{Disk: fastDisk}
+	if runtime.GOMAXPROCS(0) < coresPerTest {
+		o.Nice = 5
+	}
+	return o
+}
+
 // Syncs take a good part of a slow disk's time, so its capacity has to be measured.
 func TestTenfoldFloodCausesNoElection(t *testing.T) {
 	disk := floodedDisk(slowDisk.Sync)
@@ -29,12 +40,12 @@ func TestTenfoldFloodCausesNoElection(t *testing.T) {
 	calm.awaitAcks(floodedLimit)
 	measured := calm.awaitAcks(size(2, 20) * floodedLimit)
 	calm.traffic.stop()
-	flood(newRig(t, clustertest.Start(t, lab(cluster.Options{Disk: fastDisk}))), disk, measured)
+	flood(newRig(t, clustertest.Start(t, lab(floodable()))), disk, measured)
 }
 
 // With a short sync, the disk limit itself is within reach.
 func TestTenfoldFloodKeepsTheDiskBusy(t *testing.T) {
-	flood(start(t, cluster.Options{Disk: fastDisk}), floodedDisk(2*time.Millisecond), floodedLimit)
+	flood(start(t, floodable()), floodedDisk(2*time.Millisecond), floodedLimit)
 }
 
 // flood fills the caches on fast disks, goes on against slow ones, and ends against hung ones.

@@ -166,8 +166,12 @@ func (c *Cluster) addNode(m layout.Member) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := &node{Member: m, dir: c.folder.ValidatorDir(m.Name), disk: c.options.Disk}
+	command := []string{c.options.Binary, "serve", "--config", c.folder.ConfigPath(m.Name)}
+	if c.options.Nice != 0 {
+		command = append([]string{"nice", "-n", fmt.Sprint(c.options.Nice)}, command...)
+	}
 	n.program = child.New(child.Spec{
-		Name: "validator " + m.Name, Path: c.options.Binary, Args: []string{"serve", "--config", c.folder.ConfigPath(m.Name)},
+		Name: "validator " + m.Name, Path: command[0], Args: command[1:],
 		Env: c.options.environment(), Log: n.logPath(), Crashed: c.fail,
 	})
 	c.nodes = append(c.nodes, n)

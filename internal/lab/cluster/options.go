@@ -51,6 +51,9 @@ type Options struct {
 	MaxProcs int
 	// Env is added to each validator's environment.
 	Env []string
+	// Nice lowers the validators' priority by so much, as nice(1) does. It is for a machine whose cores they
+	// would fill, leaving the load too little to be sent on time. Elsewhere it only lets other programs starve them.
+	Nice int
 }
 
 // Disk is a modelled disk, with the meanings of labdisk.Condition. The zero
