@@ -18,6 +18,9 @@ const (
 	linksStall    = time.Second
 	handoverDrain = 150 * time.Millisecond
 	handoverPause = 2 * time.Second // after one that failed
+	// namedCatchUp is how long a successor that an operator chose may take to store the
+	// whole log. It counts as current while a second behind, and Raft waits only one timeout.
+	namedCatchUp = 2 * time.Second
 )
 
 // handover is a leader's way out. Credit stops first, so that what is in flight
@@ -27,6 +30,9 @@ type handover struct {
 	began    time.Time
 	askedAt  time.Time
 	notUntil time.Time
+	// Until waitUntil, Raft is asked again if the successor lacked entries when it was last asked.
+	waitUntil time.Time
+	lagged    bool
 }
 
 func (h *handover) active() bool { return h.to != 0 }
@@ -41,14 +47,22 @@ func (l *Leader) watch(v *View) {
 	}
 	switch {
 	case !h.active():
+	case h.lagged && v.Now.Before(h.waitUntil):
+		l.askToTransfer(v)
 	case !h.askedAt.IsZero():
 		if v.Now.Sub(h.askedAt) > 2*v.Timeout { // Raft has given up by now
 			*h = handover{notUntil: v.Now.Add(handoverPause)}
 		}
 	case v.Drained && v.Now.After(h.began) || v.Now.Sub(h.began) > handoverDrain+2*v.RoundTrip:
-		h.askedAt = v.Now
-		l.options.Raft.TransferTo(h.to)
+		l.askToTransfer(v)
 	}
+}
+
+// askToTransfer may be repeated, since Raft ignores it while that transfer is under way.
+func (l *Leader) askToTransfer(v *View) {
+	h := &l.handover
+	h.askedAt, h.lagged = v.Now, v.voters(func(p *Peer) bool { return p.RaftId == h.to && p.Match < v.Last }) > 0
+	l.options.Raft.TransferTo(h.to)
 }
 
 func (l *Leader) handOver(now time.Time, to *Peer, why string) {
