@@ -142,6 +142,22 @@ func TestALiarSpoilsNeitherTheOthersTotalNorTheirEstimate(t *testing.T) {
 	}
 }
 
+func TestTheTrendTurnsSoonAfterTheCountDoes(t *testing.T) {
+	r, waiting := newRig(), int64(0)
+	change := func(d time.Duration, perSecond int64) {
+		for range d / (100 * time.Millisecond) {
+			waiting += perSecond / 10
+			r.report(0, 1, waiting)
+			r.run(100*time.Millisecond, rush)
+		}
+	}
+	change(12*time.Second, 5000)
+	change(turnSpan+time.Second, -2000)
+	if got := r.tables[1].Status(); math.Abs(got.GrowthPerSecond+2000) > 200 || math.Abs(got.ClearSeconds-27) > 3 {
+		t.Errorf("three seconds after a rush, the totals are %+v", got.OutboxTotals)
+	}
+}
+
 func TestAStartingValidatorDoesNotTakeArrivingReportsForGrowth(t *testing.T) {
 	r := newRig()
 	r.run(500*time.Millisecond, rush)

@@ -1,6 +1,7 @@
 package outboxes
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// until then the totals rise only because reports are coming in.
 	trendSpan = 8 * time.Second
 	warmUp    = 2 * time.Second
+	// turnSpan is how long a total must have gone the other way for its trend to start afresh.
+	turnSpan = 2 * time.Second
 )
 
 // Situation is what the cluster does with writes, which decides what silence means.
@@ -40,7 +43,7 @@ type summary struct {
 	pass   pass
 	// The last times, since the origin, at which no gateway could send, and at which some had to pause.
 	stoppedAt, pausedAt time.Duration
-	trend               []point // oldest first
+	all, withoutLargest trend
 }
 
 // pass is one walk over the counted gateways, which may take many steps.
@@ -55,9 +58,12 @@ type entry struct {
 	row
 }
 
+// trend is a total's recent values, oldest first.
+type trend []point
+
 type point struct {
-	at                  time.Duration
-	all, withoutLargest int64
+	at      time.Duration
+	waiting int64
 }
 
 // Status returns the latest summary.
@@ -141,28 +147,40 @@ func (r *row) addTo(totals *api.OutboxTotals) {
 	totals.OldestSeconds = max(totals.OldestSeconds, r.oldestSeconds())
 }
 
-// follow adds the totals to the trend, and fills in what the trend says.
+// follow adds the totals to their trends, and fills in what those say.
 func (s *summary) follow(at time.Duration, status *api.OutboxStatus) {
 	if at-s.stoppedAt < warmUp {
-		s.trend = s.trend[:0]
+		s.all, s.withoutLargest = nil, nil
 		return
 	}
-	s.trend = slices.DeleteFunc(s.trend, func(p point) bool { return at-p.at > trendSpan })
-	s.trend = append(s.trend, point{at, status.Waiting, status.WithoutLargest.Waiting})
-	if first := s.trend[0]; at-first.at >= time.Second {
-		project(&status.OutboxTotals, first.all, at-first.at)
-		project(&status.WithoutLargest, first.withoutLargest, at-first.at)
-	}
+	s.all.follow(at, &status.OutboxTotals)
+	s.withoutLargest.follow(at, &status.WithoutLargest)
 }
 
-// project draws a straight line. That fits, however the backlog is spread, because a
+// follow draws a straight line. That fits, however the backlog is spread, because a
 // gateway that empties leaves its share to the others.
-func project(totals *api.OutboxTotals, before int64, ago time.Duration) {
-	if totals.Waiting == 0 {
+func (t *trend) follow(at time.Duration, totals *api.OutboxTotals) {
+	*t = append(slices.DeleteFunc(*t, func(p point) bool { return at-p.at > trendSpan }), point{at, totals.Waiting})
+	first := t.sinceTurn(at, totals.Waiting)
+	if totals.Waiting == 0 || at-first.at < time.Second {
 		return
 	}
-	totals.GrowthPerSecond = float64(totals.Waiting-before) / ago.Seconds()
+	totals.GrowthPerSecond = float64(totals.Waiting-first.waiting) / (at - first.at).Seconds()
 	if totals.GrowthPerSecond < 0 {
 		totals.ClearSeconds = float64(totals.Waiting) / -totals.GrowthPerSecond
 	}
+}
+
+// sinceTurn returns the point from which the total has gone its present way, so that
+// a count which is plainly falling is not said to grow.
+func (t trend) sinceTurn(at time.Duration, waiting int64) point {
+	settled := t[:slices.IndexFunc(t, func(p point) bool { return at-p.at < turnSpan })]
+	if len(settled) == 0 {
+		return t[0]
+	}
+	byWaiting := func(a, b point) int { return cmp.Compare(a.waiting, b.waiting) }
+	if waiting < settled[len(settled)-1].waiting {
+		return slices.MaxFunc(settled, byWaiting)
+	}
+	return slices.MinFunc(settled, byWaiting)
 }

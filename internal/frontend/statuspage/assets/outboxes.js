@@ -47,7 +47,8 @@ export function showOutboxes(outboxes) {
 
 export function describeGateway({ name, reported, waiting, oldest_seconds: oldest, report_age_seconds: ago, silent }) {
   if (!reported) return `This validator has heard no report from ${name} since it started.`;
-  if (waiting === 0) return `${name} had nothing waiting ${seconds(ago)} ago.`;
-  return `${name} had ${many(waiting, "write")} waiting ${seconds(ago)} ago, the oldest for ${seconds(oldest)}.` +
+  const when = ago < 1 ? "just now" : `${seconds(ago)} ago`;
+  if (waiting === 0) return `${name} had nothing waiting ${when}.`;
+  return `${name} had ${many(waiting, "write")} waiting ${when}, the oldest for ${seconds(oldest)}.` +
     (silent ? " It has been silent since, so the totals leave it out." : "");
 }

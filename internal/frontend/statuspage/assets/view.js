@@ -50,7 +50,7 @@ function showFlow(flow, bound) {
 
 function showRefusals({ refused, reasons }) {
   setText("refused", reasons ? count(refused) : UNKNOWN);
-  const parts = [...(reasons ?? [])].map(([reason, rate]) => `${words(reason)} ${count(rate)}`);
+  const parts = [...(reasons ?? [])].map(([reason, rate]) => `${count(rate)} as ${words(reason)}`);
   setText("refused-note", reasons ? parts.join(", ") || "Nothing is being refused. Gateways that keep to their pace seldom are." : "Measuring…");
 }
 

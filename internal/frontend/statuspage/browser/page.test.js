@@ -93,7 +93,7 @@ for (const [name, options] of Object.entries({
     await sees(page, "#waiting", /^[1-9][\d,]{5,}$/);
     await sees(page, "#facts", "no upgrade is under way");
     await findGateway(page, `${WEIR_GATEWAY}20`);
-    await sees(page, "#found", /had 2,99\d writes waiting \d+\ss ago, the oldest for 60\ss/);
+    await sees(page, "#found", /had 2,99\d writes waiting (just now|\d+\ss ago), the oldest for 60\ss/);
     await sees(page, "#validators tbody:first-of-type", new RegExp(`^${WEIR_DOWN}unreachable`));
     await sees(page, "#validators .why", /\w/);
     await page.waitForFunction(() => document.querySelector("#commits-chart .line")?.points.length > 2);
