@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -109,10 +110,7 @@ func (o *Outbox) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := o.cfg.fs.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	if err := syncFolder(o.cfg.fs, filepath.Dir(filepath.Dir(dir))); err != nil { // Pebble syncs the two below it
+	if err := makeFolder(o.cfg.fs, dir); err != nil {
 		return err
 	}
 	if o.store, err = openStore(o.cfg.fs, dir, o.cfg.Log, o.watchers.wake); err != nil {
@@ -125,8 +123,19 @@ func (o *Outbox) open() (err error) {
 	return nil
 }
 
-func syncFolder(fs vfs.FS, path string) error {
-	folder, err := fs.OpenDir(path)
+// makeFolder makes a folder and any that are missing above it, so that they outlast a power cut.
+func makeFolder(fs vfs.FS, path string) error {
+	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := makeFolder(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	folder, err := fs.OpenDir(parent)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,9 @@ const (
 	groupSteps = 1024
 )
 
+// manifestBytes bounds the history of the store's files, all of which a start reads.
+const manifestBytes = 1 << 20
+
 // ErrLocked means that another outbox has the folder open.
 var ErrLocked = errors.New("another outbox is using this folder")
 
@@ -88,12 +91,15 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 		// This format tells damage in the write-ahead log from an unfinished write, except near its end.
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		MaxOpenFiles:               openfiles.Store(),
+		MaxManifestFileSize:        manifestBytes,
 		CacheSize:                  cacheBytes,
 		MemTableSize:               memTableBytes,
 		L0StopWritesThreshold:      24,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and so for every level; most references are new
+	merges := newMerges()
+	options.Experimental.CompactionScheduler = merges
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -107,6 +113,7 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	if s.witness, err = openWitness(fs, dir, s.applied.Saved); err != nil {
 		return nil, errors.Join(err, db.Close(), lock.Close())
 	}
+	merges.start()
 	go s.loop()
 	return s, nil
 }

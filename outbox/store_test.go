@@ -3,7 +3,9 @@ package outbox
 import (
 	"errors"
 	"log/slog"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
 )
@@ -85,5 +88,48 @@ func TestWhatIsCancelledAfterTheSenderHasReadItIsNotClaimed(t *testing.T) {
 	must(nil, o.store.do(func(t *tx) { claims = p.claim(t, next) }))
 	if len(next.claims) != 4 || len(claims) != 1 || string(claims[0].Payload) != "kept" || o.Status().Waiting != 2 {
 		t.Errorf("of %d read, %d are claimed, and the status is %+v", len(next.claims), len(claims), o.Status())
+	}
+}
+
+// unmergedFS holds up every merge of the store's files until it is released.
+type unmergedFS struct {
+	vfs.FS
+	released <-chan struct{}
+}
+
+func (f unmergedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		<-f.released
+	}
+	return f.FS.Create(path, category)
+}
+
+func TestARestartDoesNotWaitForTheStoreToMergeItsFiles(t *testing.T) {
+	released, disk := make(chan struct{}), vfs.NewCrashableMem()
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	o := idleOutbox(t, unmergedFS{disk, released})
+	for i := range 6 * memTableBytes / api.MaxPayloadBytes { // enough to call for a merge
+		if _, err := o.Put(strconv.Itoa(i), make([]byte, api.MaxPayloadBytes)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	patience := time.AfterFunc(time.Minute, release)
+	restarted := &Outbox{cfg: o.cfg}
+	restarted.cfg.fs = unmergedFS{disk.CrashClone(vfs.CrashCloneCfg{}), released}
+	if err := restarted.open(); err != nil {
+		t.Fatal(err)
+	}
+	if !patience.Stop() || restarted.Status().Waiting != o.Status().Waiting {
+		t.Errorf("it waited for a merge, or holds %d of %d", restarted.Status().Waiting, o.Status().Waiting)
+	}
+	release()
+	for deadline := time.Now().Add(time.Minute); restarted.store.db.Metrics().Compact.Count == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the merge never ran")
+		}
+	}
+	if err := errors.Join(restarted.store.close(), restarted.sender.client.Close()); err != nil {
+		t.Error(err)
 	}
 }
