@@ -70,19 +70,24 @@ func describePacked(data []byte) (Description, error) {
 	return d, err
 }
 
-func (b *Batch) readPacked() (err error) {
-	columnsAt := packedHeaderBytes + len(b.Heads)*api.SignatureBytes
+// readColumns fills in the heads, and returns what follows their columns.
+func (b *Batch) readColumns(columnsAt int) (payloadBytes int, rest []byte, err error) {
 	if columnsAt > len(b.data) {
-		return ErrMalformed
+		return 0, nil, ErrMalformed
 	}
 	var columns [headFields]column
-	rest := b.data[columnsAt:]
+	rest = b.data[columnsAt:]
 	for i := range columns {
 		if rest, err = columns[i].cut(rest, b.Count); err != nil {
-			return err
+			return 0, nil, err
 		}
 	}
-	payloadBytes, err := b.readHeads(&columns)
+	payloadBytes, err = b.readHeads(&columns)
+	return payloadBytes, rest, err
+}
+
+func (b *Batch) readPacked() error {
+	payloadBytes, rest, err := b.readColumns(packedHeaderBytes + len(b.Heads)*api.SignatureBytes)
 	switch {
 	case err != nil:
 		return err
