@@ -38,6 +38,7 @@ type Options struct {
 	RoundTrip    time.Duration
 	SegmentBytes int64
 	IndexSpan    int
+	Experiment   config.Experiment
 
 	TargetDelay time.Duration
 	Limits      config.Limits

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ type entry struct {
 // propose turns what has gathered into entries, if it is time.
 func (s *Sequencer) propose(now time.Time) (next time.Time) {
 	for s.proposePacked(now); len(s.gathered) > 0 && len(s.packing) < maxPacking && s.room() > 0; s.proposePacked(now) {
-		busy := len(s.uncommitted)+len(s.packing) > 0
+		busy := len(s.uncommitted)+len(s.packing)+len(s.storing) > 0
 		if due := s.gatherUntil(); busy && s.gatheredBytes < fullEntry && now.Before(due) {
 			return due
 		}
@@ -50,7 +51,7 @@ func (s *Sequencer) room() int {
 }
 
 func (s *Sequencer) gatherUntil() time.Time {
-	return s.cutAt.Add(min(max(s.credit.Delay()/gatherPart, minGather), maxGather))
+	return s.cutAt.Add(cmp.Or(s.Tuning.Gather, min(max(s.credit.Delay()/gatherPart, minGather), maxGather)))
 }
 
 // proposePacked proposes the entries that are ready, in the order of their cutting.
@@ -62,15 +63,23 @@ func (s *Sequencer) proposePacked(now time.Time) {
 			continue
 		}
 		s.packing = slices.Delete(s.packing, 0, 1)
-		s.place(now, p)
+		if len(p.writes) == 0 {
+			p.body = nil
+		}
+		if p.body != nil || len(s.storing) > 0 {
+			s.store(now, p)
+		} else {
+			s.place(now, p)
+		}
 	}
+	s.proposeStored(now)
 }
 
 // sift judges an entry's writes, and reports whether it has dropped any.
 func (s *Sequencer) sift(p *packing) bool {
 	before := len(p.writes)
 	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool {
-		switch w.verdict = w.keepOrder(s.judge(w)); w.verdict {
+		switch w.verdict = w.keepOrder(s.judge(w, !p.proposedAt.IsZero())); w.verdict {
 		case wire.Receipt_COMMITTED:
 			return false
 		case wire.Receipt_RETIRED_KEY:
@@ -112,10 +121,11 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 
 // judge decides whether a write with a new ID may take the next place in the log.
 // If it may, the verdict is the one that it will have earned once its entry commits.
-func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
+// A write that is being stored is past fencing, like one that is proposed: it still holds its credit.
+func (s *Sequencer) judge(w *write, stored bool) wire.Receipt_Verdict {
 	gateway := s.State.Gateways.OnLoop(w.key.Gateway)
 	switch {
-	case !w.session.open():
+	case !w.session.open() && !stored:
 		return wire.Receipt_NOT_PROPOSED
 	case gateway == nil || gateway.Key(w.keyVersion) == nil || s.keyChanges[gateway.Name] != 0:
 		return wire.Receipt_NOT_CHECKED
@@ -128,8 +138,10 @@ func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 	index, ok := s.Propose(data)
 	if ok {
-		s.credit.OnPropose(now, e.recordBytes)
-		e.index, e.proposedAt = index, now
+		if e.index = index; e.proposedAt.IsZero() { // or it has been at the disks since its store
+			s.credit.OnPropose(now, e.recordBytes)
+			e.proposedAt = now
+		}
 		s.uncommitted = append(s.uncommitted, e)
 	}
 	return ok
