@@ -9,7 +9,6 @@ import (
 	"runtime/pprof"
 
 	"github.com/spf13/cobra"
-	"go.yaml.in/yaml/v4"
 
 	"github.com/weirlog/weir/internal/lab/bench"
 	"github.com/weirlog/weir/internal/lab/scenario"
@@ -23,7 +22,6 @@ type benchFlags struct {
 	seed       uint64
 	proxies    int
 	cpuProfile string
-	experiment string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -60,7 +58,6 @@ gateways there for good. It asks first, unless that cluster is a lab.`,
 	flags.StringVar(&tuning.LogLevel, "log-level", "", "each validator's log_level")
 	flags.Int64Var(&tuning.SegmentBytes, "segment-bytes", 0, "size of a log segment, so that a short run reaches a trim")
 	flags.IntVar(&tuning.IndexSpan, "index-span", 0, "IDs in a run of the index, so that a short run reaches a flush")
-	flags.StringVar(&f.experiment, "experiment", "{}", "each validator's lab.experiment, as `YAML` such as {placement: true}")
 	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write the load generator's CPU profile to this `file`")
 	cmd.AddCommand(newBenchMergeCommand())
 	return cmd
@@ -113,9 +110,6 @@ func (f *benchFlags) prepare(cmd *cobra.Command, args []string) (err error) {
 		o.Scale = o.Scenario.FitTo(cores)
 		fmt.Fprintf(o.Progress, "Month-end in about a minute, scaled to this machine's %s: %.0f%% of the full load and disk speed, on %d validators.\n",
 			cli.Count(cores, "core"), 100*o.Scale, o.Scenario.Cluster.Validators)
-	}
-	if err := yaml.Load([]byte(f.experiment), &o.Cluster.Experiment, yaml.WithKnownFields()); err != nil {
-		return fmt.Errorf("--experiment: %w", err)
 	}
 	if flags.Changed("seed") {
 		o.Scenario.Seed = f.seed

@@ -90,8 +90,6 @@ type Lab struct {
 	// reach trims and index flushes.
 	SegmentBytes int64 `yaml:"segment_bytes,omitempty"`
 	IndexSpan    int   `yaml:"index_span,omitempty"`
-
-	Experiment Experiment `yaml:"experiment,omitempty"`
 }
 
 // Faults is the part of l that can also change while the validator runs.

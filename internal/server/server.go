@@ -135,7 +135,6 @@ func (v *validator) addFaultHooks(lab *config.Lab, options *node.Options) error 
 	}
 	v.setFaults(lab.Faults())
 	options.Disk, options.Lab, options.SegmentBytes, options.IndexSpan = slowed, true, lab.SegmentBytes, lab.IndexSpan
-	options.Experiment, options.FetchBody = lab.Experiment, v.body
 	return nil
 }
 

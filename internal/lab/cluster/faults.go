@@ -129,7 +129,7 @@ func (c *Cluster) labConfig(n *node) *config.Lab {
 		Delay: c.options.RoundTrip / 2, MuteBulk: n.muteBulk,
 		CapMiBPerSecond: n.disk.CapMiBPerSecond, SyncBytes: n.disk.SyncBytes,
 		SyncsPerSecond: n.disk.SyncsPerSecond, PeerDelays: map[string]time.Duration{}, MbitPerSecond: n.mbitPerSecond,
-		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan, Experiment: c.options.Experiment,
+		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan,
 	}
 	for _, peer := range c.nodes {
 		if roundTrip := max(n.roundTrip, peer.roundTrip); roundTrip > 0 && peer != n {

@@ -38,7 +38,6 @@ type Options struct {
 	RoundTrip    time.Duration
 	SegmentBytes int64
 	IndexSpan    int
-	Experiment   config.Experiment
 
 	TargetDelay time.Duration
 	Limits      config.Limits

@@ -159,10 +159,6 @@ type Message struct {
 	Missing        *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
 	Beat           *Beat                  `protobuf:"bytes,30,opt,name=beat,proto3" json:"beat,omitempty"`
 	Outboxes       *Outboxes              `protobuf:"bytes,31,opt,name=outboxes,proto3" json:"outboxes,omitempty"`
-	Body           *Body                  `protobuf:"bytes,900,opt,name=body,proto3" json:"body,omitempty"`
-	Held           *Held                  `protobuf:"bytes,901,opt,name=held,proto3" json:"held,omitempty"`
-	BodyRequest    *BodyRequest           `protobuf:"bytes,902,opt,name=body_request,json=bodyRequest,proto3" json:"body_request,omitempty"`
-	BodyAnswer     *BodyAnswer            `protobuf:"bytes,903,opt,name=body_answer,json=bodyAnswer,proto3" json:"body_answer,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -305,34 +301,6 @@ func (x *Message) GetBeat() *Beat {
 func (x *Message) GetOutboxes() *Outboxes {
 	if x != nil {
 		return x.Outboxes
-	}
-	return nil
-}
-
-func (x *Message) GetBody() *Body {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
-func (x *Message) GetHeld() *Held {
-	if x != nil {
-		return x.Held
-	}
-	return nil
-}
-
-func (x *Message) GetBodyRequest() *BodyRequest {
-	if x != nil {
-		return x.BodyRequest
-	}
-	return nil
-}
-
-func (x *Message) GetBodyAnswer() *BodyAnswer {
-	if x != nil {
-		return x.BodyAnswer
 	}
 	return nil
 }
@@ -1875,281 +1843,13 @@ func (x *CommandAnswer) GetTicket() string {
 	return ""
 }
 
-// Body is the records of a placed batch. Only a lab sends it.
-type Body struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	Hold          bool                   `protobuf:"varint,4,opt,name=hold,proto3" json:"hold,omitempty"` // the receiver is to sync it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Body) Reset() {
-	*x = Body{}
-	mi := &file_peer_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Body) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Body) ProtoMessage() {}
-
-func (x *Body) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Body.ProtoReflect.Descriptor instead.
-func (*Body) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Body) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Body) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-func (x *Body) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *Body) GetHold() bool {
-	if x != nil {
-		return x.Hold
-	}
-	return false
-}
-
-// Held follows a sync. It lists the bodies that it covered, and says how the disk's queue stands.
-type Held struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Term           uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Serials        []uint64               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
-	Seen           uint64                 `protobuf:"varint,3,opt,name=seen,proto3" json:"seen,omitempty"` // the highest serial received
-	NextSyncMicros int64                  `protobuf:"varint,4,opt,name=next_sync_micros,json=nextSyncMicros,proto3" json:"next_sync_micros,omitempty"`
-	WaitingBytes   int64                  `protobuf:"varint,5,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
-	BytesPerSecond float64                `protobuf:"fixed64,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Held) Reset() {
-	*x = Held{}
-	mi := &file_peer_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Held) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Held) ProtoMessage() {}
-
-func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Held.ProtoReflect.Descriptor instead.
-func (*Held) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Held) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Held) GetSerials() []uint64 {
-	if x != nil {
-		return x.Serials
-	}
-	return nil
-}
-
-func (x *Held) GetSeen() uint64 {
-	if x != nil {
-		return x.Seen
-	}
-	return 0
-}
-
-func (x *Held) GetNextSyncMicros() int64 {
-	if x != nil {
-		return x.NextSyncMicros
-	}
-	return 0
-}
-
-func (x *Held) GetWaitingBytes() int64 {
-	if x != nil {
-		return x.WaitingBytes
-	}
-	return 0
-}
-
-func (x *Held) GetBytesPerSecond() float64 {
-	if x != nil {
-		return x.BytesPerSecond
-	}
-	return 0
-}
-
-// BodyRequest asks for a body on the receiver's disk.
-type BodyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BodyRequest) Reset() {
-	*x = BodyRequest{}
-	mi := &file_peer_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BodyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BodyRequest) ProtoMessage() {}
-
-func (x *BodyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BodyRequest.ProtoReflect.Descriptor instead.
-func (*BodyRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *BodyRequest) GetRequest() uint64 {
-	if x != nil {
-		return x.Request
-	}
-	return 0
-}
-
-func (x *BodyRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *BodyRequest) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-// BodyAnswer has no data if the body is not there.
-type BodyAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BodyAnswer) Reset() {
-	*x = BodyAnswer{}
-	mi := &file_peer_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BodyAnswer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BodyAnswer) ProtoMessage() {}
-
-func (x *BodyAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BodyAnswer.ProtoReflect.Descriptor instead.
-func (*BodyAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *BodyAnswer) GetRequest() uint64 {
-	if x != nil {
-		return x.Request
-	}
-	return 0
-}
-
-func (x *BodyAnswer) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\x99\a\n" +
+	"raft.proto\x1a\fstored.proto\"\xd8\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
@@ -2168,12 +1868,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
-	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\x12$\n" +
-	"\x04body\x18\x84\a \x01(\v2\x0f.weir.wire.BodyR\x04body\x12$\n" +
-	"\x04held\x18\x85\a \x01(\v2\x0f.weir.wire.HeldR\x04held\x12:\n" +
-	"\fbody_request\x18\x86\a \x01(\v2\x16.weir.wire.BodyRequestR\vbodyRequest\x127\n" +
-	"\vbody_answer\x18\x87\a \x01(\v2\x15.weir.wire.BodyAnswerR\n" +
-	"bodyAnswer\"t\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\"t\n" +
 	"\bOutboxes\x12\x1a\n" +
 	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
@@ -2332,27 +2027,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x18\n" +
 	"\adeletes\x18( \x01(\x04R\adeletes\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"Z\n" +
-	"\x04Body\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04hold\x18\x04 \x01(\bR\x04hold\"\xc1\x01\n" +
-	"\x04Held\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
-	"\aserials\x18\x02 \x03(\x04R\aserials\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x04R\x04seen\x12(\n" +
-	"\x10next_sync_micros\x18\x04 \x01(\x03R\x0enextSyncMicros\x12#\n" +
-	"\rwaiting_bytes\x18\x05 \x01(\x03R\fwaitingBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x06 \x01(\x01R\x0ebytesPerSecond\"S\n" +
-	"\vBodyRequest\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\":\n" +
-	"\n" +
-	"BodyAnswer\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04dataB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
+	"\x06ticket\x18\x05 \x01(\tR\x06ticketB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -2367,7 +2042,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
@@ -2390,21 +2065,17 @@ var file_peer_proto_goTypes = []any{
 	(*Fetched)(nil),        // 18: weir.wire.Fetched
 	(*CommandRequest)(nil), // 19: weir.wire.CommandRequest
 	(*CommandAnswer)(nil),  // 20: weir.wire.CommandAnswer
-	(*Body)(nil),           // 21: weir.wire.Body
-	(*Held)(nil),           // 22: weir.wire.Held
-	(*BodyRequest)(nil),    // 23: weir.wire.BodyRequest
-	(*BodyAnswer)(nil),     // 24: weir.wire.BodyAnswer
-	(*raftpb.Message)(nil), // 25: raftpb.Message
-	(*Note)(nil),           // 26: weir.wire.Note
-	(*Roster)(nil),         // 27: weir.wire.Roster
-	(*Mark)(nil),           // 28: weir.wire.Mark
-	(*raftpb.Entry)(nil),   // 29: raftpb.Entry
-	(*Checkpoint)(nil),     // 30: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 31: weir.wire.GatewayPage
-	(*Command)(nil),        // 32: weir.wire.Command
+	(*raftpb.Message)(nil), // 21: raftpb.Message
+	(*Note)(nil),           // 22: weir.wire.Note
+	(*Roster)(nil),         // 23: weir.wire.Roster
+	(*Mark)(nil),           // 24: weir.wire.Mark
+	(*raftpb.Entry)(nil),   // 25: raftpb.Entry
+	(*Checkpoint)(nil),     // 26: weir.wire.Checkpoint
+	(*GatewayPage)(nil),    // 27: weir.wire.GatewayPage
+	(*Command)(nil),        // 28: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	25, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	21, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	7,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	9,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
@@ -2419,37 +2090,33 @@ var file_peer_proto_depIdxs = []int32{
 	16, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
 	4,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 14: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
-	21, // 15: weir.wire.Message.body:type_name -> weir.wire.Body
-	22, // 16: weir.wire.Message.held:type_name -> weir.wire.Held
-	23, // 17: weir.wire.Message.body_request:type_name -> weir.wire.BodyRequest
-	24, // 18: weir.wire.Message.body_answer:type_name -> weir.wire.BodyAnswer
-	26, // 19: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	27, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	28, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	28, // 22: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	28, // 23: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	6,  // 24: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	11, // 25: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	10, // 26: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 27: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	11, // 28: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	11, // 29: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	11, // 30: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 31: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	25, // 32: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	29, // 33: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 34: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	30, // 35: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	28, // 36: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	28, // 37: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	31, // 38: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	29, // 39: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	32, // 40: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	22, // 15: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	23, // 16: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	24, // 17: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	24, // 18: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	24, // 19: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	6,  // 20: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	11, // 21: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	10, // 22: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 23: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	11, // 24: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	11, // 25: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	11, // 26: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 27: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	21, // 28: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	25, // 29: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 30: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	26, // 31: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	24, // 32: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	24, // 33: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	27, // 34: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	25, // 35: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	28, // 36: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2464,7 +2131,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,6 @@ const (
 // from one start to the next follows their variance. See journal/capped-disks.md.
 type Spacing struct {
 	started, finished time.Time
-	fixed             time.Duration
 	bytes             float64
 	bestRate          float64 // of late, in bytes a second
 	// These sum over recent syncs, in seconds.
@@ -48,9 +47,6 @@ func (s *Spacing) Finish(now time.Time) {
 
 // Next is the earliest that the next sync should start.
 func (s *Spacing) Next() time.Time {
-	if s.fixed > 0 {
-		return s.started.Add(s.fixed)
-	}
 	// How much longer than the mean is the sync that a write arrives in.
 	excess := (s.squares - s.sum*s.sum/max(s.count, 1)) / spacingMemory.Seconds()
 	return s.started.Add(min(time.Duration(spacingGain*excess*float64(time.Second)), maxSpacing))

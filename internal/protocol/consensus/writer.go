@@ -36,7 +36,6 @@ type Writer struct {
 	writing int // how many changes at the front are with the worker
 	retryAt time.Time
 	spacing Spacing
-	pace    pace
 
 	wanted  logstore.State // once the whole queue is written
 	durable logstore.State
@@ -57,7 +56,6 @@ type Writer struct {
 // change is one step for the disk, and what may be said once it is there.
 type change struct {
 	entries   []*raftpb.Entry
-	bodies    []logstore.Body
 	state     logstore.State
 	responses []*raftpb.Message
 	queuedAt  time.Time
@@ -213,16 +211,9 @@ func (w *Writer) writeNext() {
 		// Saving notes must not raise the counter, or peers would never stop saving theirs.
 		state.Counter++
 	}
-	var bodies []logstore.Body
-	bytes := size(entries)
-	for _, c := range w.queue[:count] {
-		for _, body := range c.bodies {
-			bodies, bytes = append(bodies, body), bytes+len(body.Data)
-		}
-	}
-	w.spacing.Start(w.now(), bytes)
+	w.spacing.Start(w.now(), size(entries))
 	w.run(count, func() error {
-		if err := w.log.Append(entries, state, bodies...); err != nil {
+		if err := w.log.Append(entries, state); err != nil {
 			return err
 		}
 		if err := w.log.Sync(); err != nil {
@@ -246,12 +237,12 @@ var errSyncFailed = errors.New("a sync failed, so the disk may not hold what was
 // nextGroup merges the changes that one sync will cover.
 func (w *Writer) nextGroup() (count int, entries []*raftpb.Entry, promise bool) {
 	bytes := 0
-	for i, c := range w.queue {
+	for _, c := range w.queue {
 		if c.alone != nil || bytes >= maxSyncBytes {
 			break
 		}
 		entries = extend(entries, c.entries)
-		bytes += bytesOf(w.queue[i : i+1])
+		bytes += size(c.entries)
 		promise = promise || c.promise
 		count++
 	}
@@ -290,7 +281,6 @@ func (w *Writer) finish(count int, startedAt time.Time) {
 	// It falls no faster than time passes: a short sync after a long one does not make a fast disk.
 	now := w.now()
 	w.lastDelay = max(min(now.Sub(done[0].queuedAt), now.Sub(w.startedAt)), min(w.lastDelay, delayMemory)-now.Sub(w.finishedAt))
-	w.pace.add(bytesOf(done), min(now.Sub(done[0].queuedAt), now.Sub(w.finishedAt)))
 	w.startedAt, w.finishedAt = startedAt, now
 	w.writeNext() // the disk is the limit, so it gets its next work first
 
@@ -330,4 +320,9 @@ func size(entries []*raftpb.Entry) (bytes int) {
 // entryOverhead is about what an entry costs in memory beyond its data.
 const entryOverhead = 128
 
-func (w *Writer) queuedBytes() int { return bytesOf(w.queue) }
+func (w *Writer) queuedBytes() (bytes int) {
+	for _, c := range w.queue {
+		bytes += size(c.entries)
+	}
+	return bytes
+}

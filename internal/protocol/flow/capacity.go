@@ -14,7 +14,6 @@ type capacity struct {
 	fixed  float64 // what a sync takes however little it holds
 	rate   float64 // bytes a second, at the wait that is worth having
 	slack  bool
-	pinned bool
 	// earned is the most burst room that commits have shown to be safe, in bytes.
 	earned float64
 
@@ -29,9 +28,6 @@ type capacity struct {
 // A longer wait spreads each sync's fixed cost over more bytes, so slow syncs are
 // worth a longer one.
 func (c *capacity) wait() float64 {
-	if c.pinned {
-		return waitOfTarget * c.target
-	}
 	// The slowest syncs get no more than they need, since gateways stop waiting at last.
 	return max(waitOfTarget*c.target, min(syncsOfWait*(c.fixed-hostNoise), slowSyncWait+2*c.fixed))
 }

@@ -106,14 +106,6 @@ func (c *Controller) OnPropose(now time.Time, bytes int) {
 	c.paced = max(c.paced-float64(bytes), -c.capacity.work(1))
 }
 
-// OnWithdraw takes back what was counted by OnPropose, and will not commit.
-func (c *Controller) OnWithdraw(now time.Time, entries, bytes int) {
-	c.pipeline.change(now, -entries, -bytes)
-}
-
-// Pin makes the queue follow the target alone, however slow the syncs are.
-func (c *Controller) Pin() { c.capacity.pinned = true }
-
 // Commit is one committed entry.
 type Commit struct {
 	Writes, Bytes int

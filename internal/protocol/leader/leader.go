@@ -103,8 +103,6 @@ func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
 	case l.sequencer == nil:
 	case m.Forward != nil:
 		l.sequencer.OnForward(now, from, m.Forward)
-	case m.Held != nil && l.sequencer.Placer != nil:
-		l.sequencer.Placer.OnHeld(now, from, m.Held)
 	case m.Close != nil:
 		l.sequencer.OnClose(from, m.Close.Session)
 	}
@@ -115,9 +113,6 @@ func (l *Leader) OnLinkDown(peer string) {
 	l.forgetOpener(peer)
 	if l.sequencer != nil {
 		l.sequencer.OnLinkDown(peer)
-		if placer := l.sequencer.Placer; placer != nil {
-			placer.OnLinkDown(peer)
-		}
 	}
 }
 

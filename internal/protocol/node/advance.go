@@ -24,9 +24,6 @@ func (n *Node) Advance() (next time.Time) {
 	if !n.running() {
 		n.recover(now)
 	}
-	if n.holder != nil {
-		n.holder.Advance(now)
-	}
 	for again := true; again; again = len(n.loopback) > 0 {
 		messages := n.loopback
 		n.loopback = nil

@@ -54,10 +54,10 @@ func (n *Node) applyRecords(e *raftpb.Entry) error {
 		for i := range batch.Heads {
 			n.index.Add(batch.First+uint64(i), batch.Heads[i].Key)
 		}
-		n.index.BoundReplay(n.loggedBytes(batch), n.options.ReplayBytes)
+		n.index.BoundReplay(batch.StoredBytes, n.options.ReplayBytes)
 		n.Ingress.Committed(n.tickedAt, batch)
 	}
 	n.applied = record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: position}
-	n.upkeep.OnApplied(n.loggedBytes(batch), batch.Count)
+	n.upkeep.OnApplied(batch.StoredBytes, batch.Count)
 	return nil
 }

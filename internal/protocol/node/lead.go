@@ -44,7 +44,6 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.Ingress.RecentGrant(now),
 		FirstDelay: firstDelay, Distances: n.peers,
-		Placer: n.newPlacer(), Digest: n.index.Digest, Tuning: n.options.Experiment,
 	})
 }
 

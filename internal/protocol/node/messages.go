@@ -21,9 +21,6 @@ func (n *Node) OnLinkDown(peer string) {
 	}
 	n.peers.OnLinkDown(peer)
 	n.Ingress.OnLinkDown(peer)
-	if n.holder != nil {
-		n.holder.OnLinkDown(peer)
-	}
 	if n.leading != nil {
 		n.leading.OnLinkDown(peer)
 	}
@@ -66,7 +63,6 @@ func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 	case m.CommandAnswer != nil:
 		n.commands.OnAnswer(m.CommandAnswer)
 	}
-	n.onPlacement(now, from, m)
 	if n.leading != nil {
 		n.leading.OnMessage(now, from, m)
 	}

@@ -24,7 +24,6 @@ import (
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/peers"
-	"github.com/weirlog/weir/internal/protocol/placement"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -81,10 +80,6 @@ type Options struct {
 	SpreadRate float64
 	// Reads is the level that the validator says it reads. Tests lower it to play an older release.
 	Reads record.Level
-
-	// Experiment is for labs only. FetchBody serves readers, if it turns placement on.
-	Experiment placement.Tuning
-	FetchBody  func(record.BodyRef) ([]byte, error)
 }
 
 // Node is driven by one goroutine, its loop. Ingress.Submit, the Reader and
@@ -116,7 +111,6 @@ type Node struct {
 	progress   progress
 	congestion congestion
 	outboxes   *outboxes.Table
-	holder     *placement.Holder // nil unless batches may be placed
 
 	// Decided at each tick.
 	candidacy   consensus.Candidacy
@@ -149,7 +143,7 @@ func Open(o Options) (*Node, error) {
 	o.Disk = reserved.Whole()
 	clock := &peers.Clock{}
 	date := func() time.Time { return upkeep.SegmentDate(clock, o.Now()) }
-	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: date, Bodies: o.Experiment.Placement})
+	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: date})
 	if err != nil {
 		return nil, err
 	}
@@ -160,11 +154,6 @@ func Open(o Options) (*Node, error) {
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
 	n.transfers = n.newTransfers()
 	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now)
-	n.writer.FixSpacing(o.Experiment.Spacing)
-	if o.Experiment.Placement {
-		n.holder = &placement.Holder{Log: log, Writer: n.writer, Go: o.Host.Go, Send: n.send}
-		n.Reader.SetBodies(o.FetchBody)
-	}
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.Ingress = ingress.New(ingress.Options{

@@ -10,7 +10,7 @@ import (
 func (n *Node) newUpkeep(reserved *reserve.Reserve) *upkeep.Upkeep {
 	o := &n.options
 	return upkeep.New(upkeep.Options{
-		Disk: o.Disk, Reserve: reserved, Log: n.log, State: n.State, ReplayBytes: o.ReplayBytes, IndexStep: o.Experiment.IndexStep,
+		Disk: o.Disk, Reserve: reserved, Log: n.log, State: n.State, ReplayBytes: o.ReplayBytes,
 		Go: o.Host.Go, Now: o.Now, Random: o.Random, Logger: o.Log, Fail: n.fail,
 		Rotate: func() { n.writer.Alone(n.log.Rotate, nil) },
 		Trimmed: func() {

@@ -49,9 +49,6 @@ func NewArchive(log *logstore.Log, s *state.State) *Reader {
 	return r
 }
 
-// SetBodies says where placed batches get their records. It must precede any read.
-func (r *Reader) SetBodies(fetch func(record.BodyRef) ([]byte, error)) { r.batches.FetchBody = fetch }
-
 // SetIndex enables Lookup.
 func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/host"
-	"github.com/weirlog/weir/internal/protocol/placement"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -30,13 +29,6 @@ type packing struct {
 	ready bool
 	draft record.Draft
 	err   error
-
-	// A batch that is placed has a body, which its draft only names.
-	placed bool
-	body   []byte
-	store  *placement.Store
-	// counted is the bytes that flow control was told of, when it began to be stored.
-	counted int
 }
 
 // cut takes one entry from the front of the gathered writes, and begins to pack it.
@@ -47,23 +39,18 @@ func (s *Sequencer) cut(now time.Time) {
 	}
 	p := &packing{entry: &entry{writes: s.gathered[:count:count], recordBytes: bytes}, level: s.State.Level()}
 	s.gathered, s.gatheredBytes, s.cutAt = s.gathered[count:], s.gatheredBytes-bytes, now
-	p.placed = p.level >= record.Level2 && s.worthPlacing()
 	s.pack(p)
 	s.packing = append(s.packing, p)
 }
 
 func (s *Sequencer) pack(p *packing) {
 	writes, effort := p.writes, s.effortFor(p.recordBytes)
-	p.body, p.store = nil, nil
 	work := func() {
 		records := make([][]byte, len(writes))
 		for i, w := range writes {
 			records[i] = w.encoded // which, unlike the rest of a write, never changes
 		}
 		p.draft, p.err = record.Pack(p.level, records, effort)
-		if p.placed && p.err == nil {
-			p.body, p.draft = p.draft.Split(records, s.Digest)
-		}
 	}
 	if p.ready = p.recordBytes < leastBytesOffLoop; p.ready {
 		work()

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +31,7 @@ type entry struct {
 // propose turns what has gathered into entries, if it is time.
 func (s *Sequencer) propose(now time.Time) (next time.Time) {
 	for s.proposePacked(now); len(s.gathered) > 0 && len(s.packing) < maxPacking && s.room() > 0; s.proposePacked(now) {
-		busy := len(s.uncommitted)+len(s.packing)+len(s.storing) > 0
+		busy := len(s.uncommitted)+len(s.packing) > 0
 		if due := s.gatherUntil(); busy && s.gatheredBytes < fullEntry && now.Before(due) {
 			return due
 		}
@@ -51,7 +50,7 @@ func (s *Sequencer) room() int {
 }
 
 func (s *Sequencer) gatherUntil() time.Time {
-	return s.cutAt.Add(cmp.Or(s.Tuning.Gather, min(max(s.credit.Delay()/gatherPart, minGather), maxGather)))
+	return s.cutAt.Add(min(max(s.credit.Delay()/gatherPart, minGather), maxGather))
 }
 
 // proposePacked proposes the entries that are ready, in the order of their cutting.
@@ -63,23 +62,15 @@ func (s *Sequencer) proposePacked(now time.Time) {
 			continue
 		}
 		s.packing = slices.Delete(s.packing, 0, 1)
-		if len(p.writes) == 0 {
-			p.body = nil
-		}
-		if p.body != nil || len(s.storing) > 0 {
-			s.store(now, p)
-		} else {
-			s.place(now, p)
-		}
+		s.place(now, p)
 	}
-	s.proposeStored(now)
 }
 
 // sift judges an entry's writes, and reports whether it has dropped any.
 func (s *Sequencer) sift(p *packing) bool {
 	before := len(p.writes)
 	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool {
-		switch w.verdict = w.keepOrder(s.judge(w, !p.proposedAt.IsZero())); w.verdict {
+		switch w.verdict = w.keepOrder(s.judge(w)); w.verdict {
 		case wire.Receipt_COMMITTED:
 			return false
 		case wire.Receipt_RETIRED_KEY:
@@ -121,11 +112,10 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 
 // judge decides whether a write with a new ID may take the next place in the log.
 // If it may, the verdict is the one that it will have earned once its entry commits.
-// A write that is being stored is past fencing, like one that is proposed: it still holds its credit.
-func (s *Sequencer) judge(w *write, stored bool) wire.Receipt_Verdict {
+func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 	gateway := s.State.Gateways.OnLoop(w.key.Gateway)
 	switch {
-	case !w.session.open() && !stored:
+	case !w.session.open():
 		return wire.Receipt_NOT_PROPOSED
 	case gateway == nil || gateway.Key(w.keyVersion) == nil || s.keyChanges[gateway.Name] != 0:
 		return wire.Receipt_NOT_CHECKED
@@ -138,10 +128,8 @@ func (s *Sequencer) judge(w *write, stored bool) wire.Receipt_Verdict {
 func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 	index, ok := s.Propose(data)
 	if ok {
-		if e.index = index; e.proposedAt.IsZero() { // or it has been at the disks since its store
-			s.credit.OnPropose(now, e.recordBytes)
-			e.proposedAt = now
-		}
+		s.credit.OnPropose(now, e.recordBytes)
+		e.index, e.proposedAt = index, now
 		s.uncommitted = append(s.uncommitted, e)
 	}
 	return ok

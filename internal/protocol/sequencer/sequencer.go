@@ -10,7 +10,6 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
-	"github.com/weirlog/weir/internal/protocol/placement"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -48,11 +47,6 @@ type Options struct {
 	Distances          Distances
 	// Inherited is the last grant of an earlier leader, if there was one lately.
 	Inherited *wire.Grant
-
-	// Placer and Digest are nil except in a lab that places batches.
-	Placer *placement.Placer
-	Digest func(record.Key, []byte) uint64
-	Tuning placement.Tuning
 }
 
 // Sequencer is driven by the validator's loop. Only Advance proposes or grants,
@@ -73,7 +67,6 @@ type Sequencer struct {
 	gatheredBytes int
 	cutAt         time.Time
 	packing       []*packing // in the order that they will be proposed
-	storing       []*packing // likewise, and ahead of those
 	// keyChanges holds the gateways whose keys a proposed command may change,
 	// with that command's index.
 	keyChanges map[string]uint64
@@ -88,17 +81,13 @@ type Sequencer struct {
 
 // New returns a Sequencer with no sessions.
 func New(now time.Time, o Options) *Sequencer {
-	s := &Sequencer{
+	return &Sequencer{
 		Options: o, date: o.State.Date(),
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, keyChanges: map[string]uint64{},
 		chains:  chains{byKey: map[sequenceKey]*sequence{}},
 		lookups: lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime, now: now},
 		credit:  credit{Controller: flow.New(now, o.Target, max(o.FirstDelay-o.Distances.RoundTrip(), 0), flow.FiguresOf(o.Inherited))},
 	}
-	if o.Tuning.PinWindow {
-		s.credit.Pin()
-	}
-	return s
 }
 
 // Situation is what the leader knows beyond its sessions.
@@ -121,9 +110,6 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	s.closeSilent(now, situation.Timeout)
 	s.advanceLookups(now)
 	s.advanceChains(now)
-	if s.Placer != nil {
-		s.Placer.Advance(now)
-	}
 	next = s.propose(now)
 	s.grant(now, situation)
 	return next
@@ -141,9 +127,6 @@ func (s *Sequencer) Drained() bool {
 
 // Stalled is how long the oldest uncommitted entry has waited.
 func (s *Sequencer) Stalled(now time.Time) time.Duration {
-	if len(s.uncommitted) == 0 && len(s.storing) > 0 {
-		return now.Sub(s.storing[0].proposedAt)
-	}
 	if len(s.uncommitted) == 0 {
 		return 0
 	}

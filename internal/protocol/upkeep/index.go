@@ -55,8 +55,6 @@ type indexing struct {
 	roomAt time.Time
 }
 
-func (u *Upkeep) indexStep() int { return cmp.Or(u.options.IndexStep, indexStep) }
-
 // IndexFullFor is how long the ID index has had no room for more keys.
 func (u *Upkeep) IndexFullFor(now time.Time) time.Duration {
 	if !u.index.Full() {
@@ -111,7 +109,7 @@ func (u *Upkeep) indexDue(now time.Time, s *Situation) bool {
 	case urgency == ids.Pressing || calm:
 		return true
 	}
-	return urgency == ids.Due && (int(x.earned) >= u.indexStep() || x.applied >= largestStep/2 || now.Sub(x.steppedAt) >= slowestStep)
+	return urgency == ids.Due && (x.earned >= indexStep || x.applied >= largestStep/2 || now.Sub(x.steppedAt) >= slowestStep)
 }
 
 // dropIdleSavings leaves merges to go at the pace of spare time.
@@ -134,12 +132,9 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 	x, index := &u.indexing, u.index
 	calm := u.calm(now)
 	// On a fast disk a step of the usual size would be all sync and no bytes.
-	budget := ids.Budget{Write: min(max(u.indexStep(), int(x.earned)), largestStep), Spare: calm}
+	budget := ids.Budget{Write: min(max(indexStep, int(x.earned)), largestStep), Spare: calm}
 	budget.ReadNew = max(indexStep, readLead*x.applied)
 	budget.Read = budget.ReadNew
-	if step := u.options.IndexStep; step > 0 && !calm {
-		budget.Write = step // savings must not add up to a long pause
-	}
 	// Steps are gentle while writes could notice them and nothing is falling behind.
 	gentle := calm && now.Sub(u.appliedAt) < quietAfter && index.Urgency() != ids.Pressing
 	switch {

@@ -36,8 +36,6 @@ const (
 type Options struct {
 	// WarmBytes is how much recent log is taken to be in memory. Zero is the default.
 	WarmBytes int
-	// IndexStep is the bytes of the ID index in one step of a rush. Zero is the default.
-	IndexStep int
 
 	Disk    disk.FS
 	Reserve *reserve.Reserve

@@ -28,8 +28,6 @@ type Store struct {
 	// cache lets tails share one copy of a batch, and spares a read that resumes
 	// inside a batch from fetching it again.
 	cache cache
-	// FetchBody, if set before any use, gets the bodies of placed batches.
-	FetchBody func(record.BodyRef) ([]byte, error)
 }
 
 // New returns a Store in which nothing is readable yet.
@@ -44,29 +42,15 @@ func (s *Store) OpenNext(e *raftpb.Entry) (*record.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch.FetchWith(s.FetchBody)
 	s.cache.put(e.GetIndex(), batch, batch.MemoryBytes())
 	s.SetReadable(e.GetIndex())
 	return batch, nil
 }
 
 // Scan visits the records from one position through another, until visit returns
-// false. The Record is reused between turns. Those of placed batches are Digested.
+// false. The Record is reused between turns.
 func (s *Store) Scan(from, through uint64, visit func(position uint64, r *record.Record) bool) error {
-	walk := s.Read
-	if s.FetchBody != nil {
-		walk = s.Walk // which fetches no body ahead
-	}
-	return walk(from, through, func(batch *record.Batch) (uint64, error) {
-		if _, placed := batch.Body(); placed {
-			var r record.Record
-			for position := max(from, batch.First); position <= batch.Last(); position++ {
-				if r = batch.Digested(position); !visit(position, &r) || position == through {
-					return position, nil
-				}
-			}
-			return GoOn, nil
-		}
+	return s.Read(from, through, func(batch *record.Batch) (uint64, error) {
 		records, err := batch.Records()
 		if err != nil {
 			return 0, err

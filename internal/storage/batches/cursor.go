@@ -113,7 +113,6 @@ func (c *cursor) fetch(index, readable uint64, bytes int) error {
 		if err != nil {
 			break // a reader that gets so far meets the error then
 		}
-		batch.FetchWith(c.FetchBody)
 		c.ahead, memory = append(c.ahead, batch), memory+batch.MemoryBytes()
 	}
 	if c.needsPayloads {
@@ -125,12 +124,7 @@ func (c *cursor) fetch(index, readable uint64, bytes int) error {
 // decompressAll sets other cores to work while the reader is busy with the batches
 // before. That changes no result, and ends within a millisecond or so.
 func decompressAll(batches []*record.Batch) {
-	helpers := 4
-	if len(batches) > 0 {
-		if _, placed := batches[0].Body(); placed {
-			helpers = 16 // they mostly wait for a holder
-		}
-	}
+	const helpers = 4
 	for first := range min(helpers, len(batches)) {
 		go func() {
 			for i := first; i < len(batches); i += helpers {

@@ -46,10 +46,7 @@ func (s *Store) Sift(from, through uint64, gateway uint32, visit Visitor) error 
 		}
 		for _, e := range entries {
 			var batch *record.Batch
-			if batch, err = record.OpenFor(e, gateway); err != nil {
-				return err
-			}
-			if batch.FetchWith(s.FetchBody); !goOn(batch) {
+			if batch, err = record.OpenFor(e, gateway); err != nil || !goOn(batch) {
 				return err
 			}
 		}

@@ -141,9 +141,6 @@ func (l *lookup) inLog(e extent) Match {
 	err := l.scan(e, func(position uint64, r *record.Record) {
 		if r.Key == key && match.Position == 0 {
 			match = Match{position, bytes.Equal(r.Payload, payload)}
-			if r.Digested {
-				match.SamePayload = r.Digest == l.Digest(key, payload)
-			}
 		}
 	})
 	if err != nil {

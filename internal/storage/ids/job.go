@@ -168,7 +168,7 @@ func (c *sealedCollector) add(position uint64, r *record.Record) {
 		c.entries = make([]packedEntry, 0, c.count())
 	}
 	k := sortKeyOf(r.Key)
-	c.entries = append(c.entries, packedEntry{k.high, k.low, c.secret.digestOf(k, r), k.gateway, uint32(position - c.first)})
+	c.entries = append(c.entries, packedEntry{k.high, k.low, c.secret.digest(k, r.Payload), k.gateway, uint32(position - c.first)})
 }
 
 func (c *sealedCollector) finish() (stream, summary) {

@@ -112,15 +112,3 @@ func (s *secret) hash(k sortKey) uint64 {
 func (s *secret) digest(k sortKey, payload []byte) uint64 {
 	return sipKey{s.digesting[0] ^ k.high, s.digesting[1] ^ k.low}.sum(payload)
 }
-
-func (s *secret) digestOf(k sortKey, r *record.Record) uint64 {
-	if r.Digested {
-		return r.Digest
-	}
-	return s.digest(k, r.Payload)
-}
-
-// Digest is what a sealed run keeps of a write's payload.
-func (x *Index) Digest(key record.Key, payload []byte) uint64 {
-	return x.digest(sortKeyOf(key), payload)
-}

@@ -30,8 +30,6 @@ const (
 	// kindState ends an Append, and so does kindStateLocal, whose data is State.Local.
 	kindState
 	kindStateLocal
-	// kindBody holds a Body, whose serial is in the place of an index.
-	kindBody
 )
 
 func (k frameKind) isEntry() bool { return kindEntry <= k && k <= kindConfChangeV2 }
@@ -106,7 +104,7 @@ func (f *frame) encode(dst []byte, s seed, offset int64) []byte {
 // parseFrame reads the frame at the start of p, which is at offset in its file.
 // It reports whether the header is good. The data may be bad or short: see intact.
 func parseFrame(p []byte, s seed, offset int64) (f frame, ok bool) {
-	if len(p) < frameFixedBytes || p[12] < byte(kindEntry) || p[12] > byte(kindBody) {
+	if len(p) < frameFixedBytes || p[12] < byte(kindEntry) || p[12] > byte(kindStateLocal) {
 		return f, false
 	}
 	f.kind = frameKind(p[12])

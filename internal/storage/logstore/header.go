@@ -28,7 +28,6 @@ const (
 	framesOffset  = 2 * headerBytes
 
 	flagRestarts = 1
-	flagBodies   = 1 << 31
 )
 
 // errUnreadable reports a part of a segment that is missing, fails its checksum
@@ -44,8 +43,7 @@ type header struct {
 	// previous is the log's last entry when the segment was made.
 	previous record.Mark
 	// restarts means that Reset made the segment, and all earlier ones are void.
-	restarts      bool
-	mayHoldBodies bool
+	restarts bool
 
 	seed seed // the header's CRC
 }
@@ -57,9 +55,6 @@ func (h *header) encode() []byte {
 	var flags uint32
 	if h.restarts {
 		flags = flagRestarts
-	}
-	if h.mayHoldBodies {
-		flags |= flagBodies
 	}
 	p := binary.LittleEndian.AppendUint32([]byte(headerMagic), formatVersion)
 	p = binary.LittleEndian.AppendUint32(p, flags)
@@ -98,7 +93,7 @@ func readHeader(f disk.File, size int64, sequence uint64) (header, error) {
 			return header{}, fmt.Errorf("%s has version %d: %w", segmentName(sequence), version, ErrNewerFormat)
 		}
 		flags := binary.LittleEndian.Uint32(p[12:])
-		if flags&^(flagRestarts|flagBodies) != 0 {
+		if flags&^flagRestarts != 0 {
 			return header{}, fmt.Errorf("%s has the flags %#x: %w", segmentName(sequence), flags, ErrNewerFormat)
 		}
 		number := func(i int) uint64 { return binary.LittleEndian.Uint64(p[16+8*i:]) }
@@ -106,8 +101,8 @@ func readHeader(f disk.File, size int64, sequence uint64) (header, error) {
 			return header{
 				sequence: number(0), salt: number(1), born: int64(number(2)), created: int64(number(3)),
 				previous: record.Mark{Index: number(4), Term: number(5), Position: number(6)},
-				restarts: flags&flagRestarts != 0, mayHoldBodies: flags&flagBodies != 0,
-				seed: seed(sum),
+				restarts: flags&flagRestarts != 0,
+				seed:     seed(sum),
 			}, nil
 		}
 	}

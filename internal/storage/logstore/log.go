@@ -60,8 +60,6 @@ type Options struct {
 	Salt uint64
 	// Now dates segments. The default is time.Now.
 	Now func() time.Time
-	// Bodies marks new segments as a lab's that may hold bodies, so that every release refuses them.
-	Bodies bool
 }
 
 func (o Options) withDefaults() (Options, error) {
@@ -113,7 +111,6 @@ type segment struct {
 	// file is nil, and so are the slots, while the segment is out of the cache.
 	file    *sharedFile
 	removed bool
-	bodies  map[record.BodyID]bodySlot
 }
 
 // Log is an open log. Locks are taken in the order of its fields.

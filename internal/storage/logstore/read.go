@@ -125,15 +125,9 @@ func (l *Log) stretchFrom(lo, hi uint64, budget int64) (run stretch, err error) 
 		wanted := int(min(uint64(len(slots)), hi-lo))
 		fit := sort.Search(wanted, func(i int) bool { return slots[i].end()-int64(slots[0].offset) > budget })
 		count := max(1, fit)
-		beforeBody := false
-		for i := 1; s.mayHoldBodies && i < count; i++ {
-			if beforeBody = int64(slots[i].offset)-slots[i-1].end() > blockBytes; beforeBody {
-				count = i // a read of entries must not pay for the bodies between them
-			}
-		}
 		run = stretch{
 			fs: l.fs, file: s.file.hold(), header: &s.header, first: lo, slots: slots[:count],
-			endsSegment: beforeBody || count == len(slots) && s != l.active(), overrides: l.overrides,
+			endsSegment: count == len(slots) && s != l.active(), overrides: l.overrides,
 		}
 	})
 	return run, err

@@ -80,7 +80,7 @@ func (l *Log) createSegment(h header) (*segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start a log segment: %w", err)
 	}
-	h.salt, h.created, h.mayHoldBodies = l.options.Salt, l.options.Now().UnixNano(), l.options.Bodies
+	h.salt, h.created = l.options.Salt, l.options.Now().UnixNano()
 	opening := stateFrame(l.writer.state)
 	if h.born, err = birthOf(file); err == nil {
 		p := h.encode()

@@ -89,9 +89,6 @@ func (p prefix) extended(data []byte, s seed, synced int64) prefix {
 			break
 		}
 		offset = f.end
-		if f.kind == kindBody {
-			continue
-		}
 		if !f.kind.isState() {
 			pending, last = append(pending, pendingFrame{f, damaged}), f.mark
 			continue

@@ -40,13 +40,13 @@ type writer struct {
 // entries are consecutive, and replace any from the first one's index on.
 //
 // After an error for which disk.IsFull is true, the log is as it was.
-func (l *Log) Append(entries []*raftpb.Entry, s State, bodies ...Body) error {
+func (l *Log) Append(entries []*raftpb.Entry, s State) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if err := l.writable(); err != nil {
 		return err
 	}
-	frames, err := l.framesFor(entries, s, bodies)
+	frames, err := l.framesFor(entries, s)
 	if err != nil {
 		return fmt.Errorf("append to the log: %w", err)
 	}
@@ -56,7 +56,7 @@ func (l *Log) Append(entries []*raftpb.Entry, s State, bodies ...Body) error {
 	return err
 }
 
-func (l *Log) framesFor(entries []*raftpb.Entry, s State, bodies []Body) ([]frame, error) {
+func (l *Log) framesFor(entries []*raftpb.Entry, s State) ([]frame, error) {
 	if s.Counter < l.writer.state.Counter {
 		return nil, fmt.Errorf("the counter would go back from %d to %d", l.writer.state.Counter, s.Counter)
 	}
@@ -77,9 +77,6 @@ func (l *Log) framesFor(entries []*raftpb.Entry, s State, bodies []Body) ([]fram
 			return nil, err
 		}
 		frames, last = append(frames, f), f.mark
-	}
-	for _, body := range bodies {
-		frames = append(frames, bodyFrame(body))
 	}
 	return append(frames, stateFrame(s)), nil
 }
@@ -133,7 +130,6 @@ func (l *Log) appendFrames(frames []frame) error {
 	l.setBytes(w.segment, w.end)
 	for i := range frames {
 		w.segment.apply(&frames[i])
-		w.segment.noteBody(&frames[i])
 	}
 	if cut := &frames[0]; cut.kind == kindCut {
 		cutBack(l.segments)

@@ -33,7 +33,6 @@ type Batch struct {
 	// The payloads are either part of data, or compressed.
 	payloads   []byte
 	compressed *compressedPayloads
-	placed     *placedBody
 }
 
 // Open reads an entry as far as its heads. The batch shares the entry's data.
@@ -46,20 +45,13 @@ func Open(e *raftpb.Entry) (*Batch, error) {
 	if d.Kind != KindBatch {
 		return b, nil
 	}
-	leastBytes := api.SignatureBytes
-	if e.Data[0] == tagPlaced {
-		leastBytes = digestBytes
-	}
-	if int64(d.Count) > int64(len(e.Data)/leastBytes) {
+	if int64(d.Count) > int64(len(e.Data)/api.SignatureBytes) {
 		return nil, d.explain(ErrMalformed)
 	}
 	b.data, b.Heads = e.Data, make([]Head, d.Count)
 	read := b.readRows
-	switch e.Data[0] {
-	case tagPacked:
+	if e.Data[0] == tagPacked {
 		read = b.readPacked
-	case tagPlaced:
-		read = b.readPlaced
 	}
 	if err := read(); err != nil {
 		return nil, d.explain(err)
@@ -91,18 +83,11 @@ func (b *Batch) MemoryBytes() int {
 	if b.compressed != nil {
 		bytes += b.compressed.size
 	}
-	if b.placed != nil {
-		bytes += b.RecordBytes
-	}
 	return bytes
 }
 
 // Records gives the whole records of a batch. The first call may decompress them.
 func (b *Batch) Records() (Records, error) {
-	if b.placed != nil {
-		records, err := b.placedRecords()
-		return records, b.explain(err)
-	}
 	if b.compressed == nil {
 		return Records{b, b.payloads}, nil
 	}

@@ -74,7 +74,7 @@ func describe(e *raftpb.Entry) (Description, error) {
 		d.Kind = KindCommand
 	case data[0] == tagRows:
 		return describeRows(data)
-	case data[0] == tagPacked || data[0] == tagPlaced:
+	case data[0] == tagPacked:
 		return describePacked(data)
 	default:
 		return Description{}, ErrUnknownKind

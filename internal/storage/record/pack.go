@@ -42,7 +42,7 @@ func Pack(level Level, records [][]byte, effort Effort) (Draft, error) {
 func (d Draft) Place(first uint64, date Date) []byte {
 	binary.LittleEndian.PutUint64(d.data[firstAt:], first)
 	binary.LittleEndian.PutUint32(d.data[countAt:], d.count)
-	if d.data[0] != tagRows {
+	if d.data[0] == tagPacked {
 		binary.LittleEndian.PutUint64(d.data[dateAt:], uint64(date.UnixMilli))
 		if date.Known {
 			d.data[flagsAt] |= flagDated

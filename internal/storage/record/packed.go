@@ -70,24 +70,19 @@ func describePacked(data []byte) (Description, error) {
 	return d, err
 }
 
-// readColumns fills in the heads, and returns what follows their columns.
-func (b *Batch) readColumns(columnsAt int) (payloadBytes int, rest []byte, err error) {
+func (b *Batch) readPacked() (err error) {
+	columnsAt := packedHeaderBytes + len(b.Heads)*api.SignatureBytes
 	if columnsAt > len(b.data) {
-		return 0, nil, ErrMalformed
+		return ErrMalformed
 	}
 	var columns [headFields]column
-	rest = b.data[columnsAt:]
+	rest := b.data[columnsAt:]
 	for i := range columns {
 		if rest, err = columns[i].cut(rest, b.Count); err != nil {
-			return 0, nil, err
+			return err
 		}
 	}
-	payloadBytes, err = b.readHeads(&columns)
-	return payloadBytes, rest, err
-}
-
-func (b *Batch) readPacked() error {
-	payloadBytes, rest, err := b.readColumns(packedHeaderBytes + len(b.Heads)*api.SignatureBytes)
+	payloadBytes, err := b.readHeads(&columns)
 	switch {
 	case err != nil:
 		return err

@@ -30,9 +30,6 @@ type Record struct {
 	KeyVersion uint32
 	Signature  []byte
 	Payload    []byte
-	// A record that is Digested has the keyed Digest of its payload, and neither that nor a signature.
-	Digest   uint64
-	Digested bool
 }
 
 const (
