@@ -14,11 +14,14 @@ const (
 	crowdedWait, standingTime = 30 * time.Millisecond, 200 * time.Millisecond
 	// Past swampedWait, light gateways are refused too.
 	swampedWait = 200 * time.Millisecond
-	// A refused gateway stays away for so many of the requests' waits, up to longestAway.
+	// A refused gateway stays away for so many of the requests' waits, or for one step of its
+	// pace if that is longer, up to longestAway.
 	awayWaits, longestAway = 4, 4 * time.Second
 	// Writes are shed while less than shedPart of them are refused, and the fair rate
 	// falls while less than usefulPart are.
 	shedPart, usefulPart = 0.12, 0.2
+	// refusalWork is what a refusal costs the cores, as a part of a write that is committed and answered.
+	refusalWork = 0.4
 	// The fair rate holds at steadyFullness. At easedFullness it rises about as fast as it falls at 1.
 	steadyFullness, easedFullness = 0.75, 0.6
 
@@ -28,7 +31,7 @@ const (
 )
 
 // crowding holds gateways back when the cores cannot read all that they send.
-// A refusal takes nearly as long as an acceptance, so it frees the cores only if its
+// A refusal takes nearly as long to read and answer, so it frees the cores only if its
 // gateway obeys the hint. If refusals stay frequent, gateways are not obeying, and
 // more of them would only take the place of commits.
 type crowding struct {
@@ -36,10 +39,12 @@ type crowding struct {
 	clearAt time.Time     // when that was last short
 	crowded bool
 
-	// Writes a second. The first two are over partMemory, and recent is over rateMemory.
-	judged, refused, recent float64
-	fadedAt                 time.Time
-	// managed is the writes judged in a second when the cores were last crowded, at managedAt.
+	// Writes a second, over partMemory.
+	judged, refused float64
+	// recent is the work done in a second, over rateMemory.
+	recent  float64
+	fadedAt time.Time
+	// managed is the work done in a second when the cores were last crowded, at managedAt.
 	managed   float64
 	managedAt time.Time
 }
@@ -55,15 +60,18 @@ func (c *crowding) advance(now time.Time, wait time.Duration) {
 		c.recent *= math.Exp(-age / rateMemory.Seconds())
 	}
 	if c.crowded {
-		c.managed, c.managedAt = max(c.judged, c.recent), now
+		c.managed, c.managedAt = max(work(c.judged, c.refused), c.recent), now
 	}
 }
 
 func (c *crowding) count(judged, refused int) {
 	c.judged += float64(judged) / partMemory.Seconds()
 	c.refused += float64(refused) / partMemory.Seconds()
-	c.recent += float64(judged) / rateMemory.Seconds()
+	c.recent += work(float64(judged), float64(refused)) / rateMemory.Seconds()
 }
+
+// work counts writes as the accepted ones that would cost as much.
+func work(judged, refused float64) float64 { return judged - (1-refusalWork)*refused }
 
 func (c *crowding) refusedPart() float64 { return c.refused / max(c.judged, 1) }
 
@@ -82,6 +90,16 @@ func (c *crowding) fullness(now time.Time) float64 {
 	return min(steadyFullness*math.Sqrt(c.recent/c.managed)/(1+doubt*doubt), 1)
 }
 
+// away is how long a refused gateway should wait. If it came back sooner than its pace
+// would have had it, the refusal would add to the load.
+func (c *crowding) away(pace float64) time.Duration {
+	away := awayWaits * c.wait
+	if pace > 0 {
+		away = max(away, time.Duration(float64(time.Second)/pace))
+	}
+	return min(away, longestAway)
+}
+
 // shed refuses screened writes while requests wait for a core, since the fair rate
 // takes seconds to come down. The request had so many writes before screening.
 func (in *Ingress) shed(s *scratch, results []api.Result, judged int) {
@@ -94,7 +112,8 @@ func (in *Ingress) shed(s *scratch, results []api.Result, judged int) {
 			}
 			in.addDemand(&s.starved, &c)
 			in.tally.refused.note(number)
-			results[c.at] = refusal(api.OverCapacity, in.gate.Jitter(min(awayWaits*load.wait, longestAway)), in.gate.Pace(weighted(c.size, c.gateway)))
+			pace := in.gate.Pace(weighted(c.size, c.gateway))
+			results[c.at] = refusal(api.OverCapacity, in.gate.Jitter(load.away(pace)), pace)
 			return true
 		})
 	}

@@ -39,8 +39,8 @@ func TestCrowdedCoresRefuseAFewWritesAndLowerTheFairRate(t *testing.T) {
 	if refused, fullness := r.crowd(5*time.Second, time.Millisecond, time.Second); refused < 0.1 || refused > 0.15 || fullness != 1 {
 		t.Errorf("it refused %v of the writes, and reported a fullness of %v", refused, fullness)
 	}
-	if refused, fullness := r.crowd(time.Second, time.Millisecond, 0); refused > 0.01 || fullness < 0.6 || fullness > 0.75 {
-		t.Errorf("with the queue gone, it refused %v and reported %v, which should hold the rate", refused, fullness)
+	if refused, fullness := r.crowd(time.Second, 1100*time.Microsecond, 0); refused > 0.01 || fullness < 0.6 || fullness > 0.75 {
+		t.Errorf("with the queue and the refused writes gone, it refused %v and reported %v, which should hold the rate", refused, fullness)
 	}
 	if _, fullness := r.crowd(time.Second, 5*time.Millisecond, 0); fullness > steadyFullness/2 {
 		t.Errorf("at a fifth of the load it reported %v", fullness)
@@ -57,5 +57,31 @@ func TestRefusalsThatGatewaysIgnoreStopLoweringTheFairRate(t *testing.T) {
 	}
 	if got := c.fullness(now); got != easedFullness {
 		t.Errorf("the fullness is %v", got)
+	}
+}
+
+func TestAShedGatewayComesBackNoSoonerThanItsPace(t *testing.T) {
+	c := crowding{wait: 50 * time.Millisecond}
+	for pace, want := range map[float64]time.Duration{0: awayWaits * c.wait, 100: awayWaits * c.wait, 1: time.Second, 0.01: longestAway} {
+		if got := c.away(pace); got != want {
+			t.Errorf("at a pace of %v it stays away for %v, want %v", pace, got, want)
+		}
+	}
+}
+
+func TestRefusalsDoNotPassForWorkThatTheCoresCanRepeat(t *testing.T) {
+	var c crowding
+	now := time.Unix(1e9, 0)
+	play := func(wait time.Duration, judged, refused int) {
+		for range 1000 {
+			now = now.Add(time.Millisecond)
+			c.advance(now, wait)
+			c.count(judged, refused)
+		}
+	}
+	play(time.Second, 100, 50)
+	play(0, 75, 0)
+	if got := c.fullness(now); got < steadyFullness {
+		t.Errorf("with half as many accepted again as when the cores were crowded, the fullness is %v, and the rate would rise", got)
 	}
 }
