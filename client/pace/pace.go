@@ -26,6 +26,9 @@ const (
 	// long each time in a row, up to maxDoublings times.
 	firstBackoff = 50 * time.Millisecond
 	maxDoublings = 4
+	// If a probe fails slowly, its own time is doubled instead, up to longestBackoff. Each
+	// timeout costs a validator a new connection, so quick retries would keep it swamped.
+	longestBackoff = 4 * time.Second
 
 	// The window doubles with each round trip up to steepUntil, and then grows
 	// by gentleGrowth of itself, so that it overshoots the cluster by little.
@@ -129,7 +132,8 @@ func (p *Pacer) Answer(now time.Duration, result *api.Result, random float64) {
 		p.setPace(result.Pace)
 		p.pause(now, result.RetryAfterMS, random)
 	case outcome == api.Unknown:
-		if result.Pace > 0 {
+		// A pace that no answer renews may be far too high, and puts no limit on writes in flight.
+		if result.Pace > 0 || p.phase == probing {
 			p.setPace(result.Pace)
 		}
 		p.pause(now, result.RetryAfterMS, random)
@@ -204,6 +208,10 @@ func (p *Pacer) advance() {
 // pause stops the whole gateway. Writes that were in flight together fail
 // together, so only the first failure counts as a new setback.
 func (p *Pacer) pause(now time.Duration, hintMS int64, random float64) {
+	var probeTook time.Duration
+	if p.phase == probing {
+		probeTook = now - p.sent
+	}
 	first := p.phase != paused
 	if first {
 		if p.phase != probing {
@@ -214,7 +222,8 @@ func (p *Pacer) pause(now time.Duration, hintMS int64, random float64) {
 	}
 	wait := time.Duration(min(hintMS, longestPause.Milliseconds())) * time.Millisecond
 	if wait <= 0 && first {
-		wait = time.Duration(float64(firstBackoff<<p.strikes) * (1 + random) / 2)
+		backoff := min(max(firstBackoff, probeTook)<<p.strikes, longestBackoff)
+		wait = time.Duration(float64(backoff) * (1 + random) / 2)
 		p.strikes = min(p.strikes+1, maxDoublings)
 	}
 	p.resume = max(p.resume, now+wait)

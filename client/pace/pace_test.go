@@ -168,6 +168,29 @@ func TestUnknownOutcomesBackOffBriefly(t *testing.T) {
 	}
 }
 
+func TestProbesThatTimeOutBackOffLonger(t *testing.T) {
+	var p Pacer
+	var now time.Duration
+	for _, want := range []time.Duration{25 * ms, 500 * ms, 1000 * ms, 2000 * ms, 2000 * ms} {
+		p.Take(now, 1, 0.5)
+		now += 500 * ms
+		p.Answer(now, &api.Result{Outcome: api.Unknown}, 0)
+		if got := p.Next() - now; got != want {
+			t.Fatalf("paused for %v, want %v", got, want)
+		}
+		now = p.Next()
+	}
+}
+
+func TestAPaceIsDroppedOnceAProbeGoesUnanswered(t *testing.T) {
+	p := refused(1, 500)
+	wantTake(t, p, ms, 1)
+	p.Answer(time.Second, &api.Result{Outcome: api.Unknown}, 0)
+	now := p.Next()
+	wantTake(t, p, now, 1)
+	wantTake(t, p, now+patience/2, 0)
+}
+
 func TestIdleEndsPacingButNotAPause(t *testing.T) {
 	p := refused(100, 1)
 	p.Idle(50 * ms)

@@ -17,6 +17,9 @@ const PATIENCE_MS = 1000;
 // A failure without a hint pauses for up to this, and twice as long each time in a row.
 const FIRST_BACKOFF_MS = 50;
 const MAX_DOUBLINGS = 4;
+// If a probe fails slowly, its own time is doubled instead, up to this. Each timeout
+// costs a validator a new connection, so quick retries would keep it swamped.
+const LONGEST_BACKOFF_MS = 4000;
 
 // The window doubles with each round trip at first, and then grows gently.
 const STEEP_UNTIL = 64;
@@ -107,7 +110,8 @@ export class Pacer {
     if (result && result.outcome !== "invalid" && !detoured) {
       const { outcome, pace = 0, retryAfterMs = 0 } = result;
       if (pace > 0) this.#pace = Math.max(pace, SLOWEST_PACE);
-      else if (outcome !== "unknown") this.#pace = 0;
+      // A pace that no answer renews may be far too high, and puts no limit on writes in flight.
+      else if (outcome !== "unknown" || this.#phase === "probing") this.#pace = 0;
       if (outcome === "committed") this.#advance();
       else this.#pause(now, retryAfterMs, random);
     }
@@ -153,6 +157,7 @@ export class Pacer {
   /** Writes that were in flight together fail together, so only the first counts as a new setback. */
   #pause(now: number, hintMs: number, random: number): void {
     const first = this.#phase !== "paused";
+    const probeTook = this.#phase === "probing" ? now - this.#sent : 0;
     if (first) {
       if (this.#phase !== "probing") this.#window = this.#inFlight;
       this.#window = Math.max(this.#window * KEPT_ON_SETBACK, 1);
@@ -160,7 +165,8 @@ export class Pacer {
     }
     let wait = Math.min(hintMs, LONGEST_PAUSE_MS);
     if (wait <= 0 && first) {
-      wait = ((FIRST_BACKOFF_MS << this.#strikes) * (1 + random)) / 2;
+      const backoff = Math.min(Math.max(FIRST_BACKOFF_MS, probeTook) * 2 ** this.#strikes, LONGEST_BACKOFF_MS);
+      wait = (backoff * (1 + random)) / 2;
       this.#strikes = Math.min(this.#strikes + 1, MAX_DOUBLINGS);
     }
     this.#resume = Math.max(this.#resume, now + wait);

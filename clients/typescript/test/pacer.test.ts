@@ -87,6 +87,27 @@ test("failures without a hint back off briefly", () => {
   }
 });
 
+test("probes that time out back off longer", () => {
+  const pacer = new Pacer();
+  let now = 0;
+  for (const wait of [25, 500, 1000, 2000, 2000]) {
+    pacer.take(now, 1, 0.5);
+    now += 500;
+    pacer.answer(now, { outcome: "unknown" }, 0);
+    assert.equal(pacer.next() - now, wait);
+    now += wait;
+  }
+});
+
+test("a pace is dropped once a probe goes unanswered", () => {
+  const pacer = refused(refusal(1, 500));
+  assert.equal(take(pacer, 1), 1);
+  pacer.answer(1000, { outcome: "unknown" }, 0);
+  const now = pacer.next();
+  assert.equal(take(pacer, now), 1);
+  assert.equal(take(pacer, now + 500), 0);
+});
+
 test("being idle ends pacing but not a pause", () => {
   const pacer = refused(refusal(100, 1));
   pacer.idle(50);
