@@ -41,3 +41,13 @@ A removed validator could not fetch, open a session or send a command. But its p
 A validator goes by its own applied state, and not by a peer's newer list. Until it has applied the removal, the removed validator may be the only one that can tell it that this committed.
 One cost remains. A validator that missed the later addition of the same name ignores that peer until another member has told it.
 Another is that a removed validator's note can no longer show that a member's folder has gone back in time. Restore seed 3939 reached that case, where no member had the newer note, so the simulation no longer counts such a note as a warning.
+
+## What still fails
+
+At `49cc619`, 10,000 seeds of each kind broke no check of safety. One of each missed the 60 s for recovery: 3336 of `TestSeeds`, and 792 of the restore.
+Both have the slowest disk, of 21.6 KB/s, and the smallest index span, of 32 IDs. There each flush writes a page of 4 KiB for 32 IDs, so indexing costs about as much as the log itself. The disks are busy throughout.
+
+- In 3336 the index on disk reached position 318 of 4,070 when the validators restarted. They read for 27 s, and were still indexing at the limit. Credit stops for a validator that is behind in applying only at 64 MiB, however slow its disk.
+- In 792 the leader read the whole log for 21 s, the others then wrote it for 21 s, and were still indexing at the limit. A log under 2 MiB goes in one piece, so these steps do not overlap.
+
+Writing all the waiting tables in one flush would shorten both. It has not been tried.
