@@ -145,7 +145,8 @@ func adviceFor(err error) string {
 		return "Name the cluster's CA in the profile or with --ca, and use a host name that its certificates list."
 	case errors.As(err, new(tls.RecordHeaderError)):
 		return "That port serves plain text, so its URL starts with http://."
-	case strings.Contains(err.Error(), "malformed HTTP"): // net/http has no type for it
+	// net/http has no type for either. The second is a server that spoke before it was asked, as gRPC does.
+	case strings.Contains(err.Error(), "malformed HTTP"), strings.Contains(err.Error(), "readLoopPeekFailLocked: %!w(<nil>)"):
 		return "That port does not speak HTTP. Name the validator's HTTP port, not its gRPC or peer port."
 	case errors.Is(err, client.ErrWrongLog):
 		return "The profile's log_id names the log that it is for. Point it at that cluster, or use the other cluster's profile."
