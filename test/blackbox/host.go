@@ -68,6 +68,21 @@ type host struct {
 	ports     ports.Set
 }
 
+// newHost makes the folder, which must not exist, and begins a history in it.
+func newHost(weir, dir string, validators int) (*host, error) {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o700), os.Mkdir(dir, 0o700)); err != nil {
+		return nil, err
+	}
+	out, err := createHistory(filepath.Join(dir, "history.jsonl"))
+	return &host{weir: weir, dir: filepath.Join(dir, "cluster"), out: out, lives: make([]*life, validators)}, err
+}
+
+func (h *host) close() error {
+	h.kill(h.everyone())
+	h.ports.Release()
+	return h.out.close()
+}
+
 func (h *host) size() int { return len(h.lives) }
 
 func (h *host) majority() int { return h.size()/2 + 1 }
@@ -76,10 +91,14 @@ func name(node int) string { return fmt.Sprintf("v%d", node+1) }
 
 func (h *host) path(node int, file string) string { return filepath.Join(h.dir, name(node), file) }
 
-func (h *host) run(ctx context.Context, args ...string) error {
+func (h *host) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, h.weir, args...)
 	cmd.Env = append(os.Environ(), "WEIR_PROFILE="+filepath.Join(h.dir, "profile.yaml"), "WEIR_TOKEN="+h.api.token)
-	if output, err := cmd.CombinedOutput(); err != nil {
+	return cmd
+}
+
+func (h *host) run(ctx context.Context, args ...string) error {
+	if output, err := h.command(ctx, args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("weir %s: %w: %s", args[0], err, output)
 	}
 	return nil

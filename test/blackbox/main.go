@@ -18,6 +18,7 @@ import (
 
 const usage = `usage:
   blackbox run [-quick] -weir PROGRAM -dir FOLDER SEED...   start a cluster for each seed, break it, record and check
+  blackbox drill -weir PROGRAM -dir FOLDER SEED...          the same for outboxes, backups, a restore, a recovery and a removal
   blackbox record -endpoints URL,... -out FILE              record a running cluster; needs an admin token in $WEIR_TOKEN
   blackbox check FILE...                                    check histories
 
@@ -45,6 +46,8 @@ func dispatch(ctx context.Context, args []string) (int, error) {
 	case len(args) < 2:
 	case args[0] == "run":
 		return runCommand(ctx, args[1:])
+	case args[0] == "drill":
+		return drillCommand(ctx, args[1:])
 	case args[0] == "record":
 		return 0, recordCommand(ctx, args[1:])
 	case args[0] == "check":
@@ -66,41 +69,62 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 		p = quickPlan
 	}
 	var files []string
-	for _, arg := range flags.Args() {
-		seed, err := strconv.ParseUint(arg, 10, 64)
-		if err != nil {
-			return 0, fmt.Errorf("the seed %q is not a whole number", arg)
-		}
-		file, err := runSeed(ctx, *weir, filepath.Join(*dir, "seed-"+arg), p, seed)
-		if err != nil {
-			return 0, fmt.Errorf("seed %d: %w", seed, err)
-		}
+	if err := eachSeed(*dir, flags.Args(), func(dir string, seed uint64) error {
+		file, err := runSeed(ctx, *weir, dir, p, seed)
 		files = append(files, file)
+		return err
+	}); err != nil {
+		return 0, err
 	}
 	return checkFiles(files, p.excused)
 }
 
-func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file string, err error) {
-	if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o700), os.Mkdir(dir, 0o700)); err != nil {
-		return "", err
+func drillCommand(ctx context.Context, args []string) (int, error) {
+	flags := flag.NewFlagSet("drill", flag.ExitOnError)
+	weir := flags.String("weir", "weir", "the `program` to check")
+	dir := flags.String("dir", "", "a `folder` for each seed's record, data and output")
+	if err := flags.Parse(args); err != nil || *dir == "" || flags.NArg() == 0 {
+		return 0, errors.New(usage)
 	}
-	file = filepath.Join(dir, "history.jsonl")
-	out, err := createHistory(file)
+	verdicts := make([]verdict, len(drillPromises))
+	if err := eachSeed(*dir, flags.Args(), func(dir string, seed uint64) error {
+		seen, err := runDrill(ctx, *weir, dir, seed)
+		if err == nil {
+			judgeDrill(seen, dir, verdicts)
+		}
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	return report(os.Stdout, verdicts), nil
+}
+
+// eachSeed names a folder within dir for each seed, and plays the seeds in turn.
+func eachSeed(dir string, seeds []string, play func(dir string, seed uint64) error) error {
+	for _, arg := range seeds {
+		seed, err := strconv.ParseUint(arg, 10, 64)
+		if err != nil {
+			return fmt.Errorf("the seed %q is not a whole number", arg)
+		}
+		if err := play(filepath.Join(dir, "seed-"+arg), seed); err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
+	}
+	return nil
+}
+
+func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file string, err error) {
+	h, err := newHost(weir, dir, p.validators)
 	if err != nil {
 		return "", err
 	}
-	h := &host{weir: weir, dir: filepath.Join(dir, "cluster"), out: out, lives: make([]*life, p.validators)}
-	defer func() {
-		h.kill(h.everyone())
-		h.ports.Release()
-		err = errors.Join(err, out.close())
-	}()
+	defer func() { err = errors.Join(err, h.close()) }()
 	s := settingsFor(seed)
 	fmt.Fprintf(os.Stderr, "%s seed %d: %+v\n", clock(now()), seed, s)
 	if err := h.setUp(ctx, s); err != nil {
 		return "", err
 	}
-	return file, record(ctx, h.api, out, 1, script{
+	return h.out.file.Name(), record(ctx, h.api, h.out, 1, script{
 		faults:  func(ctx context.Context) error { return injector{host: h}.inject(ctx, p, seed) },
 		drained: func() error { return h.speedUp(h.everyone()) },
 	})

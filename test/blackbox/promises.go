@@ -67,6 +67,7 @@ var promises = []promise{
 
 // verdict gathers the evidence on one promise, over any number of histories.
 type verdict struct {
+	name       string
 	source     string
 	evidence   int
 	violations int
@@ -96,7 +97,7 @@ func (v *verdict) measure(held bool, samples int, format string, args ...any) {
 func judge(h *history, source string, verdicts []verdict) {
 	f := newFacts(h)
 	for i, p := range promises {
-		verdicts[i].source = source
+		verdicts[i].name, verdicts[i].source = p.name, source
 		p.check(f, &verdicts[i])
 	}
 }
@@ -106,28 +107,28 @@ func report(w io.Writer, verdicts []verdict, excused ...string) int {
 	code := 0
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tEVIDENCE\tRESULT")
-	for i, v := range verdicts {
+	for _, v := range verdicts {
 		result := "held"
 		if v.violations > 0 {
 			result, code = fmt.Sprintf("BROKEN %d times", v.violations), exitBroken
 		} else if v.evidence == 0 {
 			result = "NOT EXERCISED"
-			if code == 0 && !slices.Contains(excused, promises[i].name) {
+			if code == 0 && !slices.Contains(excused, v.name) {
 				code = exitUnexercised
 			}
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\n", promises[i].name, v.evidence, result)
+		fmt.Fprintf(table, "%s\t%d\t%s\n", v.name, v.evidence, result)
 	}
 	table.Flush()
 	fmt.Fprintln(w)
-	for i, v := range verdicts {
+	for _, v := range verdicts {
 		for _, figure := range v.figures {
-			fmt.Fprintf(w, "%s: %s\n", promises[i].name, figure)
+			fmt.Fprintf(w, "%s: %s\n", v.name, figure)
 		}
 	}
-	for i, v := range verdicts {
+	for _, v := range verdicts {
 		for _, example := range v.examples {
-			fmt.Fprintf(w, "BROKEN: %s: %s\n", promises[i].name, example)
+			fmt.Fprintf(w, "BROKEN: %s: %s\n", v.name, example)
 		}
 	}
 	return code
