@@ -32,11 +32,29 @@ The witness is not synced until the outbox closes, since a second sync would dou
 The first version also looked up each reference in that goroutine. I had expected syncs to be the limit, but a profile showed the lookups taking 61% of its time at half a million transfers.
 Callers now look first, in parallel, and the writer looks again only if a reference with the same hash has been added since. I did not time this change by itself on a quiet machine.
 
-Most of the heap is the store's cache, which the collector's default would count twice. The first version peaked at 164 MiB with only 600,000 transfers. With the collector at 50% it stayed at 160 MiB with 10 million.
+## Speed
 
-**The rate target is only just within reach.** While it also sends, the whole daemon took 18,967 transfers a second, and 20,206 with `--ordered`, in one run each. That is a quarter of the bare store's rate.
-Each transfer costs eight writes to the store and two reads in the one goroutine, against two writes and one read in the comparison. I suspect that, and the eager collector, but have not traced it.
-The next things to try are reading claims outside the writer, and merging the row with its index entry. The run of 10 million on the quiet machine was cut off at 400 s and gave no figures.
+The first version of the daemon took about 20,000 transfers a second while it also sent them. I had blamed the eight writes that each transfer costs the one writer. That was mostly wrong: the writer used a third of a core.
+
+**The roofline.** A profile on an 8-core machine gave about 215 µs of CPU time for a transfer, in no one place: 60 in `net/http` and its system calls, 39 to sign, 24 to look for the reference, 23 in the store's merges, and 14 in the writer.
+So eight such cores allow about 37,000 a second, and the writer alone about 70,000. Callers that wait add a third limit, which is their number over the time of about two syncs. The disk's bytes are no limit.
+The daemon now takes 43,000 a second on eight cores of a faster machine, so what is left is HTTP and Ed25519.
+
+| Change | What showed the need | What it gave by itself |
+| --- | --- | --- |
+| The writer runs the next steps during a sync (`e84503f`) | It waited for syncs for 40% of its time on an 8-core machine | 20,192 to 25,663, 10,632 to 13,265, and 13,451 to 21,666, in three pairs of runs on 32 cores whose host grew busy |
+| The sender reads its claims beforehand, with cursors (`f07a3ea`) | Those reads were a fifth of the writer's time | No gain that could be told from noise. It is kept because a cold read of an old backlog no longer holds up every caller |
+| The heap may reach 104 MiB before a collection, on at most eight cores (`115842f`) | An execution trace: 24 collections a second, with the world stopped for 13% of the time | With the two above, 20,507 to 43,272, as medians of three alternating runs on 32 quiet cores. On a busy machine, 19,400 became 23,100 with the heap alone and 27,000 with both |
+
+The collector was the main limit, and a CPU profile hid it, since it showed only 7% there. Each collection also emptied the `sync.Pool`s of 32 cores, which made more garbage, and so more collections.
+Setting it to 50% had kept 10 million transfers under 200 MiB, but a nearly empty outbox has a small live heap. A fixed size gives both. It costs a busy outbox 45 MiB more when it holds little.
+On an 8-core machine that also runs the callers and three validators, every core is busy, and all three changes give only 17,684 to 20,416. There the larger heap gave nothing that could be measured.
+
+A group is applied only after the one before it is synced. Applying at once would overlap a little more, but Pebble panics on a write that follows a failed sync.
+Bloom filters for the last level, which Pebble's `Get` skips, would spare a block read for each new reference. They were not tried: past some 20 million references they would outgrow the cache, and a miss would read a whole filter.
+
+**Restarting.** With 10 million transfers, two restarts took 2.3 and 3.1 s, where an earlier one had taken 0.5. `Open` flushes, which may start a compaction, and then waits for all compactions before it looks for obsolete files.
+Opening once with compactions off, and then again, did not help, since even an empty log is flushed. Two restarts with that did take under a second, but a test that blocks compactions showed that it could still wait. So the store has its own small scheduler, which starts none until it is open.
 
 ## Cancelling
 

@@ -23,7 +23,7 @@ Adding up a million rows at once held the loop for 24 ms, so it is now done in s
 
 ## Measured
 
-`weir bench scenarios/month-end.yaml --scale S` prints both errors. These are single runs on a machine that other work kept busy, so they are not speeds. The count is judged while the outboxes hold a quarter of their peak or more.
+`weir bench scenarios/month-end.yaml --scale S` prints both errors. These are single runs on a machine that other work kept busy, so they are not speeds. They are from before the fix in the next section. The count was judged while the outboxes held a quarter of their peak or more.
 
 | Run | Count's error, median and worst | Estimate, and the real time | Goodput in the 8 s before the estimate, and after |
 | --- | --- | --- | --- |
@@ -37,6 +37,24 @@ Adding up a million rows at once held the loop for 24 ms, so it is now done in s
 
 The estimate's errors follow changes in goodput. The backlog falls by the difference of two rates, so a change of 10% in goodput moves the time by about 30%. In both gRPC runs whose figures were kept, goodput sank as fewer gateways were left, and the cause was not found.
 
-The count is more than 10% low for the first 8 to 17 s of a rush, and was for 29 s in the third run. The guess was that reports arrive late, but they are about 0.4 s old. The cause is that the heaviest gateways commit nothing for that long when a rush begins: the largest was missing from the list for over 10 s. Its last report said that nothing waited, so extrapolating from reports would not help.
+## Why the count was low early in a rush
 
-A refusal over HTTP makes one allocation with a report or without, and its time is the same within the noise (`go test ./internal/frontend/httpapi -run '^$' -bench Refusal`).
+In those runs the count was more than 10% low for the first 8 to 29 s. The first guess was that reports arrive late, but they are about 0.4 s old. The heaviest gateways were committing almost nothing.
+
+The model of a rush showed why. As the fair rate falls at the onset, a heavy gateway's bucket becomes a large debt, which is capped at two depths. But the cap was applied only where the gateway was next judged.
+The other eight validators kept the whole debt, and the gateway's next commit dated it anew. So the gateway waited it out once at each validator, for about 2.5 s each time. Every validator now applies the cap when it charges a commit (`cca7a39`).
+In the model, the error 5 to 7 s into a rush fell from 9 to 11% to 3 to 5%. Shrinking the debt along with the bucket's depth was also tried, and gained about a second, which was not worth another rule.
+
+That change made `TestBurstsLeaveTheDiskBusyInARush` fail. Over 16 seeds, its light gateways missed 0.95 in five runs before the change and in nine after, so it had been passing by luck.
+The fair rate is frozen during a burst and rose freely in the lull after it, until a burst overflowed. It now rises at 0.4 of its speed for a second after a burst (`6f3d156`), and the worst of the 16 seeds has 0.976.
+At 0.5 the worst was 0.956. At 0.25 it was 0.988, but goodput fell by 2.4%.
+
+What is left is one pause of some seconds at the onset, in which the heaviest gateways cannot report. Taking reports from refused writes would let anybody spoil any row, and would not help during a pause.
+The bench now judges the count from a tenth of the peak, not a quarter. [The manual](../docs/monitoring.md#writes-waiting-at-gateways) has the figures at full size.
+
+In a browser, the page said "growing" for six seconds after a rush, beside a count that was falling. A trend now starts from the count's last turn.
+
+## What the reports cost
+
+In four pairs of alternating runs, goodput was 6,375 to 6,436 with reports and 6,407 to 6,430 without. A refusal's p99 was 5.2 to 7.1 ms with them and 3.7 to 7.9 ms without.
+On a busy machine a refusal's CPU time had seemed the same too. On a quiet one, the header adds 0.8 to 1.6 µs to its 22, in each of five pairs of runs.
