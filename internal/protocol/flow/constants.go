@@ -45,7 +45,7 @@ const (
 	gradedWaits  = 1.68  // waits; up to here, the less a gateway has written the further it may go
 	chanceWrites = 140.0 // more for both, in a queue of few writes
 	chanceFades  = 0.2   // waits less, so that a queue of many gets none
-	lightChances = 2.0   // times that, for light gateways beyond the burst room
+	lightChances = 4.0   // times that, for light gateways beyond the burst room
 	longWaits    = 1.7   // waits, beyond which the queue is long
 	longWrites   = 7.0   // writes more, since a few large ones make no overload
 
