@@ -63,6 +63,20 @@ Smaller syncs would have smoothed the steps. But sizing them by time starves a d
 
 Its sync time read 69 s, because that counted the wait behind 16 MiB of backlog. It now counts at most the sync before.
 
+Measured again with the new flow controller, the cluster gave up 73% of its rate, and in shorter runs slack sometimes ended after ten seconds.
+
+- While the leader holds back, commits are quick and cannot raise the estimate of capacity. Every long delay could still lower it. It now drifts back to where it was when slack began.
+- A catch-up's first syncs are small. The first large one took 15 s, which passed for a failure to gain. A validator now has 30 s to advance at all, and is judged on its gain only when it does.
+
+| The estimate during slack, one run each | Goodput, of about 1,100 a second |
+| --- | --- |
+| Can only fall | 230 |
+| May rise as commits suggest | 730, but the scripted test gave up only 12% |
+| The same, but no higher than before slack | 700, and 64% in the scripted test with slow moments |
+| **Drifts back in about a second** | 750 |
+
+The last is still 68% and not 80%. The estimate accounts for 22 of those 32 points, and we did not trace the rest.
+
 ## Stragglers after a power cut
 
 The power-cut test waits for all nine voters to be current in a rush. Release 0.1.0 passed because it left a third of that disk idle. With the disk full, a voter that came back a second late was still 6,200 writes behind a minute later, in one run of four on a loaded host.

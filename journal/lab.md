@@ -44,7 +44,7 @@ Timing each loop's steps, in runs at a quarter of full size, showed no pass over
 | HTTP pipelining | A refusal would wait behind another gateway's commit. Not built. |
 | **Tagged requests on one connection to each builtin proxy** | Chosen. That leg is the lab's own, and validators still get a connection for each request in flight. |
 
-A retry now keeps its signature, and Ed25519 gets more loops. With both changes, one full-size run of each scenario was valid. No attempt was late in `slow-sync`, `bursts` or `month-end-json`, and under 200 were in `chaos`. The two changes were not timed apart.
+A retry now keeps its signature, and Ed25519 gets more loops. With both changes, one full-size run of each scenario was valid. No attempt was late in `slow-sync`, `bursts` or `month-end-json`, and about 200 were in `chaos`. A second run of `chaos` was valid too. The two changes were not timed apart.
 Direct runs, and those behind nginx or HAProxy, still use a connection for each request.
 
 ## Outboxes that cost nothing
