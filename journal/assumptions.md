@@ -75,7 +75,7 @@ Manual pages are those of Linux man-pages 6.03.
 | The outbox's store tells damage from an unfinished write | Pebble 2.1.7, `FormatWALSyncChunks`. But `readAheadForCorruption` looks only in later blocks of 32 KiB | `TestAnOutboxDoesNotOpenWithoutTransfersThatItAccepted` | Mended: damage in the last block dropped transfers with no message. [A count beside the store](outbox.md#one-writer-and-reads-go-through-it) now shows it. |
 | A merge that the store wants is started without a timer | Pebble's `CompactionScheduler`, which is experimental and advises polling. But a merge waits only after a call of `TrySchedule` or behind one that will call `Done`, and both wake ours | `TestARestartDoesNotWaitForTheStoreToMergeItsFiles` | None |
 | A failure of that store comes back as an error | Not promised: a failed write of its manifest calls `Logger.Fatalf`, on any goroutine | No test | Left: the process ends. Nothing is lost. |
-| One outbox has a folder at a time | Pebble's `vfs.Lock`: an `fcntl` lock between processes, and a map of path names within one | `TestTheCommandGuardsItsFolderAndItsAddress` | Left: one Go process can open a folder twice, through a symbolic link. |
+| One outbox has a folder at a time | Pebble's `vfs.Lock`: an `fcntl` lock between processes, and a map of path names within one | `TestTheCommandGuardsItsFolderAndItsAddress`, `TestOneProcessCannotOpenAFolderAgainThroughALink` | Mended: one Go process could open a folder twice, through a symbolic link. |
 
 ### Certificates
 

@@ -87,7 +87,7 @@ func Open(cfg Config) (*Outbox, error) {
 	}
 	cfg.MaxBytes, cfg.Keep = cmp.Or(cfg.MaxBytes, DefaultMaxBytes), cmp.Or(cfg.Keep, DefaultKeep)
 	cfg.CheckEvery, cfg.Log = cmp.Or(cfg.CheckEvery, DefaultCheckEvery), cmp.Or(cfg.Log, slog.Default())
-	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
+	cfg.fs = cmp.Or[vfs.FS](cfg.fs, realFS{vfs.Default})
 	o := &Outbox{cfg: cfg}
 	if err := o.open(); err != nil {
 		return nil, fmt.Errorf("outbox %s: %w", cfg.Dir, err)
