@@ -107,3 +107,18 @@ func TestALeaderThatCannotLookUpIDsHandsOver(t *testing.T) {
 		}
 	})
 }
+
+// Storing the log takes half of the promised time. One run for each table would take the rest.
+func TestARebuildOnASlowDiskIsNotHeldUpByItsIndex(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		for range 40 {
+			for range w.plan.indexSpan {
+				w.submit(leader.process, w.newWrite(pick(w.random, w.load.gateways...)).attempt())
+			}
+			w.pass(100 * ms)
+		}
+		w.pass(2 * time.Second)
+		w.plan.bytesPerSecond = int(leader.process.node.Status().Storage.LogBytes / 30)
+		followers[0].wipe()
+	}, func(p *plan) { p.bound.MaxBacklog, p.segmentBytes, p.payloadBytes = 1000, 1<<20, 16 })
+}

@@ -13,7 +13,7 @@ func (n *node) writeCoarseRun(e extent) {
 	}
 	t.settle()
 	var entries []entry
-	for exact := t.entries(e); uint64(len(entries)) < e.count(); {
+	for exact := entriesOf(e, t); uint64(len(entries)) < e.count(); {
 		next, _, _ := exact.next()
 		next.place = coarse.place(next.place)
 		entries = append(entries, next)

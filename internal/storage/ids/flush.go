@@ -31,20 +31,33 @@ func (x *Index) BoundReplay(bytes, limit int) {
 	x.update(func(v *view) { v.cut = c })
 }
 
-// toFlush returns the keys that wait for a derived run, if any do.
-func (v *view) toFlush() (c cut, due bool) {
+// toFlush returns the end of the oldest table or cut that waits for a derived run, if one does.
+func (v *view) toFlush() (last uint64, due bool) {
 	switch {
 	case v.frozen > 0:
-		t := v.tables[0]
-		return cut{t, t.last, t.summary}, true
+		return v.tables[0].last, true
 	case v.cut != nil && v.cut.last > v.chain.end():
-		return *v.cut, true
+		return v.cut.last, true
 	}
-	return cut{}, false
+	return 0, false
 }
 
-// newFlushJob writes a cut, from a position on, as a derived run.
-func newFlushJob(c cut, from uint64) *job {
-	e := extent{from, c.last}
-	return &job{shape: shape{derived, e}, temp: "flush", entries: c.table.entries(e), summary: c.summary}
+// newFlushJob writes what waits as one derived run. Each run costs pages and syncs of its
+// own, so an index that took its tables one at a time might never catch up on a busy disk.
+func (v *view) newFlushJob() *job {
+	j := &job{shape: shape{derived, extent{first: v.chain.end() + 1}}, temp: "flush"}
+	if v.frozen == 0 {
+		j.last, j.summary = v.cut.last, v.cut.summary
+		j.entries = entriesOf(j.extent, v.cut.table)
+		return j
+	}
+	tables := v.tables[:v.frozen]
+	for tables[len(tables)-1].last-j.first >= 1<<offsetBits {
+		tables = tables[:len(tables)-1]
+	}
+	for _, t := range tables {
+		j.last, j.cover, j.watermarks = t.last, j.cover.union(t.cover, runIntervals), j.watermarks.raisedTo(t.watermarks)
+	}
+	j.entries = entriesOf(j.extent, tables...)
+	return j
 }

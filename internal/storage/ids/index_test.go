@@ -15,9 +15,13 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+// settledNode has kept up with its log, so it has one run for each span.
 func settledNode(t testing.TB, span, writes int) *node {
-	n := newNode(t, newHistory().grow(seeded(1), writes), Options{Span: span})
-	n.settle(Spare)
+	n, rng := newNode(t, newHistory(), Options{Span: span}), seeded(1)
+	for ; writes > 0; writes -= span {
+		n.history.grow(rng, min(writes, span))
+		n.settle(Spare)
+	}
 	return n
 }
 

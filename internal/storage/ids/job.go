@@ -151,7 +151,7 @@ func (c *derivedCollector) add(position uint64, r *record.Record) {
 
 func (c *derivedCollector) finish() (stream, summary) {
 	c.table.settle()
-	return c.table.entries(extent{c.table.first, c.table.last}), c.table.summary
+	return entriesOf(extent{c.table.first, c.table.last}, c.table), c.table.summary
 }
 
 type sealedCollector struct {

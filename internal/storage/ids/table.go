@@ -7,7 +7,10 @@ import (
 )
 
 // offsetBits is the part of a slot that holds 1 + position - first.
-const offsetBits = 64 - hashBits
+const (
+	offsetBits = 64 - hashBits
+	offsetMask = 1<<offsetBits - 1
+)
 
 // batchSlots is how many keys go into the slots at once. Each is a cache miss,
 // and the processor can wait for them all together.
@@ -110,7 +113,7 @@ func (t *table) settle() {
 	t.batched = 0
 }
 
-func (t *table) position(slot uint64) uint64 { return t.first + slot&(1<<offsetBits-1) - 1 }
+func (t *table) position(slot uint64) uint64 { return t.first + slot&offsetMask - 1 }
 
 // candidates yields the positions whose keys have this hash, perhaps twice.
 func (t *table) candidates(hash uint64) iter.Seq[uint64] {
@@ -137,17 +140,19 @@ func (t *table) addTo(f filter) {
 	}
 }
 
-// entries returns the derived entries of some settled positions, in order. Any
-// goroutine may call it.
-func (t *table) entries(of extent) stream {
-	slots := make([]uint64, 0, of.count())
-	for i := range t.slots {
-		if slot := t.slots[i].Load(); slot != 0 && of.first <= t.position(slot) && t.position(slot) <= of.last {
-			slots = append(slots, slot)
+// entriesOf returns the derived entries of some settled positions, in order. Their
+// number must fit in offsetBits. Any goroutine may call it.
+func entriesOf(e extent, tables ...*table) stream {
+	keys := make([]uint64, 0, e.count())
+	for _, t := range tables {
+		for i := range t.slots {
+			if slot := t.slots[i].Load(); slot != 0 && e.first <= t.position(slot) && t.position(slot) <= e.last {
+				keys = append(keys, slot&^offsetMask|(t.position(slot)-e.first))
+			}
 		}
 	}
-	slices.Sort(slots)
-	return streamOf(slots, func(slot uint64) entry {
-		return entry{sortKey: sortKey{high: slot >> offsetBits}, place: derived.place(t.position(slot))}
+	slices.Sort(keys)
+	return streamOf(keys, func(key uint64) entry {
+		return entry{sortKey: sortKey{high: key >> offsetBits}, place: derived.place(e.first + key&offsetMask)}
 	})
 }

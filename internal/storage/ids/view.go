@@ -160,7 +160,9 @@ func (x *Index) install(r *run) {
 
 // retire drops the first table, which is frozen and wholly in the chain.
 func (x *Index) retire(before *view) {
-	x.saveTops(&before.tables[0].tops, before.groups)
+	if before.frozen == 1 || before.tables[1].last > before.chain.end() { // or the next one's replace them at once
+		x.saveTops(&before.tables[0].tops, before.groups)
+	}
 	groups := before.groups.absorb(before.tables[0], x.span)
 	x.update(func(v *view) { v.tables, v.frozen, v.groups = slices.Clone(v.tables[1:]), v.frozen-1, groups })
 }

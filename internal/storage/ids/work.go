@@ -129,8 +129,8 @@ func (x *Index) step(b Budget) (Spent, error) {
 	sealsAhead, scanDue := x.writesAhead(), sealDue || v.broken.run != nil
 	x.planScan(v, sealDue || sealsAhead && b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.
-	if c, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < c.last || w.scanFailed) {
-		w.flushing = newFlushJob(c, v.chain.end()+1)
+	if last, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < last || w.scanFailed) {
+		w.flushing = v.newFlushJob()
 	}
 	switch ahead := w.ahead.gathered; {
 	case w.flushing != nil:
