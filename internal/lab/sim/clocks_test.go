@@ -112,17 +112,54 @@ func TestReplacedEntriesLendNoAgeToTheirPositions(t *testing.T) {
 
 // Two of four hold records for long before a third lets them commit. Once the fourth is removed, those two are a majority.
 func TestARemovalDoesNotAgeRecordsThatCommittedLate(t *testing.T) {
-	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+	for name, restart := range map[string]bool{"at once": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+				w.retainByAge()
+				w.inject(faultNamed("hung disk"), followers[:2], w.now+maxAge+3*time.Second)
+				w.plan.payloadBytes = 2 * int(w.plan.segmentBytes)
+				for range 4 {
+					w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+					w.pass(20 * ms)
+				}
+				w.plan.payloadBytes = 50
+				if w.pass(maxAge + 4*time.Second); restart {
+					w.write(leader, 1) // so that the commit is on every disk
+					w.restartWithLeader(leader, followers[2])
+				}
+				w.remove(followers[0])
+				w.awaitExpiry()
+			})
+		})
+	}
+}
+
+// restartWithLeader restarts a leader and another, and gives the lead back.
+func (w *world) restartWithLeader(leader, other *machine) {
+	for _, m := range []*machine{leader, other} {
+		m.kill()
+		m.start()
+	}
+	w.write(leader, 1)
+	w.insist(&api.Command{MoveLeader: &api.Named{Name: leader.name}})
+	w.await("the lead is back", w.operator.busy)
+}
+
+// A validator that restarts more often than the retention never sees a commit grow old.
+func TestRecordsExpireThoughValidatorsKeepRestarting(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
 		w.retainByAge()
-		w.inject(faultNamed("hung disk"), followers[:2], w.now+maxAge+3*time.Second)
 		w.plan.payloadBytes = 2 * int(w.plan.segmentBytes)
-		for range 4 {
-			w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
-			w.pass(20 * ms)
+		w.write(leader, 4) // each closes its segment before it commits
+		for range 5 {
+			w.pass(maxAge / 3)
+			for _, m := range w.machines {
+				m.kill()
+				m.start()
+			}
 		}
-		w.plan.payloadBytes = 50
-		w.pass(maxAge + 4*time.Second)
-		w.remove(followers[0])
-		w.awaitExpiry()
+		if w.pass(maxAge / 3); w.ledger.state.Cluster().Trim.GetPosition() < w.ledger.last {
+			w.failf("some records are left:\n%s", w.describe())
+		}
 	})
 }

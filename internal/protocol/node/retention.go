@@ -38,15 +38,10 @@ func (n *Node) tendRetention(now time.Time) {
 	}
 	e.vote, e.votedAt = nil, now
 	span, agreed := n.agreedTime(now)
-	seconds := cluster.GetRetainSeconds()
-	if seconds == 0 {
-		e.ages = upkeep.Ages{}
-	} else {
-		segments := n.log.Segments()
-		e.ages.Observe(now, segments, max(n.applied.Index, n.writer.Durable().Commit))
-		if agreed {
-			e.vote = &wire.Expired{Seconds: seconds, Position: e.ages.Expired(segments, n.applied.Index, span, seconds)}
-		}
+	seconds, segments := cluster.GetRetainSeconds(), n.log.Segments()
+	e.ages.Observe(now, segments, max(n.applied.Index, n.writer.Durable().Commit)) // a limit may be set later
+	if agreed && seconds > 0 {
+		e.vote = &wire.Expired{Seconds: seconds, Position: e.ages.Expired(segments, n.applied.Index, span, seconds)}
 	}
 	if agreed || seconds == 0 || n.knownLeader().Name == "" {
 		e.agreedAt, e.warned = now, false

@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -28,42 +27,61 @@ type Ages struct {
 	undated uint64
 	seenAt  time.Time
 
-	// late holds the segments that were closed before they committed, by their last index.
-	// They age from when the commit was seen, which is the zero time until then.
-	late       map[uint64]time.Time
+	// sightings says when closed segments were first seen to be committed, oldest first.
+	sightings  []sighting
 	observedAt time.Time
 }
 
-// Observe notes which closed segments still wait for their commit, at the validator's monotonic time.
-// Their dates alone would do while the voters stay the same, since a majority must find a record old.
-// But after a removal, the minority that held one for long may be a majority.
+// sighting is a monotonic time by which the log was committed through an index.
+type sighting struct {
+	index uint64
+	at    time.Time
+}
+
+// Observe notes which closed segments have committed, at the validator's monotonic time.
 func (a *Ages) Observe(now time.Time, segments []logstore.SegmentInfo, committed uint64) {
-	late := map[uint64]time.Time{}
-	for _, segment := range segments {
-		last := segment.Last.Index
-		if at, wasLate := a.late[last]; last > committed && !segment.Closed.IsZero() {
-			late[last] = time.Time{}
-		} else if wasLate {
-			late[last] = cmp.Or(at, now)
+	for len(a.sightings) > 0 && a.sightings[0].index < segments[0].Last.Index {
+		a.sightings = a.sightings[1:]
+	}
+	a.observedAt = now
+	for _, segment := range slices.Backward(segments) {
+		if last := segment.Last.Index; last <= committed && !segment.Closed.IsZero() {
+			if n := len(a.sightings); n == 0 || a.sightings[n-1].index < last {
+				a.sightings = append(a.sightings, sighting{last, now})
+			}
+			return
 		}
 	}
-	a.late, a.observedAt = late, now
 }
 
-func (a *Ages) committedLately(last uint64, seconds int64) bool {
-	at, late := a.late[last]
-	return late && (at.IsZero() || a.observedAt.Sub(at).Seconds() < float64(seconds))
-}
-
-// Expired returns the position through which records are at least so many seconds old.
-// It speaks only of entries that have been applied: a later leader may replace the
-// others, and give their positions to records that are new.
+// Expired returns the position through which records were closed and committed at least so many
+// seconds ago. Their closing alone would do while the voters stay the same, since a majority must
+// find a record old. But after a removal, the minority that held one for long may be a majority.
+//
+// A commit is dated by when it was seen, or by the first segment that was closed after it.
+// Only the second outlasts a restart, which therefore keeps records longer, and never less long.
 func (a *Ages) Expired(segments []logstore.SegmentInfo, applied uint64, now peers.Span, seconds int64) (position uint64) {
-	old := func(date time.Time) bool { return now.Earliest.Sub(date).Seconds() >= float64(seconds) }
-	for i, segment := range segments {
-		if segment.Last.Index > applied || a.committedLately(segment.Last.Index, seconds) {
-			break
+	var committed uint64
+	for _, seen := range a.sightings {
+		if a.observedAt.Sub(seen.at).Seconds() >= float64(seconds) {
+			committed = seen.index
 		}
+	}
+	old := segments[:a.countOld(segments, now, seconds)]
+	for _, segment := range old {
+		committed = max(committed, segment.Committed)
+	}
+	for _, segment := range old {
+		if segment.Last.Index <= min(committed, applied) {
+			position = segment.Last.Position
+		}
+	}
+	return position
+}
+
+// countOld returns how many segments, from the first, were closed at least so many seconds ago.
+func (a *Ages) countOld(segments []logstore.SegmentInfo, now peers.Span, seconds int64) (count int) {
+	for i, segment := range segments {
 		date := segment.Closed
 		if date.After(now.Latest) {
 			if i+1 < len(segments) && !segments[i+1].Closed.IsZero() {
@@ -74,12 +92,12 @@ func (a *Ages) Expired(segments []logstore.SegmentInfo, applied uint64, now peer
 			}
 			date = a.seenAt
 		}
-		if date.IsZero() || !old(date) {
+		if date.IsZero() || now.Earliest.Sub(date).Seconds() < float64(seconds) {
 			break
 		}
-		position = segment.Last.Position
+		count = i + 1
 	}
-	return position
+	return count
 }
 
 // ExpiredByMajority returns the position through which a majority of the votes

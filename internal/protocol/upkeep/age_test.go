@@ -19,7 +19,7 @@ func second(n int) time.Time { return noon.Add(time.Duration(n) * time.Second) }
 func segmentsClosed(dates ...time.Time) (segments []logstore.SegmentInfo) {
 	for i, date := range append(dates, time.Time{}) {
 		last := record.Mark{Index: uint64(i + 1), Position: uint64(10 * (i + 1))}
-		segments = append(segments, logstore.SegmentInfo{Last: last, Bytes: 100, Closed: date})
+		segments = append(segments, logstore.SegmentInfo{Last: last, Bytes: 100, Closed: date, Committed: last.Index})
 	}
 	return segments
 }
@@ -63,10 +63,24 @@ func TestEntriesThatMayBeReplacedDoNotExpire(t *testing.T) {
 func TestASegmentThatCommitsLateAgesFromItsCommit(t *testing.T) {
 	var ages Ages
 	segments := segmentsClosed(second(0), second(1))
+	segments[1].Committed = 1
 	for _, step := range []struct{ at, committed, want uint64 }{{100, 1, 10}, {200, 2, 10}, {259, 2, 10}, {260, 2, 20}} {
 		now := second(int(step.at))
 		ages.Observe(now, segments, step.committed)
 		if got := ages.Expired(segments, step.committed, peers.Span{Earliest: now, Latest: now}, 60); got != step.want {
+			t.Errorf("at %d: expired through %d, want %d", step.at, got, step.want)
+		}
+	}
+}
+
+func TestAfterARestartACommitIsDatedByALaterSegment(t *testing.T) {
+	var ages Ages
+	segments := segmentsClosed(second(0), second(50), second(51))
+	segments[0].Committed, segments[2].Committed = 0, 2
+	for _, step := range []struct{ at, want uint64 }{{100, 0}, {109, 0}, {110, 20}, {159, 20}, {160, 30}} {
+		now := second(int(step.at))
+		ages.Observe(now, segments, 3)
+		if got := ages.Expired(segments, 3, peers.Span{Earliest: now, Latest: now}, 60); got != step.want {
 			t.Errorf("at %d: expired through %d, want %d", step.at, got, step.want)
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	formatVersion = 1
 	headerBytes   = 76
 	framesOffset  = 2 * headerBytes
+	// stateHeaderBytes is the most that a state frame takes before its data.
+	stateHeaderBytes = frameFixedBytes + 5*binary.MaxVarintLen64
 
 	flagRestarts = 1
 )
@@ -107,6 +109,15 @@ func readHeader(f disk.File, size int64, sequence uint64) (header, error) {
 		}
 	}
 	return header{}, errUnreadable
+}
+
+// readOpeningCommit returns the Commit of the state that follows the header, or zero if that is damaged.
+func readOpeningCommit(f disk.File, size int64, s seed) (uint64, error) {
+	p, _, err := readAround(f, framesOffset, min(stateHeaderBytes, max(size-framesOffset, 0)))
+	if opening, ok := parseFrame(p, s, framesOffset); ok {
+		return opening.state.Commit, err
+	}
+	return 0, err
 }
 
 // birthOf is f's birth time as a header records it: 0 if there is none.

@@ -91,11 +91,15 @@ type SegmentInfo struct {
 	Bytes int64
 	// Closed is zero for a segment that cannot be trimmed yet.
 	Closed time.Time
+	// Committed is the State's Commit at the time when it was closed, or zero if that is lost.
+	Committed uint64
 }
 
 // segment is one file of the log.
 type segment struct {
 	header // never changes
+	// openingCommit is the Commit of the state that it starts with, or zero if that is damaged.
+	openingCommit uint64
 
 	// loading is held while the segment is brought into the cache.
 	loading sync.Mutex
@@ -107,7 +111,9 @@ type segment struct {
 	// final is the log's last entry at the time when the segment was closed.
 	final  record.Mark
 	closed time.Time
-	bytes  int64
+	// closingCommit is the successor's openingCommit.
+	closingCommit uint64
+	bytes         int64
 	// file is nil, and so are the slots, while the segment is out of the cache.
 	file    *sharedFile
 	removed bool
@@ -180,7 +186,7 @@ func (l *Log) Segments() []SegmentInfo {
 	defer l.mu.Unlock()
 	infos := make([]SegmentInfo, len(l.segments))
 	for i, s := range l.segments {
-		infos[i] = SegmentInfo{Last: s.last, Bytes: s.bytes, Closed: s.closed}
+		infos[i] = SegmentInfo{Last: s.last, Bytes: s.bytes, Closed: s.closed, Committed: s.closingCommit}
 	}
 	return infos
 }

@@ -118,7 +118,7 @@ func TestManySegmentsNeedFewReadsAndFiles(t *testing.T) {
 
 	m.bytesRead.Store(0)
 	l, _ = mustOpen(t, m, testOptions(1000))
-	if got := m.bytesRead.Load() / segments; got > framesOffset+summaryGuessBytes || len(l.Segments()) != segments {
+	if got := m.bytesRead.Load() / segments; got > framesOffset+stateHeaderBytes+summaryGuessBytes || len(l.Segments()) != segments {
 		t.Errorf("Open read %d bytes of each of %d segments", got, len(l.Segments()))
 	}
 	check(t, l.Scrub(new(uint64), math.MaxInt))

@@ -89,7 +89,7 @@ func (l *Log) createSegment(h header) (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start a log segment: %w", err), file.Close(), l.fs.Remove(unpublishedName))
 	}
-	return &segment{header: h, contents: emptyAfter(h.previous), bytes: opening.end, file: share(file)}, nil
+	return &segment{header: h, openingCommit: opening.state.Commit, contents: emptyAfter(h.previous), bytes: opening.end, file: share(file)}, nil
 }
 
 // writeTo points the writer at a segment from createSegment.
@@ -114,7 +114,7 @@ func (l *Log) publish() error {
 	}
 	l.mu.Lock()
 	predecessor := l.segments[len(l.segments)-2]
-	predecessor.closed = w.segment.createdAt()
+	predecessor.closed, predecessor.closingCommit = w.segment.createdAt(), w.segment.openingCommit
 	evicted := l.touch(predecessor)
 	l.mu.Unlock()
 	return releaseAll(evicted)

@@ -122,8 +122,9 @@ func (s *survey) readCandidate(sequence uint64, isLast bool) (c candidate, err e
 		if err != nil {
 			return err
 		}
-		if c.segment = (&segment{header: h, bytes: size}); isLast {
-			return nil
+		c.segment = &segment{header: h, bytes: size}
+		if c.openingCommit, err = readOpeningCommit(f, size, h.seed); err != nil || isLast {
+			return err
 		}
 		found, err := readSummary(f, size, h.seed)
 		c.contents, c.hasFooter = found.contents, err == nil
@@ -155,7 +156,7 @@ func (s *survey) countLinked(candidates []candidate) (int, error) {
 			s.found.add("%s is missing", segmentName(c.sequence+1))
 			return i, nil
 		}
-		c.final, c.closed = next.previous, next.createdAt()
+		c.final, c.closed, c.closingCommit = next.previous, next.createdAt(), next.openingCommit
 		if c.hasFooter && c.last == c.final {
 			continue
 		}
