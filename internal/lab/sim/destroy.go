@@ -71,8 +71,12 @@ func (m *machine) identity() (id, commit uint64) {
 	if !trusted || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
 		return 0, 0
 	}
-	if life := m.past.lives[local.RaftId]; life == nil || life.spoiled || life.forgotten != nil {
+	life := m.past.lives[local.RaftId]
+	if life == nil || life.spoiled || life.forgotten != nil {
 		return 0, 0
+	}
+	if life.traceless && onDisk.Counter < life.promised.counter {
+		return 0, 0 // a start has cut off a flipped byte as a torn tail, and no pulse has shown that yet
 	}
 	return local.RaftId, onDisk.Commit
 }

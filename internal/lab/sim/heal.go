@@ -21,8 +21,8 @@ const (
 
 var lastingFaults = []string{"partition", "mute", "deaf", "bulk lane cut", "pause", "kill", "power loss", "slow disk", "hung disk", "full disk"}
 
-// await lets time pass until nothing is in the way of a goal. Its patience counts from the
-// last healing, since a group may turn out to need another member to be a majority.
+// await lets time pass until nothing is in the way of a goal. Its patience starts again only
+// if the group that was healed turns out never to have been a majority.
 func (w *world) await(goal string, obstacle func() string) {
 	for began := w.now; ; w.pass(pollEvery) {
 		why := obstacle()
@@ -81,6 +81,7 @@ func (w *world) healMajority() {
 			spare, ids[m], knownThrough = append(spare, m), id, min(knownThrough, commit)
 		}
 	}
+	firstHealed := w.now
 	// While the members change, a majority means one of each configuration that a
 	// validator may still be in.
 	widen := func() (grew bool) {
@@ -95,6 +96,10 @@ func (w *world) healMajority() {
 				fit := slices.DeleteFunc(without(spare, healthy...), outside)
 				fit = fit[:min(max(lacking, 0), len(fit))]
 				healthy, grew = append(healthy, fit...), grew || len(fit) > 0
+				// A change that the group has made itself since then buys it no time.
+				if len(fit) > 0 && w.ledger.proposed[logEnd{w.ledger.marks[c.index].Term, c.index}] <= firstHealed {
+					w.healedAt = w.now
+				}
 			}
 		}
 		return grew
@@ -117,7 +122,6 @@ func (w *world) healMajority() {
 // mend ends the faults of a group, and on the paths inside it.
 func (w *world) mend(group []*machine) {
 	w.tell("HEAL %v", group)
-	w.healedAt = w.now
 	w.onPaths(group, group, func(p *path) { *p = path{} })
 	for _, m := range group {
 		m.downUntil, m.drive.hungUntil, m.drive.slowUntil = 0, 0, 0

@@ -315,8 +315,12 @@ func TestABackupOutwaitsASlowDisk(t *testing.T) {
 			clear(m.drive.cached[:])
 		}
 		// Its report to the cluster gets one attempt here, which may wait behind its own reads.
-		if result, err := w.runBackup(memdisk.New(), "archive"); result.Last != w.ledger.last {
+		a := &archive{disk: memdisk.New()}
+		if result, err := w.runBackup(a.disk, "archive"); result.Last != w.ledger.last || err != nil && !strings.Contains(err.Error(), "has not been told") {
 			w.failf("the backup gave up: %v", err)
+		}
+		if w.pass(5 * time.Second); !w.continueArchive(a) || w.ledger.state.Cluster().BackedUp != w.ledger.last {
+			w.failf("the next run did not report it")
 		}
 	})
 }

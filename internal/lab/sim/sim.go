@@ -57,7 +57,7 @@ type world struct {
 	operator operator
 	// faultsEnd is when every fault of the storm is over.
 	faultsEnd time.Duration
-	// healedAt is when the faults of some group were last ended.
+	// healedAt is when a healed group last became a majority.
 	healedAt time.Duration
 	// wholeCuts makes a cut take all of its victim's paths.
 	wholeCuts bool

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
@@ -20,7 +21,7 @@ func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 		m = &wire.Message{Counter: m.Counter, Raft: m.ThinAppend.Append}
 	case m.Missing != nil:
 		p.reach("relay failed")
-	case m.Pulse.GetPhase() != "": // a pulse to a removed validator says nothing of its sender
+	case m.Pulse != nil && !p.dismisses(to): // a pulse to a removed validator says nothing of its sender
 		p.checkPulse(m.Pulse)
 	}
 	if p.life == nil {
@@ -50,6 +51,12 @@ func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 	default:
 	}
 	return p.life.forgotten == nil || p.checkAmnesiac(to, m.Raft)
+}
+
+// dismisses reports that a process has applied another's removal, and knows of no later addition.
+func (p *process) dismisses(other *machine) bool {
+	return slices.Contains(p.node.State.Cluster().GetRemoved(), other.name) &&
+		!slices.ContainsFunc(p.node.Status().Validators, func(v api.PeerStatus) bool { return v.Name == other.name })
 }
 
 func (p *process) checkPulse(pulse *wire.Pulse) {
@@ -83,7 +90,7 @@ func (p *process) checkForward(f *wire.Forward) {
 // hear notes what the checks need of a message on its way in.
 func (p *process) hear(from *machine, m *wire.Message) {
 	switch kind := m.Raft.GetType(); {
-	case slices.Contains(p.node.State.Cluster().GetRemoved(), from.name): // it must not be believed
+	case p.dismisses(from): // it must not be believed
 	case m.Pulse != nil:
 		p.heard[from.number] = m.Pulse
 	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
