@@ -88,3 +88,15 @@ func TestADebtThatWasWaitedOutElsewhereIsNotOwedAgain(t *testing.T) {
 		t.Errorf("its second write after the pause has verdict %d", got)
 	}
 }
+
+func TestInAQueueOfFewWritesAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
+	const rate = 200 * TypicalWrite
+	g, now := limitingGate()
+	g.Set(now, Figures{Window: 200 * TypicalWrite, Horizon: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite})
+	g.Charge(flooder, float32(g.depth()))
+	for range 100 {
+		if wait, empty := g.Wait(flooder), duration(g.level(flooder)/rate); wait > empty {
+			t.Fatalf("the hint is %v, and the bucket is empty after %v", wait, empty)
+		}
+	}
+}

@@ -22,6 +22,11 @@ func (g *Gate) Wait(gateway uint32) time.Duration {
 		age, finding := g.clockAt.Sub(g.since).Seconds(), findingHorizons*spread
 		drain = clamp((g.level(gateway)-g.depth()/4)/rate, 0, foresight*age)
 		spread += min(g.figures.WriteBytes/rate, foresight*age) + finding*finding/max(age, finding)
+		// A queue of few writes refuses its heavy gateways often. Whatever time they
+		// stayed away after their buckets had emptied would go to those that ignore hints.
+		if g.figures.Window/gradedWaits*chanceFades < chanceWrites*g.figures.WriteBytes {
+			spread = min(spread, g.depth()/4/rate)
+		}
 	}
 	return duration(min(drain+g.random.Float64()*spread, longestHint))
 }
