@@ -82,6 +82,8 @@ The last is still 68% and not 80%. The estimate accounts for 22 of those 32 poin
 The power-cut test waits for all nine voters to be current in a rush. Release 0.1.0 passed because it left a third of that disk idle. With the disk full, a voter that came back a second late was still 6,200 writes behind a minute later, in one run of four on a loaded host.
 Slack for every voter that is behind would cost a fifth of the rate after each failover. So it is given only in the leader's first minute after its own restart, and only to a voter within eight seconds of the front.
 
+The test still failed about one run in twenty on a loaded host. The late voter's log had caught up, but it applied only about 520 writes a second against the cluster's 850, since each sync of its small ID index waited behind the log's. That looked like a disk too slow to be worth slack. Under slack the log's queue is short, and such a voter gains over 1,000 a second. So a voter whose log is current now counts as worth slack, whatever its lag and its rate.
+
 That is a special case, and we looked for one rule to replace it. None was built, since each fails on arithmetic:
 
 | Rule | Why not |

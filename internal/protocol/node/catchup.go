@@ -17,6 +17,9 @@ type catchUp struct {
 	run uint64 // the validator's, since a restart begins a new catch-up
 	// The span from older to latest is measured. newer is the next older.
 	older, newer, latest step
+	// stored is set while its log is current, so that only applying is behind. It waits for the ID
+	// index, whose every sync queues behind the log's, and is several times faster once that queue is short.
+	stored bool
 }
 
 // step is a moment at which a validator was seen to have advanced. The time is

@@ -99,3 +99,11 @@ func TestOnlyANearValidatorJustAfterARestartIsAStraggler(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorWhoseLogIsCurrentGetsSlackHoweverSlowlyItApplies(t *testing.T) {
+	r := runRace(10*time.Second, time.Second, steady(500))
+	r.stored = true
+	if r.decide(r.now, stragglers(r.now, r.now.Add(-10*time.Second), []*catchUp{&r.catchUp})); r.helped == nil {
+		t.Errorf("it has none, at a lag of %d", r.latest.lag)
+	}
+}

@@ -89,11 +89,16 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	} else if n.votes() {
 		current++
 	}
+	var matches map[uint64]uint64
+	if n.running() {
+		matches = n.raft.Matches()
+	}
 	var needed []*catchUp
 	for _, peer := range members {
 		switch applied := peer.Pulse.Applied.Value(); {
 		case p.behind(applied.Index):
-			if c := follow(peer.Name, peer.Pulse.Run, applied); !n.peers.Roster().Member(peer.Name).Replica {
+			c := follow(peer.Name, peer.Pulse.Run, applied)
+			if c.stored = !p.behind(matches[peer.Pulse.RaftId]); !n.peers.Roster().Member(peer.Name).Replica {
 				needed = append(needed, c)
 			}
 		case n.peers.Votes(peer.Name, peer.Pulse.RaftId):

@@ -16,7 +16,7 @@ const (
 	longestSync   = 30 * time.Second
 	slackPause    = time.Minute
 
-	// For afterRestart, slack is also given to a validator that is at most stragglerLag behind.
+	// For afterRestart, slack is also given to a validator that is at most stragglerLag behind, or whose log is current.
 	afterRestart = time.Minute
 	stragglerLag = 8 * time.Second
 )
@@ -36,7 +36,7 @@ type slack struct {
 func stragglers(now, restartedAt time.Time, behind []*catchUp) []*catchUp {
 	return slices.DeleteFunc(behind, func(c *catchUp) bool {
 		intake, _ := c.rates(now)
-		return now.Sub(restartedAt) > afterRestart || float64(c.latest.lag) > intake*stragglerLag.Seconds()
+		return now.Sub(restartedAt) > afterRestart || !c.stored && float64(c.latest.lag) > intake*stragglerLag.Seconds()
 	})
 }
 
@@ -55,7 +55,7 @@ func (s *slack) decide(now time.Time, needed []*catchUp) {
 	}
 	for _, c := range needed {
 		intake, gain := c.rates(now)
-		if intake > 0 && intake > worthSlack*(intake-gain) && (s.helped == nil || c.latest.lag < s.leastLag) {
+		if intake > 0 && (c.stored || intake > worthSlack*(intake-gain)) && (s.helped == nil || c.latest.lag < s.leastLag) {
 			s.helped, s.leastLag, s.gainedAt = c, c.latest.lag, now
 		}
 	}
