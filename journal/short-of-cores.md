@@ -75,8 +75,34 @@ The door loses in the first seconds just over capacity. Its queue makes senders 
 | A short line for prompt answers, and a second for the overflow | 16,800 and 21,000, and more memory. The overflow's senders time out and dial again. |
 | Accepting connections slowly while the queue is long | Worse: senders took the validators for unreachable, and the cores idled. |
 
-**Not solved.** On virtual machines with a single core, a network tunnel and the hypervisor left Weir a third of it. There the queue forms before Weir's sockets, with peers' packets in it, and goodput in a flood fell from about 7,000 to under 400.
-The build before the door and the new controller kept 2,400 (one run). We did not find out which of the two is the cause.
+## Timeouts that fed themselves
+
+On virtual machines with a single core, a network tunnel and the hypervisor leave Weir a third of it. Goodput in a flood fell there from about 7,000 to under 800, and behind proxies it could fall to nothing for good.
+We had blamed the door or the flow controller. A run with three validators on one core, behind three proxies, showed the kernel's accept queues full, with about 8,000 connections, and only some 200 still open. The validators spent their time on connections that had already been given up.
+
+The gateways kept that going in two ways. Their backoff stopped at 0.8 s, so 35,000 of them made 22,000 attempts a second, each on a new connection. And a gateway that had been given a high pace early in the flood kept it through every timeout, with no limit on its writes in flight.
+Now a probe that fails slowly doubles its own time, up to 4 s, and a probe with no answer drops the pace.
+
+Figures are goodput after the flood's first ten seconds, as a part of the run's best. The hosts were noisy, and only the first row's runs alternated on the same machines; the last row's ran side by side.
+
+| Set-up | Before | Longer backoff alone | Both |
+| --- | --- | --- | --- |
+| Pinned, no proxy | 84% (81% to 91%) | | 89% (77% to 99%), and 65% (46% to 84%) in an earlier series |
+| One-core machines, no proxy | 20% and 4% | 37%, and 53% with a limit of 8 s | 79%, 85% and 91% |
+| Three validators on one core, three proxies | 0% in four runs | 0% in three runs of four | 15% to 43% in four runs |
+| Pinned, four proxies, writes a second | 1,400, 15,900 and 24,100 | | 10,300, 14,100 and 15,700 |
+
+In the last row, the first ten seconds rose from 2,100 to 3,900 a second, to 7,200 to 8,100.
+
+A shed gateway now also stays away for one step of its pace, and a refusal counts as 0.4 of a write in what the cores managed. By itself that made no difference that six alternating runs could show: 80% against 84%.
+
+| Also tried, one to four runs each | What happened |
+| --- | --- |
+| Shedding up to 90% | Timeouts ended in 2 s and not 5, but goodput then swung more. A flood that ignored hints got 15,000 a second, against 36,000. |
+| Shedding everything for at most 3 s | The same short onset, and then 69% and 78%, against 86% and 93%. |
+| Dropping a request whose sender has hung up | No gain that the runs could show. The dead connections wait before the door. |
+
+**Not solved.** Behind proxies the collapse comes back every ten seconds or so. The door cannot see the accept queue, so we expect that a swamped validator reports idle cores and lets the fair rate rise. Counting connections that close unheard as crowding is the next thing to try.
 
 ## Not tried
 
