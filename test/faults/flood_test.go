@@ -40,6 +40,7 @@ func TestTenfoldFloodCausesNoElection(t *testing.T) {
 	calm.awaitAcks(floodedLimit)
 	measured := calm.awaitAcks(size(2, 20) * floodedLimit)
 	calm.traffic.stop()
+	calm.must(calm.Close()) // even idle, nine more validators take much of a small machine
 	flood(newRig(t, clustertest.Start(t, lab(floodable()))), disk, measured)
 }
 
