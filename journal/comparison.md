@@ -73,3 +73,16 @@ Our reading is that each timeout closes a connection and each new request dials 
 - etcd's unlimited rush was never read back. The plan now allows five minutes for it, which has not been run.
 - etcd's single puts were not offered at 90,000 a second without a window.
 - Only the four main bare-disk modes alternated with Weir. The shipped plans alternate them all.
+
+## Single HTTP writes, twice
+
+An early build of 0.2.0 gave 78,900 a second on five machines against NATS's 37,000, and 69,100 on nine against etcd's 32,800, in three alternating runs of 4 to 6 s.
+Commit `7b53e56`, on other machines, gave 38,900 against 31,900, and 37,100 against 26,800. We suspected a regression, and alternated three builds on the five:
+
+| Build | Records a second |
+| --- | --- |
+| Release 0.1.0 | 50,774 and 48,485 |
+| `5cbf444` | 51,973 and 48,524 |
+| `7b53e56` | 51,638, 49,610 and 49,686 |
+
+So it is no regression that these machines can show. The driver's tunnel used 92% of a core with each build. A driver spread over several machines would settle the ratio.
