@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
 )
 
 const (
@@ -31,6 +32,8 @@ type checkpoints struct {
 	unsavedBytes int    // applied since the saved one was taken
 	changed      uint64 // the index of the last command seen
 	changedAt    time.Time
+	// wentLast is set from the end of a checkpoint until the index's next step.
+	wentLast bool
 
 	saving *state.Saving // nil unless one is under way
 	// These are unsavedBytes as it was when that began, and at its last step.
@@ -53,6 +56,10 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 		return u.trimWaits() || !now.Before(c.nextStepAt)
 	}
 	if u.options.State.Index() <= c.saved.Checkpoint.Index {
+		return false
+	}
+	// On a busy disk the next is due as the last ends. It would spare a restart nothing, if the index never got a turn.
+	if c.wentLast && !u.trimWaits() && u.index.Urgency() >= ids.Due && u.indexDue(now, s) {
 		return false
 	}
 	commanded := u.options.State.Changed() > c.saved.Checkpoint.Index
@@ -96,7 +103,7 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 		case !ok:
 			c.saving, u.restUntil = nil, ended.Add(troublePause)
 		case done:
-			c.saving, c.saved = nil, saving.Snapshot
+			c.saving, c.saved, c.wentLast = nil, saving.Snapshot, true
 			c.unsavedBytes -= c.bytesAtStart
 		case applied > 0:
 			c.nextStepAt = ended.Add(leastCheckpointRest + min(checkpointRest*ended.Sub(now), slowestStep))

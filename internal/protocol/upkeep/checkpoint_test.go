@@ -19,6 +19,14 @@ func TestARestartOnAVerySlowDiskReplaysAboutFiveSecondsOfLog(t *testing.T) {
 	wantReplayWithin(t, r, 5*time.Second)
 }
 
+// In a catch-up, each sync waits behind the log's. A checkpoint then takes so long that the next is due at once.
+func TestCheckpointsOnABusyDiskLeaveTheIndexItsTurn(t *testing.T) {
+	r := newRig(t, referenceDisk, 0)
+	r.behindLog, r.situation.Rush, r.writesPerTick = time.Second, true, 8
+	r.run(20 * time.Second)
+	wantReplayWithin(t, r, 10*time.Second)
+}
+
 func wantReplayWithin(t *testing.T, r *rig, most time.Duration) {
 	t.Helper()
 	r.writesPerTick = 8

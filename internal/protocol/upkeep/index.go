@@ -107,7 +107,7 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 	case !calm && !x.writeDue(now, s) && index.Urgency() != ids.Pressing:
 		budget.Write = 0
 	}
-	x.recordBytes, u.scrub.wentLast = 0, false
+	x.recordBytes, u.scrub.wentLast, u.checkpoints.wentLast = 0, false, false
 	syncDelay := s.SyncDelay
 	var spent ids.Spent
 	u.run("writing the ID index", func() (err error) {

@@ -44,6 +44,7 @@ type rig struct {
 	reader    *reader.Reader
 
 	bytesPerSecond float64
+	behindLog      time.Duration // how long each sync waits for the log's
 	writesPerTick  int
 	retainBytes    int64
 	level          record.Level // at Level2 the records compress to a third
@@ -102,9 +103,16 @@ func (f rigFile) WriteAt(p []byte, offset int64) (int, error) {
 
 func (f rigFile) Sync() error {
 	if f.rig.inStep {
-		f.rig.cost.busy += syncDelay
+		f.rig.cost.busy += syncDelay + f.rig.behindLog
 	}
 	return f.File.Sync()
+}
+
+func (r *rig) SyncDir() error {
+	if r.inStep {
+		r.cost.busy += r.behindLog
+	}
+	return r.Disk.SyncDir()
 }
 
 func newRig(t *testing.T, bytesPerSecond float64, retainBytes int64) *rig {
