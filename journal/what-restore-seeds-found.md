@@ -13,7 +13,16 @@ The restore simulation backs up through a storm, and then restores. It played it
 
 **Age from the commit.** The first guess for 7892 was that the record had been dated long before it committed. It had waited on a minority of disks for 3 s, but the vote is meant to cover that: a majority must each have held the record for the whole retention.
 So that guess was wrong for this seed, and I left age to count from when a majority has the record on disk. Seed 9532 of `TestSeeds` then showed that the vote is not enough. Two of four voters had held a record for 2 s when a third let it commit. The fourth was removed, the two were a majority, and the record went after 780 ms.
-A validator now ages a file from its commit, if it saw that come after the file was closed. It keeps this in memory, since storing it needs a second date for each file. So a gap remains: a record that waits uncommitted for long, then a restart of its holders, and then a removal, all within one retention.
+A validator now ages a file from its commit, if that came after the file was closed. At first it kept that date only in memory. With a restart before the removal, a record still went after 1.5 s of a retention of 8 s.
+
+| Way to outlast a restart | Why not, or why |
+| --- | --- |
+| Count every age from the restart | Validators that restart more often than the retention would never trim. |
+| Count every age from the last change of voters | Replacing one disk would keep seven years of records for seven more. |
+| Store a second date for each file | It needs a new format, and a write for each late commit. |
+| **Use the commit index that each file starts with** | Chosen. The first file that was closed after a commit bounds its date, and files of 0.1.0 have that index too. Start-up reads 63 more bytes of a block that it reads anyway. |
+
+Under load nearly every file closes just before its last entries commit, so this bound is one file late. The date in memory stays, so that only a restart costs that much.
 
 **Smaller pieces.** A backup could ask for half as much after a timeout. But pages of gateways and of IDs have their own sizes, and a validator of 0.1.0 would ignore the request. A longer wait serves for all of them. It grows only when a validator that has just answered is late with a piece, so a cluster that is down is still reported as quickly.
 
@@ -42,12 +51,23 @@ A validator goes by its own applied state, and not by a peer's newer list. Until
 One cost remains. A validator that missed the later addition of the same name ignores that peer until another member has told it.
 Another is that a removed validator's note can no longer show that a member's folder has gone back in time. Restore seed 3939 reached that case, where no member had the newer note, so the simulation no longer counts such a note as a warning.
 
-## What still fails
+## An index that fell behind
 
 At `49cc619`, 10,000 seeds of each kind broke no check of safety. One of each missed the 60 s for recovery: 3336 of `TestSeeds`, and 792 of the restore.
-Both have the slowest disk, of 21.6 KB/s, and the smallest index span, of 32 IDs. There each flush writes a page of 4 KiB for 32 IDs, so indexing costs about as much as the log itself. The disks are busy throughout.
+Both have the slowest disk, of 21.6 KB/s, and the smallest index span, of 32 IDs. Each table was flushed by itself, for a page of 4 KiB and several syncs, and each sync waited behind the log's.
 
-- In 3336 the index on disk reached position 318 of 4,070 when the validators restarted. They read for 27 s, and were still indexing at the limit. Credit stops for a validator that is behind in applying only at 64 MiB, however slow its disk.
-- In 792 the leader read the whole log for 21 s, the others then wrote it for 21 s, and were still indexing at the limit. A log under 2 MiB goes in one piece, so these steps do not overlap.
+- In 3336 the index on disk reached position 318 of 4,070 when the validators restarted. They read for 27 s, and were still indexing at the limit.
+- In 792 the leader read the whole log for 21 s, the others then wrote it for 21 s, and were still indexing at the limit.
 
-Writing all the waiting tables in one flush would shorten both. It has not been tried.
+All the tables that wait are now flushed as one run, so the further the index is behind, the less each ID costs. Any change reshuffles a seed's faults. So this one was tried at `49cc619`, and switched on only from the healing that had failed.
+
+| Seed | Before | After |
+| --- | --- | --- |
+| 3336 | over 60 s | 50 s, with the lag that the storm had left |
+| 792 | over 60 s | 44 s |
+
+The other option was to stop credit while applying is held up. It would not help a rebuild, and it touches every write, so it was not built.
+A log of under 2 MiB still goes to a new member in one piece, so the leader's read and the member's write do not overlap.
+
+A power cut on separate machines, with disks capped at 2 MiB/s, showed a like lag. A validator that had been catching up replayed 22 s of log, which took 19 s.
+The rig for upkeep gave the same once each sync waited a second: the next checkpoint was due as the last ended, and it goes ahead of the index, which therefore never flushed. The index now gets a step between two checkpoints. In the rig, it had been 20 s behind after 20 s, and now stays within 6 s.
