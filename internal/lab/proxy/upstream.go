@@ -20,6 +20,10 @@ const (
 	skipFor = 100 * time.Millisecond
 	// outFor is how long one is left alone after it said that another would do better.
 	outFor = time.Second
+	// longWait is how long a request may wait for a connection before later ones go elsewhere.
+	// A queue as old as the clients' timeout would never end: each request that left it
+	// would be given up at once, and take its new connection along.
+	longWait = 100 * time.Millisecond
 	// maxDials bounds one loop's dials in progress to one upstream. A dial costs
 	// several requests' worth of CPU at both ends. With no bound, one stall sets
 	// off thousands, which delay every answer, which calls for more.
@@ -42,6 +46,7 @@ type upstream struct {
 type waiter struct {
 	client  *conn
 	request []byte
+	since   time.Time
 }
 
 func (u *upstream) out() bool {
@@ -51,14 +56,19 @@ func (u *upstream) out() bool {
 	return !u.outUntil.IsZero()
 }
 
-func (u *upstream) usable() bool { return !u.out() && time.Now().After(u.skipUntil) }
+// shunned reports that another upstream should have the request, if one is usable.
+func (u *upstream) shunned() bool {
+	return u.out() || len(u.waiting) > 0 && time.Since(u.waiting[0].since) > longWait
+}
+
+func (u *upstream) usable() bool { return !u.shunned() && time.Now().After(u.skipUntil) }
 
 // route sends a request to the next upstream in turn that is not being skipped.
 func (l *loop) route(c *conn, request []byte) {
 	for range l.upstreams {
 		l.turn = (l.turn + 1) % len(l.upstreams)
 		u := l.upstreams[l.turn]
-		if u.out() && slices.ContainsFunc(l.upstreams, (*upstream).usable) {
+		if u.shunned() && slices.ContainsFunc(l.upstreams, (*upstream).usable) {
 			continue
 		}
 		if last := len(u.idle) - 1; last >= 0 {
@@ -72,7 +82,7 @@ func (l *loop) route(c *conn, request []byte) {
 			return
 		}
 		if time.Now().After(u.skipUntil) {
-			u.waiting = append(u.waiting, waiter{c, slices.Clone(request)})
+			u.waiting = append(u.waiting, waiter{c, slices.Clone(request), time.Now()})
 			l.grow(u)
 			return
 		}
