@@ -86,6 +86,29 @@ func TestRoguesTakeOnlyWhatIsLeft(t *testing.T) {
 	atLeast(t, "the merchants' commits a second", float64(f[2].committed-f[2].rogueCommitted)/f[2].seconds, 24_500)
 }
 
+// Each ingress knows only of its own writes in flight, so a flooder that tries them all gets
+// ahead, and must repay that. Nor may it live on the pauses of the few gateways that obey hints.
+func TestAFlooderGainsLittleAmongFewGateways(t *testing.T) {
+	for name, c := range map[string]struct {
+		machine
+		rate, most float64
+	}{
+		"steady":      {machine{rate: 2 << 20}, 14_000, 1.3},
+		"throttled":   {machine{rate: 2 << 20, sliced: true}, 14_000, 1.6},
+		"slow syncs":  {machine{rate: 2 << 20, sync: 20 * time.Millisecond}, 14_000, 2},
+		"a fast disk": {machine{sync: 4 * time.Millisecond}, 50_000, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			flood := phase{length: 6 * second, rate: c.rate, rogueRate: c.rate}
+			f := run(t, scenario{seed: 14, machine: c.machine, merchants: 7, even: true, obeysHints: true, rogues: 1, phases: []phase{flood, flood}})
+			obedient := float64(f[1].committed-f[1].rogueCommitted) / 7
+			t.Logf("a flooder gets %.2f shares", float64(f[1].rogueCommitted)/obedient)
+			atMost(t, "its commits over an obedient gateway's", float64(f[1].rogueCommitted)/obedient, c.most)
+		})
+	}
+}
+
 func TestWindowFollowsADiskThatChangesSpeed(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 8, phases: []phase{

@@ -8,9 +8,10 @@ type fairRate float64
 // steer takes a step of some seconds, in which so many bytes a second found no
 // credit. It moves toward the rate at which gateways ask for just what commits.
 func (f *fairRate) steer(step float64, c *capacity, l *load, starved, pressure float64) {
+	l.measurePaused(step, c, starved, float64(*f))
 	// The load should change by this part of itself: to capacity, and then by a little
 	// more to mend the queue. A ceiling or the cores may be the tighter limit.
-	taken := l.wanted / c.usable()
+	taken := l.wanted/c.usable() + l.paused
 	// A queue that is nearly right is mended gently, or the rate would swing about it.
 	mend := queueGain * l.spare * (nearGain + (1-nearGain)*math.Abs(l.spare))
 	change := min(max(1-taken, -1)+mend, (targetFullness/max(l.fullness, 1/mostHeadroom)-1)/2)

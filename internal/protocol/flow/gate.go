@@ -132,8 +132,10 @@ func (g *Gate) level(gateway uint32) float64 {
 }
 
 // capDebt keeps a debt run up at a high fair rate from taking hours to repay at a low one.
+// It leaves what a flooder overdraws by filling its bucket at every ingress at once.
 func (g *Gate) capDebt(b *bucket) {
-	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth()+float64(b.last))
+	overdraft := overdraftHorizons * g.figures.Horizon.Seconds() * g.figures.FairRate
+	b.emptyAt = min(b.emptyAt, b.chargedAt+max(mostDebt*g.depth()+float64(b.last), overdraft))
 }
 
 // faded returns a gateway's bucket with its use brought up to date.

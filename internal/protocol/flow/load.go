@@ -19,6 +19,8 @@ type load struct {
 
 	// busy is how near to capacity the load has been, from 0 to 1.
 	busy float64
+	// paused is the demand that refusals have hidden, as a part of capacity.
+	paused float64
 	// bursting is set during a burst, and in the lull after it.
 	bursting bool
 	// queue is the bytes that wait for the disks, and spare the waits by which it has been too short.
@@ -51,6 +53,14 @@ func (l *load) measure(elapsed float64, c *capacity, r Report, claims []*Claim) 
 	}
 	follow(&l.fullness, fullness/max(demand, 1))
 	follow(&l.spare, clamp((c.queue(1)-l.queue)/c.work(1), -1, 1))
+}
+
+// measurePaused takes the bytes a second that found no credit. Each such write pauses a
+// gateway that will ask for the fair rate again. Where that rate is much of capacity, the
+// pauses alone can hold the load down, and one that ignores hints takes what they leave.
+func (l *load) measurePaused(step float64, c *capacity, starved, fair float64) {
+	refusals := starved * step / l.heavyBytes
+	l.paused = min(l.paused*kept(step, pausedHorizons*c.horizon())+refusals*max(fair/c.usable()-largeShare, 0), 1)
 }
 
 // measureSizes keeps the sizes of the last thousand writes or so, and of the last second's bytes.
