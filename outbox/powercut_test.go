@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,6 +65,7 @@ func (d *doomed) run() error {
 	// Half of the cuts spare no unsynced byte, and the others spare some blocks at random.
 	random := rand.New(rand.NewPCG(d.Seed, 0))
 	disk.cut.Store(true)
+	disk.nested.Lock()
 	spared := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(2) * random.IntN(100), RNG: random})
 	if err := os.RemoveAll(store); err != nil {
 		return err
@@ -101,6 +103,20 @@ func syncAll(disk vfs.FS, path string) error {
 type cuttable struct {
 	*vfs.MemFS
 	cut atomic.Bool
+	// nested keeps CrashClone apart from the calls that take MemFS's read lock twice, or they would deadlock.
+	nested sync.Mutex
+}
+
+func (c *cuttable) Lock(name string) (io.Closer, error) {
+	c.nested.Lock()
+	defer c.nested.Unlock()
+	return c.MemFS.Lock(name)
+}
+
+func (c *cuttable) Link(old, name string) error {
+	c.nested.Lock()
+	defer c.nested.Unlock()
+	return c.MemFS.Link(old, name)
 }
 
 func (c *cuttable) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -108,6 +124,8 @@ func (c *cuttable) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (c *cuttable) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	c.nested.Lock()
+	defer c.nested.Unlock()
 	return c.wrap(c.MemFS.ReuseForWrite(old, name, category))
 }
 
