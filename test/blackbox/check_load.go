@@ -15,6 +15,7 @@ const (
 	lastPart     = time.Second            // of a minority's fault, by when commits must have resumed
 	lightServed  = 0.98                   // acknowledged at the first attempt
 	evenShare    = 0.5                    // "share the rest": the least served against the most
+	satisfied    = 0.9                    // a flooder that commits this part of its attempts asks for less than a share
 	outputLimit  = 100 << 10              // bytes a minute from one validator
 	freshSample  = 500 * time.Millisecond // how long a status stands for its validator
 )
@@ -79,8 +80,10 @@ func checkLight(f *facts, v *verdict) {
 	}
 }
 
+// checkShares does not take a flooder for the least served if it got what it asked for. Only a
+// flooder's attempts show what it asks for, since the others pause when they are refused.
 func checkShares(f *facts, v *verdict) {
-	served := map[string]int{}
+	served, flooded := map[string]int{}, map[string]int{}
 	for _, t := range f.steady() {
 		if t.req.Class != classHeavy && t.req.Class != classFlood {
 			continue
@@ -90,10 +93,19 @@ func checkShares(f *facts, v *verdict) {
 			count++
 		}
 		served[t.Gateway] = count
+		if t.req.Class == classFlood {
+			flooded[t.Gateway]++
+		}
 	}
 	if counts := slices.Sorted(maps.Values(served)); len(counts) > 1 {
-		least, most := counts[0], counts[len(counts)-1]
-		v.measure(least > 0 && float64(least) >= evenShare*float64(most), len(counts), "commits by gateway, flooders included: %v", counts)
+		most := counts[len(counts)-1]
+		least := most
+		for gateway, count := range served {
+			if asked := flooded[gateway]; asked == 0 || float64(count) < satisfied*float64(asked) {
+				least = min(least, count)
+			}
+		}
+		v.measure(least > 0 && float64(least) >= evenShare*float64(most), len(counts), "%d against %d; commits by gateway, flooders included: %v", least, most, counts)
 	}
 }
 

@@ -137,13 +137,18 @@ func (h *history) alsoHolds(d digest) {
 	h.Reads[readFinal].Entries = append(h.Reads[readFinal].Entries, entry{Position: 8, Digest: d})
 }
 
-// retainByAge leaves the trim in the history with no cause but the wrong clock.
+// commitMore adds so many committed attempts to a request.
+func (h *history) commitMore(req, count int) {
+	h.Requests[req].Attempts = slices.Repeat(h.Requests[req].Attempts, 1+count)
+}
+
 // refuseAsOutOfOrder makes a request an ordered one, whose only write gets that refusal.
 func (h *history) refuseAsOutOfOrder(req, offset int) {
 	h.Requests[req] = inOrder(order{Sequence: "other", Offset: offset}, h.Requests[req])
 	h.Requests[req].HTTP, h.answer(req).result = 200, result{Outcome: refused, Reason: "out_of_order", RetryAfterMS: 10}
 }
 
+// retainByAge leaves the trim in the history with no cause but the wrong clock.
 func (h *history) retainByAge() {
 	h.Header.Initial.Retention.Bytes, h.Header.Initial.Retention.Seconds = 0, 3600
 }
@@ -225,6 +230,8 @@ var alsoPlanted = []struct {
 	{"filtered reads add nothing", "trimmed, with the range whole", func(h *history) { h.Searches[searchTrimmed].Filter.Since++ }},
 	{"default reads are current", "a stale filtered page", func(h *history) { h.Searches[searchRange].Last = 2 }},
 	{"answers carry their status and hint", "an ordered refusal for an ordinary write", func(h *history) { h.Requests[reqOtherEpoch].Order = nil }},
+	{"heavy gateways share the rest", "a flooder gets nothing", func(h *history) { h.answer(reqFlood).result = h.answer(reqRefused).result }},
+	{"heavy gateways share the rest", "a flooder gets three shares", func(h *history) { h.commitMore(reqFlood, 2) }},
 	{"a validator out of service says so", "it says that it is ready", func(h *history) { h.Faults[0].Out[0].HTTP = 200 }},
 	{"a request for another log is refused", "it commits all the same", func(h *history) { h.alsoHolds(115) }},
 	{"answers carry their status and hint", "out of order with nothing before it", func(h *history) { h.refuseAsOutOfOrder(reqRefused, 0) }},
@@ -276,6 +283,15 @@ func TestEveryPromiseReportsItsPlantedViolation(t *testing.T) {
 	}
 	for _, c := range alsoPlanted {
 		t.Run(c.promise+": "+c.how, func(t *testing.T) { expectReported(t, c.promise, c.plant) })
+	}
+}
+
+func TestAFlooderThatGetsAllItAsksIsNotShortOfItsShare(t *testing.T) {
+	h := soundHistory()
+	h.commitMore(reqHeavy, 2)
+	var v verdict
+	if checkShares(newFacts(h), &v); v.violations > 0 || v.evidence == 0 {
+		t.Errorf("%+v", v)
 	}
 }
 
