@@ -97,6 +97,22 @@ On real processes a month-end's median wait swung between 46 and 77 ms every two
 By calculation the old loop had a damping ratio near 0.17, since it added up the queue's error eight times as fast as it followed demand. Gentler mending without the weaker cut did little: the p99 of a second still reached 119 ms.
 In the model, the variants cannot be told apart by the tuning score. Of nine nearby tunings, two passed every test in `test/rush`, and we took one of those. The goodput just after a restart ranges from 39,600 to over 42,400 among them, so that test passes partly by chance.
 
+## A flooder among few gateways
+
+On nine machines capped at 2 MiB/s, the black-box check found a flooder with six times an obedient gateway's commits. The model showed 5.7 times, with seven obedient gateways. There were two causes.
+
+- Each ingress knows only of its own writes in flight, so a flooder overdraws its bucket at all nine. The cap on debt then forgave most of that. Debt of up to four horizons at the fair rate now stands.
+- The fair rate stayed at three times an even share. Obedient gateways found no credit and paused, their demand vanished from the reports, and the load looked right. The flooder lived on the pauses. Where one share is over an eighth of capacity, each refusal now counts as that much demand for two horizons.
+
+| Change | The flooder's shares on four modelled disks, least first |
+| --- | --- |
+| Only the debt stands | 1.1, 1.6, 3.9, 5.7 |
+| Only the pauses count | 1.3, 1.4, 2.0, 2.7 |
+| Both | 1.1, 1.3, 1.4, 1.6 |
+
+It costs goodput where a flooder used to fill the pauses: 91% of the fast disk fell to about 85%.
+A harder cut for each refusal left 3.6 shares or more, and counting a full bucket's writes in flight nine times changed nothing. Letting debt stand for as long as it would have taken at the rate of its time starved heavy gateways at a rush's onset.
+
 ## The model against real processes
 
 Ten unseen environments ran on 8-core machines, twice each, at `62ae2f2`. Real goodput was a median 5% lower than the model's: within 8% in seven, and 18%, 22% and 44% lower in three. The real p99 was a median 1.2 times the model's, and over twice it in three.
@@ -104,7 +120,7 @@ The model has no ID index, checkpoints or handovers, and no limit on CPU.
 
 ## Still weak
 
-- There are 77 constants, where 0.1.0 had 33 and some unnamed. The window is now a model, but the fair rate and the pressure are still tuned feedback.
+- There are 80 constants, where 0.1.0 had 33 and some unnamed. The window is now a model, but the fair rate and the pressure are still tuned feedback.
 - Long reads by upkeep look like slow syncs, and lengthen the wait until the next dip.
 - A dip lifts the p99 of its second to about 160 ms on the reference disk. One comes every 50 s of a rush.
 - If the sync time and the byte rate change together and capacity stays alike, that goes unnoticed until the next dip.

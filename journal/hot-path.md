@@ -58,3 +58,56 @@ Nine 8-core virtual machines commit 520,000 to 600,000 records of 250 bytes a se
 
 At 520,000 a second every follower receives about 140 MB/s, and passes on nearly as much. Each follower waits for every relay, so the slowest machine's link sets the pace, and the delay is the queue at that link. The machines' traffic goes through tunnels in user space.
 On a faster network the next limit is the leader's loop, at half the disks' rate.
+
+## Measurements of 0.1.0
+
+These were taken on the same kind of machines, and have not been repeated.
+
+### Variations
+
+One run each, unless there is a range.
+
+| Change | Offered/s | Goodput/s | p99 ms | Limit |
+| --- | --- | --- | --- | --- |
+| HTTP batches, from 60 gateways (two runs) | 620,000 | ~616,000 | 90 in one; up to 122 in a second | |
+| | 900,000 | ~550,000 to ~730,000 | 150 or more | As gRPC |
+| Ed25519, with six load machines | 300,000 | 299,000 | 70 | |
+| | 400,000 | 394,000 | 166 | Signature checks. Validators use 4 to 5 cores, and their other work waits behind those. |
+| | 600,000 | 315,000 | 227 | |
+| 3 validators (four runs) | 900,000 or more | 256,000 to ~720,000 | 160 to 210 | Probably single connections: each carries the whole log. |
+| 5 validators (two runs) | 900,000 or more | 425,000 to 484,000 | 150 to 190 | The same |
+| 15 validators, three of them beside the load | 900,000 | 558,000 | 137 | As nine |
+
+With 3 validators, goodput fell steadily through three of the runs, once from 750,000 to 260,000. The cause is not known, and it did not come back in a later trial.
+
+Batched throughput across distant sites has not been measured.
+
+### A failed follower
+
+| A follower, at 620,000 a second | The worst second of the next three |
+| --- | --- |
+| is killed | ~590,000, p99 102 ms |
+| is frozen | ~550,000, p99 376 ms |
+
+The writes in flight at that follower get an unknown outcome, as usual.
+
+### One write on an idle cluster
+
+[`lone-write.yaml`](../scenarios/lone-write.yaml), timed by followers from arrival to answer, as the mean of `weir_ack_seconds`.
+
+| Round trip | Sync | One sync, two round trips and 1 ms | Measured, by follower |
+| --- | --- | --- | --- |
+| 3.2 ms | 1.5 ms | 8.9 ms | 7.7, 8.2 and 9.2 ms |
+| 30.8 ms | 1.4 ms | 64.0 ms | 62.8, 62.9, 63.9 and 64.1 ms |
+
+A write that enters at the leader saves a round trip: 5.6 and 32.5 ms.
+
+### Replay
+
+One reader, with [`replay.yaml`](../scenarios/replay.yaml), over 3 to 4 million records in the page cache.
+
+| Reader | Records a second | Limit |
+| --- | --- | --- |
+| gRPC, on the validator's machine | 2,008,000 | |
+| gRPC, on another | 854,000 | One connection, at about 230 MB/s |
+| HTTP, on another | 572,000 | The same |
