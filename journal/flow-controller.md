@@ -102,13 +102,14 @@ In the model, the variants cannot be told apart by the tuning score. Of nine nea
 On nine machines capped at 2 MiB/s, the black-box check found a flooder with six times an obedient gateway's commits. The model showed 5.7 times, with seven obedient gateways. There were two causes.
 
 - Each ingress knows only of its own writes in flight, so a flooder overdraws its bucket at all nine. The cap on debt then forgave most of that. Debt of up to four horizons at the fair rate now stands.
-- The fair rate stayed at three times an even share. Obedient gateways found no credit and paused, their demand vanished from the reports, and the load looked right. The flooder lived on the pauses. Where one share is over an eighth of capacity, each refusal now counts as that much demand for two horizons.
+- The fair rate stayed at three times an even share. Obedient gateways found no credit and paused, their demand vanished from the reports, and the load looked right. The flooder lived on the pauses. Where one share is over 6% of capacity, each refusal now counts as that much demand for two horizons.
 
 | Change | The flooder's shares on four modelled disks, least first |
 | --- | --- |
 | Only the debt stands | 1.1, 1.6, 3.9, 5.7 |
-| Only the pauses count | 1.3, 1.4, 2.0, 2.7 |
-| Both | 1.1, 1.3, 1.4, 1.6 |
+| Only the pauses count, from a tenth of capacity | 1.3, 1.4, 2.0, 2.7 |
+| Both, from an eighth of capacity, which left up to 2.1 on the real machines | 1.1, 1.3, 1.4, 1.6 |
+| Both, from 6% | 1.1, 1.2, 1.3, 1.4 |
 
 It costs goodput where a flooder used to fill the pauses: 91% of the fast disk fell to about 85%.
 A harder cut for each refusal left 3.6 shares or more, and counting a full bucket's writes in flight nine times changed nothing. Letting debt stand for as long as it would have taken at the rate of its time starved heavy gateways at a rush's onset.
