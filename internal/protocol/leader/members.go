@@ -44,7 +44,7 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 	// By naming the roster that it has seen, a join names the IDs that it replaces.
 	joining := p != nil && p.WantsIn && !m.Has(p.RaftId) && p.RosterIndex == v.Cluster.Roster.Index
 	// The voter's own folder may come back after a learner was added in its place.
-	returned := p != nil && p.RaftId == m.Voter
+	returned := p != nil && p.RaftId == m.Voter || m.Name == v.Name && v.Votes
 	switch {
 	case m.Learner != 0 && (joining || returned || m.Leaving):
 		return wire.MemberChange_DROP_LEARNER, m.Learner, true
