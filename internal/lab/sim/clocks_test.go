@@ -125,7 +125,7 @@ func TestARemovalDoesNotAgeRecordsThatCommittedLate(t *testing.T) {
 				w.plan.payloadBytes = 50
 				if w.pass(maxAge + 4*time.Second); restart {
 					w.write(leader, 1) // so that the commit is on every disk
-					w.restartWithLeader(leader, followers[2])
+					w.restartAndLead(leader, followers[2])
 				}
 				w.remove(followers[0])
 				w.awaitExpiry()
@@ -134,9 +134,9 @@ func TestARemovalDoesNotAgeRecordsThatCommittedLate(t *testing.T) {
 	}
 }
 
-// restartWithLeader restarts a leader and another, and gives the lead back.
-func (w *world) restartWithLeader(leader, other *machine) {
-	for _, m := range []*machine{leader, other} {
+// restartAndLead restarts a leader and any others, and gives the lead back.
+func (w *world) restartAndLead(leader *machine, others ...*machine) {
+	for _, m := range append([]*machine{leader}, others...) {
 		m.kill()
 		m.start()
 	}

@@ -122,3 +122,45 @@ func TestARebuildOnASlowDiskIsNotHeldUpByItsIndex(t *testing.T) {
 		followers[0].wipe()
 	}, func(p *plan) { p.bound.MaxBacklog, p.segmentBytes, p.payloadBytes = 1000, 1<<20, 16 })
 }
+
+// The others have trimmed the entry by the time that it is to be sealed, so nothing can mend it.
+func TestDamageThatPeersHaveTrimmedDoesNotStopATrim(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		victim := followers[0]
+		w.write(leader, 100)
+		w.pass(8 * time.Second)
+		victim.kill()
+		victim.flipRecord(w.ledger.at[10].winner)
+		leader.process.trimThrough(50)
+		w.pass(8 * time.Second)
+		victim.start()
+		w.await("the damaged log is trimmed", func() string {
+			if victim.process.said.GetBase().GetPosition() < 10 {
+				return "it is not"
+			}
+			return ""
+		})
+		if victim.process.node.Status().Storage.Repairs > 0 {
+			w.failf("the schedule missed its mark: a peer still had the entry")
+		}
+	})
+}
+
+// Only the leader's log still starts at the first entry, so that is where it would have a new follower start.
+func TestALeaderWhoseDamageCannotBeMendedHandsOver(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		short := w.plan.segmentBytes
+		restartWithOneSegment := func() {
+			w.plan.segmentBytes = 1 << 20
+			w.restartAndLead(leader)
+			w.plan.segmentBytes = short
+		}
+		restartWithOneSegment()
+		w.write(leader, 60)
+		leader.process.trimThrough(50)
+		w.pass(8 * time.Second)
+		restartWithOneSegment() // so that it holds no entries in memory
+		leader.flipRecord(w.ledger.at[10].winner)
+		followers[0].wipe()
+	})
+}

@@ -15,6 +15,7 @@ const (
 	strandedTimeouts = 8
 
 	sessionsDue   = 2 * time.Second
+	repairDue     = 5 * time.Second
 	linksStall    = time.Second
 	handoverDrain = 150 * time.Millisecond
 	handoverPause = 2 * time.Second // after one that failed
@@ -90,6 +91,8 @@ func (v *View) dueHandover() (to *Peer, why string) {
 		{min(v.Outlinked, v.Length) > strandedTimeouts*v.Timeout, "a voter that it cannot reach is left without a leader", func(p *Peer) bool {
 			return int(p.Links) > v.Links
 		}},
+		// The peers may have trimmed the entry. A follower that lacks it would wait for ever.
+		{v.LogDamaged > repairDue, "its log is damaged, and no peer has mended it", anyone},
 		// A full or hung disk keeps it from rebuilding a damaged run, and no entry waits to show that.
 		{v.LookupsFailing > sessionsDue, "it cannot look up IDs", anyone},
 	} {

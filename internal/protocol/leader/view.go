@@ -36,6 +36,8 @@ type View struct {
 	IndexDamaged                 bool
 	// IndexFull is how long its ID index has had no room.
 	IndexFull time.Duration
+	// LogDamaged is how long its log has held an entry that awaits repair.
+	LogDamaged time.Duration
 	// Links counts its steady links to voters, and Outlinked is how long a peer has had more.
 	Links     int
 	Outlinked time.Duration

@@ -69,6 +69,8 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		{"its disk hangs", func(v *View) { v.DiskStalled = 2 * second }, "c: its disk is stalled"},
 		{"most disks hang", func(v *View) { v.DiskStalled, v.MedianSyncDelay = 2*second, second }, "stays"},
 		{"its index is full for a moment", func(v *View) { v.IndexFull = second }, "stays"},
+		{"its log awaits repair", func(v *View) { v.LogDamaged = second }, "stays"},
+		{"its log stays damaged", func(v *View) { v.LogDamaged = 6 * second }, "c: its log is damaged, and no peer has mended it"},
 		{"its index stays full", func(v *View) { v.IndexFull = 3 * second }, "c: its ID index is damaged or behind"},
 		{"it cannot apply its first entry", func(v *View) { v.Sequencing = false }, "c: it is too far behind to open sessions"},
 		{"it waits for a slow majority", func(v *View) { v.CommitsStalled = 5 * second }, "stays"},
@@ -133,4 +135,14 @@ func TestTheLevelThatAllRead(t *testing.T) {
 		{"one has not taken its place", func(v *View) { v.peer("d").RaftId = 9 }, "1"},
 		{"another process is learning in one's place", func(v *View) { v.Roster.Member("d").Learner = 9 }, "1"},
 	})
+}
+
+// A clone may have joined as a learner while the leader's own folder was away.
+func TestALeaderDropsALearnerUnderItsOwnName(t *testing.T) {
+	v := healthy()
+	own := v.Roster.Member(v.Name)
+	own.Learner = 9
+	if step, learner, due := v.nextStep(own); step != wire.MemberChange_DROP_LEARNER || learner != 9 || !due {
+		t.Errorf("the next step is %v of %d, due: %v", step, learner, due)
+	}
 }

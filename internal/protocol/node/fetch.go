@@ -24,6 +24,8 @@ type transfers struct {
 	assembly state.Assembly
 	// repairs counts mended entries, and resets the times that the log was replaced.
 	repairs, resets uint64
+	// unsealable is the last position of any damaged entry that was found below the trim point.
+	unsealable uint64
 }
 
 func (n *Node) newTransfers() transfers {
@@ -42,11 +44,14 @@ func (n *Node) fetch(now time.Time) {
 		return
 	}
 	base, mustReset := n.baseToReach(now)
+	sealedByPeers := max(base.Position, n.unsealable())
 	switch {
 	case n.index == nil || n.State.Index() < n.log.Base().Index:
 		n.askForState(now)
-	case n.index.Sealed() < base.Position && (mustReset || !n.repairsTurn()):
+	case n.index.Sealed() < base.Position && mustReset:
 		n.askForIDs(base.Position)
+	case n.index.Sealed() < sealedByPeers && !mustReset && !n.repairsTurn():
+		n.askForIDs(sealedByPeers)
 	case mustReset && n.State.Index() < base.Index:
 		n.askForState(now)
 	case mustReset:
@@ -62,6 +67,18 @@ func (n *Node) fetch(now time.Time) {
 			n.ask(now, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: damaged[n.options.Random.IntN(len(damaged))].Index}, n.repair)
 		}
 	}
+}
+
+// unsealable is the position through which only peers may be able to give sealed IDs. Once they have
+// trimmed an entry that is damaged here, nothing mends it, and without its IDs this log could never be trimmed.
+func (n *Node) unsealable() uint64 {
+	trimmed := min(n.State.Cluster().GetTrim().GetIndex(), n.applied.Index)
+	for _, damaged := range n.log.Damaged() {
+		if damaged.Index <= trimmed {
+			n.transfers.unsealable = max(n.transfers.unsealable, damaged.Position)
+		}
+	}
+	return n.transfers.unsealable
 }
 
 // repairsTurn keeps IDs that no peer can give yet from holding up the repair of entries.

@@ -56,7 +56,8 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(),
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.wantsSlack,
 		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),
-		IndexFull: n.upkeep.IndexFullFor(now), Links: n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),
+		IndexFull: n.upkeep.IndexFullFor(now), LogDamaged: n.upkeep.LogDamagedFor(now),
+		Links: n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),
 	}
 	matches := n.raft.Matches()
 	for _, p := range n.peers.Linked() {

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -15,7 +16,8 @@ const (
 // inspections is the job that removes what the disk need no longer hold.
 type inspections struct {
 	endedAt time.Time
-	damaged int
+	// damagedAt is when the log was first found to hold entries that await repair, or zero if it holds none.
+	damagedAt time.Time
 	// asideDropped is set once the files that the log store set aside are gone.
 	asideDropped bool
 	// wantsTrim is an index that waits for a checkpoint and sealed IDs, or zero.
@@ -25,7 +27,12 @@ type inspections struct {
 }
 
 // LogDamaged reports whether the last inspection left entries that await repair.
-func (u *Upkeep) LogDamaged() bool { return u.inspections.damaged > 0 }
+func (u *Upkeep) LogDamaged() bool { return !u.inspections.damagedAt.IsZero() }
+
+// LogDamagedFor is how long that has been so.
+func (u *Upkeep) LogDamagedFor(now time.Time) time.Duration {
+	return now.Sub(cmp.Or(u.inspections.damagedAt, now))
+}
 
 func (u *Upkeep) inspectionDue(now time.Time, _ *Situation) bool {
 	return now.Sub(u.inspections.endedAt) >= inspectEvery
@@ -51,7 +58,10 @@ func (u *Upkeep) inspect(now time.Time, s *Situation) {
 		}
 		return errors.Join(err, u.options.Reserve.Refill())
 	}, func(ok bool) {
-		i.endedAt, i.damaged = u.options.Now(), len(log.Damaged())
+		i.endedAt = u.options.Now()
+		if i.damagedAt = cmp.Or(i.damagedAt, i.endedAt); len(log.Damaged()) == 0 {
+			i.damagedAt = time.Time{}
+		}
 		i.asideDropped = i.asideDropped || ok && dropAside
 		u.options.Trimmed()
 	})
