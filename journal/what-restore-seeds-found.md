@@ -71,3 +71,12 @@ A log of under 2 MiB still goes to a new member in one piece, so the leader's re
 
 A power cut on separate machines, with disks capped at 2 MiB/s, showed a like lag. A validator that had been catching up replayed 22 s of log, which took 19 s.
 The rig for upkeep gave the same once each sync waited a second: the next checkpoint was due as the last ended, and it goes ahead of the index, which therefore never flushed. The index now gets a step between two checkpoints. In the rig, it had been 20 s behind after 20 s, and now stays within 6 s.
+
+## Two more, from the next 10,000 seeds
+
+| Seed, at `efa022c` | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| Restore 6327 | Two new members never got past entry 50 | The leader's entry 51 was damaged, and the others had trimmed it. It could not seal that entry's IDs, so it could never trim, and it had new members start from its own first entry. | A validator fetches the sealed IDs for damage below the trim point. A leader whose damage is not mended within 5 s hands over. |
+| `TestSeeds` 8887 | The leader kept a learner listed under its own name | A clone had joined while the leader's folder was away. The leader looked for a returned voter only among its peers. | It counts itself too. |
+
+Either half of the first fix leaves a case. The IDs do not help while the damaged file also holds records that are kept, and a handover leaves the damaged validator's disk to fill. Each has a test that fails without it.
