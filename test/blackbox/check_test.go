@@ -289,6 +289,7 @@ func TestEveryPromiseReportsItsPlantedViolation(t *testing.T) {
 func TestAFlooderThatGetsAllItAsksIsNotShortOfItsShare(t *testing.T) {
 	h := soundHistory()
 	h.commitMore(reqHeavy, 2)
+	h.Requests[reqRefused].Class = classMischief // it was the flooder's one refusal
 	var v verdict
 	if checkShares(newFacts(h), &v); v.violations > 0 || v.evidence == 0 {
 		t.Errorf("%+v", v)
