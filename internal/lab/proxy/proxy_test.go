@@ -107,6 +107,24 @@ func expectEcho(t *testing.T, address, body string) {
 	}
 }
 
+// expectEchoesPastADeadUpstream wants ten writes echoed. HAProxy is set to end the requests on
+// their way to an upstream as it marks that one down. That happens once, so one write may get
+// a 502 or no answer. A write that it failed to send elsewhere would get a 503.
+func expectEchoesPastADeadUpstream(t *testing.T, kind Kind, address string) {
+	t.Helper()
+	mayEndOne := kind == HAProxy
+	for echoes := 0; echoes < 10; {
+		switch status, answer, _ := post(address, "write"); {
+		case status == http.StatusOK && answer == "write":
+			echoes++
+		case (status == 0 || status == http.StatusBadGateway) && mayEndOne:
+			mayEndOne = false
+		default:
+			t.Fatalf("after %d echoes, a write got %d %.80q", echoes, status, answer)
+		}
+	}
+}
+
 func TestRequestsTakeTurnsOnPooledConnections(t *testing.T) {
 	eachKind(t, func(t *testing.T, kind Kind) {
 		a, b := newFake(t, echo), newFake(t, echo)
@@ -150,9 +168,7 @@ func TestRefusedConnectionGoesToTheNextUpstream(t *testing.T) {
 			t.Fatal(err)
 		}
 		p := start(t, Options{Kind: kind, Upstreams: []string{ports.Address(dead), newFake(t, echo).address}})
-		for range 10 {
-			expectEcho(t, p.Addr(), "write")
-		}
+		expectEchoesPastADeadUpstream(t, kind, p.Addr())
 	})
 }
 
@@ -214,9 +230,7 @@ func TestPooledConnectionsThatAnUpstreamClosedAreNotUsed(t *testing.T) {
 		stops.close()
 		// A request may race with the news, but then the whole pool is known to be dead.
 		time.Sleep(200 * time.Millisecond)
-		for range 10 {
-			expectEcho(t, p.Addr(), "after")
-		}
+		expectEchoesPastADeadUpstream(t, kind, p.Addr())
 	})
 }
 
