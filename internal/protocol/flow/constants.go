@@ -66,24 +66,24 @@ const (
 	closedWaits    = 0.45  // that a closed burst room takes from the queue
 
 	// The fair rate.
-	firstFairRate  = 0.04 // of capacity
-	leastFairRate  = 25.0 // bytes a second
-	queueGain      = 0.5  // of capacity, for each wait that the queue is too long or short
-	nearGain       = 0.15 // of that, when the queue is nearly right
-	steerGain      = 1.8  // times the change that is wanted, for each lag before it shows
-	starvedGain    = 10.0 // times the part of the demand that finds no credit
-	passingGain    = 2.0  // the same, with no pressure: a short stall says little of shares
-	mostCut        = 0.7  // of the load, that this may cut it by
-	largeShare     = 0.06 // of capacity; a fair rate beyond it counts paused gateways as demand
-	pausedHorizons = 2.0  // for which it counts them
-	lagWrites      = 2.0  // of each heavy gateway, before a new rate shows
-	heavyLag       = 5.0  // horizons more, when all of the load follows the rate
-	busyHorizons   = 3.0  // for which a lull is not taken for idleness, in a queue of few writes
-	lullAfterBurst = 1.0  // seconds, for which the rate rises more slowly
-	riseAfterBurst = 0.4  // of its usual speed
-	leastHeavy     = 0.25 // of the load, that is taken to follow the rate
-	loadMemory     = 0.35 // waits
-	targetFullness = 0.75 // of a validator's ceiling, or of its queue of signature checks
+	firstFairRate  = 0.04  // of capacity
+	leastFairRate  = 25.0  // bytes a second
+	queueGain      = 0.5   // of capacity, for each wait that the queue is too long or short
+	nearGain       = 0.15  // of that, when the queue is nearly right
+	steerGain      = 1.8   // times the change that is wanted, for each lag before it shows
+	starvedGain    = 10.0  // times the part of the demand that finds no credit
+	passingGain    = 2.0   // the same, with no pressure: a short stall says little of shares
+	mostCut        = 0.7   // of the load, that this may cut it by
+	largeShare     = 0.095 // of capacity; a fair rate beyond it counts paused gateways as demand
+	pausedHorizons = 2.0   // for which it counts them
+	lagWrites      = 2.0   // of each heavy gateway, before a new rate shows
+	heavyLag       = 5.0   // horizons more, when all of the load follows the rate
+	busyHorizons   = 3.0   // for which a lull is not taken for idleness, in a queue of few writes
+	lullAfterBurst = 1.0   // seconds, for which the rate rises more slowly
+	riseAfterBurst = 0.4   // of its usual speed
+	leastHeavy     = 0.25  // of the load, that is taken to follow the rate
+	loadMemory     = 0.35  // waits
+	targetFullness = 0.75  // of a validator's ceiling, or of its queue of signature checks
 
 	// The split among validators.
 	demandMemory = 0.07     // seconds
