@@ -80,3 +80,5 @@ The rig for upkeep gave the same once each sync waited a second: the next checkp
 | `TestSeeds` 8887 | The leader kept a learner listed under its own name | A clone had joined while the leader's folder was away. The leader looked for a returned voter only among its peers. | It counts itself too. |
 
 Either half of the first fix leaves a case. The IDs do not help while the damaged file also holds records that are kept, and a handover leaves the damaged validator's disk to fill. Each has a test that fails without it.
+
+At `65b06b0`, seeds 1 to 10,000 of each simulation pass.
