@@ -25,5 +25,5 @@ We repeated the suites on quiet machines of 2, 4 and 8 cores and on a loaded one
 
 ## What is left
 
-- The shared-proxies test can lose over 1% of the light writes when five clusters share eight cores.
-- On the slower of two machines with two cores, the flood test still saw an election in one run of five.
+- The shared-proxies test can lose over 1% of the light writes on two cores, or when five clusters share eight.
+- On the slower of two machines with two cores, the flood test still saw an election in two runs of nine.
