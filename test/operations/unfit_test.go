@@ -112,9 +112,13 @@ func TestAnIdleValidatorThatLosesAFileStopsEvenIfNobodyReadsItsLog(t *testing.T)
 
 	v := s.takeOver(0, "", stderr)
 	s.must(s.Kill(1)) // so that every write needs the first, which has that to log
-	s.must(s.gateway(s.key, 0).Write(s.context(), &client.Entry{ID: client.NewID(), Payload: []byte("x")}))
+	for range 2 { // each fills a segment
+		s.must(s.gateway(s.key, 0).Write(s.context(), &client.Entry{ID: client.NewID(), Payload: randomBytes(64 << 10)}))
+	}
 
-	s.must(os.Remove(filepath.Join(s.DataDir(0), "log-segment-0000000000000001"))) // a checkpoint might be written again in time
+	// No sync touches a closed segment, and unlike a checkpoint it is never written again.
+	_, err = os.Stat(filepath.Join(s.DataDir(0), "log-segment-0000000000000002"))
+	s.must(errors.Join(err, os.Remove(filepath.Join(s.DataDir(0), "log-segment-0000000000000001"))))
 	v.awaitFailure(t)
 }
 
