@@ -19,8 +19,8 @@ Each run is scored against the same machines under an ideal fixed window, which 
 | At the same p99 | 0.002, 0.39, 0.99 | 0.67, 0.86, 1.00 |
 | At any p99 | 0.001, 0.11, 0.89 | 0.42, 0.77, 0.97 |
 
-After the changes under "The swing in the fair rate", the unseen seeds 2,001 to 2,200 gave a worst of 0.79 and a fifth percentile of 0.89 at the same p99, and a worst of 0.42 at any.
-The aims were 0.75 and 0.90, so the second is just missed: 188 environments reach 0.90, and 190 should. The weakest environments have a few obedient gateways, with long round trips or slow syncs.
+The final controller was judged on the unseen seeds 4,001 to 4,200. At the same p99 it had a worst of 0.55 and a fifth percentile of 0.89, and at any p99 a worst of 0.34.
+The aims were 0.75 and 0.90, so both are missed: 189 environments reach 0.90, and 197 reach 0.75. Two builds just before it, each on 200 other unseen seeds, had worsts of 0.79 and 0.73, and fifth percentiles of 0.89 and 0.92. The weakest environments have a few obedient gateways, with long round trips or slow syncs.
 
 ## Two ways to find the wait
 
@@ -102,7 +102,7 @@ In the model, the variants cannot be told apart by the tuning score. Of nine nea
 On nine machines capped at 2 MiB/s, the black-box check found a flooder with six times an obedient gateway's commits. The model showed 5.7 times, with seven obedient gateways. There were two causes.
 
 - Each ingress knows only of its own writes in flight, so a flooder overdraws its bucket at all nine. The cap on debt then forgave most of that. Debt of up to four horizons at the fair rate now stands.
-- The fair rate stayed at three times an even share. Obedient gateways found no credit and paused, their demand vanished from the reports, and the load looked right. The flooder lived on the pauses. Where one share is over 6% of capacity, each refusal now counts as that much demand for two horizons.
+- The fair rate stayed at three times an even share. Obedient gateways found no credit and paused, their demand vanished from the reports, and the load looked right. The flooder lived on the pauses. Where one share is over 9.5% of capacity, each refusal now counts as that much demand for two horizons.
 
 | Change | The flooder's shares on four modelled disks, least first |
 | --- | --- |
@@ -110,8 +110,19 @@ On nine machines capped at 2 MiB/s, the black-box check found a flooder with six
 | Only the pauses count, from a tenth of capacity | 1.3, 1.4, 2.0, 2.7 |
 | Both, from an eighth of capacity, which left up to 2.1 on the real machines | 1.1, 1.3, 1.4, 1.6 |
 | Both, from 6% | 1.1, 1.2, 1.3, 1.4 |
+| Both, from 9.5%, which we kept | 1.1, 1.3, 1.4, 1.8 |
 
-It costs goodput where a flooder used to fill the pauses: 91% of the fast disk fell to about 85%.
+**It costs goodput where there are few heavy gateways,** because it pushes the fair rate down for as long as any write finds no credit, whether or not anybody floods. In the model, one obedient gateway alone fell from 96% of a steady disk to 84%.
+These are eight heavy gateways on the same nine machines, in several windows of each build, but not in alternating runs:
+
+| Counted from | The flooder's shares | Heavy gateways' commits a second, median |
+| --- | --- | --- |
+| Never | 1.4 to 6.6 | 4,800 |
+| An eighth of capacity | 1.2 to 2.1 | 4,380 |
+| 9.5% | 1.3 to 1.7 | 3,420 |
+| 6% | 1.2 to 1.5 | 3,500 |
+
+We chose the promise of fair shares over the goodput. The next step is for ingresses to report what they refuse as over its share, so that pauses count only while somebody ignores hints. Counting them less while the queue is short let the flooder back up to 3.5 shares.
 A harder cut for each refusal left 3.6 shares or more, and counting a full bucket's writes in flight nine times changed nothing. Letting debt stand for as long as it would have taken at the rate of its time starved heavy gateways at a rush's onset.
 
 ## The model against real processes
