@@ -112,7 +112,7 @@ func TestAnIdleValidatorThatLosesAFileStopsEvenIfNobodyReadsItsLog(t *testing.T)
 
 	v := s.takeOver(0, "", stderr)
 	s.must(s.Kill(1)) // so that every write needs the first, which has that to log
-	for range 2 { // each fills a segment
+	for range 2 {     // each fills a segment
 		s.must(s.gateway(s.key, 0).Write(s.context(), &client.Entry{ID: client.NewID(), Payload: randomBytes(64 << 10)}))
 	}
 
