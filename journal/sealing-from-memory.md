@@ -52,6 +52,14 @@ The last row includes paying off what the first minute had left in memory. After
 
 Larger runs in a rush (`dc66ed6`) save about 0.4 bytes a record, too little to measure. They are there so that a late retry has a quarter as many runs to search.
 
+## The whole month-end
+
+On nine separate machines, forty minutes with random payloads ran at 38,646 a second with a p99 of 111 ms, no handover, and a log of at most 1.13 GiB (`7b53e56`). The second minute was the worst, at 35,875, when the entries held in memory began to be written.
+
+JSON ran at 61,018 with a p99 of 246 ms. That run says less than it should. Its hosts took up to 60% of some validators' CPU time, and the lab's proxy stuck after such a stall: its queue for connections stayed as old as the gateways' timeout, so 4,500 attempts a second timed out. `b394354` mends the proxy, and the run was not repeated.
+
+In `retained-rush.yaml`, the runs without a retention were 3.6% slower than those with one. Their disks did no merges or reads, and were idle 5% of the time. We did not find out why.
+
 ## Options that lost
 
 | Option | Gain | Why not |
