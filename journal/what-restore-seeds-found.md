@@ -81,4 +81,4 @@ The rig for upkeep gave the same once each sync waited a second: the next checkp
 
 Either half of the first fix leaves a case. The IDs do not help while the damaged file also holds records that are kept, and a handover leaves the damaged validator's disk to fill. Each has a test that fails without it.
 
-At `65b06b0`, seeds 1 to 10,000 of each simulation pass.
+At `65b06b0`, and again at `6c613b5`, seeds 1 to 10,000 of each simulation pass.
