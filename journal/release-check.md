@@ -2,94 +2,178 @@
 
 ## Release 0.2.0
 
-The [black-box check](../test/blackbox/README.md) was run on commit `2a90a76`, on 6 January 2027. **It did not pass.** Of its 47 promises, the two on fairness broke, on a machine that was short of cores. The other 45 held, including every promise about data.
-On `951112a`, four commits earlier, the same two broke, and so did the one on validators that are out of service.
-
-Flow control was then changed so that light gateways keep their credit in a small queue. On that code, at a load average of 35 to 50, seeds 402, 404 and 409 and the quick run broke no promise, and between them exercised all 47.
-Light gateways got 99.0% to 100%, and the most served heavy gateway had 1.34 to 1.53 times the least. The heavily loaded runs were not repeated. The tables below are of the earlier commits.
-
-**Separate machines were not covered.** So these runs do not show that syncs are real, and include no power cut.
+The [black-box check](../test/blackbox/README.md) was run on commit `cb85d07`, on 6 January 2027, by a model that did not read the product's code. **None of its 57 promises was broken**, on one host or on separate machines.
+It had failed on the release candidate, `7b53e56`. The fix for that costs commit rate when only a few gateways are heavy, which is [still open](#what-is-still-open).
 
 ### How it was run
 
-Six or seven seeds ran at a time on one 32-core virtual machine, beside unrelated work. No limit was changed, and every run that finished is counted.
+**One host.** Seeds 621 to 624, two at a time on an 8-core virtual machine, and the drill's seeds 721 and 722 on a busy 32-core one.
 
-| Commit | Seeds | Load average | `/healthz`, p99 | Light writes in at the first attempt (limit 98%) | Most served heavy gateway against the least (limit 2) |
-| --- | --- | --- | --- | --- | --- |
-| `951112a` | 1 (quick), 3, 401 to 404, 406 | 34 to 112 | 19 to 25 ms | 98.7% to 99.9%, and 95.4% in seed 404 | 1.64 to 1.82 |
-| `951112a` | 407 to 412 | 100 to 154 | 52 to 65 ms | 83.5% to 97.3% | 2.29 to 4.41 |
-| `951112a` | 413, 415 to 418 | 111 to 209 | 126 to 154 ms | 90.6% to 96.8% | 1.68 to 2.19 |
-| `2a90a76` | 1 (quick), 402, 407, 409, 410 | 53 to 221, and 150 or more while fairness was judged | 58 to 80 ms | 83.7% to 100% | 1.77 to 3.17 |
+**Separate machines.** Nine validators on 2-core virtual machines and an 8-core one to record, with TLS, real syncs, a bound of 9,000 and an hour of retention. Disks were really capped at 2 MiB/s, and the page caches were emptied every 5 s, so retries of old writes met a cold disk.
+One rush of 410 s offered about 13,000 writes a second, and met these faults in turn. The leader was moved beforehand, so that most of them hit it.
 
-Seed 414 on `951112a` and seed 404 on `2a90a76` never began, because another process took a port after the check had chosen it.
+1. A partition of four, and then one of two in one direction only.
+2. A pause of one, and a power cut to four.
+3. A power cut to all nine, with five started 30 s before the rest.
+4. A delay of 40 ms with 0.5% loss on every machine, and then a cap of 4 Mbit/s on one.
+5. Four clocks a day ahead, the same four a day behind, and then all nine a day ahead for 15 s.
+6. One disk capped at 10 operations a second, and then five file systems filled.
+7. A second power cut to all nine, and one validator wiped.
 
 ### Results
 
-| Promise | Check | `2a90a76`: evidence | Result | `951112a`: evidence | Result |
-| --- | --- | ---: | --- | ---: | --- |
-| Acknowledged writes survive | Each is at its position, byte for byte, in the final reading; if trimmed by then, in an earlier one | 619,437 | held | 2,607,592 | held |
-| No acknowledgement without a majority | Nothing new is acknowledged by a cut-off minority, or while a majority is paused, or sooner than a majority's sync | 175,156 | held | 558,560 | held |
-| Commits go on without a minority | New writes commit in the last second of each minority fault of 3 s or more | 45 | held | 184 | held |
-| A majority with no room acknowledges nothing | Nothing new is acknowledged while five logs gain no byte | 97,899 | held | 208,630 | held |
-| Full disks acknowledge only what they store | Each new write acknowledged while a majority is full is in five validators' files before the space returns | 398 | held | 1,401 | held |
-| A full majority refuses with `no_space` | After the first second every new write is refused, with that reason, `no_leader` or `catching_up`; and `no_space` is among them | 167,867 | held | 612,027 | held |
-| Reads, commands and trims work on full disks | With reserves, every validator serves a default read, a gateway is added and, with retention, a trim commits. The run fails unless writes and the reserves are back within 10 s of the space | 47 | held | 184 | held |
-| One order | All acknowledgements, pages, tails and lookups agree on each position | 6,626,891 | held | 27,535,822 | held |
-| No gaps | Pages and tails run on from where they were asked, and `next` fits | 62,049 | held | 254,093 | held |
-| Later writes come later | A write comes after all that was known to be committed when it was first sent | 602,899 | held | 2,546,248 | held |
-| Default reads are current | `last` covers all that anyone had been told before the read began | 37,395 | held | 153,221 | held |
-| Lookups find acknowledged writes | Through any validator, with or without `min_position` | 41,613 | held | 170,763 | held |
-| `min_position` is honoured | `last` is at least that | 23,466 | held | 95,215 | held |
-| `min_position` needs no leader | A validator with no session serves what it has applied | 1,214 | held | 4,599 | held |
-| A gateway's key finds its own writes | As a lookup with a token would. Another key gets `bad_signature` | 14,385 | held | 59,780 | held |
-| Ordered writes keep their order | Each one in the log comes after the write that it follows, and is absent if that one is | 38,018 | held | 136,244 | held |
-| An ordered request commits a prefix | No `committed` follows another outcome in a request, and nothing new commits in a sequence after a refused or invalid write. Some writes do commit behind another request | 57,841 | held | 213,375 | held |
-| An ordered request keeps to its epoch | One that names another epoch commits nothing, and no other is told `wrong_epoch` | 1,007 | held | 4,154 | held |
-| Times never go back | Every reader gives a position the same time, and the times rise with the positions | 588,652 | held | 2,492,113 | held |
-| Times are true | Each is within a second of the span from the write's first sending to the first word of its position, plus the two seconds of the fault that moves all clocks. Before the faults, every record has one | 588,652 | held | 2,492,113 | held |
-| A wrong clock deletes nothing | With a retention of an hour, clocks that are days out cause no trim | 6 | held | 12 | held |
-| Filtered reads miss nothing | A page or tail has every match below its `next`, or in the whole log if it says `done`. Trimmed records count, and so do those with no time that may belong | 231,777 | held | 876,776 | held |
-| Filtered reads add nothing | Only matches, in order. `trimmed` is not said while a record dated before `since` is held | 232,108 | held | 878,229 | held |
-| Never twice | An ID has one position, and is acknowledged as new at most once | 30,433 | held | 124,183 | held |
-| A resend gets its first position | With `duplicate`, even after a revocation | 18,690 | held | 78,812 | held |
-| A reused ID is a conflict | It names the holder's position, and no other write is called one | 19,739 | held | 78,429 | held |
-| IDs outlive a trim | The last two, for trimmed positions | 5,710 | held | 24,015 | held |
-| Only retention trims | Without it nothing goes, and `trimmed` is said only below the first position | 6,051 | held | 28,276 | held |
-| The log holds only what was sent | Every record is a valid write that had been sent by then | 602,899 | held | 2,546,248 | held |
-| A refused attempt never commits | Another attempt accounts for each refused write in the log | 1,504,557 | held | 5,441,873 | held |
-| Bad writes are rejected, and only those | Each flaw gets its reason, a bad write spoils no batch, and a new or revoked key counts at once | 9,797 | held | 39,424 | held |
-| Answers carry their status and hint | Outcome, reason, HTTP status, `retry_after_ms` and `Retry-After` fit the table | 2,165,048 | held | 8,218,187 | held |
-| Refusals come at once | Their p99 is within 50 ms of that of `/healthz`. Only unbatched `over_capacity` and `over_share` refusals are timed | 76,605 | held | 255,233 | held |
-| Every write is answered in 5 s | Within 6 s | 492,574 | held | 1,887,179 | held |
-| Light gateways are served | 98% at the first attempt, in overload without faults | 8,103 | **broken** in 3 of 5 | 29,758 | **broken** in 12 of 18 |
-| Heavy gateways share the rest | The least served gets half as much as the most, flooders included | 40 | **broken** in 4 of 5 | 144 | **broken** in 8 of 18 |
-| The bound holds, as validators count | The sum of their backlogs and unresolved writes, in writes and bytes | 48,818 | held | 204,017 | held |
-| The bound holds, as gateways count | Accepted writes that were waiting at one time, less 250 ms at each end | 11,542 | held | 92,277 | held |
-| The backlog drains in 60 s | From the end of the rush and the faults | 5 | held | 18 | held |
-| Every validator comes back whole | With no command, each votes again and serves the whole log | 44 | held | 174 | held |
-| Tails are kept alive | No silence of over 6 s | 160 | held | 669 | held |
-| Reads need a token | An unknown one gets 401 | 2,084 | held | 9,114 | held |
-| A validator out of service says so | After 6 s cut off or on a thin link, it fails `/readyz`, and refuses writes with the scope `validator` | 9,257 | held | 26,490 | **broken** in 1 of 18 |
-| A request for another log is refused | With 503 and no epoch, and its write never commits. One that names the right log is never told `wrong_log` | 2,532 | held | 10,150 | held |
-| A command takes effect once, and in turn | With tickets, a repeat gets its first answer, one that was held back is rejected, and the later command's setting stays | 474 | held | 1,892 | held |
-| The epoch stays | On every answer to a write | 501,203 | held | 1,923,544 | held |
-| No crash, and no flood of output | No validator exits by itself, or prints over 100 KiB a minute, averaged over its process's life. A life under a minute counts as one | 124 | held | 494 | held |
+The number in brackets counts the pieces of evidence.
 
-The check's README lists the promises that it does not check. Among the new ones are the outbox, the speed of late retries, and the upgrade from 0.1.0.
+| Promise | Check | One host | Separate machines |
+| --- | --- | --- | --- |
+| Acknowledged writes survive | Each is at its position, byte for byte, in the final reading; if trimmed by then, in an earlier one | held (578,171) | held (1,221,399) |
+| No acknowledgement without a majority | Nothing new is acknowledged by a cut-off minority, or while a majority is paused, or sooner than a majority's sync | held (145,773) | held (37,962) |
+| Commits go on without a minority | New writes commit in the last second of each minority fault of 3 s or more | held (39) | held (10) |
+| A majority with no room acknowledges nothing | Nothing new is acknowledged while five logs gain no byte | held (45,274) | not exercised |
+| Full disks acknowledge only what they store | Each new write acknowledged while a majority is full is in five validators' files before the space returns | held (415) | not exercised |
+| A full majority refuses with `no_space` | After the first second every new write is refused, with that reason, `no_leader` or `catching_up`; and `no_space` is among them | held (157,005) | held, by hand (49,120) |
+| Reads, commands and trims work on full disks | With reserves, every validator serves a default read, a gateway is added and, with retention, a trim commits. The run fails unless writes and the reserves are back within 10 s of the space | held (42) | not exercised |
+| One order | All acknowledgements, pages, tails and lookups agree on each position | held (6,249,955) | held (15,913,573) |
+| No gaps | Pages and tails run on from where they were asked, and `next` fits | held (62,577) | held (55,539) |
+| Later writes come later | A write comes after all that was known to be committed when it was first sent | held (560,644) | held (1,211,043) |
+| Default reads are current | `last` covers all that anyone had been told before the read began | held (38,560) | held (29,834) |
+| Lookups find acknowledged writes | Through any validator, with or without `min_position` | held (41,280) | held (33,479) |
+| `min_position` is honoured | `last` is at least that | held (22,945) | held (19,589) |
+| `min_position` needs no leader | A validator with no session serves what it has applied | held (1,207) | held (433) |
+| A gateway's key finds its own writes | As a lookup with a token would. Another key gets `bad_signature` | held (14,684) | held (12,047) |
+| Ordered writes keep their order | Each one in the log comes after the write that it follows, and is absent if that one is | held (37,483) | held (43,210) |
+| An ordered request commits a prefix | No `committed` follows another outcome in a request, and nothing new commits in a sequence after a refused or invalid write. Some writes do commit behind another request | held (56,682) | held (54,124) |
+| An ordered request keeps to its epoch | One that names another epoch commits nothing, and no other is told `wrong_epoch` | held (971) | held (772) |
+| Times never go back | Every reader gives a position the same time, and the times rise with the positions | held (549,891) | held (1,154,725) |
+| Times are true | Each is within a second of the span from the write's first sending to the first word of its position, plus the two seconds of the fault that moves all clocks. Before the faults, every record has one | held (549,891) | held (1,154,725) |
+| A wrong clock deletes nothing | With a retention of an hour, clocks that are days out cause no trim | held (3) | held (3) |
+| Filtered reads miss nothing | A page or tail has every match below its `next`, or in the whole log if it says `done`. Trimmed records count, and so do those with no time that may belong | held (216,704) | held (249,847) |
+| Filtered reads add nothing | Only matches, in order. `trimmed` is not said while a record dated before `since` is held | held (217,045) | held (249,847) |
+| Never twice | An ID has one position, and is acknowledged as new at most once | held (29,318) | held (17,091) |
+| A resend gets its first position | With `duplicate`, even after a revocation | held (16,549) | held (8,587) |
+| A reused ID is a conflict | It names the holder's position, and no other write is called one | held (19,317) | held (10,792) |
+| IDs outlive a trim | The last two, for trimmed positions | held (5,933) | not exercised |
+| Only retention trims | Without it nothing goes, and `trimmed` is said only below the first position | held (6,671) | held (1) |
+| The log holds only what was sent | Every record is a valid write that had been sent by then | held (560,644) | held (1,211,043) |
+| A refused attempt never commits | Another attempt accounts for each refused write in the log | held (1,498,855) | held (1,458,356) |
+| Bad writes are rejected, and only those | Each flaw gets its reason, a bad write spoils no batch, and a new or revoked key counts at once | held (9,656) | held (6,823) |
+| Answers carry their status and hint | Outcome, reason, HTTP status, `retry_after_ms` and `Retry-After` fit the table | held (2,116,122) | held (2,699,326) |
+| Refusals come at once | Their p99 is within 50 ms of that of `/healthz`. Only unbatched `over_capacity` and `over_share` refusals are timed | held (76,695) | held (5,027) |
+| Every write is answered in 5 s | Within 6 s | held (483,419) | held (352,667) |
+| Light gateways are served | 98% at the first attempt, in overload without faults | held (7,148) | held (1,805) |
+| Heavy gateways share the rest | The least served gets half as much as the most, flooders included. A flooder that commits 90% of what it sends does not count as the least | held (32) | held (8) |
+| The bound holds, as validators count | The sum of their backlogs and unresolved writes, in writes and bytes | held (50,509) | held (32,894) |
+| The bound holds, as gateways count | Accepted writes that were waiting at one time, less 250 ms at each end | held (12,783) | held (15,710) |
+| The backlog drains in 60 s | From the end of the rush and the faults | held (4) | held (1) |
+| Every validator comes back whole | With no command, each votes again and serves the whole log | held (40) | held (10) |
+| Tails are kept alive | No silence of over 6 s | held (154) | held (52) |
+| Reads need a token | An unknown one gets 401 | held (2,158) | held (1,661) |
+| A validator out of service says so | After 6 s cut off or on a thin link, it fails `/readyz`, and refuses writes with the scope `validator` | held (6,767) | held (3,915) |
+| A request for another log is refused | With 503 and no epoch, and its write never commits. One that names the right log is never told `wrong_log` | held (2,360) | held (1,619) |
+| A command takes effect once, and in turn | With tickets, a repeat gets its first answer, one that was held back is rejected, and the later command's setting stays | held (566) | held (457) |
+| The epoch stays | On every answer to a write | held (489,595) | held (354,857) |
+| No crash, and no flood of output | No validator exits by itself, or prints over 100 KiB a minute, averaged over its process's life. A life under a minute counts as one | held (117) | held, by hand |
 
-### What is still open
+The drill adds these. Each seed kills the outboxes 18 times, and undoes committed transfers twice.
 
-- **Fairness.** The failures grow with the machine's load, but load does not explain them all: seed 404 served 95.4% of light writes while `/healthz` mostly answered within 10 ms. `2a90a76` has a change aimed at that, and no whole run of it was made on a quiet machine. One steady overload of it, at a load average of about 50, gave a ratio of 1.65.
-- **A follower on a thin link can return early.** In seed 402 it was ready again for 1.1 s while its link was still capped, just after commits had stalled. [Overload](../docs/overload.md#a-validator-on-a-slow-link) allows that, but the guarantees said "until the fault ends", and the check holds it to those words.
+| Promise | Check | One host |
+| --- | --- | --- |
+| An outbox gets each transfer in once | Each is in the final log once, at the position that the outbox reports, and the log holds no other | held (252,195) |
+| An ordered outbox keeps its order | Positions rise in the order of acceptance, across both new epochs | held (17,524) |
+| A cancelled transfer stays out | One whose `DELETE` got 200 is not in the log | held (5,026) |
+| A backup holds all that came before it | Each run that succeeds reaches the position that the leader had before it began. The restored log has the same records | held (20) |
+| Retention waits for the backup | The log never starts past the backup's end, even when it holds several times its retention | held (14) |
+| No epoch begins beside a majority | `weir restore` and `weir recover` fail while the others run, and work once they have stopped | held (4) |
+| A new epoch keeps what it says | The epoch rises. `kept_through` covers the backup, or all that the survivor had applied, and no record up to it has changed | held (37,545) |
+| A reader is told of a new epoch | `weir read` exits with 8 if it would resume after a lost position | held (4) |
+| IDs outlive a restore | A resent record of the backup gets its first position, trimmed or not | held (400) |
+| A removed validator serves nothing | `/readyz`, pages and tails answer 503, with or without `min_position` | held (8) |
+
+| Figure | One host | Separate machines |
+| --- | --- | --- |
+| Light gateways' writes in at the first attempt | 100% | 100% |
+| Most served heavy gateway against the least | 1.25 to 1.38 | 1.37 |
+| Refusals' p99 | 13 to 16 ms, against 16 to 20 for `/healthz` | 69 ms, against 59 |
+| Largest backlog | 813 of 900; 3,103 of 9,000 | 2,747 of 9,000 |
+| Time to drain, with light load for the first 6 s | 0.8 to 6.1 s | 7.0 s |
+| Longest gap in acknowledgements while a majority ran and had room, apart from restarts | | 0.9 s |
+| From starting five, or all nine, after a power cut to the first acknowledgement | | 22 s, and 8 s |
+| A late retry's wait | | 36 ms at the median, and 598 ms at the p99 |
+
+### Checked on earlier commits
+
+These were not repeated on `cb85d07`. It differs from `9f01c69` by one constant of flow control.
+
+| Commit | What | Result |
+| --- | --- | --- |
+| `9f01c69` | Seeds 611 to 614, two drills, and the same run on separate machines | Nothing broke. |
+| `7b53e56` | Seeds 601 to 608, and four drills | Nothing broke. |
+| `7b53e56` | Separate machines with 40 s of retention: a validator down until it was behind the trim point, a restart with the clock a day behind, a partition, and a power cut to all nine | Only the shares broke. IDs outlived their trims. |
+| `7b53e56` | Separate machines with two outboxes: three real power cuts to their machine and one to all validators, and then a restore. Power was also cut just after `weir backup` and `weir restore` had exited | All 162,515 transfers were in the log once, at the position reported, and the 37,027 ordered ones in order. |
+
+These were checked by hand, once each, on one host with `9f01c69`:
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| `weir write` resumes without doubling a line, and gRPC gives the same answers | An ordered run of 200,000 lines over gRPC was killed three times, as was a validator. The log was read over both interfaces | held |
+| Members, the bound and certificates can be changed under load | A validator was added, the bound lowered and the certificates renewed during 200,000 writes | held |
+| A read token cannot administer, and a removed token gets nothing newer | Commands, backups and the profiler answered 403. An open tail ended without the next record | held |
+| Damage in a backup is reported and mended, and a salvage names what it lost | One bit was flipped | held |
+| A majority without its data waits and says why, and moved folders can be vouched for | Two of four folders were copied, and a third removed | held |
+| A forgetful validator makes no majority | An old copy of a folder was started beside the one validator that had missed a write | held |
+| A validator that loses its folder stops | The folder was moved under it | held |
+| The outbox needs its token, locks its folder, keeps to loopback, and refuses when it is full | Each was tried | held |
+| No token or payload is logged | The validators' output was searched | held |
+
+The check's README lists what is left, such as the upgrade from 0.1.0, the proxies and the rates at full size.
 
 ### What failed on the way
 
 | Commit | Failure | Afterwards |
 | --- | --- | --- |
-| `5136c56`, seeds 401 to 404 | Flooders got over twice as much as obedient gateways, which were told a pace of 200 a second and served about 95. Side by side, `c815aac` gave flooders 1.4 times as much, and its child `6f73c10`, the new controller, over 2. | `0fd3663` still failed in seven runs of seven, at a load average of 200. `2434601` held in seven of seven, at about 40. |
-| `5136c56`, seed 3 | After all nine were killed, the new leader took in 7,733 writes, over 4 s of its disk. No new write committed for 3 s. | Not seen since `0fd3663`. |
-| `c4dfa3a`, seed 406 | With the leader and two more paused, one election failed and the next began 1.75 s later. No new write committed for 3 s. | Seen once. `f006557` changed how elections begin. |
-| `2434601`, seeds 3 and 402 | Light gateways got 96.8% and 95.7% in at the first attempt. | `951112a` and `0a421dc` are aimed at it. It is still open. |
+| `7b53e56`, separate machines | A flooder got 6.3 times as much as an obedient gateway. The fair rate stayed at three times an even share, because gateways that paused after a refusal did not count as demand. No run on one host showed it. | `d8ae69c`, `cb7dc7d` and `cb85d07` count them. The table below gives each. |
+| The same | A validator that had just caught up saved nothing for 22 s. After the next power cut it replayed its log for 19 s, and the majority needed it. | `efa022c` shortened it, but it is [still open](#what-is-still-open). |
+| The same | Under a leader that had restarted in the rush, 97% or more of new writes with random IDs were refused with `lookups_busy`, for 20 s or more. | It lasted about 10 s on `cb85d07`. [IDs](../docs/ids.md) now describes the wait. |
+
+The shares were measured in rushes with no faults, each under a new leader, from 4 to 10 s and from 10 to 20 s after the onset. The machines and the load were those above. The commits ran one after another, and not in alternating runs.
+
+| Commit | Windows | Flooder against the least served obedient gateway | Windows over the limit of 2 | Heavy gateways' commits a second, median (range) |
+| --- | --- | --- | --- | --- |
+| `0017629` | 8 | 1.4 to 6.6 | 6 | 4,760 (3,970 to 5,140) |
+| `d8ae69c` | 12 | 1.2 to 2.1 | 2 | 4,390 (3,540 to 5,480) |
+| `cb7dc7d` | 12 | 1.2 to 1.5 | 0 | 3,680 (3,090 to 4,270) |
+| `cb85d07` | 10 | 1.2 to 1.7 | 0 | 3,460 (3,160 to 4,320) |
+
+The check itself was wrong twice, both times on separate machines only:
+
+- It took a flooder that got all it asked for, 390 writes a second, for the least served gateway. `4a177ae` leaves such a flooder out of the minimum. The failure of 6.3 times stands under either rule.
+- It blamed a validator on a thin link for taking 94 writes. The cap there also held up clients' requests, and those were all answered after it had gone. That fault is now judged by hand, on the requests that were answered while it lasted. On `cb85d07` all 1,505 were refused with the scope `validator`.
+
+Earlier in the release's work, the two promises on fairness broke on `951112a` and `2a90a76`, mostly on a machine that was short of cores. As few as 83.5% of light writes got in at the first attempt. Such starved runs were not repeated.
+
+### What is still open
+
+- **Even shares cost commit rate among few heavy gateways.** With the eight of this check on separate machines, the cluster commits about 27% less than before the fix. A light write's median wait fell from 103 ms to about 53 ms on `cb7dc7d`, so the queue at the disks is too short. On one host, at under a third of that rate, the fix cost nothing.
+- **A validator that has just caught up restarts slowly.** On `cb85d07` one replayed 115,000 records for 14 s, where the others took a second or less. [IDs](../docs/ids.md#what-a-restart-reads) says that this can happen.
+- **Clocks that all run ahead leave wrong times behind.** All clocks were set a year ahead for 80 s, and then put right. Every later record repeated the wrong time, and a read of the present day left those records out and exited with 0. Nothing reports this, and nothing mends it. [Reading by time](../docs/searching.md#a-records-time) now says so.
+
+### The manual's remaining caveats
+
+These describe a loss, a wrong answer or a leak under the defaults.
+
+| Caveat | Page | Does its reason hold? |
+| --- | --- | --- |
+| Wrong times outlast a wrong clock | [Searching](../docs/searching.md) | Only in part. Times must not go back, but the status and the read could say that the last time is in the future. |
+| A copy of a folder may pass for the original on macOS, or with no birth times | [Guarantees](../docs/guarantees.md#lost-and-old-disks) | Only in part. A validator could warn at start that it cannot make this check. The runbook used to call such a copy safe. |
+| A snapshot's rollback can lose writes | [Guarantees](../docs/guarantees.md#the-rollback-that-cannot-be-detected) | Yes. It leaves no trace. The case of a sole voter needs no second failure. |
+| A restore or a recovery loses writes, brings back removed tokens and keys, and cannot see a majority that is out of reach | [Backups](../docs/backup.md), [runbook](../docs/runbook.md) | Yes. The operator asks for it, and the command lists what comes back. |
+| A gateway that gives no epoch misses a recovery, and a client with no log ID can reach the wrong cluster | [Gateways](../docs/gateway.md) | Yes, since the clients store nothing. The outbox stores both. |
+| An old copy of an outbox, a pruned reference, or a rerun of `weir write` elsewhere doubles a write | [The outbox](../docs/outbox.md), [commands](../docs/cli.md) | Yes. The memory of the first write is gone. |
+| Another local user can take the outbox's port, and so its token, while it is down | [The outbox](../docs/outbox.md#who-can-call-it) | No reason is given. A Unix socket avoids it, and is not the default. |
+| A validator that is cut off serves a removed token for five minutes, and again after each start | [Security](../docs/security.md#tokens) | Yes for the first five minutes. None is given for starting them again. |
+| An empty validator accepts the founder's token after its removal | [Security](../docs/security.md#tokens) | Yes for founding. It also opens the profiler, which founding does not need. |
+| A command with no ticket takes effect late if a proxy holds it | [API](../docs/api.md#commands) | Yes. It keeps programs for 0.1.0 working. |
+| `set_retention` over HTTP deletes without asking, and a validator's answers show which names are registered | [Retention](../docs/retention.md), [security](../docs/security.md) | Yes. The first is an explicit command with a preview, and the second tells a gateway what is wrong. |
 
 ## Release 0.1.0
 
