@@ -34,3 +34,39 @@ The baseline's low runs are each the first on their machine. Two earlier series,
 
 Hints work much better, and validators use about a ninth less CPU, some of it because the lab now gives each fewer threads.
 The work since the baseline went into faults, other disks and traffic, and [the peak on fast disks](../docs/throughput.md).
+
+## Release 0.1.0 beyond month-end
+
+That release had another flow controller. These runs are kept to measure later ones against.
+Each row is one run, with the whole lab on one 32-core virtual machine: `weir bench scenarios/NAME.yaml`. No run broke a promise.
+Rush figures leave out the first four seconds, except in the rows marked †. In those seconds 96% to 99% of light gateways' writes get in at the first try, and over 99% afterwards, unless a row says otherwise.
+Goodput is in writes a second, against that release's disk limit of 46,137.
+
+| Scenario | What it shows | Goodput | p99, ms | Also |
+| --- | --- | --- | --- | --- |
+| `long-rush` † | Five minutes of rush | 41,974 | 89 | Worst second 40,431; 300 MiB; no leader change |
+| `four-dead` | Four followers killed | 41,911 | 97 | 98% of the rate before |
+| `four-slow` | Four followers 100 times slower | 41,758 | 98 | 98% of the rate before |
+| `rolling-restart` † | All nine restart, 7 s apart | 42,268 | 92 | Longest gap 80 ms |
+| `ed25519` | Real signatures | 42,613 | 93 | |
+| `nginx` | Ed25519, behind nginx | 42,572 | 94 | Refusal p99 12 ms, and 69 in the first seconds |
+| `haproxy` | Ed25519, behind HAProxy | 42,523 | 94 | Refusal p99 4 ms, and 52 in the first seconds |
+| `verify` | 160,000 forgeries a second on top | 41,806 | 104 | 87,000 checked, and the rest refused unchecked |
+| `forgers` | The same from 10,000 forgers, on the merchants' gRPC streams | 41,216 | 160 | 150,000 checked a second; light first tries 0.97 |
+| `bare-disk` | Model off, and syncs delayed from outside by seccomp | 42,258 | 89 | |
+| `million-gateways` | A million just registered, 35,000 writing | **38,670** | 123 | 565 MiB; light first tries 0.98. Saving the gateways probably takes the difference |
+| `million-writers` | All of them writing | 40,014 | 123 | 660 MiB; light first tries 0.78, and then **0.95**. A few writes are refused at normal load |
+| `many-readers` | 20 replaying and 200 stalled, at normal load | all | 15 | 13 ms in `few-readers`; 1.2 million records replayed a second |
+| `many-tails` | 1,000 tails at 1,000 writes a second | all | 8 | Tails have a record within 8 ms of its acknowledgement (p99) |
+| `rejoin` | One of three is wiped at 5.2 million records, at normal load | 25,006 | 35 | Gains 20,200 records a second, 95% of the disk's spare rate; current in about 260 s |
+| `mixed-sizes` | Payloads of 0 to 8 KiB | 37,828 | 85 | Small writes get in first; the large gateways' light first tries are **0.86** |
+| `random-ids` | UUIDv4, 2.4 million of them | 42,799 | 90 | |
+| `one-door` | Everything through one validator, over gRPC | 42,408 | 86 | Refusal p99 89 ms |
+| `small-bound` | A bound of 1,000 | **34,653** | 33 | The bound sets the rate; backlog at most 999 |
+| `three-validators` | | 42,471 | 96 | |
+| `five-validators` | | 42,634 | 92 | |
+| `fifteen-validators` | | 42,644 | 88 | |
+| `long-round-trip` | 80 ms between validators | 42,524 | 360 | Light first tries 0.86 in the first seconds |
+| `changing-disk` | A quarter of the speed, then back | 10,601 | 508 | 92% of the slow disk; 43,000 from the second second after it recovers. Light gateways are then still behind with their outboxes |
+| `bursts` | Half the load at the top of each second | **39,383** | 135 | Light first tries **0.65**. Writes are refused at normal load too |
+| `blind-retries` | 113,000 attempts a second, hints ignored | 42,531 | 89 | |

@@ -86,3 +86,96 @@ Commit `7b53e56`, on other machines, gave 38,900 against 31,900, and 37,100 agai
 | `7b53e56` | 51,638, 49,610 and 49,686 |
 
 So it is no regression that these machines can show. The driver's tunnel used 92% of a core with each build. A driver spread over several machines would settle the ratio.
+
+## Syncs of 50 ms
+
+This sweep chose the windows of `plans/one-machine.yaml`. It ran five servers on one busy machine, for 3 s a setting, so only the order of its figures means anything.
+
+| Tried | Result |
+| --- | --- |
+| etcd put, 2,048, 4,096, 8,192, 16,384 | 6.3, 10.2, 12.2, 6.2, with refusals from 8,192. Larger backend batches gained nothing |
+| etcd transactions, 128 × 64, × 192, × 512, × 1,024, 1,000 × 32, × 128 | 22, 26, 24, 23, 34, 37 |
+| etcd packed, 128 × 256, 1,000 × 64 | 75, 92 |
+| NATS publish, 1,024, 2,048, 8,192, 16,384 | 4.2, 6.3, 8.2, 7.6 |
+| NATS atomic, 128 × 16, 250 × 48, 1,000 × 16; fast-ingest, 1,000 × 8 | 5.5, 6.2, 9.0; 2.7 |
+| NATS packed, 1,000 × 16, × 64 | 29, 24. It is far behind packed etcd, so the plan leaves it out |
+
+## Release 0.1.0 on separate machines
+
+Each server had a virtual machine to itself. A cell is the median of three runs, with the worst in brackets.
+
+### Bare disks
+
+The loop is closed: the driver keeps a window of requests in flight. CPU is that of all the servers' processes together.
+
+**Five replicas** (`plans/bare-5.yaml`), which is the most that a NATS stream can have:
+
+| Writes | System and mode | Batch × window | Records a second | p99, ms | CPU, µs a record |
+| --- | --- | --- | --- | --- | --- |
+| Single | NATS publish | 1 × 1,024 | 32,400 (30,500) | 55 (55) | 119 (123) |
+| | Weir, gRPC stream | 1 × 2,048 | 112,200 (96,200) | 31 (35) | 52 (56) |
+| | Weir, gRPC stream | 1 × 8,192 | 189,500 (186,000) | 83 (84) | 35 (35) |
+| | Weir, HTTP | 1 × 1,024 | 58,500 (52,100) | 60 (116) | 105 (112) |
+| Batched | NATS atomic batch | 250 × 16 | 56,600 (44,800) | 103 (138) | 84 (94) |
+| | Weir, gRPC stream | 100 × 64 | 244,800 (214,600) | 42 (49) | 24 (25) |
+| | Weir, gRPC stream | 100 × 128 | 295,900 (268,400) | 83 (85) | 22 (23) |
+| Packed | NATS | 1,000 × 8 | 269,800 (269,500) | 41 (49) | 11 (12) |
+
+Weir's peak is 10% above packed NATS's, at twice its p99. At the same p99 it is 9% below. Packed NATS checks one ID for 1,000 records, and no signature.
+
+**Nine replicas** (`plans/bare-9.yaml`):
+
+| Writes | System and mode | Batch × window | Records a second | p99, ms | CPU, µs a record |
+| --- | --- | --- | --- | --- | --- |
+| Single | etcd put | 1 × 3,072 | 34,600 (32,600) | 188 (191) | 398 (407) |
+| | Weir, gRPC stream | 1 × 8,192 | 158,000 (150,400) | 106 (119) | 57 (57) |
+| | Weir, HTTP | 1 × 2,048 | 56,300 (48,300) | 73 (262) | 156 (171) |
+| Batched | etcd transaction | 128 × 24 | 71,700 (70,000) | 308 (419) | 143 (150) |
+| | Weir, gRPC stream | 100 × 128 | 304,000 (304,000) | 67 (68) | 28 (28) |
+| Packed | etcd | 128 × 32 | 119,700 (69,500) | 69 (95) | 55 (65) |
+
+### Slowed disks
+
+Each sync takes 2 ms, plus its bytes at 11 MiB/s (`plans/slow-5.yaml` and `plans/slow-9.yaml`). The delay comes from outside the servers, and Weir's own disk model is off.
+The rush offers 90,000 records a second. Goodput counts those acknowledged within a second of being due.
+
+| System and mode | Best closed loop, a second | Rush, client keeps a window | Rush, client limits nothing | p99 in the rush, ms |
+| --- | --- | --- | --- | --- |
+| NATS × 5, publish | 12,900 (10,700) | 10,700 (9,500) | **0** (0) | 766 (814) |
+| NATS × 5, packed | 22,600 (22,500) | 16,400 (14,700) | | 842 (853) |
+| Weir × 5, gRPC stream, single writes | | | **40,300** (40,200) | 98 (98) |
+| Weir × 5, HTTP | | 39,800 (39,600) | | 330 (343) |
+| etcd × 9, put | 13,400 (13,300) | 13,600 (13,400) | | 392 (514) |
+| etcd × 9, transaction | 14,500 (13,800) | | **0** (0) | |
+| etcd × 9, packed | 19,400 (19,300) | 19,600 (19,300) | | 391 (397) |
+| Weir × 9, gRPC stream, single writes | | | **40,100** (39,900) | 106 (112) |
+| Weir × 9, HTTP | | 39,600 (39,100) | | 363 (390) |
+
+- Both peers write a record twice, to a log and then to a store, which caps them near 23,000 a second here. Packed NATS is at that cap.
+  Weir writes it once, with a few bytes of framing, so it cannot quite double that figure.
+- With no window, NATS stored 440,000 to 514,000 records a run after their clients had given up. etcd could not be read back in the 70 to 80 s left after the load,
+  so those three runs are the only unchecked ones on this page.
+- On streams, Weir refused the excess and no write timed out. The HTTP rows needed a window of 4,096, so the driver dropped most of the excess itself, and under 30 writes a second timed out.
+  With no window this driver spends all its cores on opening connections, and gets under 50 writes a second through. For a rush over HTTP, see [performance](../docs/performance.md).
+
+### Method
+
+| | |
+| --- | --- |
+| Machines | 4 cores (AMD EPYC) and 16 GiB for each server, and 8 cores for the driver. Five disks that we probed took 165 to 280 MB/s in synced 2 MiB appends |
+| A record | A 16-byte ID and 234 incompressible bytes. For Weir, 64 of those are the signature |
+| Weir | Commit `9bed154` for gRPC streams on slowed disks, and `2c3087c` for every other row. Default settings, synthetic signatures, 1,000 gateways, TLS between validators. The driver writes to every validator |
+| NATS | Server 2.15.3 and nats.go 1.56.0. One file stream, `sync_interval: always`, and `Nats-Msg-Id` on every message. Four connections to the leader |
+| etcd | Server and client 3.7.5, `GOGC=400`, and a key for each record. The driver writes to every member. The bare puts and the slow transactions also have larger backend batches |
+| Build | Go 1.26.8. The peers come from their makers' modules, with shared libraries such as gRPC at Weir's versions |
+| A run | An empty cluster, 1 or 2 s of warm-up, then 8 to 15 s measured |
+| The check | Every record is read back. A commit must be there once, unaltered and at the place acknowledged, and a refused record must be absent. No run found a fault |
+
+The peers' modes, batches and windows are the best of a sweep, which is above.
+NATS publish and packed, and etcd put and transaction, ran in two series on bare disks, one of them alternating with Weir. The tables give the faster series.
+On slowed disks, Weir's stream runs alternated with a second series of NATS publish (11,200) and etcd transactions (14,000), on other machines of the same size. The table keeps the peers' faster series there too.
+The peers' other rows come from the same machines as Weir's, up to 40 minutes before.
+
+- **The machines are noisy.** They share hosts, and their traffic passes through tunnels that use their cores. etcd put gave 26,000 and 34,600 in its two series,
+  and 42,400 in one short trial. Against the best single figure that each peer ever gave, the aims on streams still hold, except that packed etcd (157,800) is then beaten 1.9 times, and packed NATS (311,000) is ahead.
+  Do not read anything into a difference of under a quarter.
