@@ -2,7 +2,7 @@
 
 ## Release 0.2.0
 
-The [black-box check](../test/blackbox/README.md) was run on commit `cb85d07`, on 6 January 2027, by a model that did not read the product's code. **None of its 57 promises was broken**, on one host or on separate machines.
+The [black-box check](../test/blackbox/README.md) was run on commit `cb85d07`, on 6 January 2027, by a model that did not read the product's code. **None of its 57 promises was broken.** All were exercised on one host, and most on separate machines too.
 It had failed on the release candidate, `7b53e56`. The fix for that costs commit rate when only a few gateways are heavy, which is [still open](#what-is-still-open).
 
 ### How it was run
@@ -20,58 +20,60 @@ One rush of 410 s offered about 13,000 writes a second, and met these faults in 
 6. One disk capped at 10 operations a second, and then five file systems filled.
 7. A second power cut to all nine, and one validator wiped.
 
+A second rush, of 170 s, had 40 s of retention. One validator was down for 70 s, three were cut off, one restarted with its clock a day behind, and power was cut to all nine.
+
 ### Results
 
-The number in brackets counts the pieces of evidence.
+The number in brackets counts the pieces of evidence, over all seeds or both rushes.
 
 | Promise | Check | One host | Separate machines |
 | --- | --- | --- | --- |
-| Acknowledged writes survive | Each is at its position, byte for byte, in the final reading; if trimmed by then, in an earlier one | held (578,171) | held (1,221,399) |
-| No acknowledgement without a majority | Nothing new is acknowledged by a cut-off minority, or while a majority is paused, or sooner than a majority's sync | held (145,773) | held (37,962) |
-| Commits go on without a minority | New writes commit in the last second of each minority fault of 3 s or more | held (39) | held (10) |
+| Acknowledged writes survive | Each is at its position, byte for byte, in the final reading; if trimmed by then, in an earlier one | held (578,171) | held (1,787,261) |
+| No acknowledgement without a majority | Nothing new is acknowledged by a cut-off minority, or while a majority is paused, or sooner than a majority's sync | held (145,773) | held (55,923) |
+| Commits go on without a minority | New writes commit in the last second of each minority fault of 3 s or more | held (39) | held (13) |
 | A majority with no room acknowledges nothing | Nothing new is acknowledged while five logs gain no byte | held (45,274) | not exercised |
 | Full disks acknowledge only what they store | Each new write acknowledged while a majority is full is in five validators' files before the space returns | held (415) | not exercised |
 | A full majority refuses with `no_space` | After the first second every new write is refused, with that reason, `no_leader` or `catching_up`; and `no_space` is among them | held (157,005) | held, by hand (49,120) |
 | Reads, commands and trims work on full disks | With reserves, every validator serves a default read, a gateway is added and, with retention, a trim commits. The run fails unless writes and the reserves are back within 10 s of the space | held (42) | not exercised |
-| One order | All acknowledgements, pages, tails and lookups agree on each position | held (6,249,955) | held (15,913,573) |
-| No gaps | Pages and tails run on from where they were asked, and `next` fits | held (62,577) | held (55,539) |
-| Later writes come later | A write comes after all that was known to be committed when it was first sent | held (560,644) | held (1,211,043) |
-| Default reads are current | `last` covers all that anyone had been told before the read began | held (38,560) | held (29,834) |
-| Lookups find acknowledged writes | Through any validator, with or without `min_position` | held (41,280) | held (33,479) |
-| `min_position` is honoured | `last` is at least that | held (22,945) | held (19,589) |
-| `min_position` needs no leader | A validator with no session serves what it has applied | held (1,207) | held (433) |
-| A gateway's key finds its own writes | As a lookup with a token would. Another key gets `bad_signature` | held (14,684) | held (12,047) |
-| Ordered writes keep their order | Each one in the log comes after the write that it follows, and is absent if that one is | held (37,483) | held (43,210) |
-| An ordered request commits a prefix | No `committed` follows another outcome in a request, and nothing new commits in a sequence after a refused or invalid write. Some writes do commit behind another request | held (56,682) | held (54,124) |
-| An ordered request keeps to its epoch | One that names another epoch commits nothing, and no other is told `wrong_epoch` | held (971) | held (772) |
-| Times never go back | Every reader gives a position the same time, and the times rise with the positions | held (549,891) | held (1,154,725) |
-| Times are true | Each is within a second of the span from the write's first sending to the first word of its position, plus the two seconds of the fault that moves all clocks. Before the faults, every record has one | held (549,891) | held (1,154,725) |
+| One order | All acknowledgements, pages, tails and lookups agree on each position | held (6,249,955) | held (18,679,797) |
+| No gaps | Pages and tails run on from where they were asked, and `next` fits | held (62,577) | held (78,129) |
+| Later writes come later | A write comes after all that was known to be committed when it was first sent | held (560,644) | held (1,772,067) |
+| Default reads are current | `last` covers all that anyone had been told before the read began | held (38,560) | held (43,019) |
+| Lookups find acknowledged writes | Through any validator, with or without `min_position` | held (41,280) | held (48,142) |
+| `min_position` is honoured | `last` is at least that | held (22,945) | held (26,181) |
+| `min_position` needs no leader | A validator with no session serves what it has applied | held (1,207) | held (624) |
+| A gateway's key finds its own writes | As a lookup with a token would. Another key gets `bad_signature` | held (14,684) | held (17,292) |
+| Ordered writes keep their order | Each one in the log comes after the write that it follows, and is absent if that one is | held (37,483) | held (61,322) |
+| An ordered request commits a prefix | No `committed` follows another outcome in a request, and nothing new commits in a sequence after a refused or invalid write. Some writes do commit behind another request | held (56,682) | held (77,936) |
+| An ordered request keeps to its epoch | One that names another epoch commits nothing, and no other is told `wrong_epoch` | held (971) | held (1,083) |
+| Times never go back | Every reader gives a position the same time, and the times rise with the positions | held (549,891) | held (1,715,749) |
+| Times are true | Each is within a second of the span from the write's first sending to the first word of its position, plus the two seconds of the fault that moves all clocks. Before the faults, every record has one | held (549,891) | held (1,715,749) |
 | A wrong clock deletes nothing | With a retention of an hour, clocks that are days out cause no trim | held (3) | held (3) |
-| Filtered reads miss nothing | A page or tail has every match below its `next`, or in the whole log if it says `done`. Trimmed records count, and so do those with no time that may belong | held (216,704) | held (249,847) |
-| Filtered reads add nothing | Only matches, in order. `trimmed` is not said while a record dated before `since` is held | held (217,045) | held (249,847) |
-| Never twice | An ID has one position, and is acknowledged as new at most once | held (29,318) | held (17,091) |
-| A resend gets its first position | With `duplicate`, even after a revocation | held (16,549) | held (8,587) |
-| A reused ID is a conflict | It names the holder's position, and no other write is called one | held (19,317) | held (10,792) |
-| IDs outlive a trim | The last two, for trimmed positions | held (5,933) | not exercised |
-| Only retention trims | Without it nothing goes, and `trimmed` is said only below the first position | held (6,671) | held (1) |
-| The log holds only what was sent | Every record is a valid write that had been sent by then | held (560,644) | held (1,211,043) |
-| A refused attempt never commits | Another attempt accounts for each refused write in the log | held (1,498,855) | held (1,458,356) |
-| Bad writes are rejected, and only those | Each flaw gets its reason, a bad write spoils no batch, and a new or revoked key counts at once | held (9,656) | held (6,823) |
-| Answers carry their status and hint | Outcome, reason, HTTP status, `retry_after_ms` and `Retry-After` fit the table | held (2,116,122) | held (2,699,326) |
-| Refusals come at once | Their p99 is within 50 ms of that of `/healthz`. Only unbatched `over_capacity` and `over_share` refusals are timed | held (76,695) | held (5,027) |
-| Every write is answered in 5 s | Within 6 s | held (483,419) | held (352,667) |
-| Light gateways are served | 98% at the first attempt, in overload without faults | held (7,148) | held (1,805) |
-| Heavy gateways share the rest | The least served gets half as much as the most, flooders included. A flooder that commits 90% of what it sends does not count as the least | held (32) | held (8) |
-| The bound holds, as validators count | The sum of their backlogs and unresolved writes, in writes and bytes | held (50,509) | held (32,894) |
-| The bound holds, as gateways count | Accepted writes that were waiting at one time, less 250 ms at each end | held (12,783) | held (15,710) |
-| The backlog drains in 60 s | From the end of the rush and the faults | held (4) | held (1) |
-| Every validator comes back whole | With no command, each votes again and serves the whole log | held (40) | held (10) |
-| Tails are kept alive | No silence of over 6 s | held (154) | held (52) |
-| Reads need a token | An unknown one gets 401 | held (2,158) | held (1,661) |
-| A validator out of service says so | After 6 s cut off or on a thin link, it fails `/readyz`, and refuses writes with the scope `validator` | held (6,767) | held (3,915) |
-| A request for another log is refused | With 503 and no epoch, and its write never commits. One that names the right log is never told `wrong_log` | held (2,360) | held (1,619) |
-| A command takes effect once, and in turn | With tickets, a repeat gets its first answer, one that was held back is rejected, and the later command's setting stays | held (566) | held (457) |
-| The epoch stays | On every answer to a write | held (489,595) | held (354,857) |
+| Filtered reads miss nothing | A page or tail has every match below its `next`, or in the whole log if it says `done`. Trimmed records count, and so do those with no time that may belong | held (216,704) | held (370,843) |
+| Filtered reads add nothing | Only matches, in order. `trimmed` is not said while a record dated before `since` is held | held (217,045) | held (370,931) |
+| Never twice | An ID has one position, and is acknowledged as new at most once | held (29,318) | held (23,727) |
+| A resend gets its first position | With `duplicate`, even after a revocation | held (16,549) | held (12,575) |
+| A reused ID is a conflict | It names the holder's position, and no other write is called one | held (19,317) | held (16,094) |
+| IDs outlive a trim | The last two, for trimmed positions | held (5,933) | held (2,013) |
+| Only retention trims | Without it nothing goes, and `trimmed` is said only below the first position | held (6,671) | held (3,518) |
+| The log holds only what was sent | Every record is a valid write that had been sent by then | held (560,644) | held (1,772,067) |
+| A refused attempt never commits | Another attempt accounts for each refused write in the log | held (1,498,855) | held (2,173,106) |
+| Bad writes are rejected, and only those | Each flaw gets its reason, a bad write spoils no batch, and a new or revoked key counts at once | held (9,656) | held (10,040) |
+| Answers carry their status and hint | Outcome, reason, HTTP status, `retry_after_ms` and `Retry-After` fit the table | held (2,116,122) | held (3,988,139) |
+| Refusals come at once | Their p99 is within 50 ms of that of `/healthz`. Only unbatched `over_capacity` and `over_share` refusals are timed | held (76,695) | held (6,906) |
+| Every write is answered in 5 s | Within 6 s | held (483,419) | held (517,797) |
+| Light gateways are served | 98% at the first attempt, in overload without faults | held (7,148) | held (3,599) |
+| Heavy gateways share the rest | The least served gets half as much as the most, flooders included. A flooder that commits 90% of what it sends does not count as the least | held (32) | held (16) |
+| The bound holds, as validators count | The sum of their backlogs and unresolved writes, in writes and bytes | held (50,509) | held (48,524) |
+| The bound holds, as gateways count | Accepted writes that were waiting at one time, less 250 ms at each end | held (12,783) | held (16,944) |
+| The backlog drains in 60 s | From the end of the rush and the faults | held (4) | held (2) |
+| Every validator comes back whole | With no command, each votes again and serves the whole log | held (40) | held (20) |
+| Tails are kept alive | No silence of over 6 s | held (154) | held (73) |
+| Reads need a token | An unknown one gets 401 | held (2,158) | held (2,401) |
+| A validator out of service says so | After 6 s cut off or on a thin link, it fails `/readyz`, and refuses writes with the scope `validator` | held (6,767) | held (6,304) |
+| A request for another log is refused | With 503 and no epoch, and its write never commits. One that names the right log is never told `wrong_log` | held (2,360) | held (2,332) |
+| A command takes effect once, and in turn | With tickets, a repeat gets its first answer, one that was held back is rejected, and the later command's setting stays | held (566) | held (666) |
+| The epoch stays | On every answer to a write | held (489,595) | held (520,019) |
 | No crash, and no flood of output | No validator exits by itself, or prints over 100 KiB a minute, averaged over its process's life. A life under a minute counts as one | held (117) | held, by hand |
 
 The drill adds these. Each seed kills the outboxes 18 times, and undoes committed transfers twice.
@@ -89,7 +91,10 @@ The drill adds these. Each seed kills the outboxes 18 times, and undoes committe
 | IDs outlive a restore | A resent record of the backup gets its first position, trimmed or not | held (400) |
 | A removed validator serves nothing | `/readyz`, pages and tails answer 503, with or without `min_position` | held (8) |
 
-| Figure | One host | Separate machines |
+The outbox was also checked by hand on the separate machines. Power was cut three times to the machine of two outboxes and once to all validators, and then the log was restored from a backup. Power was also cut just after `weir backup` and `weir restore` had exited.
+The restore undid 13,284 transfers. In the end all 57,047 were in the log once, at the position reported, and the 6,535 ordered ones were in order.
+
+| Figure | One host | Separate machines, first rush |
 | --- | --- | --- |
 | Light gateways' writes in at the first attempt | 100% | 100% |
 | Most served heavy gateway against the least | 1.25 to 1.38 | 1.37 |
@@ -102,14 +107,13 @@ The drill adds these. Each seed kills the outboxes 18 times, and undoes committe
 
 ### Checked on earlier commits
 
-These were not repeated on `cb85d07`. It differs from `9f01c69` by one constant of flow control.
+The last commit differs from `9f01c69` by one constant of flow control.
 
 | Commit | What | Result |
 | --- | --- | --- |
-| `9f01c69` | Seeds 611 to 614, two drills, and the same run on separate machines | Nothing broke. |
+| `9f01c69` | Seeds 611 to 614, two drills, and the first rush on separate machines | Nothing broke. |
 | `7b53e56` | Seeds 601 to 608, and four drills | Nothing broke. |
-| `7b53e56` | Separate machines with 40 s of retention: a validator down until it was behind the trim point, a restart with the clock a day behind, a partition, and a power cut to all nine | Only the shares broke. IDs outlived their trims. |
-| `7b53e56` | Separate machines with two outboxes: three real power cuts to their machine and one to all validators, and then a restore. Power was also cut just after `weir backup` and `weir restore` had exited | All 162,515 transfers were in the log once, at the position reported, and the 37,027 ordered ones in order. |
+| `7b53e56` | Both rushes on separate machines, and the outboxes there, with 162,515 transfers | The shares broke in both rushes. Every promise about data held. |
 
 These were checked by hand, once each, on one host with `9f01c69`:
 
@@ -133,7 +137,7 @@ The check's README lists what is left, such as the upgrade from 0.1.0, the proxi
 | --- | --- | --- |
 | `7b53e56`, separate machines | A flooder got 6.3 times as much as an obedient gateway. The fair rate stayed at three times an even share, because gateways that paused after a refusal did not count as demand. No run on one host showed it. | `d8ae69c`, `cb7dc7d` and `cb85d07` count them. The table below gives each. |
 | The same | A validator that had just caught up saved nothing for 22 s. After the next power cut it replayed its log for 19 s, and the majority needed it. | `efa022c` shortened it, but it is [still open](#what-is-still-open). |
-| The same | Under a leader that had restarted in the rush, 97% or more of new writes with random IDs were refused with `lookups_busy`, for 20 s or more. | It lasted about 10 s on `cb85d07`. [IDs](../docs/ids.md) now describes the wait. |
+| The same | Under a leader that had restarted in the rush, 97% or more of new writes with random IDs were refused with `lookups_busy`, for 20 s or more. | It is [still open](#what-is-still-open). |
 
 The shares were measured in rushes with no faults, each under a new leader, from 4 to 10 s and from 10 to 20 s after the onset. The machines and the load were those above. The commits ran one after another, and not in alternating runs.
 
@@ -155,6 +159,7 @@ Earlier in the release's work, the two promises on fairness broke on `951112a` a
 
 - **Even shares cost commit rate among few heavy gateways.** With the eight of this check on separate machines, the cluster commits about 27% less than before the fix. A light write's median wait fell from 103 ms to about 53 ms on `cb7dc7d`, so the queue at the disks is too short. On one host, at under a third of that rate, the fix cost nothing.
 - **A validator that has just caught up restarts slowly.** On `cb85d07` one replayed 115,000 records for 14 s, where the others took a second or less. [IDs](../docs/ids.md#what-a-restart-reads) says that this can happen.
+- **Random IDs wait after a restart in a rush.** On `cb85d07` the refusals lasted about 10 s in the first rush. In the second they lasted the 23 s until it ended, and the cluster committed about 1,500 writes a second in place of 4,300. [IDs](../docs/ids.md) describes the wait, but reading the index of so small a log should take only seconds.
 - **Clocks that all run ahead leave wrong times behind.** All clocks were set a year ahead for 80 s, and then put right. Every later record repeated the wrong time, and a read of the present day left those records out and exited with 0. Nothing reports this, and nothing mends it. [Reading by time](../docs/searching.md#a-records-time) now says so.
 
 ### The manual's remaining caveats
