@@ -113,7 +113,7 @@ The last commit differs from `9f01c69` by one constant of flow control.
 | --- | --- | --- |
 | `9f01c69` | Seeds 611 to 614, two drills, and the first rush on separate machines | Nothing broke. |
 | `7b53e56` | Seeds 601 to 608, and four drills | Nothing broke. |
-| `7b53e56` | Both rushes on separate machines, and the outboxes there, with 162,515 transfers | The shares broke in both rushes. Every promise about data held. |
+| `7b53e56` | Both rushes on separate machines, and the outboxes there, with 162,515 transfers | The shares broke in both rushes, in the second narrowly and under the earlier rule. Every promise about data held. |
 
 These were checked by hand, once each, on one host with `9f01c69`:
 
