@@ -132,7 +132,7 @@ The model has no ID index, checkpoints or handovers, and no limit on CPU.
 
 ## Still weak
 
-- There are 80 constants, where 0.1.0 had 33 and some unnamed. The window is now a model, but the fair rate and the pressure are still tuned feedback.
+- There are 81 constants, where 0.1.0 had 33 and some unnamed. The window is now a model, but the fair rate and the pressure are still tuned feedback.
 - Long reads by upkeep look like slow syncs, and lengthen the wait until the next dip.
 - A dip lifts the p99 of its second to about 160 ms on the reference disk. One comes every 50 s of a rush.
 - If the sync time and the byte rate change together and capacity stays alike, that goes unnoticed until the next dip.

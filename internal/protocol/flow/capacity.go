@@ -2,9 +2,6 @@ package flow
 
 import "math"
 
-// slackRecovery is the seconds of quick commits in which capacity makes up most of a fall during slack.
-const slackRecovery = 1.0
-
 // capacity is what commits have shown of the cluster. It rests on one line,
 //
 //	commit delay = round trip + fixed delay + bytes at the disks / the disks' rate

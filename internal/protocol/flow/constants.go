@@ -19,15 +19,16 @@ const (
 	slowSyncWait = 0.185 // seconds beyond two fixed delays, at most
 
 	// Capacity.
-	startRate    = 6291456.0 // bytes a second, until commits say otherwise
-	startWait    = 0.09      // seconds; a longer wait lowers that in proportion
-	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
-	leastRate    = 65536.0   // bytes a second
-	mostHeadroom = 8.0       // times the present rate, that capacity may be taken to be
-	timerNoise   = 0.001     // seconds
-	commitMemory = 3.0       // commit delays
-	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
-	leastMemory  = 0.02      // seconds
+	startRate     = 6291456.0 // bytes a second, until commits say otherwise
+	startWait     = 0.09      // seconds; a longer wait lowers that in proportion
+	earnedRoom    = 2.0       // bytes of burst room, for each byte committed in the term
+	leastRate     = 65536.0   // bytes a second
+	mostHeadroom  = 8.0       // times the present rate, that capacity may be taken to be
+	timerNoise    = 0.001     // seconds
+	commitMemory  = 3.0       // commit delays
+	stallSpacing  = 4.0       // times a long gap; another that begins sooner after it counts against capacity
+	leastMemory   = 0.02      // seconds
+	slackRecovery = 1.0       // seconds of quick commits, in which it makes up most of a fall during slack
 
 	// The dip.
 	dipAbove   = 0.6  // waits of delay, below which there is no need for one
