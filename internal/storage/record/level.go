@@ -10,6 +10,8 @@ const (
 	Level1 Level = 1
 	// Level2 is what release 0.2.0 adds, packed and dated batches among it.
 	Level2 Level = 2
+	// Level3 is what release 0.3.0 adds.
+	Level3 Level = 3
 	// NewestLevel is the highest that this release reads.
-	NewestLevel = Level2
+	NewestLevel = Level3
 )
