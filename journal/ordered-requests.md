@@ -54,3 +54,15 @@ The last three have tests of their own in the sequencer and the ingress.
 
 An unordered write pays one pointer in the leader's memory and a few comparisons. To look for a cost, c99e0a5 and its parent took turns under a flood of batches, five times on each of three 8-core machines.
 The medians were 116,000 writes a second before and 122,000 after. Single runs ranged from 41,000 to 489,000, so this rules out only a large cost.
+
+## Writes that wait get no free pass
+
+A write that waited for an earlier request gave its credit back, so that others could keep the disks busy, and was later proposed with no check. The ingress meanwhile lent the same credit again. With one request 0.2 s late, other gateways' refusals rose from 116 to 24,198, and a 0.5 MiB/s disk took 46 s to drain. Writes whose lookup proved them new took the same way round.
+
+| Option | Why not |
+| --- | --- |
+| Keep the credit while waiting | One late request would hold all the credit while the disks idle. |
+| Refuse at once when the queue is full | The writes that do fit fill the queue to its limit, and other gateways are refused all the same. |
+| **Wait for credit, behind the usual traffic** | Chosen, without building the others. |
+
+Every write that is set aside now leaves by one door, `advanceReturning`. A gateway may have one window's worth waiting there, for one second. If that does not all fit, it only keeps the queue half full. An early request that does not fit the allowance is refused, where it used to keep its credit.

@@ -33,8 +33,8 @@ type chain struct {
 	// Its first write has this offset in the sequence, and this number in the session.
 	offset, number uint64
 	arrived        time.Time
-	// stopped is set once a write has failed its check.
-	stopped bool
+	// delayed is set once a write's check has had to wait, and stopped once one has failed.
+	delayed, stopped bool
 }
 
 // sequence is the chains of one gateway that follow each other.
@@ -105,24 +105,18 @@ func (s *Sequencer) onChain(c *chain) {
 		s.startChain(c)
 		return
 	}
-	c.sequence.early = append(c.sequence.early, c)
 	for _, w := range c.writes {
-		w.waitForOrder()
+		if !w.setAsideForOrder() {
+			c.refuse()
+			return
+		}
 	}
-}
-
-// waitForOrder frees the credit of a write that waits for those before it, as long
-// as that leaves room for lookups, which it may be waiting for.
-func (w *write) waitForOrder() {
-	if fitsPart(w.session.aside, w, 4) {
-		w.setAside()
-	}
+	c.sequence.early = append(c.sequence.early, c)
 }
 
 func (s *Sequencer) startChain(c *chain) {
 	s.chains.checking, c.sequence.last = append(s.chains.checking, c), c.writes[len(c.writes)-1]
 	for w := range s.pending.prefetched(c.writes) {
-		w.takeBack()
 		s.check(w)
 	}
 }
@@ -135,7 +129,6 @@ func (c *chain) refuse() {
 }
 
 func (w *write) refuseAsOutOfOrder() {
-	w.takeBack()
 	w.verdict = wire.Receipt_OUT_OF_ORDER
 	w.settle()
 }
@@ -147,8 +140,9 @@ func (s *Sequencer) holdForOrder(w *write) {
 		s.release(w)
 		return
 	}
-	w.isNew = true
-	w.waitForOrder()
+	if w.stage = forOrder; w.chain.delayed {
+		w.setAsideForOrder() // or else it keeps its credit, for as long as a lookup may take
+	}
 }
 
 // advanceChains passes on the writes whose turn has come.
@@ -159,7 +153,7 @@ func (s *Sequencer) advanceChains(now time.Time) {
 	}
 	all.checking = slices.DeleteFunc(all.checking, func(c *chain) bool { return len(c.writes) == 0 })
 	if len(all.sequences) > 0 && now.Sub(all.sweptAt) >= sweepEvery {
-		all.sweep(now, s.commit)
+		all.sweep(now)
 	}
 }
 
@@ -168,9 +162,8 @@ func (s *Sequencer) advanceChain(now time.Time, c *chain) {
 	for ; len(c.writes) > 0; c.writes = c.writes[1:] {
 		w := c.writes[0]
 		switch {
-		case w.isNew:
-			w.takeBack()
-			s.enqueue(w)
+		case w.stage == forOrder:
+			s.pass(w)
 		case !w.keptOutOfLog(): // it is still being checked
 			return
 		case w.verdict != wire.Receipt_DUPLICATE:
@@ -191,7 +184,7 @@ func (s *Sequencer) advanceChain(now time.Time, c *chain) {
 // stopChain refuses the new writes behind a failure. Those still being checked
 // come to holdForOrder.
 func (s *Sequencer) stopChain(c *chain) {
-	behind := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool { return !w.isNew })
+	behind := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool { return w.stage != forOrder })
 	c.writes, c.stopped = nil, true
 	for _, w := range behind {
 		s.holdForOrder(w)
@@ -213,7 +206,7 @@ func (w *write) keepOrder(verdict wire.Receipt_Verdict) wire.Receipt_Verdict {
 	return verdict
 }
 
-func (all *chains) sweep(now time.Time, commit uint64) {
+func (all *chains) sweep(now time.Time) {
 	all.sweptAt = now
 	all.sequences = slices.DeleteFunc(all.sequences, func(q *sequence) bool {
 		idle := now.Sub(q.movedAt)
@@ -225,7 +218,7 @@ func (all *chains) sweep(now time.Time, commit uint64) {
 			}
 			return overdue
 		})
-		if w := q.last; w != nil && (w.keptOutOfLog() || w.index != 0 && w.index <= commit) {
+		if w := q.last; w != nil && w.stage == settled {
 			q.last, q.settledAt = nil, now
 		}
 		forgotten := len(q.early) == 0 && q.last == nil && now.Sub(q.settledAt) > sequenceMemory

@@ -19,6 +19,7 @@ func (s *Sequencer) check(w *write) {
 	case first.aside && !w.setAside():
 		w.refuseAsBusy()
 	case first.index == 0:
+		w.delay(forTwin)
 		s.waiting[w.key] = append(s.waiting[w.key], w)
 	default:
 		w.repeats(first.position, bytes.Equal(w.payload(), first.payload()))
@@ -27,7 +28,7 @@ func (s *Sequencer) check(w *write) {
 			return
 		}
 		last := s.uncommitted[len(s.uncommitted)-1]
-		last.deferred = append(last.deferred, w)
+		w.stage, last.deferred = forCommit, append(last.deferred, w)
 	}
 }
 
@@ -36,13 +37,15 @@ func (s *Sequencer) gather(w *write) {
 	if w.chain != nil {
 		s.holdForOrder(w)
 	} else {
-		s.enqueue(w)
+		s.pass(w)
 	}
 }
 
-func (s *Sequencer) enqueue(w *write) {
-	s.gathered = append(s.gathered, w)
-	s.gatheredBytes += len(w.encoded)
+// delay notes that a write's check has to wait, and so does the rest of its chain.
+func (w *write) delay(until stage) {
+	if w.stage = until; w.chain != nil {
+		w.chain.delayed = true
+	}
 }
 
 // release takes a write that will not be proposed out of the pending set.
@@ -59,7 +62,6 @@ func (s *Sequencer) recheck(key record.Key) {
 	retries := s.waiting[key]
 	delete(s.waiting, key)
 	for _, w := range retries {
-		w.takeBack()
 		s.check(w)
 	}
 }

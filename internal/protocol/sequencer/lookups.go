@@ -30,14 +30,13 @@ const (
 )
 
 // lookups is the writes whose IDs the index may know. They wait for the leader's
-// reads and not for the cluster's syncs, so they have an allowance of their own
-// in place of credit. They still count against their validator's ceiling.
+// reads and not for the cluster's syncs, so they are set aside.
 type lookups struct {
 	queue   turns
 	running []*lookupJob
 	// lookupTime is how long one has lately taken.
-	lookupTime   time.Duration
-	now, sweptAt time.Time
+	lookupTime time.Duration
+	sweptAt    time.Time
 	// Every lookup from failingSince to failedAt has failed. Both are zero after a success.
 	failingSince, failedAt time.Time
 }
@@ -73,7 +72,8 @@ func (s *Sequencer) lookUp(w *write) {
 		s.refuseLookup(w)
 		return
 	}
-	l.queue.push(w, l.now)
+	w.delay(forLookup)
+	l.queue.push(w, s.now)
 }
 
 // refuseLookup refuses the write that holds an ID, and the retries behind it.
@@ -87,14 +87,12 @@ func (s *Sequencer) refuseLookup(first *write) {
 }
 
 func (w *write) refuseAsBusy() {
-	w.takeBack()
 	w.verdict = wire.Receipt_LOOKUPS_BUSY
 	w.settle()
 }
 
 func (s *Sequencer) advanceLookups(now time.Time) {
 	l := &s.lookups
-	l.now = now
 	l.running = slices.DeleteFunc(l.running, func(job *lookupJob) bool {
 		if job.done {
 			s.finishJob(now, job)
@@ -169,7 +167,6 @@ func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 }
 
 func (s *Sequencer) onLookup(w *write, result lookupResult) {
-	w.takeBack()
 	switch {
 	case result.err != nil:
 		w.verdict = wire.Receipt_NOT_CHECKED

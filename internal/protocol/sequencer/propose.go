@@ -75,7 +75,7 @@ func (s *Sequencer) sift(p *packing) bool {
 			return false
 		case wire.Receipt_RETIRED_KEY:
 			// A deposed leader must not say so: the ID may have committed since.
-			p.deferred = append(p.deferred, w)
+			w.stage, p.deferred = forCommit, append(p.deferred, w)
 		default:
 			w.settle()
 		}
@@ -102,7 +102,7 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 	}
 	for _, w := range e.writes {
 		s.LastPosition++
-		w.position, w.index = s.LastPosition, e.index
+		w.stage, w.position, w.index = forCommit, s.LastPosition, e.index
 		s.recheck(w.key)
 	}
 	for _, w := range p.dropped {

@@ -54,15 +54,18 @@ type Options struct {
 type Sequencer struct {
 	Options
 
+	now time.Time // of the last Advance
+
 	accounts []*account // in the order that they first opened a session
 
 	// pending holds an ID from before its lookup until the index has it, or its
 	// write is dropped. waiting holds the retries of those not yet proposed.
-	pending  pendingSet
-	waiting  map[record.Key][]*write
-	lookups  lookups
-	chains   chains
-	gathered []*write // for the next entry
+	pending   pendingSet
+	waiting   map[record.Key][]*write
+	lookups   lookups
+	chains    chains
+	returning returning
+	gathered  []*write // for the next entry
 	// gatheredBytes is the size of the records in gathered.
 	gatheredBytes int
 	cutAt         time.Time
@@ -82,11 +85,12 @@ type Sequencer struct {
 // New returns a Sequencer with no sessions.
 func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
-		Options: o, date: o.State.Date(),
+		Options: o, now: now, date: o.State.Date(),
 		pending: newPendingSet(), waiting: map[record.Key][]*write{}, keyChanges: map[string]uint64{},
-		chains:  chains{byKey: map[sequenceKey]*sequence{}},
-		lookups: lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime, now: now},
-		credit:  credit{Controller: flow.New(now, o.Target, max(o.FirstDelay-o.Distances.RoundTrip(), 0), flow.FiguresOf(o.Inherited))},
+		chains:    chains{byKey: map[sequenceKey]*sequence{}},
+		lookups:   lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime},
+		returning: returning{turns: turns{lines: map[uint32]*line{}}},
+		credit:    credit{Controller: flow.New(now, o.Target, max(o.FirstDelay-o.Distances.RoundTrip(), 0), flow.FiguresOf(o.Inherited))},
 	}
 }
 
@@ -105,11 +109,13 @@ type Situation struct {
 // Advance does all that is due. It returns when it must next be called, or the
 // zero time if the regular tick will do.
 func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time) {
+	s.now = now
 	s.onCommit(now, situation.Commit)
 	s.onApplied(situation.Applied)
 	s.closeSilent(now, situation.Timeout)
 	s.advanceLookups(now)
 	s.advanceChains(now)
+	s.advanceReturning(now)
 	next = s.propose(now)
 	s.grant(now, situation)
 	return next

@@ -23,7 +23,7 @@ type session struct {
 	heard   time.Time
 	next    uint64 // the number of the next write
 	held    record.Amount
-	aside   record.Amount // the part of held that waits for lookups
+	aside   record.Amount // the part of held that has no credit
 	claim   flow.Claim
 
 	reported record.Amount // what the ingress last said that it holds

@@ -44,6 +44,12 @@ func (t *turns) push(w *write, now time.Time) {
 	t.count++
 }
 
+// next is the line whose turn it is, in a queue that has a write.
+func (t *turns) next() *line { return t.order[0] }
+
+// skip sends that line to the back.
+func (t *turns) skip() { t.order = append(t.order[1:], t.order[0]) }
+
 // pop takes the next write of a queue that has one.
 func (t *turns) pop() *write {
 	l := t.order[0]

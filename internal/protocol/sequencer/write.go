@@ -16,16 +16,30 @@ type write struct {
 	keyVersion   uint32
 	payloadBytes uint32
 
-	// aside is set while it waits for a lookup or its turn, and so holds no credit.
+	stage stage
+	// aside is set while it holds no credit. See aside.go.
 	aside bool
-	// isNew is set once the ID of a chain's write has passed its check.
-	isNew bool
 	// verdict is COMMITTED, the zero value, until something keeps the write out of the log.
 	// It is final only when the write is settled.
 	verdict  wire.Receipt_Verdict
 	position uint64
 	index    uint64 // of the entry that holds it, once that is proposed
 }
+
+// stage is what a write waits for. It only ever moves down this list, but for a
+// retry, which is checked again once the attempt before it is out of the way.
+type stage uint8
+
+const (
+	forEarlierChains stage = iota // in sequence.early, with its ID not yet checked
+	forTwin                       // in waiting, behind another attempt at its ID
+	forLookup                     // in lookups
+	forOrder                      // in its chain, with an ID that has proved to be new
+	forCredit                     // in returning
+	forProposal                   // in gathered or packing
+	forCommit                     // in an entry, or deferred behind one
+	settled
+)
 
 // keptOutOfLog reports whether it has proved to be a retry, or has been turned away.
 func (w *write) keptOutOfLog() bool { return w.verdict != wire.Receipt_COMMITTED }
@@ -42,31 +56,10 @@ func (w *write) repeats(position uint64, samePayload bool) {
 	}
 }
 
-// fitsPart reports whether a write, with those before it, stays within one nth of
-// its validator's ceiling. The first always does.
-func fitsPart(before record.Amount, w *write, n int64) bool {
-	after, ceiling := before.Plus(w.size()), w.session.ceiling
-	return before.Writes == 0 || n*after.Writes <= ceiling.Writes && n*after.Bytes <= ceiling.Bytes
-}
-
-// setAside stops counting a write against credit, if that leaves half of its
-// validator's ceiling to new writes.
-func (w *write) setAside() bool {
-	if w.aside = fitsPart(w.session.aside, w, 2); w.aside {
-		w.session.aside = w.session.aside.Plus(w.size())
-	}
-	return w.aside
-}
-
-// takeBack undoes setAside, if that was done.
-func (w *write) takeBack() {
-	if w.aside {
-		w.aside, w.session.aside = false, w.session.aside.Minus(w.size())
-	}
-}
-
 // settle frees a write's credit, and queues its receipt if its session lives.
 func (w *write) settle() {
+	w.takeBack()
+	w.stage = settled
 	session, size := w.session, w.size()
 	session.held, session.account.held = session.held.Minus(size), session.account.held.Minus(size)
 	if !session.open() {
