@@ -31,11 +31,12 @@ These were weighed by their behaviour. None was timed.
 
 A note lists a hash of each line, synced before the line is sent. A line that an unfinished run may have sent gets that run's ID if the input is its rerun, and a new ID only if the user has said that it is not. Every other case is a question.
 
-- The answers name a run. A flag that means "start afresh" doubles lines when its own command is repeated. `--fresh` stays for old scripts, and so does not apply to runs that were begun with it.
+- The answers name a run. A flag that means "start afresh" doubles lines when its own command is repeated.
 - No answer deletes a note. Only finishing with all of its lines does, or `--forget`.
 - The same input within an hour is resumed with no question, since exit code 4 says to run the same command again and scripts do so in a loop. The hour is a judgment: long enough for a retry loop or a person, and far short of a daily job.
 - A pipe is read ahead into a temporary file only while it could still be a rerun. Reading it to its end would hang on `tail -f`.
 - A lock on the note tells a live run from a dead one. Locks are tried under a lock on the folder, or a command that was only looking would make a dead run seem live.
+- A run that is still going counts like an unfinished one, but cannot be resumed. At first it was ignored, and a second run beside a stuck one doubled every line. A run makes its note under the folder's lock, so that of two which begin together, one sees the other.
 - A resumed run sends every line again, which also restores what a forced recovery lost.
 
 ## Evidence
@@ -57,4 +58,4 @@ One sequence ended in "lines are missing": a job had taken over the run of anoth
 ## What it cannot do
 
 - Two jobs with the same text within an hour, of which the first failed, count as one until the first is run again. No evidence separates that from a retry.
-- A pipe whose writer dies looks finished. So does a run killed in the instant between removing its note and exiting, though by then it has printed its result. The manual points such jobs to their own IDs.
+- A pipe whose writer dies between lines, or in its first, looks finished. (In the middle of a later line it does not, since the earlier lines had line breaks.) So does a run killed in the instant between removing its note and exiting, though by then it has printed its result. The manual points such jobs to their own IDs.

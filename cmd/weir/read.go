@@ -77,7 +77,8 @@ before the command began is there. The columns are position, gateway, ID and pay
 with the time after the position if --time is on.
 
 ` + cli.TimesHelp + `
-If the range may reach into records that have been trimmed, the command fails.
+The command fails if the search may reach into records that have been trimmed, or if
+no record is yet dated at or after --until.
 
 With --id it looks up one write. That needs no token if you have the gateway's key.
 With --backup it reads a backup folder, and needs no cluster.`,

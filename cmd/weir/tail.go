@@ -47,8 +47,8 @@ record dated then or later, since nothing less proves that the range is complete
 				}
 				return cli.Follow(ctx, c, reader.start, reader.filter, reader.limit, cmd.ErrOrStderr(), printer.Print)
 			})
-			if errors.Is(err, context.Canceled) {
-				return nil // the usual way for a tail to end
+			if errors.Is(err, context.Canceled) && reader.filter.Until.IsZero() {
+				return nil // the only way for such a tail to end
 			}
 			return err
 		},

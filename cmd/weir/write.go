@@ -30,8 +30,9 @@ func newWriteCommand() *cobra.Command {
 If a run is interrupted, run the same command on the same input: it takes up the
 same IDs, so nothing is written twice. If that is over an hour later, or the input
 has only some lines in common with the unfinished run, the command stops and asks
-for --resume or --apart-from. Once a run has finished, the same input is new writes.
-Equal lines are always separate writes.
+for --resume or --apart-from. It also stops at a line that a run which is still going
+has sent. Once a run has finished, the same input is new writes. Equal lines are
+always separate writes.
 
 Lines may commit in any order unless you give --ordered.`,
 		Example: `  weir write hello
@@ -44,8 +45,8 @@ Lines may commit in any order unless you give --ordered.`,
 			if job.FirstID, err = writer.parseID(); err != nil {
 				return err
 			}
-			if job.OwnIDs() && (job.Fresh || len(job.Resume)+len(job.ApartFrom) > 0) {
-				return cli.Usagef("with IDs of your own a rerun is always harmless, so --resume, --apart-from and --fresh do not apply")
+			if job.OwnIDs() && len(job.Resume)+len(job.ApartFrom) > 0 {
+				return cli.Usagef("with IDs of your own a rerun is always harmless, so --resume and --apart-from do not apply")
 			}
 			if job.Format == bulk.JSONLines && writer.id != "" {
 				return cli.Usagef("JSON lines carry their own IDs, so --id does not apply")
@@ -78,11 +79,10 @@ Lines may commit in any order unless you give --ordered.`,
 	flags.BoolVar(&job.Ordered, "ordered", false, "commit the lines in the input's order, and none after one that fails")
 	flags.Var((*idList)(&job.Resume), "resume", "continue this unfinished `run`, even if the input has changed")
 	flags.Var((*idList)(&job.ApartFrom), "apart-from", "this is another job than this unfinished `run`, so lines that they share are new")
-	flags.BoolVar(&job.Fresh, "fresh", false, "as --apart-from for every unfinished run that was begun without --fresh")
 	flags.Var(&forget, "forget", "give up this unfinished `run`, and write nothing")
 	flags.DurationVar(&job.Patience, "wait", time.Minute, "give up when nothing commits for this long; 0 tries each write once")
 	flags.BoolVar(&asJSON, "json", false, "print each write's result as a line of JSON")
-	for _, other := range []string{"file", "id", "resume", "apart-from", "fresh"} {
+	for _, other := range []string{"file", "id", "resume", "apart-from"} {
 		cmd.MarkFlagsMutuallyExclusive("forget", other)
 	}
 	return cmd

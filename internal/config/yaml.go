@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -158,8 +159,13 @@ func (c *checker) check(node *yaml.Node, as reflect.Type, key string) error {
 			}
 		}
 		return nil
-	case node.Kind == yaml.ScalarNode && fits(node, as):
-		return nil
+	case node.Kind == yaml.ScalarNode:
+		if zero := reflect.Zero(as); zero.CanInt() || zero.CanUint() || zero.CanFloat() {
+			node.Value = Decimal(node.Value)
+		}
+		if fits(node, as) {
+			return nil
+		}
 	}
 	if key != "" {
 		key += ": "
@@ -230,6 +236,11 @@ func fieldsOf(t reflect.Type) map[string]reflect.Type {
 	}
 	return fields
 }
+
+var leadingZeros = regexp.MustCompile(`^([-+]?)0[0_]*([0-9])`)
+
+// Decimal drops a number's leading zeros, which Go's parsers take to mean octal.
+func Decimal(number string) string { return leadingZeros.ReplaceAllString(number, "$1$2") }
 
 func fits(scalar *yaml.Node, as reflect.Type) bool {
 	value := reflect.New(as)

@@ -3,12 +3,15 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
@@ -98,7 +101,7 @@ func (s *Server) setFaults(ctx *fasthttp.RequestCtx) error {
 	return answerJSON(ctx, api.CommandResult{Message: "faults set"})
 }
 
-// decodeBody uses the standard decoder, whose errors name the field.
+// decodeBody refuses a field that is unknown or given twice, and names it.
 func (s *Server) decodeBody(ctx *fasthttp.RequestCtx, into any) error {
 	lease := s.Budget.Bytes.Lease()
 	defer lease.Release()
@@ -108,20 +111,33 @@ func (s *Server) decodeBody(ctx *fasthttp.RequestCtx, into any) error {
 	}
 	defer body.free(&lease)
 
-	decoder := json.NewDecoder(bytes.NewReader(body.text()))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(into)
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return malformed(wrong.Field, "cannot be a JSON "+clip([]byte(wrong.Value)))
+	decoder := jsontext.NewDecoder(bytes.NewReader(body.text()))
+	if err := json.UnmarshalDecode(decoder, into, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true)); err != nil {
+		return explainJSON(err)
 	}
-	switch {
-	case errors.Is(err, io.EOF):
-		return malformed("", "the body is empty")
-	case err != nil:
-		return malformed("", "the body's JSON does not fit this route: "+strings.TrimPrefix(err.Error(), "json: "))
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return malformed("", "the body goes on after its JSON value")
 	}
 	return nil
+}
+
+func explainJSON(err error) error {
+	field := func(at jsontext.Pointer) string {
+		return strings.Join(slices.Collect(at.Tokens()), ".")
+	}
+	syntax, badSyntax := errors.AsType[*jsontext.SyntacticError](err)
+	wrong, badValue := errors.AsType[*json.SemanticError](err)
+	switch {
+	case badSyntax && errors.Is(err, jsontext.ErrDuplicateName):
+		return malformed(field(syntax.JSONPointer), "is given twice")
+	case badSyntax:
+		return malformed("", fmt.Sprintf("the body is not valid JSON after byte %d: %v", syntax.ByteOffset, syntax.Err))
+	case badValue && errors.Is(err, json.ErrUnknownName):
+		return malformed("", fmt.Sprintf("the body's JSON does not fit this route: unknown field %.60q", wrong.JSONPointer.LastToken()))
+	case badValue && wrong.Err != nil:
+		return malformed(field(wrong.JSONPointer), fmt.Sprintf("cannot have this value: %.100v", wrong.Err))
+	case badValue:
+		return malformed(field(wrong.JSONPointer), "has a value of the wrong JSON type")
+	}
+	return malformed("", "the body is empty")
 }

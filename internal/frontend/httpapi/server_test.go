@@ -57,10 +57,13 @@ func TestAdministration(t *testing.T) {
 		t.Errorf("the service saw %d gateways", got.KeyVersion)
 	}
 	for body, want := range map[string]string{
-		``:                           "empty",
-		`{"trimm":{}}`:               `unknown field \"trimm\"`,
-		`{"trim":{"position":"12"}}`: `"field":"trim.position"`,
-		`{"trim":{}} {}`:             "goes on",
+		``:                                     "empty",
+		`{"trimm":{}}`:                         `unknown field \"trimm\"`,
+		`{"trim":{"position":"12"}}`:           `"field":"trim.position"`,
+		`{"trim":{"position":1,"position":9}}`: `"field":"trim.position","message":"is given twice"`,
+		`{"trim":{"position":1},"Trim":{}}`:    "is given twice",
+		`{"trim":`:                             "not valid JSON",
+		`{"trim":{}} {}`:                       "goes on",
 	} {
 		if a := d.post(api.PathAdmin, adminToken, body); a.status != http.StatusBadRequest || !bytes.Contains(a.body, []byte(want)) {
 			t.Errorf("%s: got %d %s", body, a.status, a.body)

@@ -36,6 +36,9 @@ func ReadLines(path string) (*Lines, error) {
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("the file is over the limit of %d bytes", maxFileBytes)
 	}
+	if bytes.IndexByte(text, 0) >= 0 {
+		return nil, errors.New("the file has a zero byte, as UTF-32 has, and UTF-16 with no byte-order mark; save it as UTF-8")
+	}
 	l, number := &Lines{}, 0
 	for line := range bytes.Lines(text) {
 		number++

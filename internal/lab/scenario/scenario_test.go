@@ -67,6 +67,17 @@ func TestDefaultsAndForms(t *testing.T) {
 	}
 }
 
+func TestLeadingZerosAreNotOctal(t *testing.T) {
+	s, err := Parse([]byte("name: 007\ngateways: [{count: 035000, payload_bytes: [010, 089]}]\nphases: [{for: 010s, rate: 0100}, {for: 1s, rate: 00.5}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	g, first := s.Gateways[0], s.Phases[0]
+	if s.Name != "007" || *g.Count != 35000 || *g.PayloadBytes != (Range{10, 89}) || first.For != 10*time.Second || first.Rate != 100 || s.Phases[1].Rate != 0.5 {
+		t.Errorf("%q has %d gateways with payloads of %v, and phases %+v", s.Name, *g.Count, *g.PayloadBytes, s.Phases)
+	}
+}
+
 func TestAPayloadFileLiesBesideItsScenario(t *testing.T) {
 	folder := t.TempDir()
 	for name, text := range map[string]string{

@@ -39,6 +39,7 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 // prepare has every command explain wrong arguments, and set started once its
 // flags and arguments have passed, since cobra does not mark its own errors.
 func prepare(cmd *cobra.Command, started *bool) {
+	cmd.Flags().VisitAll(tighten)
 	if check := cmd.Args; check != nil {
 		cmd.Args = func(cmd *cobra.Command, args []string) error {
 			if check(cmd, args) != nil {
@@ -70,6 +71,9 @@ func explainArguments(cmd *cobra.Command, args []string) error {
 }
 
 func explainFlag(cmd *cobra.Command, err error) error {
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && errors.Is(err, errRepeated) {
+		return fmt.Errorf("--%s %w", invalid.GetFlag().Name, errRepeated)
+	}
 	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && errors.As(err, new(*strconv.NumError)) {
 		flag := invalid.GetFlag()
 		return fmt.Errorf("--%s wants %s, found %q", flag.Name, describeType(flag.Value.Type()), invalid.GetValue())

@@ -30,7 +30,7 @@ const ExitCodes = `Exit codes:
   0    done
   1    any other failure
   2    bad flags, arguments or files
-  3    the cluster refused or could not be reached; try again later
+  3    the cluster refused or could not be reached, or a range is incomplete; try again later
   4    the outcome is unknown; run the same command again
   5    the cluster rejected it; trying again cannot help
   6    not found, or trimmed

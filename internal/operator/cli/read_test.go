@@ -73,6 +73,13 @@ func TestALookupNamesAMistypedGatewayAndATrimmedPayload(t *testing.T) {
 	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--ordered")
 	u.ok("trim", "--through", "40", "--yes")
 	u.eventually("(trimmed)", "read", "--id", someID)
+	line := u.ok("read", "--id", someID, "--json")
+	wantText(t, line, `"trimmed":true`)
+	_, stderr := u.expect(cli.ExitUsage, line, "write", "--format", "jsonl")
+	wantText(t, stderr, "was trimmed")
+	if kept := u.ok("read", "--last", "1", "--json"); strings.Contains(kept, "trimmed") || strings.Contains(kept, "backed_up") {
+		t.Errorf("a record that is held prints as %.300s", kept[max(0, len(kept)-300):])
+	}
 	if stdout, stderr := u.expect(cli.ExitNotFound, "", "read", "--id", someID, "--raw"); stdout != "" || !strings.Contains(stderr, "committed at position 1") {
 		t.Errorf("it printed %q and %q", stdout, stderr)
 	}

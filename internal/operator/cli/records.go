@@ -82,10 +82,11 @@ func (f RecordFormat) Printer(w io.Writer, epoch func() uint64) *RecordPrinter {
 // Print prints one record.
 func (p *RecordPrinter) Print(r *api.Record) error {
 	if p.format.JSON {
-		return json.NewEncoder(p.Lines).Encode(struct {
-			*api.Record
+		// The record is embedded by value: behind a pointer, this encoder gets omitempty wrong.
+		return json.NewEncoder(p.Lines).Encode(&struct {
+			api.Record
 			Epoch uint64 `json:"epoch"`
-		}{r, p.epoch()})
+		}{*r, p.epoch()})
 	}
 	if p.format.Raw && r.Trimmed {
 		return WithCode(ExitNotFound, fmt.Errorf("the write committed at position %d, but its payload has been trimmed", r.Position))

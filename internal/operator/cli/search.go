@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -38,15 +37,10 @@ func ParseFilter(flags *pflag.FlagSet) (api.Filter, error) {
 type Pages func(context.Context, client.Query) (api.Page, error)
 
 // Search visits up to limit of the records that a query picks, as far as the log
-// reached when it began. It says in notes what the answer may lack.
+// reached when it began. It fails, after the last record, if the range may be incomplete.
 func Search(ctx context.Context, read Pages, query client.Query, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
 	query.Limit = int(min(limit, api.MaxPageRecords))
 	page, err := read(ctx, query)
-	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.Trimmed && query.From == 0 && !query.Filter.HasRange() {
-		fmt.Fprintf(notes, "the records before position %d have been trimmed, and are not searched\n", failure.FirstPosition)
-		query.From = failure.FirstPosition
-		page, err = read(ctx, query)
-	}
 	visit = notingUndated(query.Filter, notes, visit)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -74,7 +68,7 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, n
 		}
 		if err = cmp.Or(err, <-fetched, ctx.Err()); !more {
 			if err == nil && limit > 0 && !query.Filter.Until.IsZero() && (!page.Done || page.Next > end+1) {
-				fmt.Fprintf(notes, "the range may not be complete: the records end at position %d, and none is dated at or after --until\n", end)
+				return WithCode(ExitTryLater, fmt.Errorf("the range may not be complete: the records end at position %d, and none is dated at or after --until", end))
 			}
 			break
 		}

@@ -60,7 +60,7 @@ func TestReadsByTimeAndGatewayAgreeEverywhere(t *testing.T) {
 		u.printsOnly("shop 5,", with("--last", "1")...)
 		last := u.records(with("--last", "1")[1:]...)[0]
 		u.prints("5\t"+string(last.Time.AppendRFC3339(nil))+"\tshop\t", with("--gateway", "shop", "--id", last.ID.String(), "--time")...)
-		u.fails(0, "may not be complete", with("--until", "2999-01-01")...)
+		u.fails(cli.ExitTryLater, "may not be complete", with("--until", "2999-01-01")...)
 		if _, notes := u.expect(0, "", with("--until", at[4])...); notes != "" {
 			t.Errorf("a whole range came with %q", notes)
 		}
@@ -103,6 +103,14 @@ func TestATailByTimeEndsWhenItsRangeIsComplete(t *testing.T) {
 			t.Errorf("after its range it printed %q, and ended with %v", lines.Text(), cmd.ProcessState)
 		}
 	}
+	cmd := u.command("tail", "--from", "1", "--until", "2999-01-01")
+	stdout, _ := cmd.StdoutPipe()
+	u.start(cmd)
+	bufio.NewScanner(stdout).Scan()
+	u.must(cmd.Process.Signal(os.Interrupt))
+	if _ = cmd.Wait(); cmd.ProcessState.ExitCode() != cli.ExitInterrupted {
+		t.Errorf("stopped short of its range, it ended with %v", cmd.ProcessState)
+	}
 }
 
 func TestATrimmedRangeIsRefusedAndABackupStillHasIt(t *testing.T) {
@@ -116,12 +124,11 @@ func TestATrimmedRangeIsRefusedAndABackupStillHasIt(t *testing.T) {
 	late := u.writeInTurn("shop 43", "cafe 44")[1]
 	u.ok("backup", "saved")
 
-	for _, args := range [][]string{{"read", "--since", early}, {"read", "--until", late}, {"read", "--grpc", "--since", early}, {"tail", "--since", early}} {
+	for _, args := range [][]string{{"read", "--since", early}, {"read", "--until", late}, {"read", "--grpc", "--since", early}, {"tail", "--since", early}, {"read", "--gateway", "cafe"}} {
 		u.fails(cli.ExitNotFound, "weir read --backup", args...)
 	}
 	u.printsOnly("cafe 44,", "read", "--since", late)
-	u.printsOnly("cafe 44,", "read", "--gateway", "cafe")
-	u.fails(0, "have been trimmed", "read", "--gateway", "cafe")
+	u.printsOnly("cafe 44,", "read", "--gateway", "cafe", "--from", "43")
 	u.must(u.cluster.Stop(t.Context(), 0))
 	u.printsOnly("cafe 2,cafe 44,", "read", "--backup", "saved", "--gateway", "cafe", "--since", early)
 	u.printsOnly("shop 1,", "read", "--backup", "saved", "--gateway", "shop", "--id", someID)

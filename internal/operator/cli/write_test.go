@@ -96,8 +96,7 @@ func TestAnInterruptedPipeIsFinishedByRunningItAgain(t *testing.T) {
 
 	u.interrupt(syscall.SIGKILL, "header\nold\n")
 	_, stderr := u.expect(cli.ExitUsage, "header\nnew\n", "write")
-	wantText(t, stderr, "--apart-from")
-	u.expect(0, "header\nnew\n", "write", "--fresh")
+	u.expect(0, "header\nnew\n", answer(t, stderr, "--apart-from")...)
 	u.wantLogToHold(text + "header\nold\nheader\nnew\n")
 }
 
@@ -130,9 +129,11 @@ func TestOtherExportsBetweenAnInterruptionAndItsRerun(t *testing.T) {
 	}
 	u.prints("nothing to write", "write")
 
-	// A command that starts afresh is as safe to repeat as any.
-	u.interrupt(syscall.SIGKILL, wednesday, "--fresh")
-	u.expect(0, wednesday, "write", "--fresh")
+	// A command that is set apart is as safe to repeat as any.
+	_, question := u.expect(cli.ExitUsage, wednesday, "write")
+	apart := answer(t, question, "--apart-from")
+	u.interrupt(syscall.SIGKILL, wednesday, apart[1:]...)
+	u.expect(0, wednesday, apart...)
 
 	u.expect(0, monday, "write")
 	u.wantLogToHold(monday + tuesday + wednesday + empty)
@@ -184,7 +185,7 @@ func TestAWriteWithItsOwnIDIsNeverCalledRefused(t *testing.T) {
 	u.expect(cli.ExitTryLater, "", "write", "--wait", "0", "new")
 }
 
-func TestARunStillGoingIsNotTakenForAnInterruptedOne(t *testing.T) {
+func TestARunStillGoingIsNeitherResumedNorDoubled(t *testing.T) {
 	u := newOperator(t, cluster.Options{})
 	cmd := u.command("write", "--json")
 	stdin, _ := cmd.StdinPipe()
@@ -193,8 +194,43 @@ func TestARunStillGoingIsNotTakenForAnInterruptedOne(t *testing.T) {
 	fmt.Fprintln(stdin, "hello")
 	first, _ := bufio.NewReader(stdout).ReadString('\n')
 	wantText(t, first, `"position":1`)
-	u.prints("committed at position 2", "write", "hello")
-	u.prints("committed at position 3", "write", "hello")
+	u.prints("committed at position 2", "write", "other")
+	_, question := u.expect(cli.ExitUsage, "hello\n", "write")
+	wantText(t, question, "is still going")
+	u.prints("committed at position 3", append(answer(t, question, "--apart-from"), "hello")...)
+}
+
+func TestOfRunsThatBeginTogetherOnlyOneWrites(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	const runs = 4
+	var (
+		pipes []io.Writer
+		wrote = make(chan bool, runs)
+	)
+	for range runs {
+		cmd := u.command("write", "--json")
+		stdin, _ := cmd.StdinPipe()
+		stdout, _ := cmd.StdoutPipe()
+		u.start(cmd)
+		pipes = append(pipes, stdin)
+		go func() { wrote <- bufio.NewScanner(stdout).Scan() }()
+	}
+	u.ok("write", "meanwhile")
+	fmt.Fprintln(io.MultiWriter(pipes...), "pay")
+	for range runs {
+		<-wrote
+	}
+	u.wantLogToHold("meanwhile\npay\n")
+}
+
+func TestALineThatAPipeCutShortIsLeftForTheRerun(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	_, stderr := u.expect(cli.ExitUsage, "pay cafe\npay sh", "write")
+	wantText(t, stderr, "line 2: the pipe ended in the middle")
+	u.wantLogToHold("pay cafe\n")
+	u.ok("write", "--file", u.save("whole.txt", "pay cafe\npay shop"))
+	u.expect(0, "hello", "write")
+	u.wantLogToHold("pay cafe\npay shop\nhello\n")
 }
 
 func TestAWriteOutlastsItsLeaderAndASmallBound(t *testing.T) {
@@ -230,7 +266,7 @@ func TestFormatsAndReads(t *testing.T) {
 		t.Fatalf("an empty log printed %q", got)
 	}
 	u.prints("nothing to write", "write")
-	u.expect(0, "\ufeffone\r\n\r\ntwo\r\nthree", "write", "--ordered")
+	u.expect(0, "\ufeffone\r\n\r\ntwo\r\nthree\r\n", "write", "--ordered")
 	u.expect(0, "a\x1b[2J\nb\xff", "write", "--format", "whole")
 	own := fmt.Sprintf(`{"id": %q, "text": "mine"}`, strings.ToUpper(someID))
 	for _, want := range []string{"committed at position 5", "already at position 5"} {
@@ -253,10 +289,13 @@ func TestFormatsAndReads(t *testing.T) {
 		}
 		u.fails(cli.ExitNotFound, "not_found", append([]string{"read", "--gateway", "shop", "--id", someID[:35] + "2"}, transport...)...)
 	}
+	u.expect(0, strings.Repeat("x\n", 6), "write", "--id", someID[:34]+"10", "--ordered")
+	u.prints("10\t", "read", "--from", "010", "--limit", "1")
+	u.fails(cli.ExitUsage, "--gateway is given twice", "read", "--gateway", "shop", "--gateway", "cafe")
 	u.prints(`a\x1b[2J\nb\xff`+"\n", "read", "--from", "4", "--limit", "1")
 
 	stdout, _ := u.expect(0, u.ok("read", "--json"), "write", "--format", "jsonl")
-	wantText(t, stdout, "5 of them had been committed already")
+	wantText(t, stdout, "11 of them had been committed already")
 }
 
 func TestBadWritesNameTheCauseAndChangeNothing(t *testing.T) {

@@ -56,29 +56,34 @@ func (f folder) alone(do func() error) error {
 	return do()
 }
 
-// unfinished returns the notes that no process is working on.
-func (f folder) unfinished() (notes []*note, err error) {
-	err = f.alone(func() error {
-		files, err := os.ReadDir(string(f))
-		if err != nil {
-			return err
+// unfinished returns the notes of the runs that are not yet known, whether they have
+// stopped or are still going. The caller is alone in the folder.
+func (f folder) unfinished(known map[string]bool) (notes []*note, err error) {
+	files, err := os.ReadDir(string(f))
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		if run, ok := strings.CutSuffix(file.Name(), noteSuffix); !ok || known[run] {
+			continue
 		}
-		for _, file := range files {
-			if !strings.HasSuffix(file.Name(), noteSuffix) {
-				continue
-			}
-			n, err := lockNote(filepath.Join(string(f), file.Name()))
-			if errors.Is(err, errTaken) {
-				continue
-			} else if err != nil {
-				return err
-			}
+		path := filepath.Join(string(f), file.Name())
+		n, err := lockNote(path)
+		if err == nil {
 			n.file.Close()
-			n.file, notes = nil, append(notes, n)
+			n.file = nil
+		} else if errors.Is(err, errTaken) {
+			if n, err = readNote(path); err == nil {
+				n.going = true
+			}
 		}
-		return nil
-	})
-	return notes, err
+		if err == nil {
+			notes = append(notes, n)
+		} else if !errors.Is(err, fs.ErrNotExist) { // which means that it has just finished
+			return nil, err
+		}
+	}
+	return notes, nil
 }
 
 // claim takes up an unfinished run, with whatever has been added to it meanwhile.

@@ -5,16 +5,15 @@ package bulk
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"regexp"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -54,6 +53,10 @@ var (
 	errBrokenUTF16    = errors.New("this UTF-16 text has half of a character, or the U+FFFD that stands for one; mend it, or save the file as UTF-8")
 	errCarriageReturn = errors.New("a carriage return here could end a line or be part of one; " +
 		"save the file with LF or CRLF line ends, or keep it in a payload with --format jsonl or whole")
+	errZeroByte = errors.New("a zero byte, which UTF-32 has, and UTF-16 with no byte-order mark; " +
+		"save the text as UTF-8, or keep the byte in a payload with --format jsonl or whole")
+	errCutShort = errors.New("the pipe ended in the middle of this line, as it does when its writer dies, so the line was not written; " +
+		"if it is whole, end it with a line break, or name its file with --file")
 )
 
 // item is one write of the input.
@@ -63,8 +66,9 @@ type item struct {
 	payload []byte
 }
 
-// items yields an input's writes, and ends with an error at the first bad one.
-func (f Format) items(r io.Reader) iter.Seq2[item, error] {
+// items yields an input's writes, and ends with an error at the first bad one. A file
+// may lack its last line break, but a pipe only if that line is its first.
+func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 	return func(yield func(item, error) bool) {
 		if f == Whole {
 			payload, err := ReadWhole(r)
@@ -78,9 +82,14 @@ func (f Format) items(r io.Reader) iter.Seq2[item, error] {
 			return
 		}
 		isUTF16 := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
-		lines := bufio.NewScanner(transform.NewReader(raw, unicode.BOMOverride(transform.Nop)))
+		lines := bufio.NewScanner(withoutZeros(transform.NewReader(raw, unicode.BOMOverride(transform.Nop))))
 		lines.Buffer(make([]byte, 64<<10), maxJSONLine)
-		number := 1
+		number, unended := 1, false
+		lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+			n, line, err := bufio.ScanLines(data, atEOF)
+			unended = n > 0 && data[n-1] != '\n'
+			return n, line, err
+		})
 		for ; lines.Scan() && lines.Err() == nil; number++ { // a failed read leaves half a line
 			if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 				continue
@@ -88,6 +97,8 @@ func (f Format) items(r io.Reader) iter.Seq2[item, error] {
 			next, err := f.parse(lines.Bytes())
 			if isUTF16 && bytes.ContainsRune(lines.Bytes(), utf8.RuneError) { // the decoder's stand-in for bad input
 				err = errBrokenUTF16
+			} else if pipe && unended && number > 1 && f == Lines { // half of a JSON object does not parse
+				err = errCutShort
 			}
 			if err != nil {
 				yield(item{}, fmt.Errorf("line %d: %w", number, err))
@@ -103,6 +114,20 @@ func (f Format) items(r io.Reader) iter.Seq2[item, error] {
 			yield(item{}, err)
 		}
 	}
+}
+
+// withoutZeros fails the whole of a read that brings a zero byte. Text in wide characters
+// can have what looks like a line before its first zero.
+func withoutZeros(r io.Reader) io.Reader {
+	line := 1
+	return readerFunc(func(p []byte) (int, error) {
+		n, err := r.Read(p)
+		before, _, found := bytes.Cut(p[:n], []byte{0})
+		if line += bytes.Count(before, []byte("\n")); found {
+			return 0, fmt.Errorf("line %d: %w", line, errZeroByte)
+		}
+		return n, err
+	})
 }
 
 // ReadWhole reads one payload.
@@ -133,21 +158,23 @@ func parseJSON(line []byte) (item, error) {
 	const shape = `want {"id": UUID, "text": "..."} or {"id": UUID, "payload": BASE64}`
 	var fields struct {
 		ID      string
-		Text    *exactString
+		Text    *string
 		Payload *[]byte
 		Trimmed bool
 	}
-	// The decoder would quietly replace such bytes, and so change the payload.
 	if !utf8.Valid(line) {
 		return item{}, errors.New("not UTF-8; save the file as UTF-8")
 	}
 	if bytes.HasPrefix(bytes.TrimSpace(line), []byte("[")) {
 		return item{}, errors.New("this is a JSON array; put one object on each line, as `jq -c '.[]'` does")
 	}
-	if err := json.Unmarshal(line, &fields); errors.Is(err, errLoneSurrogate) {
-		return item{}, err
+	err := json.Unmarshal(line, &fields, json.MatchCaseInsensitiveNames(true))
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return item{}, fmt.Errorf("%s; %s", strings.TrimPrefix(syntax.Error(), "jsontext: "), shape)
+	} else if wrong, ok := errors.AsType[*json.SemanticError](err); ok && wrong.JSONPointer != "" {
+		return item{}, fmt.Errorf("the value of %.40q does not fit; %s", wrong.JSONPointer.LastToken(), shape)
 	} else if err != nil {
-		return item{}, fmt.Errorf("%w; %s", err, shape)
+		return item{}, errors.New(shape)
 	}
 	if fields.Trimmed {
 		return item{}, errors.New("this record was trimmed, so the line lacks its payload")
@@ -160,27 +187,6 @@ func parseJSON(line []byte) (item, error) {
 		return item{id: id, payload: []byte(*fields.Text)}, err
 	}
 	return item{id: id, payload: *fields.Payload}, err
-}
-
-var errLoneSurrogate = errors.New(`the text has an escape from \ud800 to \udfff without its pair, which UTF-8 cannot hold; ` +
-	`mend the text, or give its bytes as a "payload"`)
-
-// escapes matches, from left to right, a surrogate pair, half of one (the group),
-// or the start of any other escape.
-var escapes = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f])|\\.`)
-
-// exactString is a JSON string without a lone surrogate, which the decoder would
-// quietly replace.
-type exactString string
-
-func (s *exactString) UnmarshalJSON(text []byte) error {
-	if err := json.Unmarshal(text, (*string)(s)); err != nil || !strings.ContainsRune(string(*s), utf8.RuneError) {
-		return err
-	}
-	if slices.ContainsFunc(escapes.FindAllSubmatch(text, -1), func(match [][]byte) bool { return match[1] != nil }) {
-		return errLoneSurrogate
-	}
-	return nil
 }
 
 // ParseID reads a write's ID as a person might type it.

@@ -16,7 +16,7 @@ import (
 // describe lists an input's writes as line:payload, and then its error.
 func describe(format Format, input io.Reader) string {
 	var parts []string
-	for next, err := range format.items(input) {
+	for next, err := range format.items(input, seekable(input) == nil) {
 		if err != nil {
 			return strings.Join(append(parts, err.Error()), " | ")
 		}
@@ -47,10 +47,12 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 	for input, want := range map[string]string{
 		"{" + id + `, "txt": "a"}`:                      "line 1: want",
 		"{" + id + `, "text": "a", "payload": "aGk="}`:  "line 1: want",
-		"\n{" + id + `, "payload": "not base64"}`:       "base64",
+		"\n{" + id + `, "payload": "not base64"}`:       `line 2: the value of "payload"`,
+		"{" + id + `, "text": "a", "text": "b"}`:        `duplicate object member name "text"`,
+		"{" + id + `, "text": "a", "Text": "b"}`:        `duplicate object member name "Text"`,
 		"{" + id + ", \"text\": \"caf\xe9\"}":           "not UTF-8",
-		"{" + id + `, "text": "a\ud83db"}`:              "line 1: the text has an escape",
-		"{" + id + `, "text": "\\\uDE00\ud83d\ude00"}`:  "line 1: the text has an escape",
+		"{" + id + `, "text": "a\ud83db"}`:              "line 1: invalid surrogate pair",
+		"{" + id + `, "text": "\\\uDE00\ud83d\ude00"}`:  "line 1: invalid surrogate pair",
 		"{" + id + `, "payload": "", "trimmed": true}`:  "was trimmed",
 		"[\n{" + id + `, "text": "a"}]`:                 "line 1: this is a JSON array",
 		strings.Repeat("{"+id+`, "text": "a"}`+"\r", 2): "end in a carriage return alone",
@@ -70,6 +72,39 @@ func TestBrokenUTF16IsNotChangedSilently(t *testing.T) {
 	} {
 		if got := describe(Lines, strings.NewReader(input)); !strings.HasPrefix(got, "1:a | line 2: this UTF-16 text has half") {
 			t.Errorf("%s gives %q", name, got)
+		}
+	}
+}
+
+func TestWideTextIsRefusedBeforeAnyOfItIsTaken(t *testing.T) {
+	for name, input := range map[string]string{
+		"UTF-32LE":                       "\xff\xfe\x00\x00a\x00\x00\x00\n\x00\x00\x00",
+		"UTF-32BE":                       "\x00\x00\xfe\xff\x00\x00\x00a\x00\x00\x00\n",
+		"UTF-16LE with no mark":          "a\x00\n\x00",
+		"UTF-16BE with no mark":          "\x00a\x00\n",
+		"UTF-16LE with no mark or Latin": "\x2c\x67\n\x00",
+	} {
+		for _, format := range []Format{Lines, JSONLines} {
+			if got := describe(format, strings.NewReader(input)); !strings.HasPrefix(got, "line ") || !strings.HasSuffix(got, errZeroByte.Error()) {
+				t.Errorf("%s gives %q", name, got)
+			}
+		}
+	}
+}
+
+func TestAPipeMayLackALineBreakOnlyWhereNothingCanBeCut(t *testing.T) {
+	const object = `{"id": "` + "019a3f5e-7c20-7000-8000-00000000000a" + `", "text": "a"}`
+	for _, test := range []struct {
+		format      Format
+		input, want string
+	}{
+		{Lines, "hello", "1:hello"},
+		{Lines, "a\nb\r\n ", "1:a | 2:b"},
+		{Lines, "pay cafe\npay sh", "1:pay cafe | line 2: " + errCutShort.Error()},
+		{JSONLines, object + "\n" + object, "1:a | 2:a"},
+	} {
+		if got := describe(test.format, iotest.HalfReader(strings.NewReader(test.input))); got != test.want {
+			t.Errorf("%q reads as %q, want %q", test.input, got, test.want)
 		}
 	}
 }

@@ -39,9 +39,7 @@ type Job struct {
 	// Resume names unfinished runs that this job continues, and ApartFrom those
 	// that it has nothing to do with.
 	Resume, ApartFrom []api.ID
-	// Fresh sets the job apart from every unfinished run that was begun without it.
-	Fresh    bool
-	StateDir string
+	StateDir          string
 
 	// Ordered commits the writes in the order of the input.
 	Ordered bool

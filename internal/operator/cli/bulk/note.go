@@ -41,8 +41,6 @@ type heading struct {
 	// First names the run, and is its first write's ID. Each later write's is one higher.
 	First   api.ID    `json:"first_id"`
 	Started time.Time `json:"started"`
-	// Fresh is whether the run was begun with Job.Fresh.
-	Fresh bool `json:"fresh,omitempty"`
 	fingerprint
 }
 
@@ -63,6 +61,8 @@ type note struct {
 	sent []lineHash
 	// active is when a run last worked on it.
 	active time.Time
+	// going is whether another process is working on it now.
+	going bool
 
 	// file is set, and locked, while this process works on the run. The lock is how
 	// a run still going is told from an unfinished one.

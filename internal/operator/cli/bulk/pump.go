@@ -104,7 +104,7 @@ func (j *Job) read(ctx context.Context, chunks chan<- *chunk) {
 		flush()
 		return j.Input.Read(p)
 	})
-	for next, err := range j.Format.items(input) {
+	for next, err := range j.Format.items(input, j.file == nil) {
 		if ctx.Err() != nil {
 			return
 		}

@@ -86,7 +86,7 @@ func (j *Job) recognizePipe(ctx context.Context, c *comparison) (*note, error) {
 	// The reader is left behind if it is blocked on the pipe.
 	pipe, done := j.Input, make(chan error, 1)
 	go func() {
-		for next, err := range j.Format.items(io.TeeReader(pipe, held)) {
+		for next, err := range j.Format.items(io.TeeReader(pipe, held), true) {
 			if err != nil {
 				done <- j.badInput(err)
 				return
@@ -130,7 +130,7 @@ func (j *Job) scanFile(ctx context.Context, visit func(item) error) error {
 	if err != nil {
 		return err
 	}
-	for next, err := range j.Format.items(j.Input) {
+	for next, err := range j.Format.items(j.Input, false) {
 		if err != nil {
 			return j.badInput(err)
 		}

@@ -137,7 +137,7 @@ func (w *world) newExport() *export {
 }
 
 func (w *world) notes() map[api.ID]*note {
-	found, err := folder(filepath.Join(w.dir, api.LogID{}.String()+"-shop")).unfinished()
+	found, err := folder(filepath.Join(w.dir, api.LogID{}.String()+"-shop")).unfinished(nil)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		w.Fatal(err)
 	}

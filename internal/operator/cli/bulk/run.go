@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ type run struct {
 	// own lists the lines that get new IDs. It is the first resumed note, or nil
 	// until there is a line.
 	own *note
+	// known names the runs that it has met, or been told to leave alone.
+	known map[string]bool
 	// begun is whether any line has been given its ID.
 	begun bool
 }
@@ -40,6 +43,12 @@ type unfinishedError struct {
 }
 
 func (e *unfinishedError) Error() string {
+	if e.other.going {
+		return fmt.Sprintf("%s may have been written by a run that began at %s and is still going.\n"+
+			"If this is the same job, let that run finish it, or stop that run and then repeat this command.\n"+
+			"If it is another job, whose lines are all new, add: --apart-from %s",
+			e.where, e.other.Started.Local().Format(time.DateTime), e.other.First)
+	}
 	resume := "--resume " + e.other.First.String()
 	if e.own != (api.ID{}) {
 		resume += "," + e.own.String()
@@ -53,7 +62,7 @@ func (e *unfinishedError) Error() string {
 // beginRun works out which unfinished runs the job continues. The caller ends
 // the run even if there is an error.
 func (j *Job) beginRun(ctx context.Context) (*run, error) {
-	r, dir := &run{job: j}, j.folder()
+	r, dir := &run{job: j, known: map[string]bool{}}, j.folder()
 	if err := dir.create(); err != nil {
 		return r, cannotKeepNotes(err)
 	}
@@ -62,16 +71,17 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 			return r, err
 		}
 	}
-	notes, err := dir.unfinished()
-	if err != nil {
+	for _, name := range slices.Concat(j.Resume, j.ApartFrom) {
+		r.known[name.String()] = true
+	}
+	if err := dir.alone(r.meetOthers); err != nil {
 		return r, cannotKeepNotes(err)
 	}
-	// Repeating a command that has Fresh must not start afresh once more.
-	notes = slices.DeleteFunc(notes, func(n *note) bool { return slices.Contains(j.ApartFrom, n.First) || j.Fresh && !n.Fresh })
-
-	candidates := notes
-	if len(j.Resume) > 0 {
-		candidates = nil
+	var candidates []*note
+	for _, p := range r.others {
+		if len(j.Resume) == 0 && !p.going {
+			candidates = append(candidates, p.note)
+		}
 	}
 	match, err := j.recognize(ctx, candidates)
 	if err != nil {
@@ -84,14 +94,10 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		if r.own.next != match.next {
 			return r, fmt.Errorf("another command has just worked on run %s; run this one again", match.First)
 		}
+		r.others = slices.DeleteFunc(r.others, func(p *pool) bool { return p.note == match })
 	}
 	if err := r.checkUnlisted(); err != nil {
 		return r, err
-	}
-	for _, n := range notes {
-		if r.own == nil || n.First != r.own.First {
-			r.others = append(r.others, newPool(n))
-		}
 	}
 	if j.file != nil && len(r.others) > 0 { // a file gets its question before anything is sent
 		err = j.scanFile(ctx, func(next item) error { return r.checkOthers(next, hashOf(next.payload)) })
@@ -102,6 +108,16 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		}
 	}
 	return r, err
+}
+
+// meetOthers takes in the runs that have begun since it last looked.
+func (r *run) meetOthers() error {
+	notes, err := r.job.folder().unfinished(r.known)
+	for _, n := range notes {
+		r.known[n.First.String()] = true
+		r.others = append(r.others, newPool(n))
+	}
+	return err
 }
 
 func (r *run) resume(name api.ID) error {
@@ -157,7 +173,22 @@ func (r *run) knownID(h lineHash) api.ID {
 }
 
 // entries gives IDs to the input's next lines. They may be sent after a sync.
-func (r *run) entries(items []item) ([]*client.Entry, error) {
+func (r *run) entries(items []item) (entries []*client.Entry, err error) {
+	if r.own != nil {
+		return r.giveIDs(items)
+	}
+	// Of two runs that begin together, the second must see the first's lines.
+	noting := r.job.folder().alone(func() error {
+		if err := r.meetOthers(); err != nil {
+			return err
+		}
+		entries, err = r.giveIDs(items)
+		return nil
+	})
+	return entries, cmp.Or(cannotKeepNotes(noting), err)
+}
+
+func (r *run) giveIDs(items []item) ([]*client.Entry, error) {
 	var (
 		entries, added []*client.Entry
 		hashes         []lineHash
@@ -177,7 +208,7 @@ func (r *run) entries(items []item) ([]*client.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.own, err = createNote(string(j.folder()), heading{Fresh: j.Fresh, fingerprint: j.fingerprint}); err != nil {
+		if r.own, err = createNote(string(j.folder()), heading{fingerprint: j.fingerprint}); err != nil {
 			return nil, cannotKeepNotes(err)
 		}
 	}

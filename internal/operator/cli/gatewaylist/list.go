@@ -84,6 +84,9 @@ func readText(r io.Reader, maxBytes int) ([]byte, error) {
 	if len(text) > maxBytes {
 		return nil, fmt.Errorf("the file is over the limit of %d MiB", maxBytes>>20)
 	}
+	if bytes.IndexByte(text, 0) >= 0 {
+		return nil, errors.New("the file has a zero byte, as UTF-32 has, and UTF-16 with no byte-order mark; save it as UTF-8")
+	}
 	return text, err
 }
 

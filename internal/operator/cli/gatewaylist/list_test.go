@@ -48,6 +48,7 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 func TestBadFilesNameTheLineAndTheCause(t *testing.T) {
 	const header = "name,public_key,weight\n"
 	for text, want := range map[string]string{
+		"n\x00a\x00m\x00e\x00":                "save it as UTF-8",
 		"ann,KEY_A\n":                         "no header row",
 		"Merchant ID,Public Key\nann,KEY_A\n": `line 1: the header has no column "name"; if it is one of ["Merchant ID"]`,
 		"Gateway\n\nName;Key\nann;KEY_A\n":    `line 3: the header has no column "public_key"`,
