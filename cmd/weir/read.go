@@ -41,9 +41,6 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 		if flags.Changed("last") && !r.filter.IsZero() {
 			return cli.Usagef("--last counts all records, so it does not go with --since, --until or --gateway")
 		}
-		if !flags.Changed("time") {
-			r.format.Time = r.filter.HasRange() || cli.IsTerminal(cmd.OutOrStdout())
-		}
 		return nil
 	}
 	cmd.MarkFlagsMutuallyExclusive("from", "last")
@@ -73,8 +70,8 @@ func newReadCommand() *cobra.Command {
 		Use:   "read",
 		Short: "Print records, or look one up by its ID",
 		Long: `Print records in the log's order, up to its present end. Every write acknowledged
-before the command began is there. The columns are position, gateway, ID and payload,
-with the time after the position if --time is on.
+before the command began is there. The columns are position, time, gateway, ID and
+payload.
 
 ` + cli.TimesHelp + `
 The command fails if the search may reach into records that have been trimmed, or if

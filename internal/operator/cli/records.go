@@ -53,14 +53,13 @@ func (l *Lines) Flush() error {
 type RecordFormat struct {
 	JSON bool
 	Raw  bool
-	// Time adds a column, which a script written for four would not expect.
 	Time bool
 }
 
 // Flags declares the flags.
 func (f *RecordFormat) Flags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.JSON, "json", false, "print each record as a line of JSON, with its bytes in base64")
-	flags.BoolVar(&f.Time, "time", false, "print each record's time after its position (default on a terminal, and with --since or --until)")
+	flags.BoolVar(&f.Time, "time", true, "print each record's time after its position; --time=false leaves it out")
 	flags.BoolVar(&f.Raw, "raw", false, "print each payload and a line break, byte for byte unless to a terminal")
 }
 

@@ -59,7 +59,7 @@ func TestReadsByTimeAndGatewayAgreeEverywhere(t *testing.T) {
 		u.printsOnly("", with("--since", "2999-01-01")...)
 		u.printsOnly("shop 5,", with("--last", "1")...)
 		last := u.records(with("--last", "1")[1:]...)[0]
-		u.prints("5\t"+string(last.Time.AppendRFC3339(nil))+"\tshop\t", with("--gateway", "shop", "--id", last.ID.String(), "--time")...)
+		u.prints("5\t"+string(last.Time.AppendRFC3339(nil))+"\tshop\t", with("--gateway", "shop", "--id", last.ID.String())...)
 		u.fails(cli.ExitTryLater, "may not be complete", with("--until", "2999-01-01")...)
 		if _, notes := u.expect(0, "", with("--until", at[4])...); notes != "" {
 			t.Errorf("a whole range came with %q", notes)
