@@ -31,6 +31,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Invalid"}
         "409": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -97,6 +98,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/TooOld"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/lookup/own:
@@ -116,6 +118,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/TooOld"}
         "413": {$ref: "#/components/responses/Failed"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -399,6 +402,7 @@ components:
     NotFound: {description: There is no such thing., content: *error}
     Rejected: {description: The command does not fit the cluster's state., content: *error}
     Trimmed: {description: The log now starts at first_position., content: *error}
+    TooOld: {description: "The log may have forgotten the ID. If the write committed, it is before first_position.", content: *error}
     Later: {description: "Ask again later, or ask another validator.", headers: *retry, content: *error}
     Done:
       description: It took effect.
@@ -465,14 +469,14 @@ components:
       required: [outcome]
       properties:
         outcome: {type: string, enum: [committed, refused, unknown, invalid]}
-        position: {type: integer, format: int64, minimum: 1, description: "With a conflict, the position of the write that holds the ID."}
+        position: {type: integer, format: int64, minimum: 1, description: "With a conflict, the position of the write that holds the ID. With too_old, the last position at which the write may have committed."}
         duplicate: {type: boolean, description: An earlier attempt had committed.}
         reason:
           type: string
           description: >-
             An open list, to which later releases add. Act on the outcome if the reason is new to you.
           x-extensible-enum: [over_capacity, over_share, lookups_busy, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
-            out_of_order, wrong_epoch, upgrade_needed, malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict]
+            out_of_order, wrong_epoch, upgrade_needed, malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict, too_old]
         retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
         pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}
         scope: &scope

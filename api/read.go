@@ -38,7 +38,8 @@ type Error struct {
 	RetryAfterMS int64  `json:"retry_after_ms,omitempty"`
 	// Scope comes with a request for writes that was refused as a whole.
 	Scope Scope `json:"scope,omitempty"`
-	// FirstPosition comes with Trimmed: the oldest record still held.
+	// FirstPosition comes with Trimmed: the oldest record still held. With TooOld, the
+	// write is at no position from this one on.
 	FirstPosition uint64 `json:"first_position,omitempty"`
 	// Ticket comes with TicketNeeded.
 	Ticket string `json:"ticket,omitempty"`

@@ -76,6 +76,9 @@ const (
 	RetiredKey     Reason = "retired_key"
 	BadSignature   Reason = "bad_signature"
 	Conflict       Reason = "conflict"
+	// TooOld says that the log may have forgotten this ID. The write may have committed
+	// long ago, so it has not failed. If it has not, it never will. Lookups give it too.
+	TooOld Reason = "too_old"
 )
 
 // Reasons that only reads and administration give.
@@ -107,7 +110,7 @@ func (r Reason) HTTPStatus() int {
 		return http.StatusConflict
 	case NotFound:
 		return http.StatusNotFound
-	case Trimmed:
+	case Trimmed, TooOld:
 		return http.StatusGone
 	case TicketNeeded:
 		return http.StatusPreconditionRequired
@@ -121,7 +124,8 @@ func (r Reason) HTTPStatus() int {
 type Result struct {
 	Outcome Outcome `json:"outcome"`
 	// Position is the write's place in the log. With a conflict, it is the
-	// place of the write that holds the ID.
+	// place of the write that holds the ID. With TooOld, it is the last place
+	// at which the write may have committed.
 	Position  uint64 `json:"position,omitempty"`
 	Duplicate bool   `json:"duplicate,omitempty"`
 	Reason    Reason `json:"reason,omitempty"`

@@ -20,7 +20,7 @@ var failures = map[api.Outcome][]api.Reason{
 	api.Unknown: {api.LeaderLost, api.TimedOut},
 	api.Invalid: {
 		api.Malformed, api.TooLarge, api.UnknownGateway, api.UnknownKey,
-		api.RetiredKey, api.BadSignature, api.Conflict,
+		api.RetiredKey, api.BadSignature, api.Conflict, api.TooOld,
 	},
 }
 
