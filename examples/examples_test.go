@@ -1,3 +1,5 @@
+//go:build extras
+
 // Package examples_test runs the examples against a real cluster, and kills them.
 package examples_test
 

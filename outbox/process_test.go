@@ -1,3 +1,5 @@
+//go:build extras
+
 package outbox_test
 
 import (

@@ -1,3 +1,5 @@
+//go:build extras
+
 package conformance
 
 import "github.com/weirlog/weir/api"

@@ -1,3 +1,5 @@
+//go:build extras
+
 // Package access shows, on real processes with default settings, what a
 // caller without credentials can and cannot do.
 package access

@@ -72,7 +72,7 @@ func verdictsOnDrill(d *drill) []verdict {
 }
 
 func TestASoundDrillPasses(t *testing.T) {
-	if report(t.Output(), verdictsOnDrill(soundDrill())) != 0 {
+	if report(t.Output(), verdictsOnDrill(soundDrill()), plan{}) != 0 {
 		t.Error("it did not")
 	}
 }

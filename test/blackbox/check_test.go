@@ -255,7 +255,7 @@ func TestSoundHistoryPasses(t *testing.T) {
 	untrimmed.Reads[readFinal].Entries = slices.Insert(untrimmed.Reads[readFinal].Entries, 0, untrimmed.Lookups[0].Found)
 	untrimmed.Searches = untrimmed.Searches[:searchTrimmed]
 	judge(untrimmed, "untrimmed", verdicts)
-	if report(t.Output(), verdicts) != 0 {
+	if report(t.Output(), verdicts, plan{}) != 0 {
 		t.Error("a sound history did not pass")
 	}
 }
@@ -266,8 +266,11 @@ func expectReported(t *testing.T, name string, plant func(*history)) {
 	plant(h)
 	verdicts := verdictsOn(h)
 	i := slices.IndexFunc(promises, func(p promise) bool { return p.name == name })
-	if verdicts[i].violations == 0 || report(io.Discard, verdicts) != exitBroken {
+	if verdicts[i].violations == 0 || report(io.Discard, verdicts, plan{}) != exitBroken {
 		t.Error("the violation went unreported")
+	}
+	if fails := report(io.Discard, verdicts[i:i+1], plan{busyHost: true}) != 0; fails == slices.Contains(timed, name) {
+		t.Errorf("on a busy host, whether the violation fails the run is %t", fails)
 	}
 }
 
@@ -299,7 +302,7 @@ func TestAFlooderThatGetsAllItAsksIsNotShortOfItsShare(t *testing.T) {
 func TestUnexercisedPromiseIsNoPass(t *testing.T) {
 	h := soundHistory()
 	h.Faults = nil
-	if code := report(io.Discard, verdictsOn(h), "a wrong clock deletes nothing"); code != exitUnexercised {
+	if code := report(io.Discard, verdictsOn(h), plan{excused: []string{"a wrong clock deletes nothing"}}); code != exitUnexercised {
 		t.Errorf("exit code %d, want %d", code, exitUnexercised)
 	}
 }

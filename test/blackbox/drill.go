@@ -45,7 +45,7 @@ func runDrill(ctx context.Context, weir, dir string, seed uint64) (seen *drill, 
 	if err := h.run(ctx, "retention", "--max-bytes", "2MiB"); err != nil {
 		return nil, err
 	}
-	d := &driller{injector: injector{h, rand.New(rand.NewPCG(seed, 0))}}
+	d := &driller{injector: injector{host: h, rng: rand.New(rand.NewPCG(seed, 0))}}
 	base, err := h.ports.ReserveRow(2)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,8 @@ const (
 // injector breaks a host's cluster. The seed fixes the faults' order and victims, but not who leads.
 type injector struct {
 	*host
-	rng *rand.Rand
+	rng      *rand.Rand
+	busyHost bool
 }
 
 // oneFollower, as a recipe's victims, is one validator that does not lead.

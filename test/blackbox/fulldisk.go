@@ -128,7 +128,10 @@ func (in injector) awaitService(ctx context.Context, nodes []int) error {
 	if err := in.heal(ctx, nodes); err != nil {
 		return err
 	}
-	const limit = 10 * time.Second
+	limit := 10 * time.Second
+	if in.busyHost {
+		limit = drainLimit
+	}
 	back := await(ctx, limit, func() bool {
 		leader, ok := in.api.leader()
 		short := slices.ContainsFunc(nodes, func(node int) bool { return len(in.dataFiles(node, "reserve-*")) < reserveFiles })

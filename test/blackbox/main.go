@@ -17,7 +17,8 @@ import (
 )
 
 const usage = `usage:
-  blackbox run [-quick] -weir PROGRAM -dir FOLDER SEED...   start a cluster for each seed, break it, record and check
+  blackbox run [-quick] [-busy] -weir PROGRAM -dir FOLDER SEED...
+                                                            start a cluster for each seed, break it, record and check
   blackbox drill -weir PROGRAM -dir FOLDER SEED...          the same for outboxes, backups, a restore, a recovery and a removal
   blackbox record -endpoints URL,... -out FILE              record a running cluster; needs an admin token in $WEIR_TOKEN
   blackbox check FILE...                                    check histories
@@ -51,7 +52,7 @@ func dispatch(ctx context.Context, args []string) (int, error) {
 	case args[0] == "record":
 		return 0, recordCommand(ctx, args[1:])
 	case args[0] == "check":
-		return checkFiles(args[1:], nil)
+		return checkFiles(args[1:], plan{})
 	}
 	return 0, errors.New(usage)
 }
@@ -61,6 +62,7 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	weir := flags.String("weir", "weir", "the `program` to check")
 	dir := flags.String("dir", "", "a `folder` for each seed's history, data and validators' output")
 	quick := flags.Bool("quick", false, "three validators and about half the faults, in about a minute")
+	busy := flags.Bool("busy", false, "the host may be slow, so print the promises of rates, shares and waits, but do not fail by them")
 	if err := flags.Parse(args); err != nil || *dir == "" || flags.NArg() == 0 {
 		return 0, errors.New(usage)
 	}
@@ -68,6 +70,7 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	if *quick {
 		p = quickPlan
 	}
+	p.busyHost = *busy
 	var files []string
 	if err := eachSeed(*dir, flags.Args(), func(dir string, seed uint64) error {
 		file, err := runSeed(ctx, *weir, dir, p, seed)
@@ -76,7 +79,7 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	}); err != nil {
 		return 0, err
 	}
-	return checkFiles(files, p.excused)
+	return checkFiles(files, p)
 }
 
 func drillCommand(ctx context.Context, args []string) (int, error) {
@@ -96,7 +99,7 @@ func drillCommand(ctx context.Context, args []string) (int, error) {
 	}); err != nil {
 		return 0, err
 	}
-	return report(os.Stdout, verdicts), nil
+	return report(os.Stdout, verdicts, plan{}), nil
 }
 
 // eachSeed names a folder within dir for each seed, and plays the seeds in turn.
@@ -125,7 +128,7 @@ func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file s
 		return "", err
 	}
 	return h.out.file.Name(), record(ctx, h.api, h.out, 1, script{
-		faults:  func(ctx context.Context) error { return injector{host: h}.inject(ctx, p, seed) },
+		faults:  func(ctx context.Context) error { return injector{host: h, busyHost: p.busyHost}.inject(ctx, p, seed) },
 		drained: func() error { return h.speedUp(h.everyone()) },
 	})
 }
@@ -157,7 +160,7 @@ func recordCommand(ctx context.Context, args []string) error {
 	return errors.Join(err, out.close())
 }
 
-func checkFiles(files, excused []string) (int, error) {
+func checkFiles(files []string, p plan) (int, error) {
 	verdicts := make([]verdict, len(promises))
 	for _, file := range files {
 		h, err := loadHistory(file)
@@ -166,5 +169,5 @@ func checkFiles(files, excused []string) (int, error) {
 		}
 		judge(h, file, verdicts)
 	}
-	return report(os.Stdout, verdicts, excused...), nil
+	return report(os.Stdout, verdicts, p), nil
 }

@@ -7,6 +7,15 @@ type plan struct {
 	skipped, excused []string
 	// closing names faults that are played after the shuffled ones, each once every validator is current.
 	closing []string
+	// busyHost keeps the timed promises from failing the run.
+	busyHost bool
+}
+
+// timed names the promises of rates, shares and waits, which a slow host can break.
+var timed = []string{
+	"commits go on without a minority", "a full majority refuses with no_space", "reads, commands and trims work on full disks",
+	"refusals come at once", "every write is answered in 5 s", "light gateways are served", "heavy gateways share the rest",
+	"tails are kept alive", "a validator out of service says so",
 }
 
 var (

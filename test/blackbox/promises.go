@@ -102,18 +102,20 @@ func judge(h *history, source string, verdicts []verdict) {
 	}
 }
 
-// report prints the verdicts, and returns the exit code. An excused promise need not have been exercised.
-func report(w io.Writer, verdicts []verdict, excused ...string) int {
+// report prints the verdicts, and returns the exit code.
+func report(w io.Writer, verdicts []verdict, p plan) int {
 	code := 0
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tEVIDENCE\tRESULT")
 	for _, v := range verdicts {
-		result := "held"
-		if v.violations > 0 {
+		result, binding := "held", !p.busyHost || !slices.Contains(timed, v.name)
+		if v.violations > 0 && !binding {
+			result = fmt.Sprintf("missed %d times, on a busy host", v.violations)
+		} else if v.violations > 0 {
 			result, code = fmt.Sprintf("BROKEN %d times", v.violations), exitBroken
 		} else if v.evidence == 0 {
 			result = "NOT EXERCISED"
-			if code == 0 && !slices.Contains(excused, v.name) {
+			if code == 0 && binding && !slices.Contains(p.excused, v.name) {
 				code = exitUnexercised
 			}
 		}

@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 // The tests make their own requests, one attempt each, since the client package

@@ -2,8 +2,8 @@
 // disks and links fail. docs/guarantees.md says which test holds which promise.
 //
 // The modelled disks are slow, so that a few thousand requests a second are an
-// overload. With -full the long tests run at their whole size, and also check
-// the figures that depend on a quiet machine:
+// overload. Rates, shares and waits are held to their limits by scripts/benchmarks,
+// or with -full, which also runs the long tests at their whole size:
 //
-//	go test ./test/faults -timeout 1h -full
+//	go test -tags extras ./test/faults -timeout 1h -full
 package faults

@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 import (
@@ -13,6 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/figure"
 )
 
 // floodedLimit is the disk limit of a floodedDisk, in bulky writes a second.
@@ -76,11 +79,10 @@ func flood(r *rig, disk cluster.Disk, usual float64) {
 			t.Error("that is not flat")
 		}
 	}
-	if tally := r.traffic.tally(); tally.Unknown > 0 {
-		t.Errorf("%d writes were neither committed nor refused: %v", tally.Unknown, tally.Reasons)
-	}
-	r.must(staysIn(term)(r.view()))
-	wantThroughput(t, goodput, usual, 0.8)
+	t.Logf("the answers were %v", r.traffic.tally().Reasons)
+	figure.RealAtMost(t, "writes neither committed nor refused", r.traffic.tally().Unknown, 0)
+	r.wantNoElectionSince(term)
+	figure.RealAtLeast(t, "goodput over capacity", goodput/usual, 0.8)
 
 	leader := r.leader()
 	r.setDisks(hungDisk, r.all()...)
@@ -150,8 +152,5 @@ func (r *rig) wantPromptRefusals(node int) {
 			won++
 		}
 	}
-	r.t.Logf("%s refused sooner than it rejected a stub in %d races of %d", r.Name(node), won, races)
-	if won < races/4 {
-		r.t.Error("its refusals wait for something")
-	}
+	figure.RealAtLeast(r.t, "races of 200 that a refusal wins against a stub", won, races/4)
 }

@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 import (
@@ -50,7 +52,7 @@ func TestFailedLeaderIsReplaced(t *testing.T) {
 			r.awaitAcks(2 * capacity)
 			r.must(fault.undo(r, deposed))
 			r.audit()
-			r.must(staysIn(term)(r.view()))
+			r.wantNoElectionSince(term)
 		})
 	}
 }
@@ -86,13 +88,13 @@ func TestSlowSyncsEverywhereCauseNoElection(t *testing.T) {
 	r.awaitAcks(capacity)
 	term := r.awaitWhole().term()
 	r.setDisks(cluster.Disk{Sync: slowDisk.Sync + 2*time.Second, MiBPerSecond: slowDisk.MiBPerSecond}, r.all()...)
-	r.hold(5*time.Second, staysIn(term))
+	time.Sleep(5 * time.Second)
 	r.awaitAcks(1)
-	r.hold(size(5*time.Second, time.Minute), staysIn(term))
+	time.Sleep(size(5*time.Second, time.Minute))
 	r.setDisks(slowDisk, r.all()...)
 	r.awaitAcks(capacity)
 	r.audit()
-	r.must(staysIn(term)(r.view()))
+	r.wantNoElectionSince(term)
 }
 
 // The reads are in the old leader's sockets when it wakes, still sure that it leads.

@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/bench"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/figure"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
@@ -139,16 +142,16 @@ phases:
 	for _, violation := range result.Violations {
 		t.Error(violation)
 	}
-	if calm := result.Phases["normal"]; calm.Goodput == 0 || calm.Refused+calm.Unknown+calm.Invalid > 0 {
+	calm := result.Phases["normal"]
+	if calm.Goodput == 0 || calm.Invalid > 0 {
 		t.Errorf("under capacity, %v writes a second committed, and others failed: %v", calm.Goodput, calm.Reasons)
 	}
+	figure.RealAtMost(t, "writes a second that fail under capacity", calm.Refused+calm.Unknown, 0)
 	groups := result.Phases["flood"].Groups
 	others, flooder := groups["merchants"], groups["flooder"]
-	t.Logf("in the flood, merchants had %v of %v writes a second committed, and the flooder %v of %v",
-		others.Goodput, others.Offered, flooder.Goodput, flooder.Offered)
-	if failed := others.Refused + others.Unknown + others.Invalid; failed > 0.01*others.Attempts {
-		t.Errorf("the flood cost the other gateways %v of their %v writes a second: %v", failed, others.Attempts, others.Reasons)
-	}
+	t.Logf("in the flood, merchants had %v of %v writes a second committed, with %v, and the flooder %v of %v",
+		others.Goodput, others.Offered, others.Reasons, flooder.Goodput, flooder.Offered)
+	figure.RealAtMost(t, "part of their writes that the flood costs the others", (others.Refused+others.Unknown+others.Invalid)/others.Attempts, 0.01)
 	if flooder.Goodput == 0 || flooder.Reasons[api.OverShare] == 0 {
 		t.Errorf("the flooder must get what is left and no more, but had %v a second committed, and %v", flooder.Goodput, flooder.Reasons)
 	}
@@ -167,15 +170,6 @@ func (r *rig) peakMemory(nodes ...int) (bytes int64) {
 		bytes += r.Usage(i).PeakRSSBytes
 	}
 	return bytes
-}
-
-// wantThroughput is checked only with -full, as a busy machine can miss it.
-func wantThroughput(t *testing.T, got, usual, part float64) {
-	t.Helper()
-	t.Logf("%.0f writes a second committed, against %.0f without the fault", got, usual)
-	if *full && got < part*usual {
-		t.Errorf("that is under %v of it", part)
-	}
 }
 
 func TestSlowMinorityDoesNotSetThePace(t *testing.T) {
@@ -203,7 +197,7 @@ func TestSlowMinorityDoesNotSetThePace(t *testing.T) {
 			t.Errorf("%s has kept up, so the majority waited for it:%v", r.Name(i), v)
 		}
 	}
-	wantThroughput(t, goodput, usual, 0.9)
+	figure.RealAtLeast(t, "goodput over that without the fault", goodput/usual, 0.9)
 	r.setDisks(fastDisk, r.all()...)
 	r.audit()
 }

@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 import (
@@ -7,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/figure"
 )
 
 // Late retries ask for several times what the leader's disk can read. When they
@@ -31,9 +34,7 @@ func TestLateRetriesSlowOnlyThemselves(t *testing.T) {
 	r.hold(span, stayCold)
 	after, took := r.view(), time.Since(began)
 
-	if got := float64(after.front()-before.front()) / took.Seconds(); got < 0.9*rate {
-		t.Errorf("%.0f new writes committed each second, of %v", got, rate)
-	}
+	figure.RealAtLeast(t, "new writes committed each second", float64(after.front()-before.front())/took.Seconds(), 0.9*rate)
 	var answered, refused uint64
 	for i := range after {
 		answered += after[i].Ingress.Duplicates - before[i].Ingress.Duplicates
@@ -44,9 +45,11 @@ func TestLateRetriesSlowOnlyThemselves(t *testing.T) {
 	}
 
 	r.traffic.generator.EndPhase(0)
-	r.awaitBy(time.Now().Add(5*time.Second), "the backlog to drain", func(v view) bool {
+	ended := time.Now()
+	r.await("the backlog to drain", func(v view) bool {
 		r.must(stayCold(v))
 		return v.drained()
 	})
+	figure.RealAtMost(t, "time to drain", time.Since(ended), 5*time.Second)
 	r.audit()
 }

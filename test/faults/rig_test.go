@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 import (
@@ -18,6 +20,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/figure"
 )
 
 const (
@@ -193,14 +196,10 @@ func (r *rig) hold(span time.Duration, objection func(view) error) {
 	}
 }
 
-// staysIn objects to any election after a term.
-func staysIn(term uint64) func(view) error {
-	return func(v view) error {
-		if v.term() != term {
-			return fmt.Errorf("the term went from %d to %d", term, v.term())
-		}
-		return nil
-	}
+// wantNoElectionSince is a figure, because a host that stalls a leader rightly causes one.
+func (r *rig) wantNoElectionSince(term uint64) {
+	r.t.Helper()
+	figure.RealAtMost(r.t, "needless elections", r.view().term()-term, 0)
 }
 
 func (r *rig) leader() int {

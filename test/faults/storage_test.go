@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 import (
@@ -49,7 +51,8 @@ func TestFlippedBitsAreRepairedAndNeverRead(t *testing.T) {
 			_, err := r.Admin(r.ctx, api.Command{SetWeight: &api.SetWeight{Name: penName, Weight: 2}})
 			r.must(err)
 			before := r.awaitWhole()
-			r.hold(6*time.Second, staysIn(before.term()))
+			time.Sleep(6 * time.Second)
+			r.wantNoElectionSince(before.term())
 			last, logs := r.commit(0, r.pen.write()), []*check.Log{r.traffic.log}
 			r.must(r.readInto(logs, 0, last))
 

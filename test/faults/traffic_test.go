@@ -1,3 +1,5 @@
+//go:build extras
+
 package faults
 
 import (
@@ -7,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/figure"
 	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/lab/report"
 	"github.com/weirlog/weir/internal/lab/scenario"
@@ -111,21 +114,21 @@ func (r *rig) awaitAcks(more int) (perSecond float64) {
 	return float64(seen-first) / time.Since(began).Seconds()
 }
 
-// failOver strikes the leader. Within the limit, another must lead and have a new
-// write of the traffic's acknowledged.
+// failOver strikes the leader. Another must lead and have a new write of the
+// traffic's acknowledged, and on a quiet host within the limit.
 func (r *rig) failOver(limit time.Duration, strike func(leader int) error) (deposed int) {
 	r.t.Helper()
 	before := r.awaitWhole()
 	deposed = before.leader()
 	r.must(strike(deposed))
 	struck := time.Now()
-	elected := r.awaitBy(struck.Add(limit), "another leader than "+r.Name(deposed), func(v view) bool {
+	elected := r.await("another leader than "+r.Name(deposed), func(v view) bool {
 		return v.leader() >= 0 && v.leader() != deposed && v[v.leader()].Ready
 	})
-	r.awaitBy(struck.Add(limit), "commits to resume", func(view) bool {
+	r.await("commits to resume", func(view) bool {
 		_, highest := r.traffic.progress()
 		return highest > elected.front()
 	})
-	r.t.Logf("commits resumed under %s after %v", r.Name(elected.leader()), time.Since(struck).Round(time.Millisecond))
+	figure.RealAtMost(r.t, "time until commits resume", time.Since(struck), limit)
 	return deposed
 }

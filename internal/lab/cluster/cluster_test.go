@@ -1,3 +1,5 @@
+//go:build extras
+
 package cluster_test
 
 // These tests check that each fault really happens. What a cluster must survive
