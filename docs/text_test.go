@@ -33,7 +33,7 @@ func allPages(t *testing.T) map[string]string {
 		if err != nil {
 			return err
 		}
-		if entry.IsDir() && slices.Contains([]string{".git", "node_modules", "bin", "dist"}, entry.Name()) {
+		if entry.IsDir() && slices.Contains([]string{".git", "node_modules", "vendor", "bin", "dist"}, entry.Name()) {
 			return fs.SkipDir
 		}
 		if filepath.Ext(path) == ".md" {

@@ -6,7 +6,7 @@ The main job sends up to 90,000 requests a second through four shared proxies. T
 
 ## Measuring
 
-`go test ./internal/lab/proxy -run '^$' -bench Cost -benchtime 50000x` offers 25,000 requests a second, each held 50 ms at the upstream, over 2,500 client connections. The figures are single runs on a 32-core AMD EPYC virtual machine under other load, so only large differences count. A star marks a proxy that fell behind the rate.
+`go test -tags extras ./internal/lab/proxy -run '^$' -bench Cost -benchtime 50000x` offers 25,000 requests a second, each held 50 ms at the upstream, over 2,500 client connections. The figures are single runs on a 32-core AMD EPYC virtual machine under other load, so only large differences count. A star marks a proxy that fell behind the rate.
 
 | CPU for a request, µs | 1 thread | 2 threads | 3 threads |
 | --- | --- | --- | --- |

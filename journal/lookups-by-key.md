@@ -17,4 +17,4 @@ A proof for one ID needs neither, and replaying it gives only that one answer. I
 
 An index from key to gateway would answer in constant time, but every validator would build it at every start and keep it for a rare question. The validator passes over the keys in its memory instead, with a table of their first two bytes in front of the comparison, and the answer holds only the matches. The index was not built.
 
-`weir gateway add` now takes 30 ms among 1,000 gateways and 36 ms among 535,000. Those are medians of three 8-core machines at dd36dc5, from `go test ./test/timings -run '^$' -bench GatewayAdd -benchtime 20x`.
+`weir gateway add` now takes 30 ms among 1,000 gateways and 36 ms among 535,000. Those are medians of three 8-core machines at dd36dc5, from `go test -tags extras ./test/timings -run '^$' -bench GatewayAdd -benchtime 20x`.

@@ -150,7 +150,7 @@ func pacingValidator(b *testing.B, log api.LogID, pace float64) string {
 
 // BenchmarkBacklog fills an outbox during an outage, kills it, and drains it.
 //
-//	CGO_ENABLED=0 go test ./outbox -run '^$' -bench Backlog -transfers 10000000
+//	CGO_ENABLED=0 go test -tags extras ./outbox -run '^$' -bench Backlog -transfers 10000000
 func BenchmarkBacklog(b *testing.B) {
 	m := newMerchant(b, cluster.Options{})
 	must(b, m.Kill(0, 1, 2))

@@ -85,7 +85,7 @@ func (m *merchant) startDoomed(ordered bool, seed uint64) (cut func()) {
 	}
 }
 
-// The full check is: go test ./outbox -run Crashes -crashes 100 -v
+// The full check is: go test -tags extras ./outbox -run Crashes -crashes 100 -v
 func TestEveryAcceptedTransferIsInTheLogOnceThroughCrashes(t *testing.T) {
 	t.Run("unordered", func(t *testing.T) { testCrashes(t, false) })
 	t.Run("ordered", func(t *testing.T) { testCrashes(t, true) })

@@ -152,8 +152,9 @@ phases:
 	t.Logf("in the flood, merchants had %v of %v writes a second committed, with %v, and the flooder %v of %v",
 		others.Goodput, others.Offered, others.Reasons, flooder.Goodput, flooder.Offered)
 	figure.RealAtMost(t, "part of their writes that the flood costs the others", (others.Refused+others.Unknown+others.Invalid)/others.Attempts, 0.01)
-	if flooder.Goodput == 0 || flooder.Reasons[api.OverShare] == 0 {
-		t.Errorf("the flooder must get what is left and no more, but had %v a second committed, and %v", flooder.Goodput, flooder.Reasons)
+	figure.RealAtLeast(t, "the flooder's commits a second", flooder.Goodput, 0.1)
+	if flooder.Reasons[api.OverShare] == 0 {
+		t.Errorf("the flooder must be refused for its share, but had %v", flooder.Reasons)
 	}
 }
 

@@ -4,7 +4,7 @@
 //
 // When a stored format changes, keep the old samples and add new ones:
 //
-//	go test ./test/formats -run WriteSamples -write NAME
+//	go test -tags extras ./test/formats -run WriteSamples -write NAME
 //
 // That runs a validator, and saves the samples as testdata/NAME.
 package formats

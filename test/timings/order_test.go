@@ -18,7 +18,7 @@ import (
 
 // BenchmarkOrder compares one gateway's rate with and without order:
 //
-//	go test ./test/timings -run '^$' -bench Order -benchtime 1x
+//	go test -tags extras ./test/timings -run '^$' -bench Order -benchtime 1x
 func BenchmarkOrder(b *testing.B) {
 	for _, setting := range []struct {
 		name    string

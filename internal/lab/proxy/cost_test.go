@@ -18,7 +18,7 @@ import (
 // wait at the upstream as if for a commit. It reports the proxy's CPU for a
 // request, and the time on the way there and back; "direct" is that with no proxy.
 //
-//	go test ./internal/lab/proxy -run '^$' -bench Cost -benchtime 100000x
+//	go test -tags extras ./internal/lab/proxy -run '^$' -bench Cost -benchtime 100000x
 func BenchmarkCost(b *testing.B) {
 	b.Run("direct", func(b *testing.B) { measure(b, slowUpstream(b), func() time.Duration { return 0 }) })
 	for _, kind := range installed(b, Builtin, Nginx, HAProxy) {
