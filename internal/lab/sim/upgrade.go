@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,6 +19,10 @@ func (w *world) beginOnOldRelease() {
 
 // upgrade gives each machine that needs it the new release, early in the storm.
 func (w *world) upgrade() {
+	// Left to chance, a twin seldom comes before its machine's upgrade.
+	if m := w.machines[0]; m.installed < record.NewestLevel && w.chance(0.7) {
+		w.after(0, func() { m.startTwin(min(w.now+w.around(time.Second), w.faultsEnd)) })
+	}
 	for _, m := range w.machines {
 		if m.installed == record.NewestLevel {
 			continue
