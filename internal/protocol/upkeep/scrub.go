@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -13,6 +14,10 @@ const (
 	leastScrubRate = 8 << 20
 	scrubPass      = 24 * time.Hour
 	scrubLead      = 2
+	// The ID index gets at most every other step: this many bytes a second, or all
+	// of it in a day if that is more, with a pause between passes.
+	leastIDScrubRate = 1 << 20
+	idScrubPause     = 2 * time.Second
 	// scrubSavings is how long it may save that allowance up.
 	scrubSavings = 50 * time.Millisecond
 
@@ -34,7 +39,7 @@ func (c ceiling) at(now time.Time) int {
 	return int(min(c.bytes*math.Exp2(now.Sub(c.setAt).Seconds()/ceilingDoubles.Seconds()), largestStep))
 }
 
-// scrub is the job that reads the log to find damage before anyone needs the entry.
+// scrub is the job that reads the log and the ID index, to find damage while peers can still mend it.
 type scrub struct {
 	cursor uint64
 	// begun is false until the first pass. That starts anywhere, or frequent restarts
@@ -48,11 +53,23 @@ type scrub struct {
 	ceiling           ceiling
 	// wentLast is set if no step of the index has come since the scrub's last.
 	wentLast bool
+
+	idCursor  ids.ScrubCursor
+	idSize    stepSize
+	idsNextAt time.Time
+	idsTurn   bool
 }
 
 // ScrubAge is the time since the scrub last finished reading the whole log, or
 // since the validator started if it has not yet.
 func (u *Upkeep) ScrubAge(now time.Time) time.Duration { return now.Sub(u.scrub.passedAt) }
+
+// dropPausedLead keeps what was written during a pause from being made up for in one step.
+func (u *Upkeep) dropPausedLead(now time.Time, s *Situation) {
+	if c := &u.scrub; !u.calm(now) || s.Behind || c.cursor == 0 && now.Before(c.nextAt) {
+		c.applied = 0
+	}
+}
 
 // scrubDue takes turns with the index, whose merges could otherwise use all the spare time.
 func (u *Upkeep) scrubDue(now time.Time, s *Situation) bool {
@@ -69,16 +86,64 @@ func (u *Upkeep) stepScrub(now time.Time, s *Situation) {
 		base := log.Base().Index
 		c.begun, c.cursor = true, base+u.options.Random.Uint64N(log.Last().Index-base+1)
 		c.ceiling = ceiling{firstCeiling, now}
+		c.idCursor.Position = u.options.Random.Uint64N(u.index.Covered() + 1)
+	}
+	if c.wentLast = true; c.idsTurn && !now.Before(c.idsNextAt) {
+		u.scrubIDs(now, s)
+		return
 	}
 	rate := max(leastScrubRate, float64(log.Bytes())/scrubPass.Seconds())
 	allowed := min(int(rate*min(now.Sub(c.steppedAt), scrubSavings).Seconds()), c.ceiling.at(now)) + scrubLead*c.applied
-	bytes, cursor, writing := max(min(c.size.bytes(), allowed), leastStep), c.cursor, now.Sub(u.appliedAt) < quietAfter
-	c.applied, c.steppedAt, c.wentLast = 0, now, true
-	syncDelay := s.SyncDelay
-	u.run("scrubbing the log", func() error { return log.Scrub(&cursor, bytes) }, func(ok bool) {
+	bytes, cursor := max(min(c.size.bytes(), allowed), leastStep), c.cursor
+	c.applied, c.steppedAt, c.idsTurn = 0, now, true
+	u.runScrub(now, s, "scrubbing the log", &c.size, func() (int, error) { return bytes, log.Scrub(&cursor, bytes) }, func(ended time.Time, ok bool) {
+		switch c.cursor = cursor; {
+		case !ok:
+			c.nextAt = ended.Add(troublePause)
+		case cursor == 0 && c.full:
+			c.passedAt, c.nextAt = ended, ended.Add(max(ended.Sub(now), inspectEvery))
+		case cursor == 0:
+			c.full = true
+		}
+	})
+}
+
+// scrubIDs only marks what is damaged. The index rebuilds that from the log, or the validator fetches it.
+func (u *Upkeep) scrubIDs(now time.Time, s *Situation) {
+	c, index := &u.scrub, u.index
+	rate := max(leastIDScrubRate, float64(index.Stats().Bytes)/scrubPass.Seconds())
+	// The log's scrub rests between its passes, so a step may make up for such a rest.
+	bytes, cursor := max(min(c.idSize.bytes(), c.ceiling.at(now), int(2*rate*inspectEvery.Seconds())), leastStep), c.idCursor
+	c.idsTurn = false
+	var read int
+	var damage error
+	u.runScrub(now, s, "scrubbing the ID index", &c.idSize, func() (_ int, err error) {
+		if read, err = index.Scrub(&cursor, bytes); errors.Is(err, ids.ErrDamaged) {
+			damage, err = err, nil
+		}
+		return read, err
+	}, func(ended time.Time, ok bool) {
+		if damage != nil {
+			u.options.Logger.Warn("found damage in the ID index, and will repair it", "error", damage)
+		}
+		c.idCursor, c.idsNextAt = cursor, now.Add(time.Duration(float64(read)/rate*float64(time.Second)))
+		if !ok || cursor.Position == 0 {
+			c.idsNextAt = ended.Add(idScrubPause)
+		}
+	})
+}
+
+// runScrub fits the next steps to how long this one takes, and rests after it.
+func (u *Upkeep) runScrub(now time.Time, s *Situation, what string, size *stepSize, read func() (bytes int, err error), done func(ended time.Time, ok bool)) {
+	c, syncDelay, writing := &u.scrub, s.SyncDelay, now.Sub(u.appliedAt) < quietAfter
+	var bytes int
+	u.run(what, func() (err error) {
+		bytes, err = read()
+		return err
+	}, func(ok bool) {
 		ended := u.options.Now()
 		took := ended.Sub(now)
-		c.size.fit(bytes, took, syncDelay)
+		size.fit(bytes, took, syncDelay)
 		if took > max(longStep, 2*syncDelay) {
 			c.ceiling = ceiling{max(float64(bytes)*longStep.Seconds()/took.Seconds(), leastStep), ended}
 		}
@@ -87,13 +152,6 @@ func (u *Upkeep) stepScrub(now time.Time, s *Situation) {
 		} else {
 			c.nextAt = ended.Add(took) // readers need the disk too
 		}
-		switch c.cursor = cursor; {
-		case !ok:
-			c.nextAt = ended.Add(troublePause)
-		case cursor == 0 && c.full:
-			c.passedAt, c.nextAt = ended, ended.Add(max(took, inspectEvery))
-		case cursor == 0:
-			c.full = true
-		}
+		done(ended, ok)
 	})
 }

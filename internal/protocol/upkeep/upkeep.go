@@ -151,6 +151,7 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 	if u.index != nil {
 		u.planSealing(now, &s)
 		u.dropIdleSavings(now, &s)
+		u.dropPausedLead(now, &s)
 	}
 	if u.working || s.Replaying { // scrubbing and loading filters would compete with it for the disk
 		return

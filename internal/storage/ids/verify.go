@@ -25,14 +25,19 @@ func (x *Index) Verify() error {
 	return errors.Join(append(failures, err)...)
 }
 
-func (s *store) verifyRun(r *run) error {
-	watermarks, err := s.readWatermarks(r)
-	if err != nil {
-		return err
-	}
+// checkEnd reads what follows a run's pages.
+func (s *store) checkEnd(r *run) (watermarks, error) {
 	if _, err := s.readRun(r.shape); errors.Is(err, ErrDamaged) {
-		return &damageError{r, "has a bad footer"}
+		return nil, &damageError{r, "is missing, or has a bad footer"}
 	} else if err != nil {
+		return nil, err
+	}
+	return s.readWatermarks(r)
+}
+
+func (s *store) verifyRun(r *run) error {
+	watermarks, err := s.checkEnd(r)
+	if err != nil {
 		return err
 	}
 	c := s.newCursor(piece{r.extent, r}, readAheadPages)
