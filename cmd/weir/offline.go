@@ -75,7 +75,7 @@ func adviseIfLive(err error) error {
 	}
 	return fmt.Errorf("%w. A new epoch would stop it, and lose its latest writes. "+
 		"To rehearse, run `weir restore BACKUP --drill DIR`. To replace one validator, start that with an empty folder. "+
-		"To replace the cluster, stop every validator first", err)
+		"To replace the cluster, stop every validator first. If another cluster has taken that address, keep this host from reaching it", err)
 }
 
 // withData runs use on the validator's data folder, which it holds locked.

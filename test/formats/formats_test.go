@@ -54,7 +54,7 @@ func restored(t *testing.T, set string) *cluster.Cluster {
 	c, backup := start(t), copyOf(t, set, "backup")
 	must(t, c.Wipe(0))
 	weir(t, "verify", backup)
-	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token")
+	restoreSample(t, backup, c)
 	return c
 }
 

@@ -19,7 +19,7 @@ func TestALogWithBothFormatsServesEveryOperation(t *testing.T) {
 	c, ctx, backup := start(t), t.Context(), filepath.Join(t.TempDir(), "backup")
 	must(t, c.Wipe(0))
 	must(t, os.CopyFS(backup, os.DirFS("testdata/v1/backup")))
-	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token")
+	restoreSample(t, backup, c)
 	check(t, c, trimmed+1, records) // which writes one more
 	reader := connect(t, c, 0)
 	commitBatches(t, reader, records+2, end-200)

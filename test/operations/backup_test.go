@@ -60,7 +60,7 @@ func TestARestoredBackupReadsTheSameAndKnowsEveryID(t *testing.T) {
 	}
 	original, err := s.client().Read(s.context(), client.Query{Limit: api.MaxPageRecords})
 	s.must(err)
-	s.must(s.Close())
+	s.must(s.Kill(1, 2))
 
 	// Other addresses, certificates and token, and another number of validators.
 	other := start(t, cluster.Options{Validators: 2})

@@ -146,6 +146,22 @@ func TestNoEpochBeginsBesideAWorkingMajority(t *testing.T) {
 	}
 }
 
+func TestNoEpochBeginsBesideAValidatorThatWillNotSay(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(100)
+	s.backUp(dir)
+	anew := start(t, cluster.Options{Validators: 1}).wiped() // with another certificate authority
+	s.refused("a validator listens at", "restore", dir, "--config", anew, "--new-members")
+
+	copied, _ := s.elsewhere(0)
+	s.must(s.Pause(0))
+	s.refused("paused", "restore", dir, "--config", copied)
+
+	s.must(s.Kill(0))
+	s.weir("restore", dir, "--config", anew, "--new-members")
+}
+
 func TestADrillLeavesTheLiveClusterAlone(t *testing.T) {
 	t.Parallel()
 	s, dir, place := start(t, cluster.Options{}), filepath.Join(t.TempDir(), "backup"), t.TempDir()

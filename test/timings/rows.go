@@ -3,10 +3,8 @@ package main
 import (
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/weirlog/weir/api"
@@ -82,10 +80,8 @@ func (s *site) upkeep(ctx context.Context, records, payloadBytes int) []row {
 		command("Back up with nothing new", ready(s.weir(1, "backup", backup))),
 		command("Verify that backup", ready(s.weir(1, "verify", backup))),
 		command("Restore that backup", func() (job, error) {
-			// The validator is never started, so its ports are never opened.
-			fresh := s.path("restored")
-			err := errors.Join(os.RemoveAll(fresh), s.weir(1, "init", "--dir", fresh, "v1=127.0.0.1")(ctx))
-			return s.weir(1, "restore", backup, "--config", filepath.Join(fresh, "v1", "weir.yaml"), "--new-members"), err
+			drill := s.path("restored")
+			return s.weir(1, "restore", backup, "--drill", drill), os.RemoveAll(drill)
 		}),
 		command("Compare the validators", ready(s.weir(1, "verify", "--cluster"))),
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"net"
 
 	"github.com/weirlog/weir/internal/config"
@@ -17,7 +19,8 @@ import (
 const inquiryProtocol = "weir-standing/1"
 
 // Inquire asks the validator at a peer address for its standing, with the named
-// validator's certificate. It disturbs no link.
+// validator's certificate. It disturbs no link. The error is wire.ErrNoStanding
+// unless the address is out of reach, or what answers there is no validator.
 func Inquire(ctx context.Context, name string, files config.PeerTLS, address string) (wire.Standing, error) {
 	tlsConfig, err := pki.PeerConfig(name, files)
 	if err != nil {
@@ -25,16 +28,37 @@ func Inquire(ctx context.Context, name string, files config.PeerTLS, address str
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	dialled, err := (&tls.Dialer{Config: withInquiries(tlsConfig)}).DialContext(ctx, "tcp", address)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return wire.Standing{}, err
 	}
-	context.AfterFunc(ctx, func() { dialled.Close() })
-	if !isInquiry(dialled.(*tls.Conn)) {
-		return wire.Standing{}, wire.ErrNoStanding
+	context.AfterFunc(ctx, func() { socket.Close() })
+
+	// Any peer certificate shows that a validator runs, whoever signed it.
+	asking, isValidator := withInquiries(tlsConfig), false
+	asking.VerifyConnection = func(state tls.ConnectionState) error {
+		_, notPeer := pki.PeerName(state.PeerCertificates[0])
+		isValidator = notPeer == nil
+		return tlsConfig.VerifyConnection(state)
 	}
-	var standing wire.Standing
-	err = binary.Read(dialled, binary.BigEndian, &standing)
+	standing, err := readStanding(tls.Client(socket, asking))
+	switch {
+	case err != nil && ctx.Err() != nil:
+		err = fmt.Errorf("%w: it took the connection and then was silent, as a paused validator is", wire.ErrNoStanding)
+	case err != nil && isValidator:
+		err = fmt.Errorf("%w: %w", wire.ErrNoStanding, err)
+	}
+	return standing, err
+}
+
+func readStanding(c *tls.Conn) (standing wire.Standing, err error) {
+	if err := c.Handshake(); err != nil {
+		return standing, err
+	}
+	if !isInquiry(c) {
+		return standing, errors.New("it runs release 0.1.0")
+	}
+	err = binary.Read(c, binary.BigEndian, &standing)
 	return standing, err
 }
 

@@ -15,5 +15,5 @@ type Standing struct {
 	Working bool
 }
 
-// ErrNoStanding reports a validator that runs, but under a release that gives no Standing.
-var ErrNoStanding = errors.New("it runs release 0.1.0")
+// ErrNoStanding reports a validator that runs, or may, but gave no Standing.
+var ErrNoStanding = errors.New("it would not say whether its cluster works")

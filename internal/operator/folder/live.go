@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ var ErrLive = errors.New("the cluster is still running")
 
 // checkDown fails if a majority of the old cluster works. One validator that says so is
 // proof, whatever has become of the members since the folder last heard of them.
+// So one that runs and will not say must be taken to work.
 func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
 	if o.Inquire == nil {
 		return nil
@@ -38,16 +40,13 @@ func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
 	}
 	asking.Wait()
 
-	var mute []string
+	var mute error
 	for i, standing := range standings {
 		if errors.Is(failures[i], wire.ErrNoStanding) {
-			mute = append(mute, addresses[i])
+			mute = fmt.Errorf("%w, or may be: a validator listens at %s, and %w", ErrLive, addresses[i], failures[i])
 		} else if failures[i] == nil && standing.Working && standing.LogID == api.LogID(old.LogId) {
 			return fmt.Errorf("%w: the validator at %s has a working majority, in epoch %d", ErrLive, addresses[i], standing.Epoch)
 		}
 	}
-	if len(mute) >= old.Roster.Majority() {
-		return fmt.Errorf("%w: the validators at %v run release 0.1.0, and are enough for a majority", ErrLive, mute)
-	}
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), mute)
 }

@@ -18,7 +18,7 @@ func TestWhatCountsAsARunningCluster(t *testing.T) {
 		wire.Standing
 		err error
 	}
-	working, older := answer{Standing: wire.Standing{LogID: ours, Working: true}}, answer{err: wire.ErrNoStanding}
+	working, mute := answer{Standing: wire.Standing{LogID: ours, Working: true}}, answer{err: wire.ErrNoStanding}
 	for name, c := range map[string]struct {
 		answers map[string]answer
 		live    bool
@@ -26,8 +26,7 @@ func TestWhatCountsAsARunningCluster(t *testing.T) {
 		"silence":                         {},
 		"a survivor with no majority":     {answers: map[string]answer{"a": {Standing: wire.Standing{LogID: ours}}}},
 		"another log":                     {answers: map[string]answer{"a": {Standing: wire.Standing{LogID: api.LogID{2}, Working: true}}}},
-		"a minority of release 0.1.0":     {answers: map[string]answer{"a": older}},
-		"a majority of release 0.1.0":     {map[string]answer{"a": older, "b": older}, true},
+		"one member that will not say":    {map[string]answer{"a": mute}, true},
 		"one member with a majority":      {map[string]answer{"c": working}, true},
 		"a member added since the backup": {map[string]answer{"d": working}, true},
 	} {
