@@ -9,7 +9,6 @@ import (
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
-	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
@@ -41,7 +40,7 @@ Retention follows one backup: the log's first, or the last that was given --rely
 			if options.Path, err = filepath.Abs(args[0]); err != nil {
 				return err
 			}
-			dir, err := disk.OpenDir(args[0])
+			dir, err := cli.MakeFolder(args[0])
 			if err != nil {
 				return err
 			}

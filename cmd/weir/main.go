@@ -31,7 +31,8 @@ func newRootCommand() *cobra.Command {
   weir write hello
   weir read
   weir status`,
-		Version: version(),
+		Version:           version(),
+		PersistentPreRunE: cli.CheckFolderFlags,
 	}
 	root.AddCommand(newVersionCommand(), newProxyCommand())
 	addGroup(root, "Write and read",

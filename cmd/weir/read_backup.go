@@ -15,7 +15,7 @@ import (
 
 // readBackup is `weir read --backup`.
 func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
-	dir, err := cli.OpenFolder(path)
+	dir, err := cli.ReadFolder(path)
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,11 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 	pages := func(_ context.Context, query client.Query) (api.Page, error) {
 		return archive.Read(query.From, query.Limit, query.Filter)
 	}
-	query, limit, err := r.query(cmd.Context(), pages)
+	// --last looks at the oldest page only to learn where the log ends.
+	query, limit, err := r.query(cmd.Context(), func(ctx context.Context, query client.Query) (api.Page, error) {
+		query.From = archive.Log.Base().Position + 1
+		return pages(ctx, query)
+	})
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
   weir restore /mnt/backup/weir --drill /tmp/drill`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := cli.OpenFolder(args[0])
+			backup, err := cli.ReadFolder(args[0])
 			if err != nil {
 				return err
 			}
@@ -62,7 +62,7 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	if err != nil {
 		return nil, err
 	}
-	dir, err := disk.OpenDir(cfg.Data)
+	dir, err := cli.MakeFolder(cfg.Data)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ profile and compare them. Neither changes anything. The exit code is 1 if there 
 }
 
 func verifyFolder(cmd *cobra.Command, a *admin, path string) error {
-	dir, err := cli.OpenFolder(path)
+	dir, err := cli.ReadFolder(path)
 	if err != nil {
 		return err
 	}

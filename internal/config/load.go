@@ -100,6 +100,9 @@ func (v *Validator) checkRequired(lines keyLines) error {
 			return lines.errorf(required.key, "missing; set it to %s", required.what)
 		}
 	}
+	if err := CheckFolder(v.Data); err != nil {
+		return lines.errorf("data", "%v", err)
+	}
 	if !api.ValidName(v.Name) {
 		return lines.errorf("name", "%q is not %s", v.Name, api.NameRule)
 	}

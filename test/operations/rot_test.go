@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,9 @@ func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
 	if !strings.Contains(output, "Lost        "+strings.Trim(positions, "()")+", ") {
 		t.Fatalf("the salvage does not name %s:\n%s", positions, output)
 	}
+	if !strings.Contains(output, fmt.Sprintf("Order is broken: the records after position %d, through 700,", intact)) {
+		t.Fatalf("the salvage does not say what order it breaks:\n%s", output)
+	}
 	s.weir("verify", s.DataDir(0))
 	s.must(s.Restart(0))
 	s.awaitVoters(0)
@@ -71,6 +75,25 @@ func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
 	if again.Result.Position != 701 || kept.Result.Position != 600 {
 		t.Fatalf("a lost write got %+v, and a kept one %+v", again.Result, kept.Result)
 	}
+}
+
+func TestDamagedSealedIDsAreRepairedBeforeAnyoneAsks(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.write(1500)
+	s.trim(1200, 0, 1, 2)
+	// No write or lookup follows, and no restart, so only the scrub reads the file.
+	oldest := s.files(s.DataDir(2), "ids-sealed-*")[0]
+	s.must(flipBit(oldest, 100))
+	damaged, err := os.ReadFile(oldest)
+	s.must(err)
+	s.await(2, "the repair", func(api.Status) bool {
+		now, _ := os.ReadFile(oldest)
+		return !bytes.Equal(now, damaged) && !slices.ContainsFunc(s.files(s.DataDir(2), "ids-*"), func(name string) bool { return strings.Contains(name, "incoming") })
+	})
+	s.checkRetries(s.last())
+	s.must(s.Stop(s.context(), 2))
+	s.weir("verify", s.DataDir(2))
 }
 
 // inMemory backs up into a disk in memory.
@@ -269,7 +292,7 @@ func TestASalvageGivesNoRecordToAnotherGateway(t *testing.T) {
 
 	output := s.weir("restore", dir, "--config", s.wiped(), "--salvage")
 	s.weir("verify", s.DataDir(0))
-	if !strings.Contains(output, "with any records after position 40\n") {
+	if !strings.Contains(output, "with any records after position 40\n") || strings.Contains(output, "Order") {
 		t.Fatalf("the salvage does not say where it ends:\n%s", output)
 	}
 }

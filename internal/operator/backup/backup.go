@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -126,21 +125,17 @@ func examine(dir disk.FS) (condition, error) {
 	if err != nil {
 		return condition{}, err
 	}
-	found := condition{label: f.Label, last: f.Log.Last(), broken: f.Broken()}
+	found, lostStart := condition{label: f.Label, last: f.Log.Last(), broken: f.Broken()}, f.LostStart()
 	if err := f.Close(); err != nil {
 		return found, err
 	}
 	if f.Label.Kind != folder.Backup {
 		return found, errors.New("the folder is neither empty nor a backup")
 	}
-	if found.broken == nil {
-		return found, nil
+	if lostStart != nil {
+		return found, fmt.Errorf("%w. %s", lostStart, startAnew)
 	}
-	lostStart, err := logstore.LostStart(dir)
-	if lostStart {
-		err = fmt.Errorf("%w. %s", found.broken, startAnew)
-	}
-	return found, err
+	return found, nil
 }
 
 // prepare readies the folder for writing, once the cluster has shown that it can fill it.
@@ -155,7 +150,7 @@ func prepare(ctx context.Context, dir disk.FS, found condition, cluster *cluster
 		binary.LittleEndian.PutUint64(label.ID[8:], simulated.Draw())
 		return label.Write(dir)
 	case found.broken == nil && found.last.Index > 0:
-		return logstore.Vouch(dir, logstore.Options{}) // a backup may be moved at will
+		return logstore.Vouch(dir, logstore.Options{Archive: true}) // a backup may be moved at will
 	case found.broken == nil || found.label.Finished.IsZero() || found.last.Index >= answer.Applied.Index:
 		return nil
 	}
@@ -201,14 +196,8 @@ func (r *run) catchUp(ctx context.Context) error {
 	if err := f.SaveSnapshot(snapshot); err != nil {
 		return err
 	}
-	f.Label.Finished = r.cluster.Now().UTC().Truncate(time.Second)
-	if err := f.Label.Write(r.dir); err != nil {
+	if err := f.Finish(r.cluster.Now(), r.Prune); err != nil {
 		return err
-	}
-	if r.Prune {
-		if err := f.Prune(); err != nil {
-			return err
-		}
 	}
 	if r.result.Summary, err = f.Summary(); err != nil {
 		return err

@@ -1,24 +1,65 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
-// OpenFolder locks a folder, and never makes one.
-func OpenFolder(path string) (*disk.Dir, error) {
-	if _, err := os.Stat(path); err != nil {
+// CheckFolderFlags checks the name in every flag that the help says takes a folder.
+func CheckFolderFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if takes, _ := pflag.UnquoteUsage(flag); takes == "folder" && flag.Value.String() != flag.DefValue {
+			if bad := config.CheckFolder(flag.Value.String()); bad != nil {
+				err = Usagef("--%s: %w", flag.Name, bad)
+			}
+		}
+	})
+	return err
+}
+
+// MakeFolder locks a folder for writing, after making it if it is missing.
+func MakeFolder(path string) (*disk.Dir, error) {
+	if err := config.CheckFolder(path); err != nil {
 		return nil, Usage(err)
 	}
-	dir, err := disk.OpenDir(path)
+	return explainLock(disk.OpenDir(path))
+}
+
+// OpenFolder locks a folder for writing, and never makes one.
+func OpenFolder(path string) (*disk.Dir, error) {
+	if err := checkExists(path); err != nil {
+		return nil, err
+	}
+	return explainLock(disk.OpenDir(path))
+}
+
+// ReadFolder opens a folder that may be read-only, beside any other readers.
+func ReadFolder(path string) (*disk.Dir, error) {
+	if err := checkExists(path); err != nil {
+		return nil, err
+	}
+	return explainLock(disk.OpenDirToRead(path))
+}
+
+func checkExists(path string) error {
+	_, err := os.Stat(path)
+	return Usage(cmp.Or(config.CheckFolder(path), err))
+}
+
+func explainLock(dir *disk.Dir, err error) (*disk.Dir, error) {
 	if errors.Is(err, disk.ErrLocked) {
-		return nil, fmt.Errorf("%w; stop the validator or the backup that is using it", err)
+		return nil, fmt.Errorf("%w; stop the validator that is using it, or wait for the command that is", err)
 	}
 	return dir, err
 }
@@ -37,8 +78,13 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 		return nil
 	}
 	var text strings.Builder
+	if s.LostBefore > 0 {
+		fmt.Fprintf(&text, "Lost        records before position %d, which now read as trimmed\n", s.LostBefore)
+	}
+	forgotten := s.LostEnd > 0
 	for _, loss := range s.Losses {
 		if loss.Through.Position > loss.After.Position {
+			forgotten = true
 			fmt.Fprintf(&text, "Lost        positions %d to %d, which now hold empty records of the gateway %s\n", loss.After.Position+1, loss.Through.Position, s.StandIn)
 		}
 	}
@@ -47,8 +93,14 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 	}
 	if text.Len() == 0 {
 		text.WriteString("Lost        nothing\n")
-	} else {
-		text.WriteString("The IDs of lost records are forgotten, so a write that is sent again commits at a new position.\n")
+	}
+	if forgotten {
+		text.WriteString("The IDs of those positions are forgotten, so a write that is sent again commits at the end of the log.\n")
+	}
+	if r.KeptThrough < r.End.Position {
+		fmt.Fprintf(&text, "Order is broken: the records after position %d, through %d, may depend on lost ones.\n"+
+			"A lost write that is sent again lands after them all, even if it was ordered: a refund can stand before its charge.\n"+
+			"Check those records against their gateways before you act on them.\n", r.KeptThrough, r.End.Position)
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

@@ -56,7 +56,7 @@ func (a *Archive) Epoch() uint64 { return a.cluster().GetEpoch() }
 
 // Read returns a page of up to limit records, as a validator would.
 func (a *Archive) Read(from uint64, limit int, filter api.Filter) (page api.Page, err error) {
-	if !filter.IsZero() {
+	if !filter.IsZero() || a.LostStart() != nil { // a read from the start would pass over the loss
 		if from, err = a.records.Seek(from, filter); err != nil {
 			return api.Page{}, a.explain(err)
 		}
@@ -80,6 +80,9 @@ func (a *Archive) Read(from uint64, limit int, filter api.Filter) (page api.Page
 // Lookup finds a write by its ID.
 func (a *Archive) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
 	found, ok, err := a.records.Lookup(gateway, id)
+	if found.Trimmed && a.LostStart() != nil {
+		return api.Record{}, fmt.Errorf("%w: the write is at position %d, but %w", ErrDamaged, found.Position, a.LostStart())
+	}
 	if ok || err != nil {
 		return found, a.explain(err)
 	}
@@ -104,10 +107,13 @@ func (a *Archive) Lookup(ctx context.Context, gateway string, id api.ID) (api.Re
 	return api.Record{}, ctx.Err()
 }
 
-// explain replaces the advice to ask another validator.
+// explain replaces the advice to ask another validator, and lets no loss pass for a trim.
 func (a *Archive) explain(err error) error {
-	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.Repairing {
+	switch failure, ok := errors.AsType[*api.Error](err); {
+	case ok && failure.Reason == api.Repairing:
 		return fmt.Errorf("%w: a part of it cannot be read; `weir verify` says which, and `weir backup` mends it", ErrDamaged)
+	case ok && failure.Reason == api.Trimmed && a.LostStart() != nil:
+		return fmt.Errorf("%w: %w; --from %d reads the rest", ErrDamaged, a.LostStart(), failure.FirstPosition)
 	}
 	return err
 }

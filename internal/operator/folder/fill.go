@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -93,13 +94,20 @@ func (f *Folder) mergeIDs(ctx context.Context, progress *Progress) error {
 	return ctx.Err()
 }
 
-// Prune deletes the segments that the cluster has trimmed, as far as their IDs are here.
-func (f *Folder) Prune() error {
-	through, err := f.dispensable()
-	if err != nil {
+// Finish labels a backup as caught up. With prune it then deletes the segments that
+// the cluster has trimmed, as far as their IDs are here.
+func (f *Folder) Finish(now time.Time, prune bool) (err error) {
+	start := f.Log.Base()
+	if prune {
+		if start, err = f.dispensable(); err != nil {
+			return err
+		}
+	}
+	f.Label.Finished, f.Label.First = now.UTC().Truncate(time.Second), start.Position+1
+	if err := f.Label.Write(f.dir); err != nil || !prune {
 		return err
 	}
-	return f.Log.TrimThrough(through.Index)
+	return f.Log.TrimThrough(start.Index)
 }
 
 // reporter returns a visitor for walk that only reports how far it has come.

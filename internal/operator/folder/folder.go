@@ -60,6 +60,7 @@ func open(dir disk.FS, openLog logOpener, o logstore.Options) (f *Folder, err er
 	if f.Label, err = readLabel(dir); err != nil {
 		return nil, err
 	}
+	o.Archive = f.Label.Kind == Backup
 	if f.Log, f.found, err = openLog(dir, o); err != nil {
 		return nil, err
 	}
@@ -100,6 +101,18 @@ func (f *Folder) Lost() error {
 	return fmt.Errorf("the log may have lost something: %s", f.found.Suspect)
 }
 
+// LostStart fails for a backup that lacks some of its first files.
+func (f *Folder) LostStart() error {
+	first, cause := f.Log.Base().Position+1, f.found.LostStart
+	if cause == "" && f.found.UnknownStart && first > f.Label.First {
+		cause = "no file says that they were pruned"
+	}
+	if cause == "" || f.Label.Kind != Backup {
+		return nil
+	}
+	return fmt.Errorf("the backup has lost records before position %d: %s", first, cause)
+}
+
 // checkState fails unless the folder holds a checkpoint from which its log follows on.
 func (f *Folder) checkState() error {
 	switch checkpoint := f.Snapshot.Checkpoint; {
@@ -110,7 +123,7 @@ func (f *Folder) checkState() error {
 	case checkpoint == nil:
 		return f.noState
 	case checkpoint.Index < f.Log.Base().Index:
-		return fmt.Errorf("the checkpoint is at entry %d, but the log starts after entry %d", checkpoint.Index, f.Log.Base().Index)
+		return errors.Join(f.LostStart(), fmt.Errorf("the checkpoint is at entry %d, but the log starts after entry %d", checkpoint.Index, f.Log.Base().Index))
 	}
 	return nil
 }

@@ -35,6 +35,9 @@ type Label struct {
 	Epoch  uint64    `json:"epoch"`
 	// Finished is when a backup last caught up. It is zero until one has.
 	Finished time.Time `json:"finished,omitzero"`
+	// First is a position from which a backup holds every record, whatever it has pruned.
+	// Releases before 0.3.0 gave none.
+	First uint64 `json:"first,omitempty"`
 	// Through is the last entry of the backup that is being restored.
 	Through uint64 `json:"through,omitempty"`
 	// Salvaged says that a salvage has been tried in the folder that is being restored.

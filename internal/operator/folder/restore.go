@@ -92,7 +92,7 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 
 // planWhole also returns the state at the backup's end.
 func (f *Folder) planWhole(ctx context.Context, r *Recovery, allHistory bool, _ *Progress) (what restoring, current state.Snapshot, err error) {
-	if err := cmp.Or(f.Broken(), f.checkSealed()); err != nil {
+	if err := cmp.Or(f.lacksStart(allHistory), f.Broken(), f.checkSealed()); err != nil {
 		return what, current, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	what, r.KeptThrough = restoring{asSource{f}, f.Log.Base()}, r.End.Position
@@ -103,6 +103,14 @@ func (f *Folder) planWhole(ctx context.Context, r *Recovery, allHistory bool, _ 
 	}
 	current, err = f.stateAt(ctx, what, r.End)
 	return what, current, err
+}
+
+// lacksStart fails if the backup has lost first files that a restore would copy.
+func (f *Folder) lacksStart(allHistory bool) error {
+	if !allHistory && f.Log.Base().Index <= f.cluster().Trim.GetIndex() {
+		return nil
+	}
+	return f.LostStart()
 }
 
 // stateAt applies the committed entries that an interrupted backup leaves after its checkpoint.

@@ -24,6 +24,8 @@ type Salvaged struct {
 	// Losses are filled with empty records of the gateway StandIn.
 	Losses  []Loss
 	StandIn string
+	// LostBefore is the first position restored, if earlier records were wanted and only their IDs are left.
+	LostBefore uint64
 	// LostEnd counts the entries that the backup once had after the last that is saved.
 	LostEnd uint64
 }
@@ -45,12 +47,19 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, allHistory bool, 
 	if err := f.findDamagedIDs(progress); err != nil {
 		return what, current, err
 	}
-	start := f.Log.Base()
+	scavenger, err := logstore.Scavenge(f.dir)
+	if err != nil {
+		return what, current, err
+	}
+	start, lacksStart := f.Log.Base(), f.lacksStart(allHistory) != nil
+	if oldest, found := scavenger.Start(); found && lacksStart {
+		start = oldest // files may remain from before a gap
+	}
 	// If the log cannot be followed as far as the trim point, all of it is searched.
-	if trimmed, err := f.dispensable(); err == nil && !allHistory {
+	if trimmed, err := f.dispensable(); err == nil && !allHistory && !lacksStart {
 		start = trimmed
 	}
-	s, err := f.findLosses(ctx, start, progress)
+	s, err := f.findLosses(ctx, scavenger, start, progress)
 	if err != nil {
 		return what, current, err
 	}
@@ -64,6 +73,9 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, allHistory bool, 
 	r.End, r.KeptThrough = s.end, s.keptThrough()
 	r.term = max(r.term, s.end.Term+1)
 	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index}
+	if lacksStart && s.start.Position > 0 && (allHistory || s.start.Position > f.cluster().Trim.GetPosition()) {
+		r.Salvaged.LostBefore = s.start.Position + 1
+	}
 	if current, err = f.stateAt(ctx, s, s.end); err != nil || len(s.losses) == 0 {
 		return restoring{s, s.start}, current, err
 	}
@@ -80,11 +92,7 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, allHistory bool, 
 }
 
 // findLosses reads the backup from start on.
-func (f *Folder) findLosses(ctx context.Context, start record.Mark, progress *Progress) (*salvage, error) {
-	scavenger, err := logstore.Scavenge(f.dir)
-	if err != nil {
-		return nil, err
-	}
+func (f *Folder) findLosses(ctx context.Context, scavenger *logstore.Scavenger, start record.Mark, progress *Progress) (*salvage, error) {
 	s := &salvage{asSource: asSource{f}, scavenger: scavenger, standIns: newStandIns(f.cluster()), start: start, end: start}
 	if sealed := f.index.Sealed(); sealed < start.Position {
 		// A validator needs an ID for every position, and can index only what is in its log.

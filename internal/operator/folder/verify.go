@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -62,7 +63,7 @@ func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, erro
 		return Verdict{}, err
 	}
 	if v.note(f.noState); f.Label.Kind == Backup {
-		v.note(f.Broken())
+		v.note(errors.Join(f.LostStart(), f.Broken()))
 	} else {
 		v.note(f.Lost())
 	}

@@ -16,10 +16,12 @@ import (
 var ErrLocked = errors.New("in use by another process")
 
 // Dir is a folder of the operating system. Only one Dir at a time, in any
-// process, can have a folder open.
+// process, can have a folder open, unless they all only read.
 type Dir struct {
 	path   string
 	folder *os.File // holds the lock, which therefore needs no file of its own
+	// readOnly refuses every change, and asks the system for no right to make one.
+	readOnly bool
 
 	syncing sync.Mutex
 	syncErr error
@@ -34,18 +36,31 @@ func OpenDir(path string) (*Dir, error) {
 	if err := makeDurably(path); err != nil {
 		return nil, fmt.Errorf("make data folder: %w", err)
 	}
+	return lock(path, unix.LOCK_EX)
+}
+
+// OpenDirToRead locks the folder at path against writers only.
+func OpenDirToRead(path string) (*Dir, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	return lock(path, unix.LOCK_SH)
+}
+
+func lock(path string, how int) (*Dir, error) {
 	folder, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open data folder: %w", err)
 	}
-	err = withDescriptor(folder, "lock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
+	err = withDescriptor(folder, "lock", func(fd int) error { return unix.Flock(fd, how|unix.LOCK_NB) })
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		err = fmt.Errorf("data folder %s: %w", path, ErrLocked)
 	}
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	return &Dir{path: path, folder: folder}, nil
+	return &Dir{path: path, folder: folder, readOnly: how == unix.LOCK_SH}, nil
 }
 
 // makeDurably makes path and its missing parents, and syncs each new name.
@@ -96,29 +111,34 @@ func (d *Dir) Create(name string) (File, error) {
 	if err := d.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return d.open(name, os.O_CREATE|os.O_EXCL)
+	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
 }
 
 // Open implements FS.
 func (d *Dir) Open(name string) (File, error) {
-	f, err := d.open(name, 0)
-	if errors.Is(err, unix.EROFS) {
-		// A backup on a read-only mount can still be verified.
-		return openFile(filepath.Join(d.path, name), os.O_RDONLY)
+	if d.readOnly {
+		return d.open(name, os.O_RDONLY)
 	}
-	return f, err
+	return d.open(name, os.O_RDWR)
 }
 
 func (d *Dir) open(name string, flags int) (File, error) {
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
-	return openFile(filepath.Join(d.path, name), os.O_RDWR|flags)
+	return openFile(filepath.Join(d.path, name), flags)
+}
+
+func (d *Dir) checkChange(name string) error {
+	if d.readOnly {
+		return &fs.PathError{Op: "change", Path: filepath.Join(d.path, name), Err: unix.EROFS}
+	}
+	return CheckName(name)
 }
 
 // Remove implements FS.
 func (d *Dir) Remove(name string) error {
-	if err := CheckName(name); err != nil {
+	if err := d.checkChange(name); err != nil {
 		return err
 	}
 	return os.Remove(filepath.Join(d.path, name))
@@ -126,7 +146,7 @@ func (d *Dir) Remove(name string) error {
 
 // Rename implements FS.
 func (d *Dir) Rename(from, to string) error {
-	if err := errors.Join(CheckName(from), CheckName(to)); err != nil {
+	if err := errors.Join(d.checkChange(from), CheckName(to)); err != nil {
 		return err
 	}
 	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
@@ -152,7 +172,7 @@ func (d *Dir) List() ([]string, error) {
 func (d *Dir) SyncDir() error {
 	d.syncing.Lock()
 	defer d.syncing.Unlock()
-	if d.syncErr == nil {
+	if d.syncErr == nil && !d.readOnly {
 		if err := d.folder.Sync(); err != nil {
 			d.syncErr = fmt.Errorf("%w: %w", ErrFolderSync, err)
 		}

@@ -60,6 +60,9 @@ type Options struct {
 	Salt uint64
 	// Now dates segments. The default is time.Now.
 	Now func() time.Time
+	// Archive is for a backup. Its folder may be the sum of many copies of it, and so
+	// name several starts. What is missing before the last goes in Recovery.LostStart.
+	Archive bool
 }
 
 func (o Options) withDefaults() (Options, error) {

@@ -80,7 +80,7 @@ func (n *numberFile) remove(fs disk.FS) error {
 	return nil
 }
 
-// adopt takes over the file with the highest of the sorted numbers, and removes the others.
+// adopt takes over the file with the last of the numbers, and removes the others.
 func (n *numberFile) adopt(fs disk.FS, numbers []uint64) error {
 	for _, value := range numbers {
 		if err := n.remove(fs); err != nil {

@@ -23,6 +23,10 @@ type Recovery struct {
 	// OnlyMoved means that Suspect has no cause but the birth time, as in any
 	// good backup. Vouch would clear it.
 	OnlyMoved bool
+	// LostStart, unless empty, says why an Archive starts later than it once did.
+	LostStart string
+	// UnknownStart means that an Archive has been trimmed, and no file says how far.
+	UnknownStart bool
 }
 
 // Open recovers the log in a folder, or starts one. All that it returns is durable.
@@ -62,7 +66,7 @@ func inspect(fs disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 	if wholeTail {
 		strideBytes = math.MaxInt64
 	}
-	found, err := takeSurvey(fs, strideBytes)
+	found, err := takeSurvey(fs, strideBytes, o.Archive)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the log: %w", err)
 	}
@@ -94,10 +98,12 @@ func (s *survey) recovery() Recovery {
 	state.Local = bytes.Clone(state.Local)
 	blank := state.Term|state.Vote|state.Commit|state.Counter == 0 && state.Local == nil
 	return Recovery{
-		Fresh:     !suspicion.any() && blank && s.tail.last == record.Mark{},
-		State:     state,
-		Suspect:   suspicion.String(),
-		OnlyMoved: suspicion.Moved && suspicion.Cause == "",
+		Fresh:        !suspicion.any() && blank && s.tail.last == record.Mark{},
+		State:        state,
+		Suspect:      suspicion.String(),
+		OnlyMoved:    suspicion.Moved && suspicion.Cause == "",
+		LostStart:    s.lostStart,
+		UnknownStart: s.archive && len(s.firsts) == 0 && len(s.chain) > 0 && !s.chain[0].restarts,
 	}
 }
 
@@ -111,6 +117,9 @@ func (l *Log) mend(found *survey) error {
 	}
 	if err := l.clearAway(found); err != nil {
 		return err
+	}
+	if l.options.Archive {
+		slices.Reverse(found.firsts) // so that the earliest start is the one to stay
 	}
 	if err := errors.Join(l.writer.counter.adopt(l.fs, found.counters), l.first.adopt(l.fs, found.firsts)); err != nil {
 		return err

@@ -91,10 +91,10 @@ func (s *Scavenger) scan(file scavenged, from uint64) (found []Found, err error)
 	return found, err
 }
 
-// LostStart reports whether the segment with which the log starts is missing. Open
-// would let the log start at the next.
-func LostStart(fs disk.FS) (bool, error) {
-	names, err := fs.List()
-	firsts := numbersIn(names, firstPrefix)
-	return len(firsts) > 0 && !slices.Contains(names, segmentName(firsts[0])), err
+// Start is the place before the oldest file that has a good header.
+func (s *Scavenger) Start() (start record.Mark, found bool) {
+	if len(s.files) == 0 {
+		return start, false
+	}
+	return s.files[0].previous, true
 }

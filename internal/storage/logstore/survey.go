@@ -14,6 +14,7 @@ type survey struct {
 	fs disk.FS
 	// strideBytes is how far apart to look for waypoints.
 	strideBytes int64
+	archive     bool
 	names       []string
 	// counters and firsts are the numbers in the names of the two numberFiles.
 	counters, firsts []uint64
@@ -31,6 +32,7 @@ type survey struct {
 	state State
 	// stored is what earlier runs suspected, and found what this survey does.
 	stored, found suspicion
+	lostStart     string
 }
 
 // tail is the result of scanning the last usable segment.
@@ -50,23 +52,30 @@ type candidate struct {
 	hasFooter bool
 }
 
-func takeSurvey(fs disk.FS, strideBytes int64) (*survey, error) {
+func takeSurvey(fs disk.FS, strideBytes int64, archive bool) (*survey, error) {
 	names, err := fs.List()
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{fs: fs, strideBytes: strideBytes, names: names, counters: numbersIn(names, counterPrefix), firsts: numbersIn(names, firstPrefix)}
+	s := &survey{fs: fs, strideBytes: strideBytes, archive: archive, names: names, counters: numbersIn(names, counterPrefix), firsts: numbersIn(names, firstPrefix)}
 	if s.stored, err = readSuspicion(fs); err != nil {
 		return nil, err
 	}
-	if len(s.counters) > 1 || len(s.firsts) > 1 {
+	if len(s.counters) > 1 || len(s.firsts) > 1 && !archive {
 		s.found.add("another copy of the folder was written over this one")
 	}
 	candidates, err := s.readCandidates()
 	if err != nil {
 		return nil, err
 	}
+	cause := s.found.Cause
 	linked, err := s.countLinked(candidates)
+	// A break in what an archive's source has since trimmed must not hide the rest.
+	for err == nil && archive && linked < len(candidates) && s.precedesLastStart(candidates[max(linked, 1)-1]) {
+		s.lostStart, s.found.Cause = s.found.Cause, cause
+		candidates = candidates[max(linked, 1):]
+		linked, err = s.countLinked(candidates)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +86,10 @@ func takeSurvey(fs disk.FS, strideBytes int64) (*survey, error) {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
+}
+
+func (s *survey) precedesLastStart(c candidate) bool {
+	return len(s.firsts) > 0 && c.sequence < s.firsts[len(s.firsts)-1]
 }
 
 func (s *survey) close() error {
@@ -107,7 +120,11 @@ func (s *survey) readCandidates() ([]candidate, error) {
 		}
 	}
 	if !startKnown {
-		s.found.add("%s, where the log starts, is missing", segmentName(s.firsts[0]))
+		if cause := segmentName(s.firsts[0]) + ", where the log starts, is missing"; s.archive {
+			s.lostStart = cause
+		} else {
+			s.found.add("%s", cause)
+		}
 	}
 	s.obsolete = sequences[:start]
 	return candidates[start:], nil

@@ -1,0 +1,23 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// CheckFolder refuses a name that other tools would take for a place elsewhere. Made as
+// it is written, it would be a folder on this machine that nobody would look for.
+func CheckFolder(path string) error {
+	switch first, _, _ := strings.Cut(path, "/"); {
+	case path == "":
+		return errors.New("the folder's name is empty")
+	case strings.Contains(path, "://"), strings.HasPrefix(path, `\\`):
+		return fmt.Errorf("%q is an address, and Weir works only on folders of this machine; use a folder, and copy that with a tool such as rclone", path)
+	case strings.Contains(first, ":"):
+		return fmt.Errorf("%q looks like a remote place, and Weir works only on folders of this machine; for a folder of that name, put ./ before it", path)
+	case strings.HasPrefix(first, "~"):
+		return fmt.Errorf("no shell has expanded the ~ in %q; write the path in full, or put ./ before it for a folder of that name", path)
+	}
+	return nil
+}
