@@ -51,7 +51,7 @@ func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
 		s.read(hundred), s.read(small), s.read(large),
 		s.tail(hundred), s.tail(small), s.tail(large),
 	}
-	rows = slices.Concat(rows, searches, s.upkeep(ctx, rareRecords+many.records+bulky.records, (rareRecords+many.records)*many.bytes+bulky.records*bulky.bytes))
+	rows = slices.Concat(rows, searches, s.upkeep(rareRecords+many.records+bulky.records, (rareRecords+many.records)*many.bytes+bulky.records*bulky.bytes))
 	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, many, bulky} {
 		rows = append(rows, s.write(l))
 	}
@@ -71,7 +71,7 @@ func (s *site) status() row {
 	return r
 }
 
-func (s *site) upkeep(ctx context.Context, records, payloadBytes int) []row {
+func (s *site) upkeep(records, payloadBytes int) []row {
 	backup := s.path("backup")
 	held := fmt.Sprintf("%s, %s", cli.Count(records, "record"), cli.Bytes(int64(payloadBytes)))
 	command := func(operation string, prepare cell) row { return row{operation, [ways]cell{commandLine: prepare}} }
