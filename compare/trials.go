@@ -88,7 +88,7 @@ func drive(ctx context.Context, trial plan.Trial, cluster *layout.Folder, progre
 		return fail(fmt.Errorf("cannot read back: %w", err))
 	}
 	run.Check = &check
-	say("read back %d records, %d late, %d faults", check.Stored, check.Late, check.Faults())
+	say("read back %d records, %d late, violations %q", check.Stored, check.Late, check.Violations)
 	return run
 }
 

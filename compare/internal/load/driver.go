@@ -24,12 +24,12 @@ const (
 
 // Driver runs loads against one target, and then checks them all.
 type Driver struct {
-	target Target
-	ledger *ledger
+	target  Target
+	answers *answers
 }
 
 // NewDriver starts a run with IDs of its own.
-func NewDriver(target Target) *Driver { return &Driver{target: target, ledger: newLedger()} }
+func NewDriver(target Target) *Driver { return &Driver{target: target, answers: newAnswers()} }
 
 // Run returns once the load has ended and none of its requests is in flight.
 func (d *Driver) Run(ctx context.Context, load plan.Load) (Measure, error) {
@@ -58,10 +58,10 @@ func (d *Driver) Run(ctx context.Context, load plan.Load) (Measure, error) {
 // commits again, since an overloaded one may need a minute to get there.
 func (d *Driver) Check(ctx context.Context) (Check, error) {
 	for {
-		probe := d.ledger.issue(1)
+		probe := d.answers.issue(1)
 		err := d.attempt(ctx, probe, time.Now().Add(openTimeout))
 		if probe[0].Outcome == Committed {
-			return d.ledger.check(ctx, d.target)
+			return d.answers.check(ctx, d.target)
 		}
 		if ctx.Err() != nil {
 			return Check{}, fmt.Errorf("it commits nothing, although the load has stopped: %w", err)
@@ -74,7 +74,7 @@ func (d *Driver) attempt(ctx context.Context, writes []Write, deadline time.Time
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := d.target.Write(ctx, writes)
-	d.ledger.note(writes)
+	d.answers.note(writes)
 	return err
 }
 
@@ -85,7 +85,7 @@ func (d *Driver) closedLoop(ctx context.Context, load plan.Load, t *tally) {
 		senders.Go(func() {
 			for running() {
 				// A request's wait runs until its last record is in, through any refusals.
-				writes, began := d.ledger.issue(load.Batch), time.Now()
+				writes, began := d.answers.issue(load.Batch), time.Now()
 				for len(writes) > 0 && running() {
 					err := d.attempt(ctx, writes, time.Now().Add(closedTimeout))
 					again := refusedOf(writes)
@@ -128,7 +128,7 @@ func (d *Driver) openLoop(ctx context.Context, load plan.Load, start time.Time, 
 			continue
 		}
 		inFlight.Add(1)
-		writes := d.ledger.issue(load.Batch)
+		writes := d.answers.issue(load.Batch)
 		senders.Go(func() {
 			defer inFlight.Add(-1)
 			err := d.attempt(ctx, writes, due.Add(openTimeout))

@@ -5,12 +5,14 @@ import (
 	"compress/flate"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/weirlog/weir/compare/internal/plan"
+	"github.com/weirlog/weir/internal/lab/check"
 )
 
 type storedRecord struct {
@@ -79,23 +81,25 @@ func simulate(t *testing.T, target *fakeTarget, load plan.Load) (d *Driver, m Me
 func TestTheCheckFindsEveryKindOfFault(t *testing.T) {
 	add := func(f *fakeTarget, id ID) { f.log = append(f.log, storedRecord{id, id.Body(), 99}) }
 	for name, test := range map[string]struct {
-		spoil func(*fakeTarget)
-		want  Check
+		spoil  func(*fakeTarget)
+		stored int64
+		want   check.Kind
 	}{
-		"none":       {func(*fakeTarget) {}, Check{Stored: 9}},
-		"missing":    {func(f *fakeTarget) { f.log = f.log[1:] }, Check{Stored: 8, Missing: 1}},
-		"misplaced":  {func(f *fakeTarget) { f.log[3].place++ }, Check{Stored: 9, Misplaced: 1}},
-		"altered":    {func(f *fakeTarget) { f.log[3].body[BodyBytes-1] ^= 1 }, Check{Stored: 9, Altered: 1}},
-		"repeated":   {func(f *fakeTarget) { add(f, f.log[0].id) }, Check{Stored: 10, Repeated: 1}},
-		"refused":    {func(f *fakeTarget) { add(f, f.refused[0]) }, Check{Stored: 10, RefusedYetStored: 1}},
-		"never sent": {func(f *fakeTarget) { add(f, f.log[0].id.WithNumber(10)) }, Check{Stored: 10, NeverSent: 1}},
+		"none":       {func(*fakeTarget) {}, 9, ""},
+		"missing":    {func(f *fakeTarget) { f.log = f.log[1:] }, 8, check.LostWrite},
+		"misplaced":  {func(f *fakeTarget) { f.log[3].place++ }, 9, check.WrongPosition},
+		"altered":    {func(f *fakeTarget) { f.log[3].body[BodyBytes-1] ^= 1 }, 9, check.ChangedBytes},
+		"repeated":   {func(f *fakeTarget) { add(f, f.log[0].id) }, 10, check.Duplicate},
+		"refused":    {func(f *fakeTarget) { add(f, f.refused[0]) }, 10, check.CommittedRefusal},
+		"never sent": {func(f *fakeTarget) { add(f, f.log[0].id.WithNumber(10)) }, 10, check.NeverSent},
 	} {
 		t.Run(name, func(t *testing.T) {
 			target := &fakeTarget{refuse: func(attempt int) bool { return attempt == 5 }}
 			d, _ := simulate(t, target, plan.Load{Batch: 1, Rate: 10, For: time.Second})
 			test.spoil(target)
-			got, err := d.ledger.check(t.Context(), target)
-			if err != nil || got != test.want || (got.Faults() == 0) != (name == "none") {
+			got, err := d.answers.check(t.Context(), target)
+			kind, _, _ := strings.Cut(strings.Join(got.Violations, ""), ":")
+			if err != nil || got.Stored != test.stored || got.Late != 0 || len(got.Violations) > 1 || check.Kind(kind) != test.want {
 				t.Errorf("got %+v, %v; want %+v", got, err, test.want)
 			}
 		})

@@ -87,7 +87,7 @@ func (r Run) Err() error {
 	switch {
 	case r.Check == nil:
 		return errors.New(r.Error)
-	case r.Check.Faults() > 0:
+	case len(r.Check.Violations) > 0:
 		return fmt.Errorf("the log contradicts the answers: %+v", *r.Check)
 	}
 	return nil

@@ -29,7 +29,7 @@ func TestTheTableGivesMedianAndWorst(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "results.jsonl")
 	for _, r := range []Results{
 		oneRun(1, 100_000, 2, load.Check{}),
-		oneRun(2, 400_000, 2, load.Check{Missing: 1}),
+		oneRun(2, 400_000, 2, load.Check{Violations: []string{"lost_write"}}),
 		oneRun(3, 200_000, 1, load.Check{}), // its CPU is not known, so must not count
 	} {
 		if err := r.Append(path); err != nil {

@@ -199,8 +199,9 @@ func (l *Ledger) claimed(s *stripe, key Key, f flags, sent claim) {
 	}
 }
 
-// logged takes the log's side, once for each position.
-func (l *Ledger) logged(key Key, found claim) {
+// Logged takes the log's side, once for each record, in any order.
+func (l *Ledger) Logged(key Key, position, digest uint64) {
+	found := claim{position, digest}
 	s, h := l.lock(key)
 	defer s.Unlock()
 	if key.Seq >= h.sent {
@@ -246,8 +247,8 @@ func (l *Ledger) ReadBack(a *Attempt, found *api.Record) {
 	}
 }
 
-// reportLost reports the acknowledged writes that no reader found.
-func (l *Ledger) reportLost(unread func(position uint64) bool) {
+// ReportLost reports the acknowledged writes that were never Logged, but for those that went unread.
+func (l *Ledger) ReportLost(unread func(position uint64) bool) {
 	for i := range l.stripes {
 		s := &l.stripes[i]
 		s.Lock()

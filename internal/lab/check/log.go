@@ -81,7 +81,7 @@ func (l *Log) Unread() (count uint64) {
 func (l *Log) Finish() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.ledger.reportLost(func(position uint64) bool {
+	l.ledger.ReportLost(func(position uint64) bool {
 		return slices.ContainsFunc(l.unread, func(s span) bool { return s.first <= position && position < s.end })
 	})
 }
@@ -104,7 +104,7 @@ func (l *Log) extend(r *api.Record, digest uint64) {
 	l.next.Store(r.Position + 1)
 	l.chunk(r.Position).add(r.Position, digest)
 	if key, ours := l.ledger.names.Key(r.Gateway, &r.ID); ours {
-		l.ledger.logged(key, claim{r.Position, digest})
+		l.ledger.Logged(key, r.Position, digest)
 	} else if !l.shared {
 		l.ledger.violations.Add(NeverSent, "position %d holds a write of %q, which is no gateway of this run", r.Position, r.Gateway)
 	}
