@@ -6,12 +6,9 @@ package faults
 // would retry and move on to another validator. Any goroutine may make them.
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -21,42 +18,12 @@ import (
 // callTimeout is longer than a validator ever keeps a request waiting.
 const callTimeout = 15 * time.Second
 
-// call posts body, or makes a GET if that is nil. The answer is JSON, unless it goes
-// to an io.Writer. A failure that the validator stated is an *api.Error.
+// call posts body, or makes a GET if that is nil. A failure that the validator stated is an *api.Error.
 func (r *rig) call(ctx context.Context, node int, path string, body, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	method, content := http.MethodGet, io.Reader(nil)
-	if body != nil {
-		encoded, err := json.Marshal(body)
-		if err != nil {
-			return err
-		}
-		method, content = http.MethodPost, bytes.NewReader(encoded)
-	}
-	request, err := http.NewRequestWithContext(ctx, method, r.URL(node)+path, content)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+r.Token())
-	request.Header.Set("Content-Type", "application/json")
-	response, err := r.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		if raw, ok := answer.(io.Writer); ok {
-			_, err := io.Copy(raw, response.Body)
-			return err
-		}
-		return json.NewDecoder(response.Body).Decode(answer)
-	}
-	failure := new(api.Error)
-	if err := json.NewDecoder(response.Body).Decode(failure); err != nil {
-		return fmt.Errorf("%s: %w", response.Status, err)
-	}
-	return failure
+	_, err := r.Endpoint(node).Call(ctx, path, body, answer)
+	return err
 }
 
 // read is a default read, which must see every write acknowledged before it.

@@ -5,6 +5,7 @@ package faults
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"runtime"
 	"slices"
@@ -109,11 +110,16 @@ func (r *rig) leastLiveMemory() []int64 {
 }
 
 func (r *rig) liveMemory(node int) (live int64, err error) {
-	var profile bytes.Buffer
-	if err := r.call(r.ctx, node, "/debug/pprof/heap?gc=1&debug=1", nil, &profile); err != nil {
+	body, _, err := r.Endpoint(node).Open(r.ctx, "/debug/pprof/heap?gc=1&debug=1", nil)
+	if err != nil {
 		return 0, err
 	}
-	_, figure, _ := bytes.Cut(profile.Bytes(), []byte("# HeapAlloc = "))
+	defer body.Close()
+	profile, err := io.ReadAll(body)
+	if err != nil {
+		return 0, err
+	}
+	_, figure, _ := bytes.Cut(profile, []byte("# HeapAlloc = "))
 	_, err = fmt.Sscan(string(figure), &live)
 	return live, err
 }

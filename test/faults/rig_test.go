@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -45,9 +44,8 @@ var (
 // Unless a method says otherwise, only the test's own goroutine may call it.
 type rig struct {
 	*cluster.Cluster
-	t    *testing.T
-	ctx  context.Context
-	http *http.Client
+	t   *testing.T
+	ctx context.Context
 
 	violations check.Violations
 	pen        *pen
@@ -70,8 +68,7 @@ func start(t *testing.T, o cluster.Options) *rig {
 
 func newRig(t *testing.T, c *cluster.Cluster) *rig {
 	t.Helper()
-	r := &rig{Cluster: c, t: t, ctx: t.Context(), http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
-	t.Cleanup(r.http.CloseIdleConnections)
+	r := &rig{Cluster: c, t: t, ctx: t.Context()}
 	r.pen = newPen(r)
 	r.awaitWhole()
 	return r

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/url"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -33,78 +35,6 @@ func (s *site) lookup(in stretch) row {
 	return r
 }
 
-func (s *site) read(in stretch) row {
-	r := row{operation: "Read " + in.String()}
-	paged := func(read func(ctx context.Context, from uint64, limit int) (records int, err error)) cell {
-		return ready(func(ctx context.Context) error {
-			for got := 0; got < in.records; {
-				n, err := read(ctx, in.from+uint64(got), min(in.records-got, api.MaxPageRecords))
-				if err != nil {
-					return err
-				}
-				if got += n; n == 0 {
-					return fmt.Errorf("the log ended after %d records", got)
-				}
-			}
-			return nil
-		})
-	}
-	r.cells[bareHTTP] = paged(func(ctx context.Context, from uint64, limit int) (int, error) {
-		var page api.Page
-		err := s.call(ctx, fmt.Sprintf("%s?from=%d&limit=%d", api.PathRecords, from, limit), nil, &page)
-		return len(page.Records), err
-	})
-	r.cells[bareGRPC] = paged(func(ctx context.Context, from uint64, limit int) (int, error) {
-		page, err := s.stubs.Read(s.authorized(ctx), &weirpb.ReadRequest{From: from, Limit: uint32(limit)})
-		return len(page.GetRecords()), err
-	})
-	for way, c := range s.clients {
-		r.cells[way] = paged(func(ctx context.Context, from uint64, limit int) (int, error) {
-			page, err := c.Read(ctx, client.Query{From: from, Limit: limit})
-			return len(page.Records), err
-		})
-	}
-	r.cells[commandLine] = ready(s.weir(in.records, "read", "--from", in.from, "--limit", in.records))
-	return r
-}
-
-func (s *site) tail(in stretch) row {
-	r := row{operation: "Tail through " + in.String()}
-	r.cells[bareHTTP] = ready(func(ctx context.Context) error {
-		body, err := s.open(ctx, fmt.Sprintf("%s?from=%d", api.PathTail, in.from), nil)
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		records := json.NewDecoder(bufio.NewReaderSize(body, 64<<10))
-		for got := 0; got < in.records && err == nil; got++ {
-			err = records.Decode(new(api.Record))
-		}
-		return err
-	})
-	r.cells[bareGRPC] = ready(func(ctx context.Context) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		pages, err := s.stubs.Tail(s.authorized(ctx), &weirpb.TailRequest{From: in.from})
-		if err != nil {
-			return err
-		}
-		return receive(pages, in.records)
-	})
-	for way, c := range s.clients {
-		r.cells[way] = ready(func(ctx context.Context) error {
-			for record, err := range c.Tail(ctx, in.from) {
-				if err != nil || record.Position+1 == in.from+uint64(in.records) {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	r.cells[commandLine] = ready(s.weir(in.records, "tail", "--from", in.from, "--limit", in.records))
-	return r
-}
-
 // receive reads a tail until it has had so many records.
 func receive(pages grpc.ServerStreamingClient[weirpb.Page], records int) error {
 	for records > 0 {
@@ -115,4 +45,109 @@ func receive(pages grpc.ServerStreamingClient[weirpb.Page], records int) error {
 		records -= len(page.Records)
 	}
 	return nil
+}
+
+// search is a read of so many records, from a position or with a filter.
+type search struct {
+	name    string
+	from    uint64
+	filter  api.Filter
+	records int
+}
+
+func (q search) flags() []any {
+	switch {
+	case q.filter.Gateway != "":
+		return []any{"--limit", q.records, "--gateway", q.filter.Gateway}
+	case q.from == 0:
+		return []any{"--limit", q.records, "--since", api.FormatTime(q.filter.Since)}
+	}
+	return []any{"--limit", q.records}
+}
+
+func (q search) parameter() string {
+	switch {
+	case q.filter.Gateway != "":
+		return "&gateway=" + q.filter.Gateway
+	case q.from == 0:
+		return "&since=" + url.QueryEscape(api.FormatTime(q.filter.Since))
+	}
+	return ""
+}
+
+func (s *site) read(q search) row {
+	r := row{operation: "Read " + q.name}
+	paged := func(read func(ctx context.Context, from uint64, limit int) (records int, next uint64, err error)) cell {
+		return ready(func(ctx context.Context) error {
+			for got, from := 0, q.from; got < q.records; {
+				n, next, err := read(ctx, from, min(q.records-got, api.MaxPageRecords))
+				if err != nil {
+					return err
+				}
+				if next == from {
+					return fmt.Errorf("the log ended after %d records", got)
+				}
+				got, from = got+n, next
+			}
+			return nil
+		})
+	}
+	r.cells[bareHTTP] = paged(func(ctx context.Context, from uint64, limit int) (int, uint64, error) {
+		var page api.Page
+		err := s.call(ctx, fmt.Sprintf("%s?from=%d&limit=%d%s", api.PathRecords, from, limit, q.parameter()), nil, &page)
+		return len(page.Records), page.Next, err
+	})
+	r.cells[bareGRPC] = paged(func(ctx context.Context, from uint64, limit int) (int, uint64, error) {
+		page, err := s.stubs.ReadFiltered(s.authorized(ctx), &weirpb.FilteredReadRequest{From: from, Limit: uint32(limit), Filter: weirpb.FromFilter(q.filter)})
+		return len(page.GetRecords()), page.GetNext(), err
+	})
+	for way, c := range s.clients {
+		r.cells[way] = paged(func(ctx context.Context, from uint64, limit int) (int, uint64, error) {
+			page, err := c.Read(ctx, client.Query{From: from, Limit: limit, Filter: q.filter})
+			return len(page.Records), page.Next, err
+		})
+	}
+	r.cells[commandLine] = ready(s.weir(q.records, slices.Concat([]any{"read", "--from", q.from}, q.flags())...))
+	return r
+}
+
+func (s *site) tail(q search) row {
+	r := row{operation: "Tail through " + q.name}
+	r.cells[bareHTTP] = ready(func(ctx context.Context) error {
+		body, err := s.open(ctx, fmt.Sprintf("%s?from=%d%s", api.PathTail, q.from, q.parameter()), nil)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		lines := json.NewDecoder(bufio.NewReaderSize(body, 64<<10))
+		for got := 0; got < q.records && err == nil; {
+			var record api.Record
+			if err = lines.Decode(&record); record.Position != 0 {
+				got++
+			}
+		}
+		return err
+	})
+	r.cells[bareGRPC] = ready(func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		pages, err := s.stubs.TailFiltered(s.authorized(ctx), &weirpb.FilteredTailRequest{From: q.from, Filter: weirpb.FromFilter(q.filter)})
+		if err != nil {
+			return err
+		}
+		return receive(pages, q.records)
+	})
+	for way, c := range s.clients {
+		r.cells[way] = ready(func(ctx context.Context) error {
+			got := 0
+			for page, err := range c.TailFiltered(ctx, q.from, q.filter) {
+				if got += len(page.Records); err != nil || got >= q.records {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	r.cells[commandLine] = ready(s.weir(q.records, slices.Concat([]any{"tail", "--from", q.from}, q.flags())...))
+	return r
 }

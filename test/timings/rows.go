@@ -45,11 +45,11 @@ func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
 	if err != nil {
 		return nil, err
 	}
-	hundred := stretch{load: load{100, ordinary}, from: small.from}
-	rows := []row{
-		s.status(), s.lookup(small), s.lookup(large),
-		s.read(hundred), s.read(small), s.read(large),
-		s.tail(hundred), s.tail(small), s.tail(large),
+	rows := []row{s.status(), s.lookup(small), s.lookup(large)}
+	for _, way := range []func(search) row{s.read, s.tail} {
+		for _, in := range []stretch{{load: load{100, ordinary}, from: small.from}, small, large} {
+			rows = append(rows, way(search{name: in.String(), from: in.from, records: in.records}))
+		}
 	}
 	rows = slices.Concat(rows, searches, s.upkeep(rareRecords+many.records+bulky.records, (rareRecords+many.records)*many.bytes+bulky.records*bulky.bytes))
 	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, many, bulky} {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
+	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
@@ -85,24 +85,12 @@ func (s *site) authorized(ctx context.Context) context.Context {
 
 // open makes a request, a POST if it has a body, and returns the body of a 200.
 func (s *site) open(ctx context.Context, target string, body []byte) (io.ReadCloser, error) {
-	method := http.MethodGet
+	var post *endpoint.Post
 	if body != nil {
-		method = http.MethodPost
+		post = &endpoint.Post{ContentType: "application/json", Body: body}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, s.URL(0)+target, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+s.Token())
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		response.Body.Close()
-		return nil, fmt.Errorf("%s answered %s", target, response.Status)
-	}
-	return response.Body, nil
+	answer, _, err := s.Endpoint(0).Open(ctx, target, post)
+	return answer, err
 }
 
 // call decodes the answer with the standard library, as most programs would.

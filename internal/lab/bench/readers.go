@@ -177,7 +177,7 @@ func (r *readers) replay(ctx context.Context, i int) {
 // stall opens a tail and leaves it unread.
 func (r *readers) stall(ctx context.Context, turn int) {
 	for ; sleep(ctx, resumeAfter); turn++ {
-		if body, err := r.site.validators.at(turn).open(ctx, tailPath(0)); err == nil {
+		if body, _, err := r.site.validators.at(turn).Open(ctx, tailPath(0), nil); err == nil {
 			<-ctx.Done()
 			body.Close()
 		}

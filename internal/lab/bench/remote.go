@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
@@ -71,7 +72,7 @@ func register(ctx context.Context, cfg client.Config, gateways []api.NewGateway)
 	for chunk := range slices.Chunk(gateways, api.MaxNewGateways) {
 		await(ctx, patience, func() bool {
 			_, err = admin.Admin(ctx, api.Command{AddGateways: chunk})
-			return err == nil || final(err)
+			return err == nil || cluster.IsFinal(err)
 		})
 		if err != nil {
 			return err

@@ -37,7 +37,7 @@ func (v *validator) tail(ctx context.Context, from uint64, visit func(*api.Recor
 	if v.conn != nil {
 		return v.tailGRPC(ctx, from, visit)
 	}
-	body, err := v.open(ctx, tailPath(from))
+	body, _, err := v.Open(ctx, tailPath(from), nil)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (pageCodec) Unmarshal(data mem.BufferSlice, into any) error {
 }
 
 func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func(*api.Record) bool) error {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.token))
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.Token))
 	defer cancel()
 	stream, err := weirpb.NewWeirClient(v.conn).Tail(ctx, &weirpb.TailRequest{From: from}, grpc.ForceCodecV2(pageCodec{encoding.GetCodecV2(proto.Name)}))
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -15,10 +14,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segmentio/encoding/json"
 	"google.golang.org/grpc"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/load"
 )
 
@@ -32,9 +32,8 @@ const (
 // validator asks one validator and no other. Package client will not do here:
 // it fails over and retries, and so would hide what the bench must see.
 type validator struct {
-	url, token string
+	endpoint.Endpoint
 	http, grpc load.Endpoint
-	client     *http.Client
 	conn       *grpc.ClientConn // nil unless readers use gRPC
 }
 
@@ -51,45 +50,11 @@ func parseEndpoint(address string, security *tls.Config) (load.Endpoint, error) 
 	return load.Endpoint{Address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")), TLS: security}, nil
 }
 
-// open returns the body of a 200 answer. Any other is an error, and an
-// *api.Error if the validator gave one.
-func (v *validator) open(ctx context.Context, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, v.url+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+v.token)
-	response, err := v.client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	var failure api.Error
-	if decodeBody(response.Body, &failure) != nil || failure.Reason == "" {
-		return nil, fmt.Errorf("%s answered %s", v.url, response.Status)
-	}
-	return nil, &failure
-}
-
-func decodeBody(body io.ReadCloser, into any) error {
-	defer body.Close()
-	text, err := io.ReadAll(io.LimitReader(body, 2*api.MaxPageBytes))
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, into)
-}
-
 func (v *validator) get(ctx context.Context, path string, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	body, err := v.open(ctx, path)
-	if err != nil {
-		return err
-	}
-	return decodeBody(body, into)
+	_, err := v.Call(ctx, path, nil, into)
+	return err
 }
 
 func reasonOf(err error) api.Reason {
@@ -99,12 +64,6 @@ func reasonOf(err error) api.Reason {
 	return ""
 }
 
-// final reports whether asking again cannot help.
-func final(err error) bool {
-	status := reasonOf(err).HTTPStatus()
-	return status < http.StatusInternalServerError && status != http.StatusTooManyRequests
-}
-
 // fleet is a list of validators or proxies, which a fault may add to. It is safe for concurrent use.
 type fleet struct {
 	mu   sync.Mutex
@@ -112,18 +71,18 @@ type fleet struct {
 }
 
 func (f *fleet) add(url, grpcAddress string, security *tls.Config, token string) error {
-	endpoint, err := parseEndpoint(url, security)
+	address, err := parseEndpoint(url, security)
 	if err != nil {
 		return err
 	}
-	v := &validator{url: strings.TrimSuffix(url, "/"), token: token, http: endpoint, client: &http.Client{Transport: &http.Transport{
+	v := &validator{http: address, Endpoint: endpoint.Endpoint{URL: strings.TrimSuffix(url, "/"), Token: token, Transport: &http.Transport{
 		DialContext:     (&net.Dialer{Timeout: answerTimeout}).DialContext,
-		TLSClientConfig: endpoint.TLS, TLSHandshakeTimeout: answerTimeout,
+		TLSClientConfig: address.TLS, TLSHandshakeTimeout: answerTimeout,
 		MaxIdleConnsPerHost: readBackWorkers, IdleConnTimeout: 20 * time.Second, DisableCompression: true,
 	}}}
 	if grpcAddress != "" {
 		v.grpc.Address = grpcAddress
-		if endpoint.TLS != nil { // one setting secures both client ports
+		if address.TLS != nil { // one setting secures both client ports
 			v.grpc.TLS = cmp.Or(security, &tls.Config{})
 		}
 		if v.conn, err = load.DialGRPC(v.grpc); err != nil {
@@ -150,7 +109,7 @@ func (f *fleet) at(turn int) *validator {
 
 func (f *fleet) close() {
 	for _, v := range f.all() {
-		v.client.CloseIdleConnections()
+		v.Close()
 		if v.conn != nil {
 			v.conn.Close()
 		}
@@ -165,7 +124,7 @@ func (f *fleet) lastPosition(ctx context.Context) (uint64, error) {
 	await(ctx, patience, func() bool {
 		err = f.at(turn).get(ctx, api.PathRecords+"?limit=1", &page)
 		turn++
-		return err == nil || final(err)
+		return err == nil || cluster.IsFinal(err)
 	})
 	if err != nil {
 		return 0, fmt.Errorf("no validator would read the log's end: %w", err)

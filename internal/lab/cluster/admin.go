@@ -130,7 +130,7 @@ func (c *Cluster) retry(ctx context.Context, what string, attempt func(context.C
 		if err == nil {
 			return nil
 		}
-		if isFinal(err) {
+		if IsFinal(err) {
 			return fmt.Errorf("%s: %w", what, err)
 		}
 		if last == nil || ctx.Err() == nil {
@@ -146,8 +146,8 @@ func (c *Cluster) retry(ctx context.Context, what string, attempt func(context.C
 	}
 }
 
-// isFinal reports whether asking again would get the same answer.
-func isFinal(err error) bool {
+// IsFinal reports whether asking again would get the same answer.
+func IsFinal(err error) bool {
 	answer, ok := errors.AsType[*api.Error](err)
 	if !ok {
 		return false
@@ -156,12 +156,18 @@ func isFinal(err error) bool {
 	return code < http.StatusInternalServerError && code != http.StatusTooManyRequests
 }
 
+// Endpoint makes single requests of validator i, with the admin token.
+func (c *Cluster) Endpoint(i int) endpoint.Endpoint { return c.endpoint(c.node(i)) }
+
+func (c *Cluster) endpoint(n *node) endpoint.Endpoint {
+	return endpoint.Endpoint{URL: n.url(), Token: c.token, Transport: c.http}
+}
+
 // call makes one request: a POST of body, or a GET if that is nil.
 func (c *Cluster) call(ctx context.Context, n *node, path string, body, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	validator := endpoint.Endpoint{URL: n.url(), Token: c.token, Transport: c.http}
-	if _, err := validator.Call(ctx, path, body, result); err != nil {
+	if _, err := c.endpoint(n).Call(ctx, path, body, result); err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
 	return nil
