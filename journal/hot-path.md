@@ -93,7 +93,7 @@ The writes in flight at that follower get an unknown outcome, as usual.
 
 ### One write on an idle cluster
 
-[`lone-write.yaml`](../scenarios/lone-write.yaml), timed by followers from arrival to answer, as the mean of `weir_ack_seconds`.
+`lone-write.yaml` (in `scenarios/` at `62ed64f`), timed by followers from arrival to answer, as the mean of `weir_ack_seconds`.
 
 | Round trip | Sync | One sync, two round trips and 1 ms | Measured, by follower |
 | --- | --- | --- | --- |
@@ -104,7 +104,7 @@ A write that enters at the leader saves a round trip: 5.6 and 32.5 ms.
 
 ### Replay
 
-One reader, with [`replay.yaml`](../scenarios/replay.yaml), over 3 to 4 million records in the page cache.
+One reader, with `replay.yaml` (in `scenarios/` at `62ed64f`), over 3 to 4 million records in the page cache.
 
 | Reader | Records a second | Limit |
 | --- | --- | --- |
