@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// Time is when a record was given its position, to the millisecond and in UTC. It
-// never goes back from one record to the next. It is zero, and null in JSON, for a
-// record of release 0.1.0 and for one committed while the validators' clocks disagreed.
+// Time is when a record was given its position, to the millisecond and in UTC. It goes
+// back only where wrong clocks were put right. It is zero, and null in JSON, for a record of
+// release 0.1.0 and for one committed while the validators' clocks disagreed.
 type Time struct{ time.Time }
 
 // TimeOf converts milliseconds since 1970, of which zero is no time.
@@ -73,7 +73,8 @@ func FormatTime(t time.Time) string {
 // Filter picks records. A field that is zero leaves none out.
 //
 // A record with no Time is picked if it may belong to the range, which is when no
-// later record is dated before Since, and no earlier one at or after Until.
+// later record is dated before Since, and no earlier one at or after Until. So is
+// one whose Time came from wrong clocks, as the times around it show.
 type Filter struct {
 	// The range of times includes Since, and does not include Until.
 	Since, Until time.Time

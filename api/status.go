@@ -17,7 +17,7 @@ type Status struct {
 	FirstPosition uint64 `json:"first_position"` // the oldest record that can be read
 	LastPosition  uint64 `json:"last_position"`  // the newest that it has applied
 	BackedUp      uint64 `json:"backed_up"`
-	// ClockAgreed is true while a majority of the voters agree on the time of day. Records expire only then.
+	// ClockAgreed is true while a majority of the voters agree on the time of day. Records get a time only then.
 	ClockAgreed bool `json:"clock_agreed"`
 	Gateways    int  `json:"gateways"`
 	// Voters is how many votes the cluster has, counting those of validators that

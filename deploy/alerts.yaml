@@ -139,7 +139,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "No majority of {{ $labels.job }} agrees on the time, so no record expires."
+          summary: "No majority of {{ $labels.job }} agrees on the time, so new records get none."
 
       - alert: WeirCertificateExpiring
         expr: weir_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -293,7 +293,7 @@ tests:
         alertname: WeirClocksDisagree
         exp_alerts:
           - exp_labels: {job: weir, severity: warning}
-            exp_annotations: {summary: "No majority of weir agrees on the time, so no record expires."}
+            exp_annotations: {summary: "No majority of weir agrees on the time, so new records get none."}
 
   - name: the scrub's last pass becomes three days old
     interval: 1m

@@ -66,7 +66,7 @@ export interface Result {
 /** A committed write. */
 export interface LogRecord {
   position: number;
-  /** When it was given its position. It never goes back along the log, and is null for a record that has none. */
+  /** When it was given its position. It goes back only where wrong clocks were put right. It is null if there is none. */
   time: Date | null;
   gateway: string;
   id: string;

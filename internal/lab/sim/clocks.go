@@ -37,11 +37,13 @@ func (w *world) badClocks() (count int) {
 	return count
 }
 
+// clocksMayMislead is true once a majority of the clocks has been wrong: in a spell, or since validators were removed.
+func (w *world) clocksMayMislead() bool { return w.misled || w.badClocks() >= w.ledger.quorum }
+
 // checkAge holds a trim that only age can have caused to the true time.
 func (l *ledger) checkAge(before, after *wire.Cluster) {
 	w, through := l.w, after.Trim.GetPosition()
-	if through <= before.Trim.GetPosition() || before.RetainBytes > 0 || slices.Contains(w.operator.trims, after.Trim.Index) ||
-		w.badClocks() >= l.quorum { // validators have been removed, and wrong clocks are a majority
+	if through <= before.Trim.GetPosition() || before.RetainBytes > 0 || slices.Contains(w.operator.trims, after.Trim.Index) {
 		return
 	}
 	w.reach("trim by age")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const maxAge = 8 * time.Second
@@ -161,5 +162,48 @@ func TestRecordsExpireThoughValidatorsKeepRestarting(t *testing.T) {
 		if w.pass(maxAge / 3); w.ledger.state.Cluster().Trim.GetPosition() < w.ledger.last {
 			w.failf("some records are left:\n%s", w.describe())
 		}
+	})
+}
+
+func TestDatesComeRightAfterEveryClockWasWrong(t *testing.T) {
+	for name, spell := range map[string]clockSpell{
+		"ahead at boot for a moment":      {offset: 365 * day, lasts: 2 * time.Second, atBoot: true},
+		"ahead at boot for long":          {offset: 365 * day, lasts: longSpell, atBoot: true},
+		"ahead until the next boot":       {offset: 365 * day, lasts: longSpell, untilBoot: true},
+		"a little ahead at boot":          {offset: 10 * time.Minute, lasts: 2 * time.Second, atBoot: true},
+		"behind for long":                 {offset: -365 * day, lasts: longSpell},
+		"behind from one boot to another": {offset: -365 * day, lasts: longSpell, atBoot: true, untilBoot: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+				w.insist(&api.Command{SetRetention: &api.Retention{MaxSeconds: 300}})
+				w.write(leader, 40)
+				w.misleadClocks(spell)
+			})
+		})
+	}
+}
+
+// At the second level no date may go back, so the log comes right with the upgrade.
+func TestDatesOfTheSecondLevelComeRightAtTheThird(t *testing.T) {
+	found := func(w *world) {
+		for _, m := range w.machines {
+			m.installed = record.Level2
+		}
+		w.found()
+	}
+	scheduleFrom(t, found, 3, func(w *world, _ *machine, _ []*machine) {
+		w.misled = true
+		w.setClocks(365*day, false)
+		w.pass(longSpell)
+		w.awaitService(w.members)
+		w.setClocks(0, false)
+		w.awaitService(w.members)
+		w.awaitSearches()
+		w.upgrade()
+		w.healAll()
+		w.awaitRightDate()
+		w.awaitSearches()
 	})
 }

@@ -189,14 +189,15 @@ func (pr *probe) advance(p *process) (obstacle string) {
 	return ""
 }
 
+func (w *world) members() []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return w.ledger.roster().Member(m.name) == nil })
+}
+
 // healAll ends every fault. Each member must take its place again, and hold the whole log.
 func (w *world) healAll() {
 	w.mend(w.machines)
-	members := func() []*machine {
-		return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return w.ledger.roster().Member(m.name) == nil })
-	}
 	w.await("every member is current", func() string {
-		return cmp.Or(w.operator.busy(), firstObstacle(members(), (*process).outOfPlace))
+		return cmp.Or(w.operator.busy(), firstObstacle(w.members(), (*process).outOfPlace))
 	})
 	w.await("the log is at the newest level", func() string {
 		if level := w.ledger.state.Level(); level != record.NewestLevel {
@@ -204,10 +205,10 @@ func (w *world) healAll() {
 		}
 		return ""
 	})
-	w.awaitService(members)
+	w.awaitService(w.members)
 	next := map[*process]uint64{}
 	w.await("every member gives the whole log", func() string {
-		return firstObstacle(members(), func(p *process) string {
+		return firstObstacle(w.members(), func(p *process) string {
 			if next[p] = w.ledger.read(p, max(next[p], p.node.Reader.First()), api.MaxPageRecords); next[p] <= w.ledger.last {
 				return fmt.Sprintf("cannot read position %d", next[p])
 			}

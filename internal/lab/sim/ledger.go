@@ -282,7 +282,7 @@ func (l *ledger) read(p *process, from uint64, limit int) (next uint64) {
 	var latest api.Time
 	_, err := p.node.Reader.Scan(from, limit, api.Filter{}, func(r *api.Record) {
 		if !r.Time.IsZero() {
-			if r.Time.Before(latest.Time) {
+			if r.Time.Before(latest.Time) && !l.w.clocksMayMislead() {
 				l.w.failf("%s dates position %d at %v, after one at %v", p, r.Position, r.Time, latest)
 			}
 			latest = r.Time

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -248,8 +249,10 @@ func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end recor
 	}
 	// The recovered records are exempt from needing a majority, and all others start afresh.
 	for _, c := range l.contents {
-		if c.holders, c.majority = 0, 0; c.position != 0 {
-			c.holders = math.MaxUint32
+		if c.position == 0 {
+			c.holders, c.majority = 0, 0
+		} else {
+			c.holders, c.majority = math.MaxUint32, cmp.Or(c.majority, l.w.now)
 		}
 	}
 	l.configs, l.bounds, l.quorum = nil, nil, 2 // of the fewest voters that may take writes

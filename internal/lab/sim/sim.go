@@ -39,6 +39,9 @@ func Run(seed uint64, story io.Writer) (Report, error) {
 		w.storm()
 		w.healMajority()
 		w.healAll()
+		if w.chance(0.1) { // it takes minutes
+			w.misleadClocks(drawClockSpell(random))
+		}
 	})
 }
 
@@ -61,6 +64,8 @@ type world struct {
 	healedAt time.Duration
 	// wholeCuts makes a cut take all of its victim's paths.
 	wholeCuts bool
+	// misled is set once every clock has been wrong for long enough to be believed.
+	misled bool
 
 	report Report
 }

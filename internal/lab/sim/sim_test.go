@@ -33,7 +33,7 @@ var mustReach = []string{
 	"ordered request that followed another", "out_of_order", "upgrade_needed",
 	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed",
 	"late command answered as before", "late command refused", "twin kept out", "twin let in", "new twin of an old release",
-	"trim by age beside a wrong clock", "trimmed the log",
+	"trim by age beside a wrong clock", "dates went back", "trimmed the log",
 	"log with both formats", "compressed batch", "dated batch",
 	"data destroyed", "rollback with no local trace", "exit on a disk failure", "graceful stop",
 	"retiring this validator's Raft ID: a peer has seen it hold more than its folder does",

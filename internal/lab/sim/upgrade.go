@@ -80,14 +80,14 @@ func (l *ledger) checkFormat(e *raftpb.Entry) {
 		w.failf("entry %d needs level %d, but the log is at %d", d.Index, d.Level, l.state.Level())
 	}
 	l.checkAllRead(d.Level)
-	if d.Level < l.lastBatch.Level || d.Date.UnixMilli < l.lastBatch.Date.UnixMilli {
+	if d.Level < l.lastBatch.Level || d.Date.UnixMilli < l.lastBatch.Date.UnixMilli && !w.clocksMayMislead() {
 		w.failf("the batch %+v follows %+v", d, l.lastBatch)
 	}
 	if l.lastBatch.Level == record.Level1 && d.Level > record.Level1 {
 		w.reach("log with both formats")
 	}
 	l.lastBatch = d
-	if date, known := d.Date.Time(); known && w.badClocks() < l.quorum {
+	if date, known := d.Date.Time(); known && !w.clocksMayMislead() {
 		w.reach("dated batch")
 		if ahead := date.Sub(w.trueTime()); ahead > 0 {
 			w.failf("entry %d is dated %v ahead of the true time", d.Index, ahead)

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15, 0}
+	return file_stored_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Mark is a record.Mark.
@@ -150,10 +150,11 @@ type Local struct {
 	// Set if the folder may hold entries that it committed alone, after a rollback.
 	Forked bool `protobuf:"varint,6,opt,name=forked,proto3" json:"forked,omitempty"`
 	// What its entries belong to, in case the checkpoint is lost.
-	LogId         []byte `protobuf:"bytes,20,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	Epoch         uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogId            []byte `protobuf:"bytes,20,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Epoch            uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AgeClockUnixNano int64  `protobuf:"varint,22,opt,name=age_clock_unix_nano,json=ageClockUnixNano,proto3" json:"age_clock_unix_nano,omitempty"` // a reading of upkeep.AgeClock
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Local) Reset() {
@@ -238,6 +239,13 @@ func (x *Local) GetLogId() []byte {
 func (x *Local) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Local) GetAgeClockUnixNano() int64 {
+	if x != nil {
+		return x.AgeClockUnixNano
 	}
 	return 0
 }
@@ -547,7 +555,8 @@ type Cluster struct {
 	Backup     *Backup     `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The names of validators that have been removed and not added again, oldest
 	// first. Their certificates are no longer honoured. Kept from level 2 on.
-	Removed       []string `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	DateSteps     []*DateStep `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"` // the latest, oldest first; from level 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +745,74 @@ func (x *Cluster) GetRemoved() []string {
 	return nil
 }
 
+func (x *Cluster) GetDateSteps() []*DateStep {
+	if x != nil {
+		return x.DateSteps
+	}
+	return nil
+}
+
+// DateStep is a place where the batches' dates go back, or leap forward again by as much.
+type DateStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // the first after the step
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`         // in milliseconds since 1970
+	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DateStep) Reset() {
+	*x = DateStep{}
+	mi := &file_stored_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DateStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DateStep) ProtoMessage() {}
+
+func (x *DateStep) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DateStep.ProtoReflect.Descriptor instead.
+func (*DateStep) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DateStep) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *DateStep) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *DateStep) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // Backup is the one that retention follows. It is empty if the log has had a
 // backup, but the next to report may take its place.
 type Backup struct {
@@ -748,7 +825,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +837,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +850,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{7}
+	return file_stored_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Backup) GetId() []byte {
@@ -802,7 +879,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +891,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +904,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{8}
+	return file_stored_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -858,14 +935,14 @@ type Checkpoint struct {
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Cluster       *Cluster               `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	PageVersions  []uint64               `protobuf:"varint,4,rep,packed,name=page_versions,json=pageVersions,proto3" json:"page_versions,omitempty"`
-	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch, which no later one may precede
+	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +954,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +967,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{9}
+	return file_stored_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -939,7 +1016,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1028,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1041,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{10}
+	return file_stored_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -994,7 +1071,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1083,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1096,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetJson() []byte {
@@ -1054,15 +1131,16 @@ func (x *Command) GetRaiseLevel() uint32 {
 type Guard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`                  // the name of the token that sent it
-	Unticketed    bool                   `protobuf:"varint,3,opt,name=unticketed,proto3" json:"unticketed,omitempty"` // the caller used no ticket, so a validator got one for it
+	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`                                      // the name of the token that sent it
+	Unticketed    bool                   `protobuf:"varint,3,opt,name=unticketed,proto3" json:"unticketed,omitempty"`                     // the caller used no ticket, so a validator of release 0.2.0 got one for it
+	TokenSha256   []byte                 `protobuf:"bytes,4,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"` // of the token that sent it; stored from level 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1152,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1165,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{12}
+	return file_stored_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -1111,6 +1189,13 @@ func (x *Guard) GetUnticketed() bool {
 	return false
 }
 
+func (x *Guard) GetTokenSha256() []byte {
+	if x != nil {
+		return x.TokenSha256
+	}
+	return nil
+}
+
 // Ticket is a command's place in the order in which commands were begun.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1123,7 +1208,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1220,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1233,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -1187,7 +1272,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1284,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1297,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -1270,7 +1355,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1367,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1380,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15}
+	return file_stored_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -1338,7 +1423,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1435,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1448,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{10, 0}
+	return file_stored_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -1403,7 +1488,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd3\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x82\x02\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1412,7 +1497,8 @@ const file_stored_proto_rawDesc = "" +
 	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\x12\x16\n" +
 	"\x06forked\x18\x06 \x01(\bR\x06forked\x12\x15\n" +
 	"\x06log_id\x18\x14 \x01(\fR\x05logId\x12\x14\n" +
-	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\"y\n" +
+	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\x12-\n" +
+	"\x13age_clock_unix_nano\x18\x16 \x01(\x03R\x10ageClockUnixNano\"y\n" +
 	"\x04Note\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +
@@ -1432,7 +1518,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xb1\x06\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe5\x06\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1461,7 +1547,13 @@ const file_stored_proto_rawDesc = "" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
 	"recoveries\x12)\n" +
 	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12\x18\n" +
-	"\aremoved\x18  \x03(\tR\aremoved\"0\n" +
+	"\aremoved\x18  \x03(\tR\aremoved\x122\n" +
+	"\n" +
+	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\"J\n" +
+	"\bDateStep\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x03R\x02to\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"b\n" +
@@ -1490,13 +1582,14 @@ const file_stored_proto_rawDesc = "" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
 	"\x05guard\x18\x0e \x01(\v2\x10.weir.wire.GuardR\x05guard\x12\x1f\n" +
 	"\vraise_level\x18\x0f \x01(\rR\n" +
-	"raiseLevel\"b\n" +
+	"raiseLevel\"\x85\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
 	"\n" +
 	"unticketed\x18\x03 \x01(\bR\n" +
-	"unticketed\"J\n" +
+	"unticketed\x12!\n" +
+	"\ftoken_sha256\x18\x04 \x01(\fR\vtokenSha256\"J\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1534,7 +1627,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -1544,40 +1637,42 @@ var file_stored_proto_goTypes = []any{
 	(*Roster)(nil),              // 5: weir.wire.Roster
 	(*Token)(nil),               // 6: weir.wire.Token
 	(*Cluster)(nil),             // 7: weir.wire.Cluster
-	(*Backup)(nil),              // 8: weir.wire.Backup
-	(*Recovery)(nil),            // 9: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 10: weir.wire.Checkpoint
-	(*GatewayPage)(nil),         // 11: weir.wire.GatewayPage
-	(*Command)(nil),             // 12: weir.wire.Command
-	(*Guard)(nil),               // 13: weir.wire.Guard
-	(*Ticket)(nil),              // 14: weir.wire.Ticket
-	(*PastCommand)(nil),         // 15: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 16: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 17: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 18: raftpb.ConfState
+	(*DateStep)(nil),            // 8: weir.wire.DateStep
+	(*Backup)(nil),              // 9: weir.wire.Backup
+	(*Recovery)(nil),            // 10: weir.wire.Recovery
+	(*Checkpoint)(nil),          // 11: weir.wire.Checkpoint
+	(*GatewayPage)(nil),         // 12: weir.wire.GatewayPage
+	(*Command)(nil),             // 13: weir.wire.Command
+	(*Guard)(nil),               // 14: weir.wire.Guard
+	(*Ticket)(nil),              // 15: weir.wire.Ticket
+	(*PastCommand)(nil),         // 16: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 17: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 18: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 19: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.notes:type_name -> weir.wire.Note
 	4,  // 1: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 2: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	18, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	19, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 4: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 5: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
-	15, // 6: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	9,  // 7: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	8,  // 8: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
-	7,  // 9: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	17, // 10: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 11: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	13, // 12: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	14, // 13: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	14, // 14: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 15: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 6: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	10, // 7: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	9,  // 8: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	8,  // 9: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	7,  // 10: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	18, // 11: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 12: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	14, // 13: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	15, // 14: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	15, // 15: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 16: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -1591,7 +1686,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

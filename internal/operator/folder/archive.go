@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -31,6 +32,7 @@ func OpenArchive(ctx context.Context, dir disk.FS) (*Archive, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	a := &Archive{Folder: f, records: reader.NewArchive(f.Log, s)}
+	a.records.TimeOfDay = func() (time.Time, bool) { return time.Now(), true }
 	a.records.SetIndex(f.index)
 	return a, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -67,6 +68,8 @@ type Recovery struct {
 	label    Label
 	snapshot state.Snapshot
 	term     uint64
+	// ageClock is read first, since the recovery may close a segment, and dates it by this machine's clock.
+	ageClock int64
 	// staleIDs is set if the ID index knows records after End.
 	staleIDs bool
 }
@@ -121,8 +124,15 @@ func (f *Folder) newRecovery(founder Founder) (*Recovery, error) {
 	if founder.Lab && !f.cluster().Lab {
 		return nil, errors.New("the configuration has a lab section, but this log was not founded as a lab")
 	}
+	local, err := wire.DecodeLocal(f.found.State.Local)
+	if err != nil {
+		return nil, err
+	}
 	last := f.Log.Last()
-	return &Recovery{Before: before, End: last, dir: f.dir, founder: founder, term: max(f.found.State.Term, last.Term) + 1}, nil
+	return &Recovery{
+		Before: before, End: last, dir: f.dir, founder: founder, term: max(f.found.State.Term, last.Term) + 1,
+		ageClock: upkeep.LastAgeReading(local.AgeClockUnixNano, f.Log.Segments(), founder.Now),
+	}, nil
 }
 
 // findDamagedIDs has the index check every run, and mark those that fail.
@@ -206,7 +216,7 @@ func (r *Recovery) Carry(ctx context.Context) error {
 // state at that entry, so that no validator applies an older change of members to it.
 func (r *Recovery) beginEpoch(f *Folder) error {
 	id, index := r.Cluster.Roster.Member(r.founder.Name).Voter, r.snapshot.Checkpoint.Index
-	local, err := (&wire.Local{Name: r.founder.Name, RaftId: id, LogId: r.Cluster.LogId, Epoch: r.Cluster.Epoch}).Encode()
+	local, err := (&wire.Local{Name: r.founder.Name, RaftId: id, LogId: r.Cluster.LogId, Epoch: r.Cluster.Epoch, AgeClockUnixNano: r.ageClock}).Encode()
 	if err != nil {
 		return err
 	}

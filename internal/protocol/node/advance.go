@@ -55,7 +55,7 @@ func (n *Node) tick(now time.Time) {
 	if n.peers.Superseded {
 		n.fail(ErrSuperseded)
 	}
-	n.compareClocks(now)
+	n.tendClock(now)
 	n.tendRetention(now)
 	n.measureProgress(now)
 	n.watchLink(now)

@@ -53,6 +53,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 		return ErrForked
 	}
 	n.lineage = lineage{local.LogId, local.Epoch}
+	n.expiry.clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
 	n.peers.Notes.Restore(local.Notes)
 	n.peers.Self.RaftID = local.RaftId
 	if found.OnlyMoved {
@@ -73,7 +74,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 func (n *Node) local(id uint64) []byte {
 	local, err := (&wire.Local{
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Notes: n.peers.Notes.All(),
-		LogId: n.lineage.logID, Epoch: n.lineage.epoch,
+		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.expiry.clock.Save(n.options.Now()),
 	}).Encode()
 	if err != nil {
 		n.fail(err)
@@ -135,6 +136,9 @@ func (n *Node) tendIdentity(now time.Time) {
 	}
 	if now.Sub(me.savedAt) >= saveNotesEvery {
 		me.savedAt = now
+		if n.expiry.clock.Unsaved(now) && n.log.Last().Position > n.log.Base().Position {
+			n.writer.SetLocal(n.local(id))
+		}
 		n.writer.Flush()
 		if n.peers.Notes.Changed {
 			n.writer.SetLocal(n.local(id))

@@ -93,7 +93,7 @@ type Node struct {
 	log     *logstore.Log
 	writer  *consensus.Writer
 	peers   *peers.Table
-	clock   *peers.Clock
+	clock   timeOfDay
 	index   *ids.Index      // nil until there is a log
 	raft    *consensus.Raft // nil unless it is running
 	applied record.Mark
@@ -141,17 +141,17 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	o.Disk = reserved.Whole()
-	clock := &peers.Clock{}
-	date := func() time.Time { return upkeep.SegmentDate(clock, o.Now()) }
-	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: date})
+	n := &Node{options: o, State: &state.State{}}
+	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: n.segmentDate})
 	if err != nil {
 		return nil, err
 	}
 	now := o.Now()
-	n := &Node{options: o, clock: clock, log: log, State: &state.State{}, outboxes: outboxes.New(now), tickedAt: now}
+	n.log, n.outboxes, n.tickedAt = log, outboxes.New(now), now
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
+	n.Reader.TimeOfDay = n.shownTime
 	n.transfers = n.newTransfers()
 	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}

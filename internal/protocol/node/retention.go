@@ -8,27 +8,30 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const (
-	retainEvery = 250 * time.Millisecond
-	// clockPatience outlasts the wait for a jump of the clocks to be believed.
-	clockPatience = 2 * time.Minute
-)
+const retainEvery = 250 * time.Millisecond
 
 // expiry is what this validator makes of its records' age.
 type expiry struct {
+	clock   upkeep.AgeClock
 	ages    upkeep.Ages
-	vote    *wire.Expired // nil unless there is an age limit, and an agreed time
+	vote    *wire.Expired // nil unless there is an age limit
 	votedAt time.Time
-	// agreedAt is when it last had the time that it needed, and warned whether it has said so since.
-	agreedAt time.Time
-	warned   bool
-	logged   uint64 // the trim point last logged
+	logged  uint64 // the trim point last logged
+}
+
+// segmentDate is the date for a segment that is closed now. Any goroutine may call it.
+func (n *Node) segmentDate() time.Time {
+	date := n.expiry.clock.Read(n.options.Now())
+	// The validator may still go back to release 0.2.0, which ages segments by the time of day.
+	if own := n.options.TimeOfDay(); n.State.Level() < record.Level3 && own.After(date) {
+		return own
+	}
+	return date
 }
 
 func (n *Node) tendRetention(now time.Time) {
@@ -37,17 +40,10 @@ func (n *Node) tendRetention(now time.Time) {
 		return
 	}
 	e.vote, e.votedAt = nil, now
-	span, agreed := n.agreedTime(now)
 	seconds, segments := cluster.GetRetainSeconds(), n.log.Segments()
-	e.ages.Observe(now, segments, max(n.applied.Index, n.writer.Durable().Commit)) // a limit may be set later
-	if agreed && seconds > 0 {
-		e.vote = &wire.Expired{Seconds: seconds, Position: e.ages.Expired(segments, n.applied.Index, span, seconds)}
-	}
-	if agreed || seconds == 0 || n.knownLeader().Name == "" {
-		e.agreedAt, e.warned = now, false
-	} else if !e.warned && now.Sub(e.agreedAt) > clockPatience {
-		e.warned = true
-		n.options.Log.Warn("no record can expire, as no majority of the voters agrees on the time; check their clocks")
+	e.ages.Observe(e.clock.Read(now), segments, max(n.applied.Index, n.writer.Durable().Commit)) // a limit may be set later
+	if seconds > 0 {
+		e.vote = &wire.Expired{Seconds: seconds, Position: e.ages.Expired(segments, n.applied.Index, seconds)}
 	}
 	if trim := cluster.GetTrim().GetPosition(); !n.running() {
 		e.logged = trim // it is replaying what it has logged before
@@ -88,15 +84,11 @@ func (n *Node) expired(now time.Time) uint64 {
 // previewRetention counts the records that a retention would let go now, and the
 // present one would not. No trim passes the leader's own view, so that is the most.
 func (n *Node) previewRetention(r *api.Retention) api.CommandResult {
-	span, agreed := n.agreedTime(n.options.Now())
-	if own := n.options.TimeOfDay(); !agreed {
-		span = peers.Span{Earliest: own, Latest: own} // they would go once the clocks agree
-	}
 	ages, segments := n.expiry.ages, n.log.Segments()
 	trimPoint := func(c *wire.Cluster) uint64 {
 		limits := upkeep.Limits{MaxBytes: c.RetainBytes, Needed: state.BackupLimit(c)}
 		if c.RetainSeconds > 0 {
-			limits.Expired = ages.Expired(segments, n.applied.Index, span, c.RetainSeconds)
+			limits.Expired = ages.Expired(segments, n.applied.Index, c.RetainSeconds)
 		}
 		return max(limits.TrimPoint(segments, n.applied).Position, c.Trim.GetPosition())
 	}

@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,6 +14,9 @@ const (
 	// jumpWait is how long the agreed time must keep to a jump before it is believed.
 	// That rides out a slip of a time server that most validators share.
 	jumpWait = time.Minute
+	// longestLull is how long after the log's last date a new process's first reading may
+	// be without counting as a jump. A clock that is set to the wrong zone is off by more.
+	longestLull = time.Hour - 2*ClockTolerance
 )
 
 // Span holds the readings of a majority's clocks at one moment. So while only a
@@ -25,44 +30,82 @@ func (s Span) add(d time.Duration) Span { return Span{s.Earliest.Add(d), s.Lates
 // Clock is the time of day that a majority of the voters agree on. Its methods
 // take the validator's monotonic time as now.
 type Clock struct {
-	agreed atomic.Pointer[reading] // nil while there is none
+	// shown is nil while no majority agrees, and agreed also while a jump is not yet believed.
+	shown, agreed atomic.Pointer[reading]
 	// believed is the last reading that was agreed, and jumped the first since then that did not follow from it.
 	believed, jumped *reading
+	// former is what was believed before the last jump. Clocks that return to it are believed at once.
+	former *reading
 }
 
 type reading struct {
 	Span
 	at time.Time
+	// lull is how much later the true time may have been.
+	lull time.Duration
 }
 
 func (r *reading) followsFrom(earlier *reading) bool {
-	return earlier != nil && r.Earliest.Sub(earlier.Earliest.Add(r.at.Sub(earlier.at))).Abs() <= ClockTolerance
+	if earlier == nil {
+		return false
+	}
+	ahead := r.Earliest.Sub(earlier.Earliest.Add(r.at.Sub(earlier.at)))
+	return ahead >= -ClockTolerance && ahead-ClockTolerance <= earlier.lull
 }
 
-// Read returns the agreed time, if there is one. Any goroutine may call it.
-func (c *Clock) Read(now time.Time) (span Span, ok bool) {
-	r := c.agreed.Load()
+func (r *reading) movedTo(now time.Time) (span Span, ok bool) {
 	if r == nil {
 		return Span{}, false
 	}
 	return r.add(now.Sub(r.at)), true
 }
 
+// Read returns the agreed time, if there is one. Any goroutine may call it.
+func (c *Clock) Read(now time.Time) (span Span, ok bool) { return c.agreed.Load().movedTo(now) }
+
+// Shown is Read without the wait after a jump.
+func (c *Clock) Shown(now time.Time) (span Span, ok bool) { return c.shown.Load().movedTo(now) }
+
+// Expect gives a new process the log's last date, which is zero if it has none. Clocks
+// are most often wrong at boot, so until then every reading counts as a jump.
+func (c *Clock) Expect(now time.Time, lastUnixMilli int64) {
+	if c.believed != nil {
+		return
+	}
+	last := time.UnixMilli(lastUnixMilli)
+	if c.former = (&reading{Span{last, last}, now, longestLull}); lastUnixMilli == 0 {
+		c.former.lull = math.MaxInt64
+	}
+}
+
 // Set takes the clocks of the voters in reach, this validator's among them if it votes.
 func (c *Clock) Set(now time.Time, clocks []Span, majority int) {
-	span, ok := closest(clocks, majority)
-	r := &reading{span, now}
-	switch {
-	case !ok:
+	var r *reading
+	if span, ok := closest(clocks, majority); ok {
+		r = &reading{Span: span, at: now}
+	}
+	c.shown.Store(r)
+	if r != nil && !c.believe(r) {
 		r = nil
-	case c.believed == nil || r.followsFrom(c.believed) || r.followsFrom(c.jumped) && now.Sub(c.jumped.at) >= jumpWait:
-		c.believed, c.jumped = r, nil
-	case r.followsFrom(c.jumped):
-		r = nil
-	default:
-		c.jumped, r = r, nil
 	}
 	c.agreed.Store(r)
+}
+
+func (c *Clock) believe(r *reading) bool {
+	switch {
+	case r.followsFrom(c.believed):
+	case r.followsFrom(c.former):
+		c.former = c.believed
+	case !r.followsFrom(c.jumped):
+		c.jumped = r
+		return false
+	case r.at.Sub(c.jumped.at) < jumpWait:
+		return false
+	default:
+		c.former = cmp.Or(c.believed, c.former)
+	}
+	c.believed, c.jumped = r, nil
+	return true
 }
 
 // closest returns the span of the count clocks that are nearest each other, if they agree.

@@ -36,6 +36,7 @@ func TestTheAgreedTimeNeedsAMajorityOfClocksCloseTogether(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var clock Clock
+			clock.Expect(noon, 0)
 			clock.Set(noon, clocksAt(noon, c.offsets...), c.majority)
 			later := noon.Add(time.Second)
 			span, ok := clock.Read(later)
@@ -47,23 +48,36 @@ func TestTheAgreedTimeNeedsAMajorityOfClocksCloseTogether(t *testing.T) {
 }
 
 func TestAJumpOfEveryClockIsBelievedOnlyOnceItHasLasted(t *testing.T) {
-	var clock Clock
-	now := noon
-	for i, step := range []struct {
+	type step struct {
 		after, offset time.Duration
 		agreed        bool
-	}{
-		{0, 0, true},
-		{time.Second, 8 * day, false},
-		{time.Second, 0, true},
-		{jumpWait, 8 * day, false}, // the first jump's wait does not count for the second
-		{jumpWait / 2, 8 * day, false},
-		{jumpWait / 2, 8 * day, true},
+	}
+	for name, steps := range map[string][]step{
+		"while it runs": {
+			{0, 0, true},
+			{time.Second, 10 * time.Minute, false},
+			{time.Second, 0, true},
+			{jumpWait, 8 * day, false}, // the first jump's wait does not count for the second
+			{jumpWait / 2, 8 * day, false},
+			{jumpWait / 2, 8 * day, true},
+			{day, 0, true}, // a return needs no wait
+		},
+		"ahead at boot":           {{0, time.Hour, false}, {2 * time.Second, 0, true}},
+		"behind at boot":          {{0, -10 * time.Minute, false}, {2 * time.Second, 0, true}},
+		"ahead at boot, for long": {{0, 365 * day, false}, {jumpWait, 365 * day, true}, {day, 0, true}},
+		"after a short lull":      {{0, 30 * time.Minute, true}},
 	} {
-		now = now.Add(step.after)
-		clock.Set(now, clocksAt(now, step.offset), 1)
-		if span, ok := clock.Read(now); ok != step.agreed || ok && span.Earliest.Sub(now) != step.offset {
-			t.Errorf("step %d: got %v, %v", i, span, ok)
+		var clock Clock
+		now := noon
+		for i, step := range steps {
+			now = now.Add(step.after)
+			if i == 0 {
+				clock.Expect(now, noon.UnixMilli())
+			}
+			clock.Set(now, clocksAt(now, step.offset), 1)
+			if span, ok := clock.Read(now); ok != step.agreed || ok && span.Earliest.Sub(now) != step.offset {
+				t.Errorf("%s, step %d: got %v, %v", name, i, span, ok)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ package reader
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,6 +19,9 @@ import (
 
 // Reader reads what the loop has published as applied.
 type Reader struct {
+	// TimeOfDay gives the present time, if that is known. It must be set before the first read.
+	TimeOfDay func() (time.Time, bool)
+
 	log     *logstore.Log
 	batches *batches.Store
 	state   *state.State
@@ -37,6 +41,7 @@ type progress struct {
 // of batches in memory.
 func New(log *logstore.Log, s *state.State, cacheBytes int) *Reader {
 	r := &Reader{log: log, batches: batches.New(log, cacheBytes), state: s}
+	r.TimeOfDay = func() (time.Time, bool) { return time.Time{}, false }
 	r.applied.Store(&progress{more: make(chan struct{})})
 	return r
 }

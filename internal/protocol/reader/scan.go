@@ -19,7 +19,8 @@ var ErrUnknownGateway = &api.Error{Reason: api.UnknownGateway, Field: "gateway",
 type scan struct {
 	gateways *state.Gateways
 	filter   api.Filter
-	only     uint32 // the number of the filter's gateway, or zero
+	only     uint32  // the number of the filter's gateway, or zero
+	stretch  stretch // which a scan never leaves
 	through  uint64
 	visit    func(*api.Record)
 
@@ -44,25 +45,40 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 		return api.Page{}, err
 	}
 	s := scan{
-		gateways: &r.state.Gateways, filter: filter, only: only, through: last, visit: visit,
-		page: api.Page{Next: from, Last: last}, recordsLeft: limit,
+		gateways: &r.state.Gateways, filter: filter, only: only, stretch: stretch{last: endless, doubtAfter: endless}, visit: visit,
+		recordsLeft: limit,
 	}
+	if filter.HasRange() {
+		if from, s.stretch, err = r.enter(from, last, &filter); err != nil {
+			return api.Page{}, r.explain(err)
+		}
+	}
+	s.page, s.through = api.Page{Next: from, Last: last}, min(last, s.stretch.last)
 	switch {
 	case from > last && last >= first && !filter.Until.IsZero():
 		var newest record.Description
 		newest, err = r.describe(last)
-		s.page.Done = reaches(newest.Date, filter.Until)
+		s.page.Done = last >= s.stretch.first && s.completes(newest.Date)
 	case from > last || limit <= 0:
 	case only != 0:
-		err = r.batches.Sift(from, last, only, s.take)
+		err = r.batches.Sift(from, s.through, only, s.take)
 	default:
-		s.through = min(last, from+uint64(limit)-1)
+		s.through = min(s.through, from+uint64(limit)-1)
 		err = r.batches.Read(from, s.through, s.take)
 	}
 	if err != nil && s.page.Next == from {
 		return api.Page{}, r.explain(err)
 	}
 	return s.page, nil
+}
+
+// enter returns the stretch in which a scan goes on. One that has come to a new stretch seeks anew.
+func (r *Reader) enter(from, last uint64, filter *api.Filter) (start uint64, s stretch, err error) {
+	if s = r.stretchesFrom(from)[0]; from != s.first || from == 1 || filter.Since.IsZero() {
+		return from, s, nil
+	}
+	start, _, err = r.seekRange(from, last, filter)
+	return start, r.stretchesFrom(start)[0], err
 }
 
 func (r *Reader) numberOf(gateway string) (uint32, error) {
@@ -75,13 +91,31 @@ func (r *Reader) numberOf(gateway string) (uint32, error) {
 	return 0, ErrUnknownGateway
 }
 
+// passes reports whether a date is at or after the end of the range.
+func (s *scan) passes(d record.Date) bool {
+	return !s.filter.Until.IsZero() && reaches(d, s.filter.Until)
+}
+
+// completes reports whether no record after a batch can be in the range.
+func (s *scan) completes(d record.Date) bool {
+	return s.passes(d) && s.stretch.isLast() && !s.stretch.doubts(d)
+}
+
 func (s *scan) take(batch *record.Batch) (stoppedAt uint64, err error) {
-	if !s.filter.Until.IsZero() && reaches(batch.Date, s.filter.Until) {
+	wanted := s.stretch.doubts(batch.Date) && s.stretch.takesDoubted(&s.filter)
+	switch {
+	case wanted:
+	case !s.passes(batch.Date):
+		wanted = !datedBefore(batch.Date, s.filter.Since)
+	case s.completes(batch.Date):
 		s.page.Done = true
+		return batch.Last(), nil
+	case !s.stretch.unordered:
+		s.page.Next = min(s.stretch.last, s.page.Last) + 1
 		return batch.Last(), nil
 	}
 	through := min(batch.Last(), s.through)
-	if len(batch.Heads) > 0 && !datedBefore(batch.Date, s.filter.Since) {
+	if len(batch.Heads) > 0 && wanted {
 		if stoppedAt, err = s.takeRecords(batch, through); stoppedAt != batches.GoOn || err != nil {
 			return stoppedAt, err
 		}

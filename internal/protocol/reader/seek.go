@@ -8,12 +8,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// reaches reports whether a batch, and so every later one, is no earlier than t.
+// reaches reports whether a batch, and so every later one of its stretch, is no earlier than t.
 func reaches(d record.Date, t time.Time) bool {
 	return d.UnixMilli != 0 && !time.UnixMilli(d.UnixMilli).Before(t)
 }
 
-// datedBefore reports whether a batch, and so every earlier one, is earlier than t.
+// datedBefore reports whether a batch, and so every earlier one of its stretch, is earlier than t.
 func datedBefore(d record.Date, t time.Time) bool { return d.Known && !reaches(d, t) }
 
 // Seek is service.Service's.
@@ -24,9 +24,9 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 	last, first := r.applied.Load().Position, r.First()
 	start = max(from, first)
 	missesNone := max(from, 1) >= first
-	if !filter.Since.IsZero() && start <= last {
+	if !filter.Since.IsZero() {
 		var afterEarlier bool
-		if start, afterEarlier, err = r.seekTime(start, last, filter.Since); err != nil {
+		if start, afterEarlier, err = r.seekRange(start, last, &filter); err != nil {
 			return 0, r.explain(err)
 		}
 		missesNone = missesNone || afterEarlier
@@ -39,7 +39,32 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 	return start, nil
 }
 
-// seekTime skips the records between two positions that are known to be earlier than
+// seekRange skips the records that are known to be earlier than the filter's range. It
+// reports whether the trimmed records are so too, if the first of them precede from.
+func (r *Reader) seekRange(from, last uint64, filter *api.Filter) (start uint64, afterEarlier bool, err error) {
+	start = from
+	for _, s := range r.stretchesFrom(from) {
+		through := min(s.last, last)
+		afterEarlier = afterEarlier || start <= last && s.doubtAfter != endless && !s.behind && filter.Since.After(time.UnixMilli(s.doubtAfter))
+		switch {
+		case start > last, s.unordered, s.behind && s.takesDoubted(filter):
+			return start, afterEarlier, nil
+		case s.endsBefore(filter.Since):
+			start, afterEarlier = through+1, true
+		default:
+			var met bool
+			if start, met, err = r.seekTime(start, through, filter.Since); err != nil {
+				return 0, false, err
+			}
+			if afterEarlier = afterEarlier || met && !s.behind; start <= through {
+				return start, afterEarlier, nil
+			}
+		}
+	}
+	return start, afterEarlier, nil
+}
+
+// seekTime skips the records between two positions of one stretch that are known to be earlier than
 // t. It reports whether it met any, which shows that all before them are earlier too.
 func (r *Reader) seekTime(from, last uint64, t time.Time) (start uint64, afterEarlier bool, err error) {
 	start, before, err := r.bisect(from, last, t)

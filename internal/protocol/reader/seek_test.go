@@ -90,7 +90,7 @@ func TestFiltersPickWhatTheRuleSaysOrReportATrim(t *testing.T) {
 				if date.Known {
 					step--
 				}
-				level, date = record.Level2, date.Next(time.UnixMilli(max(date.UnixMilli, 10)+step), random.IntN(4) > 0)
+				level, date = record.Level2, date.Next(record.Level2, time.UnixMilli(max(date.UnixMilli, 10)+step), random.IntN(4) > 0)
 			}
 			gateways := make([]uint32, 1+random.IntN(4)*random.IntN(30))
 			for j := range gateways {

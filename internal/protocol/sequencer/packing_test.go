@@ -79,11 +79,11 @@ func TestOnlySoManyBatchesArePackedAtOnce(t *testing.T) {
 	c.expectDrained()
 }
 
-func TestDatesNeverGoBackAndAreNeverMadeUp(t *testing.T) {
+func TestDatesRideOutASmallSkewAndAreNeverMadeUp(t *testing.T) {
 	c := newScript(t)
 
-	// An earlier leader's clock was an hour ahead, and its batch is in a checkpoint only.
-	inherited := record.Date{UnixMilli: c.now.Add(time.Hour).UnixMilli(), Known: true}
+	// An earlier leader's clock was a little ahead, and its batch is in a checkpoint only.
+	inherited := record.Date{UnixMilli: c.now.Add(30 * time.Second).UnixMilli(), Known: true}
 	old := writeOf(1, 0, "old")
 	draft, err := record.Pack(record.Level2, [][]byte{old.Append(nil)}, record.Quick)
 	c.must(err)

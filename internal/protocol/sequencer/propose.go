@@ -90,7 +90,8 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 	e := p.entry
 	var data []byte
 	if len(e.writes) > 0 && p.err == nil {
-		s.date = s.date.Next(s.TimeOfDay(now))
+		timeOfDay, agreed := s.TimeOfDay(now)
+		s.date = s.date.Next(s.State.Level(), timeOfDay, agreed)
 		data = p.draft.Place(s.LastPosition+1, s.date)
 	}
 	if len(e.writes)+len(e.deferred) > 0 && (p.err != nil || !s.append(now, data, e)) {

@@ -40,7 +40,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	}
 	s.index = e.GetIndex()
 	if d, err := record.Describe(e); err != nil || d.Kind == record.KindBatch || d.Kind == record.KindEmpty {
-		s.date.UnixMilli = max(s.date.UnixMilli, d.Date.UnixMilli)
+		s.takeDate(&d)
 		return Applied{}, err
 	}
 	s.changed = s.index

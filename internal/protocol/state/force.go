@@ -58,7 +58,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		cluster.Trim = nil
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
-	forced.Checkpoint.DateUnixMilli = s.Checkpoint.DateUnixMilli
+	forced.Checkpoint.DateUnixMilli = cutDates(cluster, s.Checkpoint.DateUnixMilli, f.KeptThrough)
 	for _, page := range s.Pages {
 		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}
 		forced.Pages = append(forced.Pages, page)

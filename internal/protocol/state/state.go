@@ -11,11 +11,10 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
-// Cluster, Recoveries, TokenOf, RoleOf and the methods of Gateways that say so.
+// Cluster, Date, Recoveries, TokenOf, RoleOf and the methods of Gateways that say so.
 //
 // It may be ahead of the local log, since a joining validator starts from a
 // peer's checkpoint and fills its log afterwards.
@@ -24,7 +23,7 @@ type State struct {
 
 	index   uint64
 	changed uint64
-	date    record.Date
+	date    atomic.Int64
 	cluster atomic.Pointer[wire.Cluster]
 	// recoveries is converted once, since every answer to a client looks at the epoch.
 	recoveries atomic.Pointer[[]api.Recovery]
@@ -35,10 +34,6 @@ func (s *State) Index() uint64 { return s.index }
 
 // Changed is the last entry applied here that was more than records.
 func (s *State) Changed() uint64 { return s.changed }
-
-// Date is one that the next batch must not precede. It outlives the batch that it
-// came from, which may be trimmed.
-func (s *State) Date() record.Date { return s.date }
 
 // Cluster returns a value that never changes, or nil if there is no log yet.
 func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
@@ -75,7 +70,7 @@ type Snapshot struct {
 func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
 	checkpoint := checkpointOf(s.index, s.Cluster())
-	checkpoint.DateUnixMilli = s.date.UnixMilli
+	checkpoint.DateUnixMilli = s.date.Load()
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
 	}
@@ -84,7 +79,7 @@ func (s *State) Snapshot() Snapshot {
 
 // Restore replaces the state.
 func (s *State) Restore(snapshot Snapshot) {
-	s.index, s.date = snapshot.Checkpoint.Index, record.Date{UnixMilli: snapshot.Checkpoint.DateUnixMilli}
+	s.index = snapshot.Checkpoint.Index
 	s.Gateways.restore(snapshot.Pages)
 	var recoveries []api.Recovery
 	for _, r := range snapshot.Checkpoint.Cluster.GetRecoveries() {
@@ -92,4 +87,5 @@ func (s *State) Restore(snapshot Snapshot) {
 	}
 	s.recoveries.Store(&recoveries)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
+	s.date.Store(snapshot.Checkpoint.DateUnixMilli)
 }

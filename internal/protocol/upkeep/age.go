@@ -1,29 +1,18 @@
 package upkeep
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
-// SegmentDate is the date for a segment that is closed now: no earlier than the
-// true time. With no agreed time it is the far future, which Ages takes as no date.
-func SegmentDate(clock *peers.Clock, now time.Time) time.Time {
-	if span, ok := clock.Read(now); ok {
-		return span.Latest
-	}
-	return time.Unix(0, math.MaxInt64)
-}
-
-// Ages tells how old records are by one validator's own segments. That is only
-// its vote, since release 0.1.0 and a restore date segments by a single clock.
+// Ages tells how old records are by one validator's own segments and its AgeClock. That
+// is only its vote, since earlier releases and a restore date segments by the time of day.
 type Ages struct {
-	// An undated segment is as old as the next dated one. If none follows, it is
-	// dated when it is first seen: these are its last index, and that time.
+	// A segment is undated if its date has not come. It is then as old as the next dated one.
+	// If none follows, it is dated when it is first seen: these are its last index, and that time.
 	undated uint64
 	seenAt  time.Time
 
@@ -32,13 +21,13 @@ type Ages struct {
 	observedAt time.Time
 }
 
-// sighting is a monotonic time by which the log was committed through an index.
+// sighting is a time by which the log was committed through an index.
 type sighting struct {
 	index uint64
 	at    time.Time
 }
 
-// Observe notes which closed segments have committed, at the validator's monotonic time.
+// Observe notes which closed segments have committed, at a reading of the AgeClock.
 func (a *Ages) Observe(now time.Time, segments []logstore.SegmentInfo, committed uint64) {
 	for len(a.sightings) > 0 && a.sightings[0].index < segments[0].Last.Index {
 		a.sightings = a.sightings[1:]
@@ -55,19 +44,19 @@ func (a *Ages) Observe(now time.Time, segments []logstore.SegmentInfo, committed
 }
 
 // Expired returns the position through which records were closed and committed at least so many
-// seconds ago. Their closing alone would do while the voters stay the same, since a majority must
+// seconds before the last Observe. Their closing alone would do while the voters stay the same, since a majority must
 // find a record old. But after a removal, the minority that held one for long may be a majority.
 //
 // A commit is dated by when it was seen, or by the first segment that was closed after it.
 // Only the second outlasts a restart, which therefore keeps records longer, and never less long.
-func (a *Ages) Expired(segments []logstore.SegmentInfo, applied uint64, now peers.Span, seconds int64) (position uint64) {
+func (a *Ages) Expired(segments []logstore.SegmentInfo, applied uint64, seconds int64) (position uint64) {
 	var committed uint64
 	for _, seen := range a.sightings {
 		if a.observedAt.Sub(seen.at).Seconds() >= float64(seconds) {
 			committed = seen.index
 		}
 	}
-	old := segments[:a.countOld(segments, now, seconds)]
+	old := segments[:a.countOld(segments, seconds)]
 	for _, segment := range old {
 		committed = max(committed, segment.Committed)
 	}
@@ -80,19 +69,19 @@ func (a *Ages) Expired(segments []logstore.SegmentInfo, applied uint64, now peer
 }
 
 // countOld returns how many segments, from the first, were closed at least so many seconds ago.
-func (a *Ages) countOld(segments []logstore.SegmentInfo, now peers.Span, seconds int64) (count int) {
+func (a *Ages) countOld(segments []logstore.SegmentInfo, seconds int64) (count int) {
 	for i, segment := range segments {
 		date := segment.Closed
-		if date.After(now.Latest) {
+		if date.After(a.observedAt) {
 			if i+1 < len(segments) && !segments[i+1].Closed.IsZero() {
 				continue
 			}
 			if a.undated != segment.Last.Index {
-				a.undated, a.seenAt = segment.Last.Index, now.Latest
+				a.undated, a.seenAt = segment.Last.Index, a.observedAt
 			}
 			date = a.seenAt
 		}
-		if date.IsZero() || now.Earliest.Sub(date).Seconds() < float64(seconds) {
+		if date.IsZero() || a.observedAt.Sub(date).Seconds() < float64(seconds) {
 			break
 		}
 		count = i + 1

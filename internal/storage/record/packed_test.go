@@ -214,21 +214,25 @@ func TestAnUnknownFlagIsNotIgnored(t *testing.T) {
 	}
 }
 
-func TestADateNeverGoesBackAndIsNeverMadeUp(t *testing.T) {
+func TestADateGoesBackOnlyWhenItWasWrongAndIsNeverMadeUp(t *testing.T) {
 	var date Date
 	for _, step := range []struct {
+		level  Level
 		clock  int64
 		agreed bool
 		want   Date
 	}{
-		{500, false, Date{0, false}},
-		{1000, true, Date{1000, true}},
-		{900, true, Date{1000, true}},
-		{5000, false, Date{1000, false}},
-		{1100, true, Date{1100, true}},
+		{Level3, 500, false, Date{0, false}},
+		{Level3, 1000, true, Date{1000, true}},
+		{Level3, 900, true, Date{1000, true}},
+		{Level3, 5000, false, Date{1000, false}},
+		{Level2, 900_000, true, Date{900_000, true}},
+		{Level2, 1100, true, Date{900_000, false}},
+		{Level3, 1200, true, Date{1200, true}},
+		{Level3, -1, true, Date{1200, false}},
 	} {
-		date = date.Next(time.UnixMilli(step.clock), step.agreed)
-		if at, known := date.Time(); date != step.want || known != step.agreed || at.IsZero() == known {
+		date = date.Next(step.level, time.UnixMilli(step.clock), step.agreed)
+		if at, known := date.Time(); date != step.want || known != date.Known || at.IsZero() == known {
 			t.Errorf("%+v gave %+v", step, date)
 		}
 	}

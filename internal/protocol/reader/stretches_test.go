@@ -1,0 +1,111 @@
+package reader
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+func day(n int64) time.Time { return time.UnixMilli(n * 86_400_000) }
+
+// commitOn commits a record on each day. Zero is one with no date.
+func (s *script) commitOn(days ...int64) {
+	for _, n := range days {
+		s.commitAt(record.Level3, s.state.Date().Next(record.Level3, day(n), n != 0), 40, 1)
+	}
+}
+
+func TestReadsByTimeAcrossWrongDates(t *testing.T) {
+	type read struct {
+		since, until int64
+		want         []uint64
+		done         bool
+	}
+	for name, c := range map[string]struct {
+		days  []int64
+		today int64
+		trim  uint64
+		reads []read
+	}{
+		"ahead, and put right": {[]int64{400, 402, 900, 900, 0, 404, 406}, 406, 0, []read{
+			{403, 405, []uint64{3, 4, 5, 6}, true}, {399, 401, []uint64{1}, true}, {405, 407, []uint64{7}, false}, {900, 901, []uint64{3, 4, 5}, false},
+		}},
+		"ahead, and nothing written since": {[]int64{400, 402, 900, 900}, 404, 0, []read{
+			{403, 405, []uint64{3, 4}, false}, {399, 401, []uint64{1}, true}, {406, 407, nil, false},
+		}},
+		"ahead twice": {[]int64{400, 900, 402, 903, 404}, 404, 0, []read{
+			{401, 402, []uint64{2}, true}, {403, 404, []uint64{4}, true}, {300, 399, nil, true},
+		}},
+		"behind, and put right": {[]int64{400, 402, 0, 10, 11, 404, 406}, 406, 0, []read{
+			{403, 405, []uint64{3, 4, 5, 6}, true}, {0, 401, []uint64{1, 4, 5}, true}, {11, 12, []uint64{5}, true}, {405, 0, []uint64{7}, false},
+		}},
+		"still behind":                {[]int64{400, 402, 10, 11}, 11, 0, []read{{401, 403, []uint64{2}, false}}},
+		"the wrong dates are trimmed": {[]int64{400, 900, 402, 404, 406}, 406, 3, []read{{405, 0, []uint64{5}, false}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.TimeOfDay = func() (time.Time, bool) { return day(c.today), true }
+			for i, n := range c.days {
+				if s.commitOn(n); uint64(i+1) == c.trim {
+					s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
+				}
+			}
+			for _, r := range c.reads {
+				filter := api.Filter{Since: api.TimeOf(day(r.since).UnixMilli()).Time, Until: api.TimeOf(day(r.until).UnixMilli()).Time}
+				for _, limit := range []int{1, 100} {
+					if got, page, err := s.search(limit, filter); err != nil || !slices.Equal(got, r.want) || page.Done != r.done {
+						t.Errorf("%+v gave %v, %+v and %v", r, got, page, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRecordsDatedBehindDoNotHideATrim(t *testing.T) {
+	s := newScript(t)
+	s.commitOn(400, 402)
+	s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
+	s.commitOn(10, 11, 404)
+	_, _, err := s.search(10, api.Filter{Since: day(399), Until: day(401)})
+	if failure, _ := errors.AsType[*api.Error](err); failure == nil || failure.Reason != api.Trimmed {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestARangeHoldsEveryRecordDatedInItWhateverTheClocksDid(t *testing.T) {
+	for seed := range uint64(40) {
+		random, s := rand.New(rand.NewPCG(seed, 1)), newScript(t)
+		days := make([]int64, 30)
+		if seed == 0 {
+			days = make([]int64, 3*state.MaxDateSteps)
+		}
+		for i := range days {
+			if days[i] = random.Int64N(50); i > 0 && seed > 0 && random.IntN(4) > 0 {
+				days[i] = days[i-1] + random.Int64N(2)
+			}
+		}
+		s.commitOn(days...)
+		if steps := len(s.state.Cluster().DateSteps); steps > state.MaxDateSteps || seed == 0 && steps < state.MaxDateSteps {
+			t.Fatalf("seed %d: the state holds %d steps", seed, steps)
+		}
+		for range 30 * 30 / min(len(days), 900) {
+			since := 1 + random.Int64N(50)
+			until := since + 1 + random.Int64N(10)
+			got, _, err := s.search(1+random.IntN(20), api.Filter{Since: day(since), Until: day(until)})
+			s.must(err)
+			for i, n := range days {
+				if _, found := slices.BinarySearch(got, uint64(i+1)); since <= n && n < until && !found {
+					t.Fatalf("seed %d: days %d to %d leave out position %d", seed, since, until, i+1)
+				}
+			}
+		}
+	}
+}
