@@ -76,6 +76,7 @@ func (a *answers) Key(_ string, id *api.ID) (check.Key, bool) {
 
 // check reads the target back. It may be called once, when no write is in flight. The ledger
 // hears of a write only with its record, since it would hold too much if it heard of all first.
+// Some modes give every record the place zero, which is no position, so each is one higher there.
 func (a *answers) check(ctx context.Context, target Target) (c Check, err error) {
 	var violations check.Violations
 	ledger := check.NewLedger(1, a, &violations)
@@ -85,7 +86,7 @@ func (a *answers) check(ctx context.Context, target Target) (c Check, err error)
 			body := a.first.WithNumber(n).Body()
 			sent := &check.Attempt{Key: check.Key{Seq: uint32(n)}, Digest: xxh3.Hash(body[:target.BodyBytes()])}
 			ledger.Sending(sent)
-			ledger.Answered(sent, &api.Result{Outcome: outcomes[e.outcome], Position: e.place})
+			ledger.Answered(sent, &api.Result{Outcome: outcomes[e.outcome], Position: e.place + 1})
 			e.told = true
 		}
 	}
@@ -102,7 +103,7 @@ func (a *answers) check(ctx context.Context, target Target) (c Check, err error)
 			c.Late++
 		}
 		tell(id.Number())
-		ledger.Logged(key, place, xxh3.Hash(body))
+		ledger.Logged(key, place+1, xxh3.Hash(body))
 	})
 	if err != nil {
 		return Check{}, err
