@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/figure"
 	"github.com/weirlog/weir/internal/operator/folder"
 )
 
@@ -179,10 +180,7 @@ func TestAnUpgradeFromTheFirstReleaseLosesNothing(t *testing.T) {
 	s.move(last, current)
 	s.await(0, "the level to rise", func(api.Status) bool { return s.levelHasRisen() })
 	s.awaitWrites(1000)
-	gap := stop()
-	if t.Logf("%d writes, and the longest gap was %v", s.last(), gap); gap > longestGap {
-		t.Errorf("no write was acknowledged for %v", gap)
-	}
+	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
 	s.checkLog(all...)
 	s.checkRetries(2000)
 
