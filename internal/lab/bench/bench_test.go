@@ -99,8 +99,8 @@ func TestAnHonestClusterPasses(t *testing.T) {
 			if forgers := rush.Groups["forgers"]; forgers.Invalid == 0 || forgers.Goodput > 0 {
 				t.Errorf("forgers: %+v", forgers)
 			}
-			if r.Acknowledged != int64(len(log.records)) {
-				t.Errorf("%d writes acknowledged, and %d in the log", r.Acknowledged, len(log.records))
+			if r.Acknowledged != int64(len(log.Records())) {
+				t.Errorf("%d writes acknowledged, and %d in the log", r.Acknowledged, len(log.Records()))
 			}
 		})
 	}
@@ -109,7 +109,7 @@ func TestAnHonestClusterPasses(t *testing.T) {
 // Both gateways are refused throughout. Only one was left behind by a rush.
 func TestADrainingGatewayIsNotLightButAStarvedOneIs(t *testing.T) {
 	log := newFakeLog()
-	log.answer = func(w *api.Write) api.Result {
+	log.answer = func(w api.Write) api.Result {
 		if w.Gateway == "served-1" {
 			return log.honest(w)
 		}
@@ -140,9 +140,9 @@ phases: [{name: load, for: 1s, rate: 300}]
 const victim = 7
 
 // once runs a bug in place of the write that would get the victim's position.
-func (l *fakeLog) once(bug func(w *api.Write) api.Result) {
-	l.answer = func(w *api.Write) api.Result {
-		if len(l.records) != victim-1 {
+func (l *fakeLog) once(bug func(w api.Write) api.Result) {
+	l.answer = func(w api.Write) api.Result {
+		if len(l.Records()) != victim-1 {
 			return l.honest(w)
 		}
 		l.answer = l.honest
@@ -159,28 +159,28 @@ func TestPlantedBugsAreReported(t *testing.T) {
 		plant      func(l *fakeLog)
 	}{
 		{"lost write", "", check.LostWrite, func(l *fakeLog) {
-			l.once(func(*api.Write) api.Result { return api.Result{Outcome: api.Committed, Position: victim} })
+			l.once(func(api.Write) api.Result { return api.Result{Outcome: api.Committed, Position: victim} })
 		}},
 		{"duplicate", "", check.Duplicate, func(l *fakeLog) {
-			l.once(func(w *api.Write) api.Result { defer l.append(w); return l.append(w) })
+			l.once(func(w api.Write) api.Result { defer l.Append(w); return l.Append(w) })
 		}},
 		{"committed refusal", "", check.CommittedRefusal, func(l *fakeLog) {
-			l.once(func(w *api.Write) api.Result { l.append(w); return refusal })
+			l.once(func(w api.Write) api.Result { l.Append(w); return refusal })
 		}},
 		{"changed bytes", "", check.ChangedBytes, func(l *fakeLog) {
-			l.once(func(w *api.Write) api.Result { w.Payload[0]++; return l.append(w) })
+			l.once(func(w api.Write) api.Result { w.Payload[0]++; return l.Append(w) })
 		}},
 		{"gap", "", check.Gap, func(l *fakeLog) {
 			l.serve = func(_ int, records []api.Record) []api.Record { return slices.DeleteFunc(records, isVictim) }
 		}},
 		{"reordering", "", check.WrongPosition, func(l *fakeLog) {
-			l.once(func(w *api.Write) api.Result {
-				first := *w
+			l.once(func(w api.Write) api.Result {
+				first := w
 				first.Gateway, first.Payload, first.Signature = strings.Clone(w.Gateway), slices.Clone(w.Payload), slices.Clone(w.Signature)
-				l.answer = func(second *api.Write) api.Result {
+				l.answer = func(second api.Write) api.Result {
 					l.answer = l.honest
-					l.append(second)
-					return l.append(&first)
+					l.Append(second)
+					return l.Append(first)
 				}
 				return api.Result{Outcome: api.Committed, Position: victim}
 			})
@@ -204,11 +204,9 @@ func TestPlantedBugsAreReported(t *testing.T) {
 				return records
 			}
 		}},
-		{"resend committed again", "resend: {fraction: 1}", check.BadResend, func(l *fakeLog) { l.answer = l.append }},
-		{"conflict committed", "conflicts: 1", check.BadConflict, func(l *fakeLog) { l.answer = l.append }},
-		{"own write not found", "read_back: 1", check.BadReadBack, func(l *fakeLog) {
-			l.once(func(w *api.Write) api.Result { defer clear(l.positions); return l.append(w) })
-		}},
+		{"resend committed again", "resend: {fraction: 1}", check.BadResend, func(l *fakeLog) { l.answer = l.Append }},
+		{"conflict committed", "conflicts: 1", check.BadConflict, func(l *fakeLog) { l.answer = l.Append }},
+		{"own write not found", "read_back: 1", check.BadReadBack, func(l *fakeLog) { l.forgetful = true }},
 		{"backlog over the bound", "", check.OverBound, func(l *fakeLog) {
 			var asked atomic.Int64
 			l.backlog = func() int64 {
@@ -252,8 +250,8 @@ gateways:
   - {name: many, batch: 4096, payload_bytes: 1, timeout: 1m, arrivals: {every: 1s}, share: 100}
 phases: [{name: load, for: 1s, rate: 4000}, {for: 10m, until_settled: true}]`, remote))
 	wantClean(t, r)
-	if phase := r.Phases["load"]; total(phase, phase.Offered) != len(log.records) {
-		t.Errorf("the log has %d of %+v", len(log.records), phase)
+	if phase := r.Phases["load"]; total(phase, phase.Offered) != len(log.Records()) {
+		t.Errorf("the log has %d of %+v", len(log.Records()), phase)
 	}
 }
 
@@ -272,8 +270,8 @@ phases: [{name: load, for: 500ms, rate: 8000000}]`, log.start(t)))
 func TestAWriteInDoubtIsRetriedUnderItsID(t *testing.T) {
 	t.Parallel()
 	log := newFakeLog()
-	log.once(func(w *api.Write) api.Result {
-		log.append(w)
+	log.once(func(w api.Write) api.Result {
+		log.Append(w)
 		return api.Result{Outcome: api.Unknown, Reason: api.LeaderLost}
 	})
 	r := run(t, options(t, `
@@ -282,8 +280,8 @@ gateways: [{name: g, timeout: 1m}]
 phases: [{name: load, for: 500ms, rate: 100}, {for: 2s}]`, log.start(t)))
 	wantClean(t, r)
 	phase := r.Phases["load"]
-	if offered := total(phase, phase.Offered); total(phase, phase.Unknown) != 1 || len(log.records) != offered || r.Acknowledged != int64(offered) {
-		t.Errorf("offered %d, with %d in the log and %d acknowledged: %+v", offered, len(log.records), r.Acknowledged, phase)
+	if offered := total(phase, phase.Offered); total(phase, phase.Unknown) != 1 || len(log.Records()) != offered || r.Acknowledged != int64(offered) {
+		t.Errorf("offered %d, with %d in the log and %d acknowledged: %+v", offered, len(log.Records()), r.Acknowledged, phase)
 	}
 }
 
@@ -340,8 +338,8 @@ func TestPartsAddUpToTheWhole(t *testing.T) {
 	}
 	r := report.Build(merged)
 	wantClean(t, r)
-	if got, want := r.Phases["load"].Offered, whole.Phases["load"].Offered; got != want || r.Acknowledged != int64(len(log.records)) {
-		t.Errorf("parts offered %v a second, and the whole %v; %d of %d acknowledged", got, want, r.Acknowledged, len(log.records))
+	if got, want := r.Phases["load"].Offered, whole.Phases["load"].Offered; got != want || r.Acknowledged != int64(len(log.Records())) {
+		t.Errorf("parts offered %v a second, and the whole %v; %d of %d acknowledged", got, want, r.Acknowledged, len(log.Records()))
 	}
 }
 
@@ -349,7 +347,7 @@ func TestAnInterruptedRunCleansUp(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	log := newFakeLog()
-	log.once(func(w *api.Write) api.Result { cancel(); return log.append(w) })
+	log.once(func(w api.Write) api.Result { cancel(); return log.Append(w) })
 	o := options(t, "{name: long, gateways: [{}], phases: [{for: 1h, rate: 100}]}", log.start(t))
 	if _, err := bench.Run(ctx, o); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)

@@ -1,13 +1,11 @@
-// Package servicetest is a service.Service in memory, for testing and
-// benchmarking the front ends.
+// Package servicetest is the one fake validator: a service.Service in memory, for
+// testing the front ends, the bench and the outbox.
 package servicetest
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -40,11 +38,20 @@ type Fake struct {
 	Order atomic.Pointer[api.Order]
 	// OnSubmit, if set before serving begins, runs at the start of Submit.
 	OnSubmit func()
+	// OncePerID, if set before serving begins, answers a taken ID as a real log does.
+	OncePerID bool
 
-	mu      sync.RWMutex
-	records []api.Record
-	trimmed uint64
-	more    chan struct{}
+	// turn takes writes one at a time.
+	turn  sync.Mutex
+	judge func(api.Write) api.Result
+
+	mu        sync.RWMutex
+	info      api.Info
+	records   []api.Record
+	positions map[writeKey]uint64
+	backedUp  *uint64
+	trimmed   uint64
+	more      chan struct{}
 	// held is not nil while answers are held back.
 	held []func()
 }
@@ -52,7 +59,12 @@ type Fake struct {
 var _ service.Service = (*Fake)(nil)
 
 // New returns a Fake with an empty log.
-func New() *Fake { return &Fake{more: make(chan struct{})} }
+func New() *Fake {
+	return &Fake{
+		info:      api.Info{LogID: logID, Epoch: Epoch, Signatures: api.Ed25519, Validator: "v1", Version: "test"},
+		positions: map[writeKey]uint64{}, more: make(chan struct{}),
+	}
+}
 
 // Writes returns n distinct writes with random payloads of one size.
 func Writes(n, payloadBytes int) []api.Write {
@@ -65,25 +77,6 @@ func Writes(n, payloadBytes int) []api.Write {
 		binary.BigEndian.PutUint64(writes[i].ID[8:], uint64(i+1))
 	}
 	return writes
-}
-
-// Commit appends writes to the log.
-func (f *Fake) Commit(writes []api.Write) {
-	f.Submit(writes, make([]api.Result, len(writes)), func() {})
-}
-
-// Records returns the whole log.
-func (f *Fake) Records() []api.Record {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	return f.records
-}
-
-// Trim makes the records up to a position unreadable.
-func (f *Fake) Trim(through uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.trimmed = through
 }
 
 // Hold delays the answers to writes until release is called.
@@ -121,20 +114,10 @@ func (f *Fake) Submit(writes []api.Write, results []api.Result, done func()) {
 		return
 	}
 
-	f.mu.Lock()
 	for i, w := range writes {
-		if !api.ValidName(w.Gateway) {
-			results[i] = api.Result{Outcome: api.Invalid, Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
-			continue
-		}
-		results[i] = api.Result{Outcome: api.Committed, Position: uint64(len(f.records) + 1)}
-		f.records = append(f.records, api.Record{
-			Position: results[i].Position, Time: TimeOf(results[i].Position), Gateway: strings.Clone(w.Gateway), ID: w.ID,
-			KeyVersion: max(1, w.KeyVersion), Payload: append([]byte{}, w.Payload...), Signature: bytes.Clone(w.Signature),
-		})
+		results[i] = f.take(w)
 	}
-	close(f.more)
-	f.more = make(chan struct{})
+	f.mu.Lock()
 	holding := f.held != nil
 	if holding {
 		f.held = append(f.held, done)
@@ -154,7 +137,9 @@ func (f *Fake) failure() error {
 
 // Info implements service.Service.
 func (f *Fake) Info() api.Info {
-	return api.Info{LogID: logID, Epoch: Epoch, Signatures: api.Ed25519, Validator: "v1", Version: "test"}
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.info
 }
 
 // Status implements service.Service.
@@ -227,10 +212,12 @@ func (f *Fake) Lookup(ctx context.Context, gateway string, id api.ID, minPositio
 	if err := f.Await(ctx, minPosition); err != nil {
 		return api.Record{}, err
 	}
-	for _, r := range f.Records() {
-		if r.Gateway == gateway && r.ID == id {
-			return r, nil
-		}
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if position := f.positions[writeKey{gateway, id}]; position != 0 {
+		found := f.records[position-1]
+		found.BackedUp = f.backedUp
+		return found, nil
 	}
 	return api.Record{}, api.Errorf(api.NotFound, "no such write")
 }
