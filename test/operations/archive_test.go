@@ -153,9 +153,7 @@ func TestTheCopiesOfAPrunedBackupAddUpToAWholeOne(t *testing.T) {
 
 	copied := s.through(s.last() - 100)
 	s.restore(bucket, copied, "--all-history")
-	if s.checkLog(0); s.status(0).FirstPosition != 1 {
-		t.Fatal("the history was not restored")
-	}
+	s.checkWholeHistory()
 
 	// Copies that were missed cost the history between, and no more.
 	s.refused("has lost records before position", "verify", gapped)
