@@ -69,6 +69,8 @@ type Client struct {
 	bulk     []*ring[Transport]
 	bulkTurn atomic.Uint64
 
+	requestLimit requestLimit
+
 	mu       sync.Mutex
 	log      api.LogID // zero until it is told or chosen
 	info     api.Info  // zero until a validator of the log has answered

@@ -21,6 +21,9 @@ type Entry struct {
 	// Without it, an entry that comes with its ID starts InDoubt. The first call
 	// clears it.
 	NeverSent bool
+	// SkipIfTooLarge has Write leave the entry unknown, with the reason ProxyLimit, if a
+	// proxy will not take it even alone. Otherwise Write goes on trying it now and then.
+	SkipIfTooLarge bool
 	// OnCommit, if set, is called as soon as Result and Epoch say that the entry has
 	// committed, which may be long before the call returns. It must not block, and
 	// may run on several goroutines at once.
@@ -45,7 +48,7 @@ type Entry struct {
 func (e *Entry) Committed() bool { return e.Result.Outcome == api.Committed }
 
 // settled reports whether another attempt would be pointless.
-func (e *Entry) settled() bool { return e.Committed() || e.Result.Outcome == api.Invalid }
+func (e *Entry) settled() bool { return settles(e.Result) }
 
 // adopt makes the entry g's. Whatever it was told elsewhere does not hold here.
 func (e *Entry) adopt(g *Gateway) {

@@ -63,6 +63,28 @@ func endedEpoch(epoch uint64) error {
 	return fmt.Errorf("the validator is still in epoch %d, which a forced recovery ended", epoch)
 }
 
+// answeredIn returns the epoch of an answer from t, given the newest that was known before
+// the request. A proxy may drop the headers that state the epoch and name the log, so an answer
+// with no epoch, or a higher one, counts only once the endpoint has said whose it is.
+func (c *Client) answeredIn(ctx context.Context, t Transport, before, stated uint64) (uint64, error) {
+	if stated != 0 && stated <= before {
+		return stated, nil
+	}
+	info, err := t.Info(ctx)
+	if err == nil {
+		err = checkLog(info, c.logID())
+	}
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("cannot tell the epoch of an answer: %w", err)
+	case stated != 0:
+		return stated, nil
+	case info.Epoch != before:
+		return info.Epoch, errors.New("the answer states no epoch, and the log's has changed")
+	}
+	return before, nil
+}
+
 // checkEpoch takes the epoch of an answer, which is zero if it stated none.
 func (c *Client) checkEpoch(epoch uint64) error {
 	c.mu.Lock()

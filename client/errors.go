@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client/pace"
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
@@ -18,10 +19,12 @@ const (
 	Unreachable api.Reason = "unreachable"
 	// NoAnswer is the unknown outcome of a timeout, a closed connection or a proxy's error.
 	NoAnswer api.Reason = "no_answer"
+	// ProxyLimit is the unknown outcome of a request that a proxy found too large.
+	ProxyLimit = pace.ProxyLimit
 )
 
 var (
-	// ErrUnreachable marks a request that was certainly not sent.
+	// ErrUnreachable marks a request that has certainly had no effect.
 	ErrUnreachable = endpoint.ErrUnreachable
 	// ErrWrongLog means that every endpoint serves another log than the client's.
 	ErrWrongLog = errors.New("every endpoint serves another log")
@@ -74,6 +77,8 @@ func outcomeOf(err error) api.Result {
 	switch {
 	case errors.Is(err, ErrUnreachable):
 		return api.Result{Outcome: api.Refused, Reason: Unreachable, Message: err.Error()}
+	case errors.Is(err, endpoint.ErrProxyLimit):
+		return api.Result{Outcome: api.Unknown, Reason: ProxyLimit, Message: err.Error()}
 	case !errors.As(err, &answer):
 		return api.Result{Outcome: api.Unknown, Reason: NoAnswer, Message: err.Error()}
 	}

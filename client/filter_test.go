@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -31,15 +30,14 @@ func serving(t *testing.T, script http.HandlerFunc) *client.Client {
 	return c
 }
 
-func TestAFilteredTailResumesWhereItHadLookedAndWaitsForANewValidator(t *testing.T) {
+func TestAFilteredTailResumesWhereItHadLooked(t *testing.T) {
 	starts := make(chan string, 10)
 	c := serving(t, func(w http.ResponseWriter, r *http.Request) {
 		switch starts <- r.URL.Query().Get("from"); len(starts) {
 		case 1:
 			fmt.Fprint(w, `{"position":7,"time":null}`+"\n"+`{"next":500,"last":900}`+"\n"+`{"next":6`)
-		case 2: // as release 0.1.0 does
-			w.WriteHeader(http.StatusBadRequest)
-			fmt.Fprint(w, `{"reason":"malformed","field":"gateway","message":"is not a parameter of this route"}`)
+		case 2:
+			w.WriteHeader(http.StatusBadGateway)
 		default:
 			fmt.Fprint(w, `{"next":500,"last":900}`+"\n"+`{"position":800}`+"\n"+`{"next":801,"last":900,"done":true}`+"\n")
 		}
@@ -53,18 +51,5 @@ func TestAFilteredTailResumesWhereItHadLookedAndWaitsForANewValidator(t *testing
 	}
 	if asked := []string{<-starts, <-starts, <-starts}; !slices.Equal(asked, []string{"", "500", "500"}) {
 		t.Errorf("it asked from %q", asked)
-	}
-}
-
-func TestAFilteredReadTellsAnOldValidatorFromABadFilter(t *testing.T) {
-	c := serving(t, func(w http.ResponseWriter, _ *http.Request) {
-		w.WriteHeader(http.StatusBadRequest)
-		fmt.Fprint(w, `{"reason":"malformed","field":"gateway","message":"is not a parameter of this route"}`)
-	})
-	for gateway, want := range map[string]api.Reason{"shop": api.UpgradeNeeded, "shop 17": api.Malformed} {
-		_, err := c.Read(t.Context(), client.Query{Filter: api.Filter{Gateway: gateway}})
-		if failure, ok := errors.AsType[*api.Error](err); !ok || failure.Reason != want {
-			t.Errorf("%q gave %v, want %s", gateway, err, want)
-		}
 	}
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"slices"
 	"time"
 
@@ -11,17 +10,11 @@ import (
 	"github.com/weirlog/weir/client/pace"
 )
 
-// What one call may have in flight, and one request may hold. A request stays
-// under the 1 MiB that proxies commonly allow, and is small beside a validator's
-// credit, which a larger one would overrun in a lump.
+// What one call may have in flight.
 const (
 	maxRequestsInFlight = 256
 	maxWritesInFlight   = 8192
 	maxBytesInFlight    = 16 << 20
-	maxRequestWrites    = 64
-	maxRequestBytes     = 1_000_000
-	// envelopeBytes is the most JSON around one payload.
-	envelopeBytes = 300
 	// recallEvery spaces out the searches for writes whose own wait is over.
 	recallEvery = 20 * time.Millisecond
 )
@@ -37,7 +30,7 @@ type outgoing struct {
 	call *call
 }
 
-func (o outgoing) size() int { return base64.StdEncoding.EncodedLen(len(o.Payload)) + envelopeBytes }
+func (o outgoing) size() int { return wireSize(o.Payload) }
 
 // take gives the entry the result of an attempt in an epoch.
 func (o *outgoing) take(result api.Result, epoch uint64) {
@@ -52,18 +45,6 @@ func (o *outgoing) take(result api.Result, epoch uint64) {
 		o.call.settleOne()
 		o.call = nil
 	}
-}
-
-// fitRequest returns how many of the first entries fit in one request.
-func fitRequest(waiting []outgoing) int {
-	waiting = waiting[:min(len(waiting), maxRequestWrites)]
-	bytes := 0
-	for i, o := range waiting {
-		if bytes += o.size(); bytes > maxRequestBytes {
-			return i
-		}
-	}
-	return len(waiting)
 }
 
 // flight is the requests that one call has under way.
@@ -164,7 +145,7 @@ func (f *flight) collect(l landing) error {
 	f.count(l.group, -1)
 	for _, o := range l.group {
 		switch {
-		case o.settled():
+		case o.settled(), o.SkipIfTooLarge && o.Result.Reason == ProxyLimit && len(l.group) == 1:
 		case o.due.After(time.Now()):
 			f.aside = append(f.aside, o)
 		default:

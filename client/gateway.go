@@ -28,6 +28,9 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 	if !api.ValidName(key.Gateway) {
 		return nil, fmt.Errorf("the key's gateway name, %q, is not %s", key.Gateway, api.NameRule)
 	}
+	if api.IsDrill(c.logID()) {
+		return nil, fmt.Errorf("log %s is a restore drill, which takes no writes; use the live cluster's profile", c.logID())
+	}
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
 	return &Gateway{client: c, key: key, signer: key.signer(), throttle: newThrottle()}, nil
 }
@@ -62,7 +65,7 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 			continue
 		}
 		var n int
-		if n, err = g.throttle.wait(ctx, fitRequest(*source)); err == nil {
+		if n, err = g.throttle.wait(ctx, g.fit(*source)); err == nil {
 			flight.launch(ctx, (*source)[:n])
 			*source = (*source)[n:]
 			err = flight.landReady()
@@ -84,7 +87,7 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 			err = context.Cause(ctx)
 		} else if flight.full() {
 			err = flight.land()
-		} else if n := g.throttle.try(fitRequest(fresh), false); n > 0 {
+		} else if n := g.throttle.try(g.fit(fresh), false); n > 0 {
 			flight.launch(ctx, fresh[:n])
 			fresh = fresh[n:]
 		} else {

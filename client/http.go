@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -43,8 +42,7 @@ func (t *httpTransport) Write(ctx context.Context, writes []api.Write) ([]api.Re
 }
 
 func (t *httpTransport) WriteOrdered(ctx context.Context, order api.Order, writes []api.Write) ([]api.Result, uint64, error) {
-	results, epoch, err := t.submit(ctx, api.Batch{Writes: writes, Order: &order})
-	return results, epoch, t.unlessTooOld(err, "order")
+	return t.submit(ctx, api.Batch{Writes: writes, Order: &order})
 }
 
 func (t *httpTransport) submit(ctx context.Context, batch api.Batch) ([]api.Result, uint64, error) {
@@ -56,45 +54,36 @@ func (t *httpTransport) submit(ctx context.Context, batch api.Batch) ([]api.Resu
 	return answer.Results, epoch, err
 }
 
-// unlessTooOld returns err, unless that is how release 0.1.0 turns down a field
-// that it does not know or, with no field, a route. Another validator may be newer.
-func (t *httpTransport) unlessTooOld(err error, field string) error {
-	if answer, ok := errors.AsType[*api.Error](err); ok && answer.Reason == api.Malformed && answer.Field == field {
-		return api.Errorf(api.UpgradeNeeded, "the validator at %s is too old for this request: %v", t.URL, err)
-	}
-	return err
-}
-
 func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error) {
 	epoch, err = t.Call(ctx, api.PathOwnLookup, request, &record)
-	return record, epoch, t.unlessTooOld(err, "")
+	return record, epoch, t.unlessBlank(err, record.Position)
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {
 	target := withQuery(api.PathRecords, "from", query.From, "limit", query.Limit, "min_position", query.MinPosition,
 		"since", api.FormatTime(query.Filter.Since), "until", api.FormatTime(query.Filter.Until), "gateway", query.Filter.Gateway)
 	epoch, err = t.Call(ctx, target, nil, &page)
-	return page, epoch, t.unlessFiltersUnknown(err)
+	return page, epoch, t.unlessBlank(err, page.Next)
 }
 
-// unlessFiltersUnknown is for a filter that has been checked already.
-func (t *httpTransport) unlessFiltersUnknown(err error) error {
-	for _, field := range [...]string{"since", "until", "gateway"} {
-		err = t.unlessTooOld(err, field)
+// unlessBlank fails a 200 that lacks a position which every validator's would have.
+func (t *httpTransport) unlessBlank(err error, position uint64) error {
+	if err == nil && position == 0 {
+		return fmt.Errorf("%s answered, but not as Weir does", t.URL)
 	}
 	return err
 }
 
 func (t *httpTransport) Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, epoch uint64, err error) {
 	epoch, err = t.Call(ctx, withQuery(api.PathLookup, "gateway", gateway, "id", id), nil, &record)
-	return record, epoch, err
+	return record, epoch, t.unlessBlank(err, record.Position)
 }
 
 func (t *httpTransport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) error {
 	body, epoch, err := t.Open(ctx, withQuery(api.PathTail, "from", from,
 		"since", api.FormatTime(filter.Since), "until", api.FormatTime(filter.Until), "gateway", filter.Gateway), nil)
 	if err != nil {
-		return t.unlessFiltersUnknown(err)
+		return err
 	}
 	defer body.Close()
 	lines := bufio.NewScanner(body)

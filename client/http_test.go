@@ -47,15 +47,15 @@ func TestOnlyAValidatorsWordMakesARefusal(t *testing.T) {
 		"a proxy's 502":         {reply(502, "<html>Bad Gateway</html>"), api.Unknown, client.NoAnswer},
 		"a proxy's 503":         {reply(503, "no server"), api.Unknown, client.NoAnswer},
 		"a proxy's 504":         {reply(504, `{"message": "timeout"}`), api.Unknown, client.NoAnswer},
-		"a proxy's 413":         {reply(413, ""), api.Invalid, api.TooLarge},
-		"a redirect":            {reply(307, ""), api.Refused, client.Unreachable},
-		"another service's 404": {reply(404, "no such page"), api.Refused, client.Unreachable},
+		"a proxy's 413":         {reply(413, ""), api.Unknown, client.ProxyLimit},
+		"a redirect":            {reply(307, ""), api.Unknown, client.NoAnswer},
+		"another service's 404": {reply(404, "no such page"), api.Unknown, client.NoAnswer},
 		"a closed connection":   {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, api.Unknown, client.NoAnswer},
 		"half an answer":        {reply(200, `{"results": [{"outcome": "ref`), api.Unknown, client.NoAnswer},
 		"too few results":       {reply(200, `{"results": []}`), api.Unknown, client.NoAnswer},
 		"an outcome from later": {reply(200, `{"results": [{"outcome": "parked"}]}`), api.Unknown, ""},
-		"a validator's 429":     {reply(429, `{"reason": "over_capacity", "retry_after_ms": 5}`), api.Refused, api.OverCapacity},
-		"a validator's 504":     {reply(504, `{"reason": "timed_out"}`), api.Unknown, api.TimedOut},
+		"a validator's 429":     {reply(429, `{"outcome": "refused", "reason": "over_capacity", "retry_after_ms": 5}`), api.Refused, api.OverCapacity},
+		"a validator's 504":     {reply(504, `{"outcome": "unknown", "reason": "timed_out"}`), api.Unknown, api.TimedOut},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, gateway := connect(t, client.Config{Endpoints: []string{serve(t, test.handle).URL}})

@@ -76,8 +76,8 @@ func (c *Client) learn(ctx context.Context, info api.Info) error {
 	if err != nil {
 		return err
 	}
-	if log != info.LogID {
-		return strangerError{fmt.Sprintf("validator %s holds log %s, not %s", info.Validator, info.LogID, log)}
+	if err := checkLog(info, log); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	if info.Epoch >= c.info.Epoch {
@@ -85,6 +85,13 @@ func (c *Client) learn(ctx context.Context, info api.Info) error {
 	}
 	c.mu.Unlock()
 	return c.checkEpoch(info.Epoch)
+}
+
+func checkLog(info api.Info, log api.LogID) error {
+	if info.LogID != log {
+		return strangerError{fmt.Sprintf("validator %s holds log %s, not %s", info.Validator, info.LogID, log)}
+	}
+	return nil
 }
 
 // logID is zero until the client has been told a log or has chosen one.
@@ -111,6 +118,9 @@ func (c *Client) chooseLog(ctx context.Context, met api.LogID) (api.LogID, error
 		if met, err = commonestLog(ctx, c.data.endpoints, min(pollWait, c.timeout/2)); err != nil {
 			return log, err
 		}
+	}
+	if api.IsDrill(met) {
+		return log, strangerError{fmt.Sprintf("log %s is a restore drill, which only a client that names it may read", met)}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -179,9 +179,9 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 		}
 		rest, n := c.waiting[next:], 0
 		if c.patient {
-			n, _ = c.gateway.throttle.wait(sending, fitRequest(rest)) // it fails only when sending ends
+			n, _ = c.gateway.throttle.wait(sending, c.gateway.fit(rest)) // it fails only when sending ends
 		} else if sending.Err() == nil {
-			n = c.gateway.throttle.try(fitRequest(rest), false)
+			n = c.gateway.throttle.try(c.gateway.fit(rest), false)
 		}
 		if n == 0 {
 			return

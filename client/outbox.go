@@ -22,7 +22,7 @@ func (g *Gateway) ReportOutbox(measure func() (uncommitted int64, oldest time.Du
 func (c *Client) Outbox(ctx context.Context, gateway string) (report api.GatewayOutbox, err error) {
 	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) error {
 		_, err := t.Call(ctx, withQuery(api.PathOutbox, "gateway", gateway), nil, &report)
-		return t.unlessTooOld(err, "")
+		return err
 	})
 	return report, err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -84,15 +85,17 @@ func (c *Client) read(ctx context.Context, from uint64, request func(context.Con
 		return err
 	}
 	return c.data.ask(ctx, func(ctx context.Context, t Transport) error {
+		before := c.newestEpoch()
 		epoch, err := request(ctx, t)
-		if isStranger(asStranger(err)) { // whose epoch is none of ours
+		if isStranger(asStranger(err)) || epoch == 0 && err != nil && !permanent(err) { // it speaks of no epoch of ours
 			return err
 		}
+		epoch, doubt := c.answeredIn(ctx, t, before, epoch)
 		// "Not found" from another epoch is no more to be believed than a record.
 		if mismatch := c.checkEpoch(epoch); mismatch != nil {
 			return mismatch
 		}
-		return err
+		return cmp.Or(doubt, err)
 	})
 }
 

@@ -21,19 +21,10 @@ func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Writ
 	first := route.turn.Load()
 	for i := range uint64(len(route.endpoints)) {
 		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
-			if order != nil {
-				results, epoch, err = t.WriteOrdered(ctx, *order, writes)
-			} else {
-				results, epoch, err = t.Write(ctx, writes)
-			}
-			if err == nil && len(results) > 0 && results[0].Reason == api.WrongLog { // as gRPC says it
-				return strangerError{results[0].Message}
-			}
+			results, epoch, err = c.write(ctx, t, order, writes)
 			return err
 		})
-		if err == nil {
-			err = checkResults(results, len(writes))
-		} else if isStranger(err) {
+		if isStranger(err) {
 			epoch = 0 // that of another log
 		}
 		var risen *EpochError
@@ -43,7 +34,7 @@ func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Writ
 			err = mismatch
 		}
 		if err != nil {
-			results = slices.Repeat([]api.Result{outcomeOf(err)}, len(writes))
+			results = slices.Repeat([]api.Result{c.failed(writes, err)}, len(writes))
 		}
 		if risen != nil {
 			return results, epoch, risen
@@ -56,6 +47,50 @@ func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Writ
 		}
 	}
 	return results, epoch, nil
+}
+
+// write makes one request, and returns its results if they are a validator's.
+func (c *Client) write(ctx context.Context, t Transport, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	before := c.newestEpoch()
+	if order != nil {
+		results, epoch, err = t.WriteOrdered(ctx, *order, writes)
+	} else {
+		results, epoch, err = t.Write(ctx, writes)
+	}
+	if err == nil {
+		err = checkResults(results, len(writes))
+	}
+	if err == nil && results[0].Reason == api.WrongLog { // as gRPC says it
+		return nil, 0, strangerError{results[0].Message}
+	}
+	if settled := err == nil && slices.ContainsFunc(results, settles) || err != nil && permanent(err); epoch == 0 && !settled {
+		return results, 0, err // which holds in any epoch
+	}
+	epoch, doubt := c.answeredIn(ctx, t, before, epoch)
+	if doubt != nil {
+		return nil, epoch, errors.New(doubt.Error()) // whatever kept us from asking, the writes have left
+	}
+	return results, epoch, err
+}
+
+func settles(r api.Result) bool { return r.Outcome == api.Committed || r.Outcome == api.Invalid }
+
+// failed returns the result of each write of a request that failed as a whole.
+func (c *Client) failed(writes []api.Write, err error) api.Result {
+	result := outcomeOf(err)
+	if result.Reason != ProxyLimit {
+		return result
+	}
+	if len(writes) == 1 { // only a change to the proxy can help
+		result.RetryAfterMS = 1000
+		return result
+	}
+	size := 0
+	for i := range writes {
+		size += wireSize(writes[i].Payload)
+	}
+	c.requestLimit.turnedDown(size)
+	return result
 }
 
 func checkResults(results []api.Result, want int) error {

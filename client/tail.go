@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,8 +113,12 @@ func (c *Client) follow(ctx context.Context, t Transport, next *uint64, filter a
 	if err := c.checkStart(*next); err != nil {
 		return err
 	}
-	err := t.Tail(c.naming(ctx), *next, filter, func(page api.Page, epoch uint64) (err error) {
-		if err := c.checkEpoch(epoch); err != nil {
+	before, epoch := c.newestEpoch(), uint64(0) // one validator serves the whole stream
+	err := t.Tail(c.naming(ctx), *next, filter, func(page api.Page, stated uint64) (err error) {
+		if epoch == 0 || stated != 0 && stated != epoch {
+			epoch, err = c.answeredIn(ctx, t, before, stated)
+		}
+		if err = cmp.Or(c.checkEpoch(epoch), err); err != nil {
 			return err
 		}
 		if page.Next, err = positionAfter(&page, *next, filter); err != nil || page.Next == *next && !page.Done {

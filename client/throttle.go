@@ -126,11 +126,9 @@ func (t *throttle) answer(results []api.Result) {
 		result := &results[i]
 		if _, alone := pace.Alone(result, 0); alone {
 			t.pacer.Skip()
-			t.stats.Refused++
-			t.stats.LastSetback = *result
-			continue
+		} else if t.pacer.Answer(now, result, rand.Float64()); result.Outcome == api.Refused || result.Outcome == api.Unknown {
+			t.heldUntil = t.pacer.Next()
 		}
-		t.pacer.Answer(now, result, rand.Float64())
 		switch result.Outcome {
 		case api.Committed:
 			t.stats.Committed++
@@ -138,10 +136,10 @@ func (t *throttle) answer(results []api.Result) {
 			t.stats.Invalid++
 		case api.Refused:
 			t.stats.Refused++
-			t.stats.LastSetback, t.heldUntil = *result, t.pacer.Next()
+			t.stats.LastSetback = *result
 		case api.Unknown:
 			t.stats.Unknown++
-			t.stats.LastSetback, t.heldUntil = *result, t.pacer.Next()
+			t.stats.LastSetback = *result
 		}
 	}
 	t.wake()

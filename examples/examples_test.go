@@ -99,15 +99,20 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 	defer reserved.Release()
 	port, err := reserved.Reserve(0)
 	must(t, err)
-	put := func(reference string, cents int) int {
+	putWith := func(token, reference string, cents int) int {
 		body := fmt.Sprintf(`{"from": "ann", "to": "shop", "cents": %d}`, cents)
 		request, _ := http.NewRequest(http.MethodPut, "http://"+ports.Address(port)+"/transfers/"+reference, strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return 0
 		}
 		defer response.Body.Close()
 		return response.StatusCode
+	}
+	put := func(reference string, cents int) int {
+		token, _ := os.ReadFile(filepath.Join(s.dir, "outbox", "token")) // which the first start makes
+		return putWith(strings.TrimSpace(string(token)), reference, cents)
 	}
 
 	// The till runs beside the kills, and at most one crash's worth ahead of them.
@@ -135,6 +140,10 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 	waitFor(t, "a repeated transfer to be accepted", func() bool { return put("sale-0", 100) == http.StatusAccepted })
 	if status := put("sale-0", 999); status != http.StatusConflict {
 		t.Errorf("a reused reference got status %d", status)
+	}
+
+	if status := putWith("", "theft", 100); status != http.StatusUnauthorized {
+		t.Errorf("a payment with no token got status %d", status)
 	}
 
 	waitFor(t, "the example to send them all", func() bool {

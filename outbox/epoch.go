@@ -8,9 +8,14 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
+
+// lookupsAtOnce bounds the questions that an outbox has open after a recovery.
+const lookupsAtOnce = 16
 
 // followEpoch brings the store to the latest epoch that the client has seen. It
 // runs between passes, when nothing is claimed.
@@ -18,50 +23,173 @@ func (s *sender) followEpoch(ctx context.Context) error {
 	for {
 		info, err := s.client.Identity(ctx)
 		if risen, ok := errors.AsType[*client.EpochError](err); ok {
-			if err = s.undoLostCommits(ctx, risen.Now); err == nil {
-				continue
-			}
+			s.client.AcceptEpoch(risen.Now)
+			continue
 		}
-		if err != nil || s.store.summary().LogID == info.LogID {
+		held, epoch := s.store.summary(), s.client.Epoch()
+		switch {
+		case err != nil:
+			return err
+		case held.LogID != info.LogID:
+			return s.store.do(func(t *tx) { t.LogID, t.Epoch = info.LogID, epoch })
+		case held.Epoch == epoch:
+			return nil
+		}
+		r := recovery{sender: s, epoch: epoch, kept: map[uint64]uint64{}}
+		if err := r.run(ctx); err != nil && !errors.As(err, new(*client.EpochError)) {
 			return err
 		}
-		return s.store.do(func(t *tx) { t.LogID, t.Epoch = info.LogID, s.client.Epoch() })
 	}
 }
 
-// undoLostCommits takes back the commits that a recovery did not keep. The new epoch
-// is stored last, so that a crash on the way only means doing this again.
-func (s *sender) undoLostCommits(ctx context.Context, epoch uint64) error {
-	kept, err := s.client.KeptThrough(ctx, s.store.summary().Epoch)
+// recovery makes the store agree with a log that has been restored or recovered.
+type recovery struct {
+	*sender
+	epoch uint64
+	// kept is the last position that is unchanged since each earlier epoch.
+	kept map[uint64]uint64
+}
+
+// run stores the new epoch last, so that a crash on the way only means doing this again.
+func (r *recovery) run(ctx context.Context) error {
+	kept, err := r.keptSince(ctx, r.store.summary().Epoch)
 	if err != nil {
 		return err
 	}
-	undone, after := map[State]int{}, min(kept, math.MaxUint64-1)
-	err = s.store.repeat(func(t *tx) (more bool) {
-		seen := 0
-		for position, id := range t.scan(positions, positionBytes(after+1)) {
-			if seen++; seen > stepRows {
-				return true
-			}
-			old := t.row(api.ID(id))
-			next := old.in(Waiting)
-			if old.payloadBytes == 0 {
-				next.State = Lost
-			}
-			t.replace(old, next)
-			undone[next.State]++
-			after = binary.BigEndian.Uint64(position)
-		}
-		t.Epoch = epoch
-		return false
-	})
-	if err != nil {
+	if err := r.revise(ctx, r.committedAfter(min(kept, math.MaxUint64-1))); err != nil {
 		return err
 	}
-	s.cfg.Log.Warn("the log has been restored or recovered", "epoch", epoch, "kept_through", kept,
-		"sending_again", undone[Waiting], "lost", undone[Lost])
-	s.client.AcceptEpoch(epoch)
+	// Only now can a transfer take a new position without meeting another's old one.
+	if err := r.revise(ctx, r.lostOnes()); err != nil {
+		return err
+	}
+	if err := r.store.do(func(t *tx) { t.Epoch = r.epoch }); err != nil {
+		return err
+	}
+	held := r.store.summary()
+	r.cfg.Log.Warn("the log has been restored or recovered", "epoch", r.epoch, "kept_through", kept, "waiting", held.Waiting, "lost", held.Lost)
 	return nil
+}
+
+func (r *recovery) keptSince(ctx context.Context, epoch uint64) (kept uint64, err error) {
+	kept, asked := r.kept[epoch]
+	if !asked {
+		if kept, err = r.client.KeptThrough(ctx, epoch); err == nil {
+			r.kept[epoch] = kept
+		}
+	}
+	return kept, err
+}
+
+// rowSource gives some more rows with each call, and none at its end.
+type rowSource func(*tx) []row
+
+func (r *recovery) committedAfter(position uint64) rowSource {
+	return func(t *tx) (some []row) {
+		for key, id := range t.scan(positions, positionBytes(position+1)) {
+			position = binary.BigEndian.Uint64(key)
+			if some = append(some, t.row(api.ID(id))); len(some) == stepRows {
+				break
+			}
+		}
+		return some
+	}
+}
+
+func (r *recovery) lostOnes() rowSource {
+	var after api.ID
+	return func(t *tx) (some []row) {
+		for id := range t.scan(lost, t.startAfter(lost, after)) {
+			after = api.ID(id)
+			if some = append(some, t.row(after)); len(some) == stepRows {
+				break
+			}
+		}
+		return some
+	}
+}
+
+// revise gives each row the state that it has in the new epoch.
+func (r *recovery) revise(ctx context.Context, source rowSource) error {
+	for {
+		var old []row
+		if err := r.store.do(func(t *tx) { old = source(t) }); err != nil || len(old) == 0 {
+			return err
+		}
+		next, err := r.judge(ctx, old)
+		if err != nil {
+			return err
+		}
+		err = r.store.do(func(t *tx) {
+			for i := range old {
+				// A caller may have put it again, or pruned it, meanwhile.
+				if now, _ := t.find(old[i].Reference); next[i] != old[i] && now.ID == old[i].ID && now.State == old[i].State {
+					t.replace(now, next[i])
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// judge sends again what may be gone. What it cannot send, it calls lost only on a
+// validator's word: the log may hold much that it cannot prove to be unchanged.
+func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
+	next := make([]row, len(old))
+	for i := range old {
+		next[i] = old[i].in(Lost)
+		if old[i].State == Lost {
+			continue
+		}
+		switch kept, err := r.keptSince(ctx, old[i].Epoch); {
+		case err != nil:
+			return nil, err
+		case old[i].Position <= kept:
+			next[i] = old[i]
+		case old[i].payloadBytes > 0:
+			next[i] = old[i].in(Waiting)
+		}
+	}
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for i := range next {
+		if next[i].State == Lost {
+			lookups.Go(func() error { return r.lookUp(ctx, old[i], &next[i]) })
+		}
+	}
+	return next, lookups.Wait()
+}
+
+// lookUp leaves next lost unless the log holds the transfer.
+func (r *recovery) lookUp(ctx context.Context, old row, next *row) error {
+	record, err := r.gateway.Lookup(ctx, old.ID)
+	switch horizon, forgotten := horizonIn(err); {
+	case client.HasReason(err, api.NotFound):
+	case forgotten: // and so trimmed, which a restore does not undo
+		if old.Position <= horizon {
+			*next = old
+		}
+	case err != nil:
+		return err
+	case !record.Trimmed && digestOf(record.Payload) != old.digest: // somebody has used its ID since
+	case record.Position == old.Position:
+		*next = old
+	case old.State == Lost:
+		next.State, next.Position, next.Epoch, next.CommittedAt = Committed, record.Position, r.epoch, time.Now().UTC()
+	}
+	return nil
+}
+
+// horizonIn reports whether a lookup has ended in api.TooOld, and if so the last position
+// at which the write may have committed.
+func horizonIn(err error) (position uint64, forgotten bool) {
+	answer, ok := errors.AsType[*api.Error](err)
+	if !ok || answer.Reason != api.TooOld {
+		return 0, false
+	}
+	return max(answer.FirstPosition, 1) - 1, true
 }
 
 // watchLog asks for the log's epoch now and then. It drops old payloads only when

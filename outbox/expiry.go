@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 )
 
 // expiry drops the payloads that no restore will call for: those that are older than
@@ -29,10 +28,13 @@ func (e *expiry) run(ctx context.Context, epoch uint64) {
 	if !blocked {
 		return
 	}
-	switch record, err := e.gateway.Lookup(ctx, newest.ID); {
+	record, err := e.gateway.Lookup(ctx, newest.ID)
+	switch horizon, forgotten := horizonIn(err); {
+	case forgotten: // the log trims nothing that its backup lacks
+		e.through = horizon
 	case err == nil && record.BackedUp != nil:
 		e.through = *record.BackedUp
-	case err == nil, client.HasReason(err, api.UpgradeNeeded):
+	case err == nil:
 		e.through = newest.Position // a backup that begins later will hold these
 	default:
 		return

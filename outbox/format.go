@@ -52,6 +52,8 @@ type summary struct {
 	Oldest     api.ID    `json:"oldest"`
 	OldestAt   time.Time `json:"oldest_at"`
 	ExpireFrom uint64    `json:"expire_from"`
+
+	Disorder Disorder `json:"disorder,omitzero"`
 }
 
 func (s *summary) count(r *row, sign int64) {
@@ -76,6 +78,9 @@ type row struct {
 	payloadBytes int
 	exposure     exposure
 }
+
+// barred reports whether the row only holds a reference that was cancelled before any Put came.
+func (r *row) barred() bool { return r.digest == digest{} }
 
 // exposure is whether a transfer may have reached the cluster.
 type exposure byte

@@ -188,7 +188,7 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 			}
 			t.LastID = idAfter(t.LastID)
 			next.ID, next.AcceptedAt = t.LastID, t.now
-		case old.digest != given.digest:
+		case old.digest != given.digest && !old.barred():
 			return old, api.Errorf(api.Conflict, "reference %q already has another payload", reference)
 		case old.State == Cancelled: // so that a late copy of the first request cannot revive it
 			return old, api.Errorf(WasCancelled, "reference %q was cancelled; a new transfer needs a new reference", reference)
@@ -236,8 +236,12 @@ func (o *Outbox) Wait(ctx context.Context, reference string) (Transfer, error) {
 }
 
 // Cancel makes sure that a transfer never commits. If it has been sent, and so is
-// in the log or may yet be, the error is AlreadySent.
+// in the log or may yet be, the error is AlreadySent. An api.NotFound is final too:
+// the reference is barred, since its Put may still be on the way.
 func (o *Outbox) Cancel(reference string) (Transfer, error) {
+	if err := o.barIfUnknown(reference); err != nil {
+		return Transfer{}, err
+	}
 	var withSender bool
 	cancel := func() (Transfer, error) {
 		return o.askOf(reference, func(t *tx, r row) (row, error) {
@@ -262,6 +266,25 @@ func (o *Outbox) Cancel(reference string) (Transfer, error) {
 	return transfer, err
 }
 
+func (o *Outbox) barIfUnknown(reference string) error {
+	if err := checkReference(reference); err != nil {
+		return err
+	}
+	_, err := o.ask(func(t *tx) (row, error) {
+		if _, found := t.find(reference); found {
+			return row{}, nil
+		}
+		bar := row{Transfer: Transfer{Reference: reference, ID: idAfter(t.LastID), State: Cancelled, AcceptedAt: t.now}}
+		if err := o.checkRoom(&t.summary, bar.size()); err != nil {
+			return row{}, err
+		}
+		t.LastID = bar.ID
+		t.replace(row{}, bar)
+		return row{}, nil
+	})
+	return err
+}
+
 // ask runs a step that answers with one transfer, or with a refusal.
 func (o *Outbox) ask(run func(*tx) (row, error)) (Transfer, error) {
 	var (
@@ -280,7 +303,7 @@ func (o *Outbox) askOf(reference string, run func(*tx, row) (row, error)) (Trans
 		return Transfer{}, err
 	}
 	return o.ask(func(t *tx) (row, error) {
-		if r, found := t.find(reference); found {
+		if r, found := t.find(reference); found && !r.barred() {
 			return run(t, r)
 		}
 		return row{}, api.Errorf(api.NotFound, "the outbox has no reference %q", reference)

@@ -500,3 +500,16 @@ func TestAWrongFirstStartDoesNotSpoilAnEmptyFolder(t *testing.T) {
 	s.commit("a")
 	s.wantLog("a")
 }
+
+func TestAPutThatComesAfterItsCancellingIsRefused(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	wantRefusal(t, api.NotFound)(s.Cancel("late"))
+	must(t, s.Close())
+	s.open()
+	wantRefusal(t, outbox.WasCancelled)(s.Put("late", []byte("late")))
+	// The reference might be that of a pruned commit, so it never reads as cancelled.
+	wantRefusal(t, api.NotFound)(s.Get("late"))
+	wantRefusal(t, api.NotFound)(s.Cancel("late"))
+	s.commit("other")
+	s.wantLog("other")
+}

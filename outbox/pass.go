@@ -115,9 +115,12 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	if mayClaim {
 		next = p.readNext()
 	}
+	known := p.store.summary().Disorder
 	err = p.store.do(func(t *tx) {
 		for _, c := range commits {
-			t.recordCommit(c)
+			if t.recordCommit(c); p.cfg.Ordered && c.Result.Duplicate && c.row.State == Committed {
+				t.checkOrder(&c.row)
+			}
 		}
 		for _, call := range ended {
 			for _, c := range call.claims {
@@ -126,6 +129,9 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 		}
 		claims = p.claim(t, next)
 	})
+	if now := p.store.summary().Disorder; now.Epoch != known.Epoch {
+		p.cfg.Log.Error("a restore has put transfers out of order; the status names them", "from", now.From)
+	}
 	return claims, err
 }
 

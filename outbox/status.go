@@ -33,6 +33,9 @@ type Status struct {
 	// Pace is the cluster's latest limit in writes a second, or zero for none.
 	Pace float64 `json:"pace"`
 
+	// OutOfOrder is the latest stretch in which an ordered outbox could not keep its order.
+	OutOfOrder Disorder `json:"out_of_order,omitzero"`
+
 	// Problems is empty if the outbox is healthy. Being paced is no problem.
 	Problems []string `json:"problems"`
 	// Attempts counts what the cluster has answered since the outbox was opened.
@@ -47,7 +50,7 @@ func (o *Outbox) Status() Status {
 		Waiting: held.Waiting, Committed: held.Committed, Cancelled: held.Cancelled, Lost: held.Lost,
 		OldestWaitingMS: held.oldestAge().Milliseconds(),
 		Bytes:           held.Bytes, MaxBytes: o.cfg.MaxBytes, Pace: attempts.Pace,
-		Problems: []string{}, Attempts: attempts,
+		OutOfOrder: held.Disorder, Problems: []string{}, Attempts: attempts,
 	}
 	report := func(problem error) {
 		if problem != nil {
@@ -63,6 +66,7 @@ func (o *Outbox) Status() Status {
 	noRoom := o.checkRoom(held, min(api.MaxPayloadBytes, o.cfg.MaxBytes/16))
 	status.Full = noRoom != nil
 	report(noRoom)
+	report(held.Disorder.problem(o.cfg.Keep))
 	if held.Lost > 0 {
 		report(fmt.Errorf("a recovery undid %d transfers whose payloads were no longer kept; put them again", held.Lost))
 	}

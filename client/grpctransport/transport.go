@@ -15,12 +15,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -143,17 +141,9 @@ func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []
 		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
 	})
 	if err != nil {
-		return nil, 0, t.failure(err)
+		return nil, 0, weirpb.APIError(err)
 	}
 	return answer.APIResults(), answer.GetEpoch(), nil
-}
-
-// failure is the error of a method that release 0.1.0 lacks. Another validator may be newer.
-func (t *transport) failure(err error) error {
-	if status.Code(err) == codes.Unimplemented {
-		return api.Errorf(api.UpgradeNeeded, "the validator at %s is too old for this request: %v", t.conn.Target(), err)
-	}
-	return weirpb.APIError(err)
 }
 
 func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uint64, error) {
@@ -174,7 +164,7 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 		})
 	}
 	if err != nil {
-		return api.Page{}, 0, t.failure(err)
+		return api.Page{}, 0, weirpb.APIError(err)
 	}
 	page, err := answer.API()
 	return page, answer.GetEpoch(), err
@@ -204,7 +194,7 @@ func (t *transport) lookUp(ctx context.Context, call func(trailer grpc.CallOptio
 		epoch, _ = strconv.ParseUint(stated[0], 10, 64)
 	}
 	if err != nil {
-		return api.Record{}, epoch, t.failure(err)
+		return api.Record{}, epoch, weirpb.APIError(err)
 	}
 	record, err := answer.API()
 	return record, epoch, err
@@ -220,12 +210,12 @@ func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, de
 		pages, err = t.weir.TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{From: from, Filter: weirpb.FromFilter(filter)})
 	}
 	if err != nil {
-		return t.failure(err)
+		return weirpb.APIError(err)
 	}
 	for {
 		answer, err := pages.Recv()
 		if err != nil {
-			return t.failure(err)
+			return weirpb.APIError(err)
 		}
 		page, err := answer.API()
 		if err != nil {

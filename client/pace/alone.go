@@ -9,11 +9,14 @@ import (
 // mostDoublingsAlone keeps the longest wait of one write to some seconds.
 const mostDoublingsAlone = 6
 
+// ProxyLimit is the reason of a write whose request a proxy found too large.
+const ProxyLimit api.Reason = "proxy_limit"
+
 // Alone reports whether a result holds back only its own write, and for how long.
 // The wait doubles with each earlier attempt that failed. The caller keeps that
 // write aside for so long, and gives the Pacer Skip in place of Answer.
 func Alone(result *api.Result, earlierAttempts int) (wait time.Duration, alone bool) {
-	if result.Outcome != api.Refused || result.Reason != api.LookupsBusy {
+	if result.Reason != api.LookupsBusy && result.Reason != ProxyLimit {
 		return 0, false
 	}
 	hint := time.Duration(min(max(result.RetryAfterMS, 1), longestPause.Milliseconds())) * time.Millisecond

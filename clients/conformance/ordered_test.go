@@ -99,18 +99,6 @@ func orderEndsAtAnInvalidWrite(f *fixture) {
 	f.wantOrder(append(written, entries[0]))
 }
 
-func orderSkipsAnOldValidator(f *fixture) {
-	old := f.meddler(0, func(w http.ResponseWriter, _ api.Batch) bool {
-		w.WriteHeader(http.StatusBadRequest) // in the words of release 0.1.0
-		_, _ = io.WriteString(w, `{"outcome":"invalid","reason":"malformed","field":"order","message":"is not a field of a batch"}`)
-		return true
-	})
-	refused := f.open(request{Endpoints: []string{old}}).want(uncommitted, request{Op: opTryWriteOrdered, Entries: transfers(1)})
-	f.wantResult(refused.Entries[0], api.Refused, api.UpgradeNeeded)
-	s := f.open(request{Endpoints: []string{old, f.cluster.URL(0)}})
-	f.wantOrder(s.want(none, request{Op: opWriteOrdered, Entries: transfers(200)}).Entries)
-}
-
 func ownLookups(f *fixture) {
 	const noToken = "not-a-token"
 	s := f.open(request{Token: noToken})

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/ports"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -29,11 +30,14 @@ func drill(cmd *cobra.Command, backup disk.FS, dir string, options folder.Restor
 	if err != nil {
 		return err
 	}
+	if err := config.PinProfile(site.ProfilePath(), api.DrillID(recovery.Before.LogID)); err != nil {
+		return err
+	}
 	if err := cli.PrintEpoch(cmd.OutOrStdout(), recovery); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), `
-This is a drill. It listens on loopback only, and cannot reach the live cluster.
+This is a drill. It listens on loopback only, takes no writes, and cannot reach the live cluster.
 Start it:     weir serve --config %s
 Read from it: weir read --profile %s
 When you have finished, stop it and delete %s.
@@ -48,7 +52,7 @@ func layOutDrill(dir string) (*layout.Folder, error) {
 	}
 	site, err := layout.Open(dir)
 	if err == nil {
-		if slices.ContainsFunc(site.Members(), func(m layout.Member) bool { return m.Name != drillValidator || m.Host != ports.Host }) {
+		if !site.Plan().Drill {
 			return nil, fmt.Errorf("%s holds a cluster that is not a drill; name a new folder", dir)
 		}
 		return layout.Create(dir, site.Plan())
@@ -64,5 +68,5 @@ func layOutDrill(dir string) (*layout.Folder, error) {
 			return nil, err
 		}
 	}
-	return layout.Create(dir, layout.Plan{Members: []layout.Member{member}})
+	return layout.Create(dir, layout.Plan{Members: []layout.Member{member}, Drill: true})
 }

@@ -3,7 +3,7 @@
 // however often the gateway crashes and however long the cluster refuses.
 //
 //	go run ./examples/gateway -key weir-dev/demo.key
-//	curl -X PUT -d '{"from": "ann", "to": "shop-17", "cents": 1250}' http://127.0.0.1:8400/transfers/till3-0001
+//	curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d '{"from": "ann", "to": "shop-17", "cents": 1250}' http://127.0.0.1:8400/transfers/till3-0001
 package main
 
 import (
@@ -11,12 +11,14 @@ import (
 	"flag"
 	"log"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/outboxhttp"
 )
 
 func main() {
@@ -42,7 +44,12 @@ func run(cfg client.Config, keyFile, dir, listen string) error {
 	if err != nil {
 		return err
 	}
-	tills := &http.Server{Addr: listen, Handler: tillHandler(box), ReadTimeout: 10 * time.Second}
+	// Every user of this machine can reach loopback, and so can any page in a browser here.
+	token, err := outboxhttp.LoadToken(filepath.Join(dir, "token"))
+	if err != nil {
+		return errors.Join(err, box.Close())
+	}
+	tills := &http.Server{Addr: listen, Handler: outboxhttp.RequireToken(token, tillHandler(box)), ReadTimeout: 10 * time.Second}
 	go func() {
 		<-box.Done() // its disk has failed
 		_ = tills.Close()

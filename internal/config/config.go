@@ -33,6 +33,8 @@ type Validator struct {
 	Limits      Limits        `yaml:"limits,omitempty"`
 	LogLevel    string        `yaml:"log_level,omitempty"`
 
+	// Drill marks a rehearsal of a restore, which takes no writes and passes for no other log.
+	Drill bool `yaml:"drill,omitempty"`
 	// Lab turns on the fault hooks. It must agree with how the log was founded.
 	Lab *Lab `yaml:"lab,omitempty"`
 }

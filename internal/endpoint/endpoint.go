@@ -31,11 +31,15 @@ const (
 	idleTimeout = 20 * time.Second
 	// maxAnswerBytes holds the largest page in base64, with its field names.
 	maxAnswerBytes = 4 * api.MaxPageBytes
-	maxErrorBytes  = 16 << 10
 )
 
-// ErrUnreachable marks a request that was certainly not sent.
-var ErrUnreachable = errors.New("cannot connect")
+var (
+	// ErrUnreachable marks a request that has certainly had no effect.
+	ErrUnreachable = errors.New("cannot connect")
+	// ErrProxyLimit marks a 413 that is no validator's. Like any other word of a proxy,
+	// it does not prove that the request went no further.
+	ErrProxyLimit = errors.New("a proxy does not take a request of this size")
+)
 
 // Endpoint is a validator, or a proxy in front of some. It never retries, and
 // follows no redirect, so the token goes only where the caller sent it.
@@ -47,6 +51,8 @@ type Endpoint struct {
 
 	// servesPlain, for an http:// URL from New, is set once it has answered as Weir does.
 	servesPlain *atomic.Bool
+	// statesEpoch, for a URL from New, is whether its latest 200 had api.HeaderEpoch.
+	statesEpoch *atomic.Bool
 }
 
 // ParseURL returns an endpoint's URL without a final slash, if text is one.
@@ -82,7 +88,7 @@ func New(urls []string, o Options) ([]Endpoint, error) {
 		if !ok {
 			return nil, fmt.Errorf("endpoint %q is not a URL such as https://host:7401", text)
 		}
-		endpoints[i] = Endpoint{URL: base, Token: o.Token, Transport: shared}
+		endpoints[i] = Endpoint{URL: base, Token: o.Token, Transport: shared, statesEpoch: new(atomic.Bool)}
 		if !strings.HasPrefix(strings.ToLower(base), "https:") {
 			endpoints[i].servesPlain = new(atomic.Bool)
 		}
@@ -132,9 +138,9 @@ type Post struct {
 }
 
 // Open makes one request, a GET if post is nil, and returns the body of a 200.
-// The epoch is zero if the answer stated none. An error is an *api.Error if the
-// request was turned down, and wraps ErrUnreachable if nothing was sent. Any
-// other leaves open whether a validator saw the request.
+// The epoch is zero if the answer stated none. An error is an *api.Error if a
+// validator turned the request down, and wraps ErrUnreachable if it had no effect.
+// Any other leaves open whether a validator saw the request.
 func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.ReadCloser, epoch uint64, err error) {
 	if e.sendsToken(target) {
 		if err := e.confirmPlain(ctx); err != nil {
@@ -160,10 +166,13 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 	}
 	epoch, _ = strconv.ParseUint(response.Header.Get(api.HeaderEpoch), 10, 64)
 	if response.StatusCode == http.StatusOK {
+		if e.statesEpoch != nil {
+			e.statesEpoch.Store(epoch != 0)
+		}
 		return response.Body, epoch, nil
 	}
 	defer response.Body.Close()
-	return nil, epoch, e.failure(response)
+	return nil, epoch, e.failure(response, target, epoch)
 }
 
 func (e Endpoint) sendsToken(target string) bool {
@@ -205,24 +214,4 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 		request.Header.Set("Authorization", "Bearer "+e.Token)
 	}
 	return request, nil
-}
-
-// failure reads an answer other than 200. One without a reason comes from a
-// proxy, whose 5xx says nothing of whether a validator saw the request. Its
-// other statuses mean that none did, and are no verdict on the request.
-func (e Endpoint) failure(response *http.Response) error {
-	var answer api.Error
-	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	if json.Unmarshal(text, &answer) == nil && answer.Reason != "" {
-		return &answer
-	}
-	switch status := response.StatusCode; {
-	case status == http.StatusRequestEntityTooLarge:
-		return api.Errorf(api.TooLarge, "a proxy at %s does not take a request of this size", e.URL)
-	case status >= http.StatusInternalServerError, status < http.StatusMultipleChoices,
-		status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
-		return fmt.Errorf("%s answered HTTP %d", e.URL, status)
-	default:
-		return fmt.Errorf("%w to a validator: %s answered HTTP %d, and not as Weir does; check the endpoint's URL", ErrUnreachable, e.URL, status)
-	}
 }

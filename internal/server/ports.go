@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/httpapi"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/statuspage"
 	"github.com/weirlog/weir/internal/network/pki"
 )
@@ -42,6 +43,10 @@ func openClientPorts(cfg *config.Validator, room descriptors, core *validator, l
 	budget, measures := limits.New(cfg.Limits), metrics.New(core)
 	measures.Certificates = func() map[string]time.Time { return pki.Expiries(cfg) }
 	budget.CapConnections(room.clients, room.visitors)
+	var served service.Service = core
+	if cfg.Drill {
+		served = drill{core}
+	}
 	ports := &clientPorts{}
 	start := func(f frontEnd, listener net.Listener) {
 		ports.frontEnds = append(ports.frontEnds, f)
@@ -58,14 +63,14 @@ func openClientPorts(cfg *config.Validator, room descriptors, core *validator, l
 	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}
-	start(httpapi.New(core, httpapi.Options{Budget: budget, Metrics: measures, Page: statuspage.Files, AwaitTurn: core.door.Enter, Log: log}), listener)
+	start(httpapi.New(served, httpapi.Options{Budget: budget, Metrics: measures, Page: statuspage.Files, AwaitTurn: core.door.Enter, Log: log}), listener)
 	if cfg.Listen.GRPC == "" {
 		return ports, nil
 	}
 	if listener, err = net.Listen("tcp", cfg.Listen.GRPC); err != nil {
 		return nil, errors.Join(err, ports.close())
 	}
-	start(grpcapi.New(core, grpcapi.Options{Budget: budget, Metrics: measures, TLS: secure, Log: log}), listener)
+	start(grpcapi.New(served, grpcapi.Options{Budget: budget, Metrics: measures, TLS: secure, Log: log}), listener)
 	return ports, nil
 }
 

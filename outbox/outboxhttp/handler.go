@@ -88,9 +88,8 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 		method = http.MethodGet
 	}
 	route, known := h.routes[path][method]
-	if !route.open && !h.admits(r) {
-		w.Header().Set("WWW-Authenticate", "Bearer")
-		return api.Errorf(api.Unauthorized, `send the outbox's token, which is in its token file, as "Authorization: Bearer TOKEN"`)
+	if err := checkToken(r, h.token); err != nil && !route.open {
+		return err
 	}
 	if !known {
 		advice := "/openapi.yaml lists what it has"
@@ -111,9 +110,22 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	return route.serve(w, r, query)
 }
 
-func (h *handler) admits(r *http.Request) bool {
-	given := bearer.Token(r.Header.Get("Authorization"))
-	return given != "" && subtle.ConstantTimeCompare([]byte(given), h.token) == 1
+// RequireToken guards a handler of the program's own as Handler guards the outbox.
+func RequireToken(token string, inner http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkToken(r, []byte(token)); err != nil {
+			refuse(w, err)
+		} else {
+			inner.ServeHTTP(w, r)
+		}
+	})
+}
+
+func checkToken(r *http.Request, token []byte) error {
+	if given := bearer.Token(r.Header.Get("Authorization")); given == "" || subtle.ConstantTimeCompare([]byte(given), token) != 1 {
+		return api.Errorf(api.Unauthorized, `send the outbox's token, which is in its token file, as "Authorization: Bearer TOKEN"`)
+	}
+	return nil
 }
 
 func referenceOf(r *http.Request) string { return strings.TrimPrefix(r.URL.Path, transferPrefix) }
@@ -276,6 +288,8 @@ func refuse(w http.ResponseWriter, err error) {
 	}
 	status := refusal.Reason.HTTPStatus()
 	switch refusal.Reason {
+	case api.Unauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
 	case outbox.WasCancelled, outbox.AlreadySent:
 		status = http.StatusConflict
 	case outbox.Full, outbox.Stopped:

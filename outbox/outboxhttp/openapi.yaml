@@ -66,7 +66,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
-        "404": {$ref: "#/components/responses/NotFound"}
+        "404":
+          description: The outbox has no such reference (not_found), and from now on takes no transfer under it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "409":
           description: The transfer is in the log, or may yet be (already_sent).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -205,6 +207,15 @@ components:
         max_bytes: {$ref: "#/components/schemas/Count"}
         full: {type: boolean}
         pace: {type: number, description: The cluster's limit in writes a second. Zero is no limit.}
+        out_of_order:
+          type: object
+          description: The latest stretch of references that an ordered outbox could not keep in order.
+          required: [from, through, epoch, noticed_at]
+          properties:
+            from: {type: string}
+            through: {type: string}
+            epoch: {$ref: "#/components/schemas/Count"}
+            noticed_at: {type: string, format: date-time}
         problems: {type: array, items: {type: string}, description: Empty if the outbox is healthy.}
     Error:
       type: object

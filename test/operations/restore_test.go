@@ -197,7 +197,10 @@ func TestADrillLeavesTheLiveClusterAlone(t *testing.T) {
 			t.Fatalf("the drill does not serve the backup's 200 records:\n%s", output)
 		}
 	}
-	s.refused("epoch", "backup", dir, "--profile", profile)
+	if output, code := s.run("backup", dir, "--profile", profile); code == 0 {
+		t.Fatalf("the drill has continued the live backup:\n%s", output)
+	}
+	s.checkNoClientTakesADrillForItsLog(profile)
 	s.awaitWrites(400)
 	stop()
 	s.awaitVoters(0, 1, 2)

@@ -7,6 +7,9 @@ export const MAX_PAYLOAD_BYTES = 256 << 10;
 /** The log ID of a validator that has no log yet. */
 export const NO_LOG = "00000000-0000-0000-0000-000000000000";
 
+/** Whether a log ID is the one that a restore drill gives for its copy of a log. */
+export const isDrill = (logId: string): boolean => logId.startsWith("6472696c-6c00-");
+
 export interface Info {
   logId: string;
   epoch: number;
@@ -51,7 +54,7 @@ export interface Result {
   /** The write's place in the log. With a conflict, that of the write that holds the ID. */
   position?: number;
   duplicate?: boolean;
-  /** One of the API's reasons, or the client's own: paused, unreachable or no_answer. */
+  /** One of the API's reasons, or the client's own: paused, unreachable, no_answer or proxy_limit. */
   reason?: string;
   /** How long the whole gateway should send nothing. */
   retryAfterMs?: number;
@@ -120,6 +123,8 @@ export interface RecordJson extends Omit<WriteJson, "payload" | "signature"> {
 }
 
 export interface ErrorJson {
+  /** A validator's answer to writes always has one. */
+  outcome?: string;
   reason: string;
   message?: string;
   field?: string;
@@ -160,6 +165,7 @@ export function toRecord(json: RecordJson): LogRecord {
 }
 
 export function toPage({ records, next, last, done = false }: PageJson): Page {
+  if (!(next > 0)) throw new Error("the answer is not a page");
   return { records: (records ?? []).map(toRecord), next, last, done };
 }
 

@@ -3,7 +3,7 @@ import { type Info, type LogRecord, type Page, type PageJson, parseUuid, toPage,
 import { Cluster } from "./cluster.js";
 import { Endpoint, type Request } from "./endpoint.js";
 import { absent } from "./errors.js";
-import { type Filter, type FilterParameters, toParameters, unlessFiltersUnknown } from "./filter.js";
+import { type Filter, toParameters } from "./filter.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
 import { Ring, shuffled } from "./ring.js";
@@ -124,7 +124,7 @@ export class Client {
       if (from === 0 || filter || page.records.length > 0) this.#cluster.noteRead(page.next - 1);
       return page;
     };
-    return this.#read(from, { path: "/v1/records", query, signal }, convert, filter);
+    return this.#read(from, { path: "/v1/records", query, signal }, convert);
   }
 
   /**
@@ -162,14 +162,9 @@ export class Client {
     return tail(this.#cluster, from, toParameters(filter), this.#token, signal);
   }
 
-  async #read<Json, Answer>(from: number, request: Request, convert: (json: Json) => Answer, filter?: FilterParameters): Promise<Answer> {
-    const { ring, checkEpoch } = this.#cluster;
-    const info = await this.#cluster.identity(request.signal);
-    this.#cluster.checkStart(info, from);
-    // "Not found" from another epoch is no more to be believed than a record.
-    const checked = { ...request, token: this.#token, logId: info.logId, timeoutMs: ring.timeoutMs, onEpoch: checkEpoch };
-    const explain = (error: unknown) => Promise.reject(unlessFiltersUnknown(error, filter));
-    return ring.ask(request.signal, (endpoint) => endpoint.call<Json>(checked).then(convert, explain));
+  async #read<Json, Answer>(from: number, request: Request, convert: (json: Json) => Answer): Promise<Answer> {
+    this.#cluster.checkStart(await this.#cluster.identity(request.signal), from);
+    return this.#cluster.read({ ...request, token: this.#token }, convert);
   }
 }
 

@@ -1,9 +1,10 @@
 // What reads and writes share: the endpoints, and which log and epoch they must serve.
 
-import { type Info, type InfoJson, keptSince, NO_LOG, toInfo } from "./api.js";
-import type { Endpoint } from "./endpoint.js";
-import { ApiError, EpochError, StrangerError, UnreachableError } from "./errors.js";
+import { type Info, type InfoJson, isDrill, keptSince, NO_LOG, toInfo } from "./api.js";
+import type { Endpoint, Request } from "./endpoint.js";
+import { ApiError, EpochError, permanent, StrangerError, UnreachableError } from "./errors.js";
 import type { Ring } from "./ring.js";
+import { RequestLimit } from "./sizes.js";
 import { onAbort } from "./wait.js";
 
 /** The epoch of a log that has never been recovered. */
@@ -12,6 +13,7 @@ const FIRST_EPOCH = 1;
 const POLL_WAIT_MS = 1000;
 
 export class Cluster {
+  readonly requestLimit = new RequestLimit();
   readonly #bulk: Ring<Endpoint>[];
   #bulkTurn = 0;
   #logId: string | undefined;
@@ -57,13 +59,42 @@ export class Cluster {
     this.#newest = Math.max(this.#newest, epoch);
   }
 
+  /** Asks until an endpoint settles a read. */
+  async read<Json, Answer>(request: Request, convert: (json: Json) => Answer): Promise<Answer> {
+    const { ring } = this;
+    return ring.ask(request.signal, (endpoint) => {
+      const onEpoch = this.epochCheck(endpoint, request.signal);
+      return endpoint.call<Json>({ ...request, logId: this.#logId, timeoutMs: ring.timeoutMs, onEpoch }).then(convert);
+    });
+  }
+
   /** Takes the epoch of an answer, which is zero if it stated none. */
-  readonly checkEpoch = (epoch: number): void => {
+  checkEpoch(epoch: number): void {
     this.#accepted ||= epoch;
     this.#newest = Math.max(this.#newest, epoch);
     if (this.#newest > this.#accepted) throw new EpochError(this.#accepted, this.#newest);
     if (epoch !== 0 && epoch < this.#newest) throw endedEpoch(epoch);
-  };
+  }
+
+  /**
+   * Returns the epoch of an answer, given the newest that was known before its request. A proxy may drop the headers that state
+   * the epoch and name the log, so an answer with no epoch, or a higher one, counts only once the endpoint has said whose it is.
+   */
+  async answeredIn(endpoint: Endpoint, before: number, stated: number, signal: AbortSignal | undefined): Promise<number> {
+    if (stated !== 0 && stated <= before) return stated;
+    const info = this.#checkLog(await this.#askInfo(endpoint, signal));
+    if (stated !== 0 || info.epoch === before) return stated || before;
+    this.checkEpoch(info.epoch);
+    throw new Error("the answer states no epoch, and the log's has changed");
+  }
+
+  /** For a read that is about to be sent. "Not found" from another epoch is no more to be believed than a record. */
+  epochCheck(endpoint: Endpoint, signal: AbortSignal | undefined): NonNullable<Request["onEpoch"]> {
+    const before = this.#newest;
+    return async (stated, failure) => {
+      if (stated || !failure || permanent(failure)) this.checkEpoch(await this.answeredIn(endpoint, before, stated, signal));
+    };
+  }
 
   /**
    * Stops a reader that resumes at a position without saying in which epoch it
@@ -113,13 +144,17 @@ export class Cluster {
     if (!this.#logId) {
       // The first validator to answer may be a stranger.
       const chosen = this.ring.endpoints.length > 1 ? await this.#commonestLog(signal) : info.logId;
+      if (isDrill(chosen)) throw new StrangerError(`log ${chosen} is a restore drill, which only a client that names it may read`);
       this.#logId ??= chosen;
     }
-    if (info.logId !== this.#logId) {
-      throw new StrangerError(`validator ${info.validator} holds log ${info.logId}, not ${this.#logId}`);
-    }
+    this.#checkLog(info);
     if (info.epoch >= (this.#info?.epoch ?? 0)) this.#info = info;
     this.checkEpoch(info.epoch);
+    return info;
+  }
+
+  #checkLog(info: Info): Info {
+    if (info.logId !== this.#logId) throw new StrangerError(`validator ${info.validator} holds log ${info.logId}, not ${this.#logId}`);
     return info;
   }
 

@@ -7,7 +7,7 @@ import http from "node:http";
 import https from "node:https";
 import type { ConnectionOptions } from "node:tls";
 import { type ErrorJson, MAX_PAYLOAD_BYTES } from "./api.js";
-import { ApiError, StrangerError, UnreachableError } from "./errors.js";
+import { ApiError, ProxyLimitError, StrangerError, UnreachableError } from "./errors.js";
 import { onAbort } from "./wait.js";
 
 const DIAL_TIMEOUT_MS = 3000;
@@ -20,6 +20,14 @@ const IDLE_TIMEOUT_MS = 20_000;
 const MAX_ANSWER_BYTES = 16 << 20;
 const MAX_ERROR_BYTES = 16 << 10;
 const MAX_LINE_BYTES = 2 * MAX_PAYLOAD_BYTES;
+/** The reasons with which a validator turns a read down for good, by their status. */
+const FINAL_REASONS: Record<number, string[]> = {
+  400: ["malformed"],
+  401: ["unauthorized", "unknown_gateway", "unknown_key", "retired_key", "bad_signature"],
+  403: ["forbidden"],
+  404: ["not_found"],
+  410: ["trimmed", "too_old"],
+};
 
 export interface Request {
   path: string;
@@ -35,8 +43,8 @@ export interface Request {
   /** For the whole exchange. */
   timeoutMs?: number;
   signal?: AbortSignal;
-  /** Hears the epoch of any answer that states one, before the body of a 200 is read. It may throw. */
-  onEpoch?: (epoch: number) => void;
+  /** Hears the epoch of a validator's answer, or zero if that states none, before the body of a 200 is read. It may throw. */
+  onEpoch?: (epoch: number, failure: ApiError | undefined) => void | Promise<void>;
 }
 
 export class Endpoint {
@@ -45,6 +53,8 @@ export class Endpoint {
   readonly #agent: http.Agent;
   /** Set once an http:// URL has answered as Weir does. */
   #servesPlain = false;
+  /** Whether its latest 200 had the header Weir-Epoch. */
+  #statesEpoch = false;
 
   constructor(url: string, tls: ConnectionOptions = {}) {
     if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
@@ -94,9 +104,10 @@ export class Endpoint {
     }
     const response = await this.#send(request);
     try {
-      const failure = response.statusCode === 200 ? undefined : await this.#failure(response);
-      const epoch = Number(response.headers["weir-epoch"]);
-      if (epoch > 0 && !(failure instanceof StrangerError)) request.onEpoch?.(epoch);
+      const epoch = Number(response.headers["weir-epoch"]) || 0;
+      const failure = response.statusCode === 200 ? undefined : await this.#failure(response, request.path, epoch);
+      if (!failure) this.#statesEpoch = epoch !== 0;
+      if (!failure || failure instanceof ApiError) await request.onEpoch?.(epoch, failure);
       if (failure) throw failure;
       return response;
     } catch (error) {
@@ -146,24 +157,29 @@ export class Endpoint {
     });
   }
 
-  /**
-   * An answer without a reason comes from a proxy, whose 5xx says nothing of whether a validator saw the
-   * request. Its other statuses mean that none did, and are no verdict on the request.
-   */
-  async #failure(response: http.IncomingMessage): Promise<Error> {
+  /** Only a validator's answer is a verdict: a proxy may give any status, and any JSON, after it has passed the request on. */
+  async #failure(response: http.IncomingMessage, path: string, epoch: number): Promise<Error> {
     const status = response.statusCode ?? 0;
     const body = await readText(response, MAX_ERROR_BYTES)
       .then((text) => JSON.parse(text) as ErrorJson | null)
       .catch(() => null);
-    if (body?.reason === "wrong_log") return new StrangerError(`${this.#base}: ${body.message}`);
-    if (typeof body?.reason === "string") return new ApiError(status, body);
+    const writes = path === "/v1/writes";
+    if (typeof body?.reason === "string" && (body.outcome || (!writes && (epoch || this.#passesForValidator(body.reason, status))))) {
+      return body.reason === "wrong_log" ? new StrangerError(`${this.#base}: ${body.message}`) : new ApiError(status, body);
+    }
 
     const message = `${this.#base} answered HTTP ${status}`;
+    if (status === 413) return new ProxyLimitError(`${this.#base}: a proxy does not take a request of this size`);
     if (status >= 500 || status < 300 || status === 408 || status === 429) return new Error(message);
-    if (status === 413) {
-      return new ApiError(status, { reason: "too_large", message: `${message}: a proxy does not take a request of this size` });
-    }
-    return new UnreachableError(`${message}, and not as Weir does; check the endpoint's URL`);
+    return new (writes ? Error : UnreachableError)(`${message}, and not as Weir does; check the endpoint's URL and any proxy`);
+  }
+
+  /**
+   * Judges an error that states no epoch. A validator gives a 503 of that kind if it has no
+   * log or another one. Any other has lost its header on the way, or is a proxy's own.
+   */
+  #passesForValidator(reason: string, status: number): boolean {
+    return status === 503 || (!this.#statesEpoch && (FINAL_REASONS[status]?.includes(reason) ?? false));
   }
 }
 

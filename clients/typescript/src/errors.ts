@@ -26,7 +26,12 @@ export class ApiError extends Error {
   }
 }
 
-/** A request that was certainly not sent. */
+/** A 413 that is no validator's. Like any other word of a proxy, it does not prove that the request went no further. */
+export class ProxyLimitError extends Error {
+  override readonly name = "ProxyLimitError";
+}
+
+/** A request that has certainly had no effect. */
 export class UnreachableError extends Error {
   override readonly name = "UnreachableError";
 }
@@ -83,7 +88,7 @@ const describe = (...parts: (string | undefined)[]) => parts.filter(Boolean).joi
 
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
-/** The status is not enough: a proxy's 503 may be JSON with a reason too, and may follow a write that got through. */
+/** A reason from a later version promises nothing. */
 const REFUSALS = new Set([
   "over_capacity",
   "over_share",
@@ -95,21 +100,13 @@ const REFUSALS = new Set([
   "upgrade_needed",
 ]);
 
-/**
- * Returns an error as it is, unless that is how release 0.1.0 turns down a field that
- * it does not know or, with no field, a route. Another validator may be newer.
- */
-export function unlessTooOld(error: unknown, field: string | undefined): unknown {
-  if (!(error instanceof ApiError && error.reason === "malformed" && error.field === field)) return error;
-  return new ApiError(503, { reason: "upgrade_needed", message: `the validator is too old for this request: ${error.message}` });
-}
-
 /** What an error for a whole request means for each write in it. */
 export function outcomeOf(error: unknown): Result {
   const message = messageOf(error);
   if (error instanceof UnreachableError || error instanceof WrongLogError) {
     return { outcome: "refused", reason: "unreachable", message };
   }
+  if (error instanceof ProxyLimitError) return { outcome: "unknown", reason: "proxy_limit", message };
   if (!(error instanceof ApiError)) return { outcome: "unknown", reason: "no_answer", message };
 
   const { status, reason, field, retryAfterMs, scope } = error;

@@ -1,5 +1,3 @@
-import { ApiError, unlessTooOld } from "./errors.js";
-
 /**
  * Picks records. A record with no time is picked if it may belong to the range, which is
  * when no later record is dated before since, and no earlier one at or after until.
@@ -15,7 +13,6 @@ export interface Filter {
 /** A filter as the API spells it, or undefined if it picks every record. */
 export type FilterParameters = Record<keyof Filter, string | undefined> | undefined;
 
-/** Checks all that a validator would, so that one which objects must be too old. */
 export function toParameters({ since, until, gateway }: Filter): FilterParameters {
   for (const [name, time] of Object.entries({ since, until })) {
     if (time !== undefined && !(time instanceof Date && time.getTime() >= 0 && time.getUTCFullYear() <= 9999)) {
@@ -25,9 +22,4 @@ export function toParameters({ since, until, gateway }: Filter): FilterParameter
   if (since && until && until <= since) throw new RangeError("until must be later than since");
   if (gateway !== undefined && !/^[\w.-]{1,64}$/.test(gateway)) throw new TypeError(`${JSON.stringify(gateway)} is no gateway's name`);
   return since || until || gateway ? { since: since?.toISOString(), until: until?.toISOString(), gateway } : undefined;
-}
-
-/** Returns an error as it is, unless it comes from a validator that knows no filters. */
-export function unlessFiltersUnknown(error: unknown, filter: FilterParameters): unknown {
-  return filter && error instanceof ApiError && error.field !== undefined && error.field in filter ? unlessTooOld(error, error.field) : error;
 }

@@ -5,19 +5,14 @@ import { EpochError } from "./errors.js";
 import type { Key } from "./key.js";
 import type { OutboxReporter } from "./outbox.js";
 import { waitAloneMs } from "./pacer.js";
+import { MAX_REQUEST_WRITES, wireSize } from "./sizes.js";
 import { type Attempt, submit } from "./submit.js";
 import type { Throttle } from "./throttle.js";
 
-// What one call may have in flight, and one request may hold. A request stays
-// under the 1 MiB that proxies commonly allow, and is small beside a
-// validator's credit, which a larger one would overrun in a lump.
+// What one call may have in flight.
 export const MAX_REQUESTS_IN_FLIGHT = 256;
 const MAX_WRITES_IN_FLIGHT = 8192;
 export const MAX_BYTES_IN_FLIGHT = 16 << 20;
-export const MAX_REQUEST_WRITES = 64;
-const MAX_REQUEST_BYTES = 1_000_000;
-/** The most JSON around one payload. */
-const ENVELOPE_BYTES = 300;
 /** Spaces out the searches for writes whose own wait is over. */
 const RECALL_EVERY_MS = 20;
 
@@ -37,17 +32,17 @@ export interface Sender {
   outbox: OutboxReporter;
 }
 
-const sizeOf = ({ entry }: Outgoing) => 4 * Math.ceil(entry.payload.length / 3) + ENVELOPE_BYTES;
+const sizeOf = ({ entry }: Outgoing) => wireSize(entry.payload);
 
 /** A request's part of MAX_BYTES_IN_FLIGHT, which so bounds the writes as well. */
 export const weightOf = (group: Outgoing[]): number =>
   group.reduce((sum, outgoing) => sum + Math.max(sizeOf(outgoing), MAX_BYTES_IN_FLIGHT / MAX_WRITES_IN_FLIGHT), 0);
 
-/** How many of the first of at most MAX_REQUEST_WRITES entries fit in one request. */
-export function fitRequest(next: Outgoing[]): number {
-  let bytes = 0;
-  const overflow = next.findIndex((outgoing) => (bytes += sizeOf(outgoing)) > MAX_REQUEST_BYTES);
-  return overflow < 0 ? next.length : overflow;
+/** How many of the first of at most MAX_REQUEST_WRITES entries go in one request, which is at least one. */
+export function fitRequest({ cluster }: Sender, next: Outgoing[]): number {
+  let room = cluster.requestLimit.bytes;
+  const overflow = next.findIndex((outgoing) => (room -= sizeOf(outgoing)) < 0);
+  return overflow < 0 ? next.length : Math.max(overflow, 1);
 }
 
 /** Makes one request, which is ordered if it has an order. */
@@ -60,7 +55,8 @@ export function send(
 ): Promise<Attempt> {
   const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, logId, outgoing.entry)));
   const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
-  return submit(cluster, ring, { writes, order, outbox: outbox.header(throttle.inFlight) }, signal);
+  const bytes = group.reduce((sum, outgoing) => sum + sizeOf(outgoing), 0);
+  return submit(cluster, ring, { writes, bytes, order, outbox: outbox.header(throttle.inFlight) }, signal);
 }
 
 function sign(key: Key, logId: string, { id, payload }: Entry): string {
@@ -139,7 +135,7 @@ export class Flight {
 
   /** How many of the next entries fit in one request. */
   fit(): number {
-    return fitRequest(this.#waiting.slice(-MAX_REQUEST_WRITES).reverse());
+    return fitRequest(this.sender, this.#waiting.slice(-MAX_REQUEST_WRITES).reverse());
   }
 
   /** Sends the next n entries, which the throttle has let through. */

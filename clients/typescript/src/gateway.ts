@@ -1,7 +1,7 @@
-import { type LogRecord, MAX_PAYLOAD_BYTES, parseUuid, type RecordJson, type Result, toRecord } from "./api.js";
+import { isDrill, type LogRecord, MAX_PAYLOAD_BYTES, parseUuid, type Result, toRecord } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import { Entry } from "./entry.js";
-import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, unlessTooOld, WriteError } from "./errors.js";
+import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, WriteError } from "./errors.js";
 import { Flight, type Sender } from "./flight.js";
 import type { Key } from "./key.js";
 import { OrderedCall, OUT_OF_ORDER } from "./ordered.js";
@@ -17,6 +17,7 @@ export class Gateway {
 
   /** @internal */
   constructor(cluster: Cluster, key: Key) {
+    if (isDrill(cluster.logId ?? "")) throw new Error(`log ${cluster.logId} is a restore drill, which takes no writes`);
     this.#sender = { cluster, key, throttle: new Throttle(), outbox: new OutboxReporter() };
   }
 
@@ -97,10 +98,7 @@ export class Gateway {
     const { logId } = await cluster.identity(signal);
     const signature = key.signLookup(logId, id).toString("base64");
     const body = JSON.stringify({ gateway: key.gateway, id: parseUuid(id), signature, key_version: key.version });
-    const request = { path: "/v1/lookup/own", body, logId, timeoutMs: cluster.ring.timeoutMs, signal, onEpoch: cluster.checkEpoch };
-    return cluster.ring
-      .ask(signal, (endpoint) => endpoint.call<RecordJson>(request).catch((error: unknown) => Promise.reject(unlessTooOld(error, undefined))))
-      .then(toRecord, absent);
+    return cluster.read({ path: "/v1/lookup/own", body, signal }, toRecord).catch(absent);
   }
 
   /** Runs one call, and returns the error that ended it, if any. */

@@ -7,7 +7,6 @@ import { EpochError } from "./errors.js";
 import {
   fitRequest,
   MAX_BYTES_IN_FLIGHT,
-  MAX_REQUEST_WRITES,
   MAX_REQUESTS_IN_FLIGHT,
   type Outgoing,
   type Sender,
@@ -15,6 +14,7 @@ import {
   take,
   weightOf,
 } from "./flight.js";
+import { MAX_REQUEST_WRITES } from "./sizes.js";
 import type { Attempt } from "./submit.js";
 import { onAbort, sleep } from "./wait.js";
 
@@ -88,7 +88,8 @@ export class OrderedCall {
       }
       const next = this.#outgoing.slice(at, at + MAX_REQUEST_WRITES);
       if (stop.signal.aborted) break;
-      const n = this.patient ? await throttle.wait(fitRequest(next), stop.signal).catch(() => 0) : throttle.try(fitRequest(next));
+      const fit = fitRequest(this.sender, next);
+      const n = this.patient ? await throttle.wait(fit, stop.signal).catch(() => 0) : throttle.try(fit);
       if (n === 0) break;
       // With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
       if (this.#committed === at) Object.assign(order, { sequence: randomUUID(), offset: 0 });

@@ -43,8 +43,8 @@ const MAX_DOUBLINGS_ALONE = 6;
  * How long a result holds back its own write, if it says nothing of the gateway's others, and
  * otherwise zero. The caller keeps that write aside, and tells the Pacer skip in place of answer.
  */
-export function waitAloneMs({ outcome, reason, retryAfterMs = 0 }: Result, earlierAttempts = 0): number {
-  if (outcome !== "refused" || reason !== "lookups_busy") return 0;
+export function waitAloneMs({ reason, retryAfterMs = 0 }: Result, earlierAttempts = 0): number {
+  if (reason !== "lookups_busy" && reason !== "proxy_limit") return 0;
   return Math.min(Math.max(retryAfterMs, 1) * 2 ** Math.min(earlierAttempts, MAX_DOUBLINGS_ALONE), LONGEST_PAUSE_MS);
 }
 

@@ -3,7 +3,7 @@
 import { type OrderJson, type Result, type ResultJson, toResult } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
-import { EpochError, outcomeOf, unlessTooOld, UnreachableError } from "./errors.js";
+import { EpochError, messageOf, outcomeOf, permanent, ProxyLimitError, UnreachableError } from "./errors.js";
 import type { Ring } from "./ring.js";
 
 const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy", "out_of_order"]);
@@ -11,6 +11,8 @@ const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_shar
 export interface Batch {
   /** Each as JSON text. */
   writes: string[];
+  /** Their size, as wireSize counts it. */
+  bytes: number;
   order: OrderJson | undefined;
   /** The value of Weir-Outbox. */
   outbox: string | undefined;
@@ -54,10 +56,11 @@ function validatorFault({ results, error }: Attempt): Result | undefined {
 async function submitTo(
   cluster: Cluster,
   endpoint: Endpoint,
-  { writes, order, outbox }: Batch,
+  { writes, bytes, order, outbox }: Batch,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
-  const failed = (error: unknown): Attempt => ({ results: writes.map(() => outcomeOf(error)), error });
+  const failed = (error: unknown, more?: Partial<Result>): Attempt => ({ results: writes.map(() => ({ ...outcomeOf(error), ...more })), error });
+  const before = cluster.newestEpoch;
   let epoch = 0;
   let attempt: Attempt;
   try {
@@ -68,14 +71,28 @@ async function submitTo(
       outbox,
       timeoutMs: cluster.ring.timeoutMs,
       signal,
-      onEpoch: (stated) => (epoch = stated),
+      onEpoch: (stated) => void (epoch = stated),
     });
     if (results.length !== writes.length) {
       throw new Error(`the answer has ${results.length} results for ${writes.length} writes`);
     }
-    attempt = { results: results.map(toResult), epoch };
+    attempt = { results: results.map(toResult) };
   } catch (error) {
-    attempt = failed(unlessTooOld(error, "order"));
+    if (error instanceof ProxyLimitError) {
+      // Only a change to the proxy can help a write that came alone.
+      if (writes.length === 1) return failed(error, { retryAfterMs: 1000 });
+      cluster.requestLimit.turnedDown(bytes);
+    }
+    attempt = failed(error);
+  }
+
+  if (epoch || permanent(attempt.error) || attempt.results.some(({ outcome }) => outcome === "committed" || outcome === "invalid")) {
+    try {
+      attempt.epoch = epoch = await cluster.answeredIn(endpoint, before, epoch, signal);
+    } catch (error) {
+      // Whatever kept us from asking, the writes have left.
+      return failed(error instanceof EpochError ? error : new Error(`cannot tell the epoch of an answer: ${messageOf(error)}`));
+    }
   }
 
   try {

@@ -2,7 +2,7 @@ import { type LogRecord, type Page, type PageJson, type RecordJson, toPage, toRe
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
-import { type FilterParameters, unlessFiltersUnknown } from "./filter.js";
+import type { FilterParameters } from "./filter.js";
 import { STRANGER_ROUNDS } from "./ring.js";
 import { onAbort, pauseAfterRound } from "./wait.js";
 
@@ -81,8 +81,8 @@ async function* follow(
   const stop = () => stream.abort();
   const forget = onAbort(caller, stop);
   let quiet = setTimeout(stop, cluster.ring.timeoutMs);
-  let epoch = 0;
-  const onEpoch = (stated: number) => cluster.checkEpoch((epoch = stated));
+  const epoch = cluster.newestEpoch;
+  const onEpoch = cluster.epochCheck(endpoint, stream.signal);
   try {
     const request = { path: "/v1/tail", query: { from, ...filter }, token, logId: info.logId, signal: stream.signal, onEpoch };
     for await (const line of endpoint.lines(request)) {
@@ -97,7 +97,7 @@ async function* follow(
       quiet = setTimeout(stop, cluster.ring.timeoutMs);
     }
   } catch (error) {
-    if (!stream.signal.aborted || caller?.aborted) throw unlessFiltersUnknown(error, filter);
+    if (!stream.signal.aborted || caller?.aborted) throw error;
   } finally {
     clearTimeout(quiet);
     forget();

@@ -3,7 +3,6 @@ import { test } from "node:test";
 import { connect, recordAt } from "./fake.js";
 
 const lines = (...values: unknown[]) => values.map((value) => `${JSON.stringify(value)}\n`).join("");
-const TOO_OLD = '{"reason":"malformed","field":"gateway","message":"is not a parameter of this route"}';
 
 test("a filtered page may skip positions, and its records have a time or null", async (t) => {
   const records = [{ ...recordAt(3), time: null }, { ...recordAt(9), time: "2030-01-31T17:00:00.250Z" }];
@@ -18,9 +17,8 @@ test("a filtered page may skip positions, and its records have a time or null", 
   });
 });
 
-test("a bad filter is told apart from a validator that knows no filters", async (t) => {
-  const { client } = await connect(t, (_, response) => void response.writeHead(400).end(TOO_OLD), { timeoutMs: 500 });
-  await assert.rejects(client.read({ gateway: "shop" }), { reason: "upgrade_needed" });
+test("a bad filter is turned down before it is sent", async (t) => {
+  const { client } = await connect(t, () => ({}));
   await assert.rejects(client.read({ gateway: "" }), TypeError);
   await assert.rejects(client.read({ since: new Date("January") }), RangeError);
   await assert.rejects(client.read({ since: new Date(5), until: new Date(5) }), RangeError);
@@ -29,7 +27,7 @@ test("a bad filter is told apart from a validator that knows no filters", async 
 test("a filtered tail resumes where it had looked, and ends with its range", async (t) => {
   const { client, seen } = await connect(t, (_, response) => {
     if (seen.length === 1) response.end(lines(recordAt(7), { next: 500, last: 900 }));
-    else if (seen.length === 2) response.writeHead(400).end(TOO_OLD);
+    else if (seen.length === 2) response.writeHead(502).end();
     else response.write(lines({ next: 500, last: 900 }, recordAt(800), { next: 801, last: 900, done: true }));
   });
   const pages = [];

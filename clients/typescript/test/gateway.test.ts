@@ -16,11 +16,11 @@ const failures: Record<string, [Script, outcome: string, reason: string | undefi
   "a closed connection": [(_, response) => void response.destroy(), "unknown", "no_answer"],
   "half an answer": [(_, response) => void response.write('{"results":[', () => response.destroy()), "unknown", "no_answer"],
   "a proxy's 503": [status(503, "<h1>No server</h1>"), "unknown", "no_answer"],
-  "a proxy's 503 in JSON": [status(503, '{"reason":"connection reset"}'), "unknown", "connection reset"],
-  "a proxy's 429 in JSON": [status(429, '{"reason":"slow down"}'), "unknown", "slow down"],
-  "a proxy's 413": [status(413, ""), "invalid", "too_large"],
-  "a redirect": [status(307, ""), "refused", "unreachable"],
-  "a validator's 503": [status(503, '{"reason":"no_leader"}'), "refused", "no_leader"],
+  "a proxy's 503 in JSON": [status(503, '{"reason":"connection reset"}'), "unknown", "no_answer"],
+  "a proxy's 429 in JSON": [status(429, '{"reason":"slow down"}'), "unknown", "no_answer"],
+  "a proxy's 413": [status(413, ""), "unknown", "proxy_limit"],
+  "a redirect": [status(307, ""), "unknown", "no_answer"],
+  "a validator's 503": [status(503, '{"outcome":"refused","reason":"no_leader"}'), "refused", "no_leader"],
   "too few results": [() => ({ results: [] }), "unknown", "no_answer"],
   "an outcome from a later version": [() => ({ results: [{ outcome: "deferred" }] }), "unknown", undefined],
 };
@@ -65,7 +65,7 @@ test("writes leave a validator that is at a limit of its own", async (t) => {
   let full: string | undefined; // whichever is asked first
   const script: Script = (seen, response) => {
     full ??= seen.headers.host;
-    return (seen.headers.host === full ? status(503, '{"reason":"over_capacity"}') : commitAll)(seen, response);
+    return (seen.headers.host === full ? status(503, '{"outcome":"refused","reason":"over_capacity"}') : commitAll)(seen, response);
   };
   const client = new Client({ endpoints: [(await fake(t, script)).url, (await fake(t, script)).url] });
   t.after(() => client.close());

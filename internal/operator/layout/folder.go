@@ -193,6 +193,7 @@ func (f *Folder) Config(m Member) config.Validator {
 		ClientTLS:           config.ClientTLS{Cert: clientPair.cert, Key: clientPair.key},
 		FoundingTokenSHA256: hex.EncodeToString(tokenHash[:]),
 		Lab:                 plan.Lab,
+		Drill:               plan.Drill,
 	}
 	if plan.Data != "" {
 		v.Data = filepath.Join(plan.Data, m.Name)

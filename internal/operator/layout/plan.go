@@ -33,6 +33,7 @@ type Plan struct {
 	// AlsoHosts go into every client-port certificate, such as a proxy's name.
 	AlsoHosts []string    `yaml:"also_hosts,omitempty"`
 	Lab       *config.Lab `yaml:"lab,omitempty"`
+	Drill     bool        `yaml:"drill,omitempty"`
 }
 
 // Member is one validator's place. A zero GRPCPort turns gRPC off.

@@ -60,6 +60,34 @@ func (l *Log) Restore(kept int) {
 	l.info.Epoch++
 }
 
+// Backup is a copy of a log.
+type Backup struct {
+	epoch      uint64
+	recoveries []api.Recovery
+	records    []api.Write
+}
+
+// Copy returns a backup of the whole log.
+func (l *Log) Copy() Backup {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return Backup{l.info.Epoch, slices.Clone(l.info.Recoveries), slices.Clone(l.records)}
+}
+
+// RestoreFrom begins a new epoch from a backup. It is a salvage if the records at some
+// positions, in rising order, are damaged.
+func (l *Log) RestoreFrom(b Backup, damaged ...int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.records = slices.Clone(b.records)
+	kept := len(l.records)
+	for _, position := range slices.Backward(damaged) {
+		l.records[position-1], kept = api.Write{}, position-1
+	}
+	l.info.Epoch++
+	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept)})
+}
+
 // BackUp gives the log a backup that holds the first records.
 func (l *Log) BackUp(through uint64) {
 	l.mu.Lock()
@@ -97,7 +125,7 @@ func (l *Log) Info(context.Context) (api.Info, error) {
 	return l.info, nil
 }
 
-// LookupOwn is part of client.Transport. It gives only the position and the backup's reach.
+// LookupOwn is part of client.Transport. It leaves out what an outbox does not read.
 func (l *Log) LookupOwn(_ context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -109,7 +137,7 @@ func (l *Log) LookupOwn(_ context.Context, request api.OwnLookup) (record api.Re
 	if i < 0 {
 		return api.Record{}, l.info.Epoch, api.Errorf(api.NotFound, "no such write")
 	}
-	return api.Record{Position: uint64(i + 1), BackedUp: l.backup}, l.info.Epoch, nil
+	return api.Record{Position: uint64(i + 1), Payload: l.records[i].Payload, BackedUp: l.backup}, l.info.Epoch, nil
 }
 
 // Write is part of client.Transport.

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"encoding/base64"
+	"sync"
+	"time"
+)
+
+const (
+	// A request stays under the 1 MiB that proxies commonly allow, and is small beside
+	// a validator's credit, which a larger one would overrun in a lump.
+	maxRequestWrites = 64
+	maxRequestBytes  = 1_000_000
+	// envelopeBytes is the most JSON around one payload.
+	envelopeBytes = 300
+	// proxyLimitLasts is how long a proxy's limit is believed without being met again.
+	proxyLimitLasts = time.Minute
+)
+
+func wireSize(payload []byte) int {
+	return base64.StdEncoding.EncodedLen(len(payload)) + envelopeBytes
+}
+
+// requestLimit is the size of the largest request that the proxies on the way should take.
+type requestLimit struct {
+	mu    sync.Mutex
+	bytes int
+	until time.Time
+}
+
+func (l *requestLimit) get() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Now().After(l.until) {
+		return maxRequestBytes
+	}
+	return l.bytes
+}
+
+// turnedDown takes the size of a request of several writes that a proxy found too large.
+func (l *requestLimit) turnedDown(size int) {
+	bytes := min(l.get(), size/2)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bytes, l.until = bytes, time.Now().Add(proxyLimitLasts)
+}
+
+// fit returns how many of the first entries go in one request, which is at least one.
+func (g *Gateway) fit(waiting []outgoing) int {
+	waiting = waiting[:min(len(waiting), maxRequestWrites)]
+	room := g.client.requestLimit.get()
+	for i, o := range waiting {
+		if room -= o.size(); room < 0 {
+			return max(i, 1)
+		}
+	}
+	return len(waiting)
+}

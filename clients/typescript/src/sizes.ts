@@ -1,0 +1,26 @@
+// A request stays under the 1 MiB that proxies commonly allow, and is small beside
+// a validator's credit, which a larger one would overrun in a lump.
+export const MAX_REQUEST_WRITES = 64;
+const MAX_REQUEST_BYTES = 1_000_000;
+/** The most JSON around one payload. */
+const ENVELOPE_BYTES = 300;
+/** How long a proxy's limit is believed without being met again. */
+const PROXY_LIMIT_LASTS_MS = 60_000;
+
+export const wireSize = (payload: Buffer): number => 4 * Math.ceil(payload.length / 3) + ENVELOPE_BYTES;
+
+/** The size of the largest request that the proxies on the way should take. */
+export class RequestLimit {
+  #bytes = 0;
+  #until = 0;
+
+  get bytes(): number {
+    return performance.now() < this.#until ? this.#bytes : MAX_REQUEST_BYTES;
+  }
+
+  /** Takes the size of a request of several writes that a proxy found too large. */
+  turnedDown(size: number): void {
+    this.#bytes = Math.min(this.bytes, size / 2);
+    this.#until = performance.now() + PROXY_LIMIT_LASTS_MS;
+  }
+}

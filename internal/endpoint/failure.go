@@ -1,0 +1,52 @@
+package endpoint
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/weirlog/weir/api"
+)
+
+const maxErrorBytes = 16 << 10
+
+// failure reads an answer other than 200. Only a validator's is a verdict: a proxy
+// may give any status, and any JSON, after it has passed the request on.
+func (e Endpoint) failure(response *http.Response, target string, epoch uint64) error {
+	var answer struct {
+		api.Error
+		Outcome api.Outcome `json:"outcome"`
+	}
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	path, _, _ := strings.Cut(target, "?")
+	status := response.StatusCode
+	if json.Unmarshal(text, &answer) == nil && answer.Reason != "" {
+		if answer.Outcome != "" || path != api.PathWrites && (epoch != 0 || e.passesForValidator(answer.Reason, status)) {
+			return &answer.Error
+		}
+	}
+	switch {
+	case status == http.StatusRequestEntityTooLarge:
+		return fmt.Errorf("%s: %w", e.URL, ErrProxyLimit)
+	case status >= http.StatusInternalServerError, status < http.StatusMultipleChoices,
+		status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
+		return fmt.Errorf("%s answered HTTP %d", e.URL, status)
+	}
+	err := fmt.Errorf("%s answered HTTP %d, and not as Weir does; check the endpoint's URL and any proxy", e.URL, status)
+	if path == api.PathWrites || path == api.PathAdmin {
+		return err
+	}
+	return fmt.Errorf("%w to a validator: %w", ErrUnreachable, err)
+}
+
+// passesForValidator judges an error that states no epoch. A validator gives a 503 of that kind
+// if it has no log or another one. Any other has lost its header on the way, or is a proxy's own.
+func (e Endpoint) passesForValidator(reason api.Reason, status int) bool {
+	if reason.HTTPStatus() != status || status == http.StatusInternalServerError {
+		return false
+	}
+	return status == http.StatusServiceUnavailable || e.statesEpoch == nil || !e.statesEpoch.Load()
+}

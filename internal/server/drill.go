@@ -1,0 +1,36 @@
+package server
+
+import (
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service"
+)
+
+// drill is what clients see of a validator that rehearses a restore. It holds a copy of
+// a log that lives on elsewhere, so it must not pass for that log or acknowledge a write.
+type drill struct{ service.Service }
+
+func asDrill(info api.Info) api.Info {
+	if info.LogID != (api.LogID{}) {
+		info.LogID = api.DrillID(info.LogID)
+	}
+	return info
+}
+
+func (d drill) Info() api.Info { return asDrill(d.Service.Info()) }
+
+func (d drill) Status() api.Status {
+	status := d.Service.Status()
+	status.Info = asDrill(status.Info)
+	return status
+}
+
+func (drill) Submit(_ []api.Write, results []api.Result, done func()) {
+	for i := range results {
+		results[i] = api.Result{Outcome: api.Refused, Reason: api.WrongLog, RetryAfterMS: 1000, Message: "this is a restore drill, which takes no writes"}
+	}
+	done()
+}
+
+func (d drill) SubmitOrdered(_ api.Order, writes []api.Write, results []api.Result, done func()) {
+	d.Submit(writes, results, done)
+}
