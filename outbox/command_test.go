@@ -48,7 +48,7 @@ func TestTheCommandGuardsItsFolderAndItsAddress(t *testing.T) {
 	}
 
 	m.kill() // which leaves the socket's file behind
-	m.start("--listen", "unix:"+socket)
+	m.launch(m.weir("outbox", "--dir", m.dir, "--listen", "unix:"+socket))
 	if m.status(); m.call(http.MethodPut, "/v1/outbox/a?wait=60s", "pay", nil) != http.StatusOK {
 		t.Error("the transfer did not commit")
 	}
