@@ -6,16 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
 )
 
-// rowsFile gathers the table's rows. Only scripts/benchmarks names one.
-var rowsFile = os.Getenv("WEIR_FIGURES")
+// rowsDir gathers the table's rows, in a file for each clock. Only scripts/benchmarks names one.
+var rowsDir = os.Getenv("WEIR_FIGURES")
 
 // QuietHost says that real time measures Weir, and not the machine.
-var QuietHost = rowsFile != ""
+var QuietHost = rowsDir != ""
+
+type clock string
+
+const (
+	simulated clock = "simulated"
+	realTime  clock = "real"
+)
 
 // Number is a count, a rate, a share or a duration.
 type Number interface {
@@ -25,41 +33,41 @@ type Number interface {
 // AtLeast is for a figure of simulated time, which is the same on every machine.
 func AtLeast[N Number](t testing.TB, what string, got, least N) {
 	t.Helper()
-	judge(t, what, got, "at least", least, got >= least, true)
+	judge(t, what, got, "at least", least, got >= least, simulated)
 }
 
 // AtMost is like AtLeast.
 func AtMost[N Number](t testing.TB, what string, got, most N) {
 	t.Helper()
-	judge(t, what, got, "at most", most, got <= most, true)
+	judge(t, what, got, "at most", most, got <= most, simulated)
 }
 
 // RealAtLeast is for a figure that a slow or busy machine can spoil. It fails the
 // test only on a QuietHost. Give the same limit a test in the simulation too.
 func RealAtLeast[N Number](t testing.TB, what string, got, least N) {
 	t.Helper()
-	judge(t, what, got, "at least", least, got >= least, QuietHost)
+	judge(t, what, got, "at least", least, got >= least, realTime)
 }
 
 // RealAtMost is like RealAtLeast.
 func RealAtMost[N Number](t testing.TB, what string, got, most N) {
 	t.Helper()
-	judge(t, what, got, "at most", most, got <= most, QuietHost)
+	judge(t, what, got, "at most", most, got <= most, realTime)
 }
 
-func judge(t testing.TB, what string, got any, side string, limit any, held, binding bool) {
+func judge(t testing.TB, what string, got any, side string, limit any, held bool, by clock) {
 	t.Helper()
 	tell, mark := t.Logf, ""
 	if !held {
-		if mark = " **missed**"; binding {
+		if mark = " **missed**"; by == simulated || QuietHost {
 			tell = t.Errorf
 		}
 	}
 	tell("%s: %v, want %s %v", what, got, side, limit)
-	if rowsFile == "" {
+	if rowsDir == "" {
 		return
 	}
-	file, err := os.OpenFile(rowsFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	file, err := os.OpenFile(filepath.Join(rowsDir, string(by)), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err == nil {
 		_, err = fmt.Fprintf(file, "| %s | %s | %s%s | %s %s |\n", t.Name(), what, brief(got), mark, side, brief(limit))
 		err = errors.Join(err, file.Close())

@@ -16,7 +16,7 @@ type spy struct {
 func (s *spy) Errorf(string, ...any) { s.failures++ }
 
 func TestARealLimitBindsOnlyOnAQuietHost(t *testing.T) {
-	rowsFile = filepath.Join(t.TempDir(), "rows")
+	rowsDir = t.TempDir()
 	for quiet, want := range map[bool]int{false: 2, true: 4} {
 		QuietHost = quiet
 		s := &spy{TB: t}
@@ -29,7 +29,7 @@ func TestARealLimitBindsOnlyOnAQuietHost(t *testing.T) {
 			t.Errorf("with QuietHost %t, %d limits failed, want %d", quiet, s.failures, want)
 		}
 	}
-	rows, err := os.ReadFile(rowsFile)
+	rows, err := os.ReadFile(filepath.Join(rowsDir, "real"))
 	last := "| " + t.Name() + " | wait | 1.5s **missed** | at most 1s |\n"
 	if err != nil || string(rows[len(rows)-len(last):]) != last {
 		t.Errorf("the rows are %s, %v", rows, err)
