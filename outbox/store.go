@@ -40,6 +40,7 @@ var ErrLocked = errors.New("another outbox is using this folder")
 // sync, during which it runs the next ones. Reads are steps too: Pebble shows a change
 // before it is synced, and nobody may act on one that a power cut could undo.
 type store struct {
+	guard   *guard
 	db      *pebble.DB
 	lock    *pebble.Lock
 	files   *watchedFS
@@ -74,7 +75,36 @@ type group struct {
 
 func (g *group) full() bool { return len(g.steps) >= groupSteps || g.batch.Len() >= groupBytes }
 
+// guard hears of Pebble's first failure, on whichever goroutine.
+type guard struct {
+	once   sync.Once
+	err    error
+	failed chan struct{}
+}
+
+func (g *guard) trip(err error) { g.once.Do(func() { g.err = err; close(g.failed) }) }
+
+// run abandons work if Pebble fails meanwhile, since it may then never return.
+func (g *guard) run(work func() error) error {
+	ended := make(chan error, 1)
+	go func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				g.trip(fmt.Errorf("%v", cause))
+			}
+		}()
+		ended <- work()
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-g.failed:
+		return g.err
+	}
+}
+
 func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)) (*store, error) {
+	g := &guard{failed: make(chan struct{})}
 	lock, err := pebble.LockDirectory(dir, fs)
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, ErrLocked
@@ -83,9 +113,9 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	}
 	files := &watchedFS{FS: fs}
 	options := &pebble.Options{
-		FS: files, Lock: lock, Logger: storeLog{log, &rate.Sometimes{Interval: time.Second}},
+		FS: files, Lock: lock, Logger: storeLog{log, g, &rate.Sometimes{Interval: time.Second}},
 		// The default for damage is a panic. The read that met it also fails, which stops the store.
-		EventListener: &pebble.EventListener{DataCorruption: func(damage pebble.DataCorruptionInfo) {
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) { g.trip(err) }, DataCorruption: func(damage pebble.DataCorruptionInfo) {
 			log.Error("a file of the outbox is damaged", "path", damage.Path)
 		}},
 		// This format tells damage in the write-ahead log from an unfinished write, except near its end.
@@ -100,18 +130,18 @@ func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and so for every level; most references are new
 	merges := newMerges()
 	options.Experimental.CompactionScheduler = merges
-	db, err := pebble.Open(dir, options)
-	if err != nil {
+	var db *pebble.DB
+	if err := g.run(func() (err error) { db, err = pebble.Open(dir, options); return err }); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	s := &store{db: db, lock: lock, files: files, steps: make(chan step, groupSteps), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
+	s := &store{guard: g, db: db, lock: lock, files: files, steps: make(chan step, groupSteps), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
 	s.changes.seed = maphash.MakeSeed()
 	if err := s.loadSummary(); err != nil {
-		return nil, errors.Join(err, db.Close(), lock.Close())
+		return nil, errors.Join(err, g.run(db.Close), lock.Close())
 	}
 	s.applied = *s.summary()
 	if s.witness, err = openWitness(fs, dir, s.applied.Saved); err != nil {
-		return nil, errors.Join(err, db.Close(), lock.Close())
+		return nil, errors.Join(err, g.run(db.Close), lock.Close())
 	}
 	merges.start()
 	go s.loop()
@@ -197,6 +227,8 @@ func (s *store) loop() {
 			open.steps = append(open.steps, next)
 		case s.err = <-syncing:
 			syncing = nil
+		case <-s.guard.failed:
+			s.err = s.guard.err
 		case <-s.quit:
 			if syncing != nil {
 				s.err = <-syncing
@@ -225,7 +257,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 	synced = make(chan error, 1)
 	go func() {
 		if changed {
-			if g.fail(g.batch.SyncWait()); g.err == nil {
+			if g.fail(s.guard.run(g.batch.SyncWait)); g.err == nil {
 				g.fail(s.witness.record(g.Saved))
 			}
 		}
@@ -259,7 +291,7 @@ func (s *store) apply(t *tx) (changed bool, err error) {
 		text, err := json.Marshal(t.summary)
 		t.fail(err)
 		if t.set(summaryTable.key(nil), text); t.err == nil {
-			t.fail(s.db.ApplyNoSyncWait(t.batch, pebble.Sync))
+			t.fail(s.guard.run(func() error { return s.db.ApplyNoSyncWait(t.batch, pebble.Sync) }))
 		}
 	}
 	return changed, t.err
@@ -271,12 +303,13 @@ func (s *store) close() error {
 	s.closing.Lock()
 	defer s.closing.Unlock()
 	s.closed = true
-	return cmp.Or(s.err, s.db.Close(), s.witness.close(), s.lock.Close())
+	return cmp.Or(s.err, s.guard.run(s.db.Close), s.witness.close(), s.lock.Close())
 }
 
 // storeLog keeps Pebble's routine messages out of the log.
 type storeLog struct {
 	*slog.Logger
+	guard *guard
 	// failures are spaced out, since Pebble tries a failed flush again at once.
 	failures *rate.Sometimes
 }
@@ -288,4 +321,9 @@ func (l storeLog) Infof(format string, args ...any) { l.Debug(fmt.Sprintf(format
 func (l storeLog) Errorf(format string, args ...any) {
 	l.failures.Do(func() { l.Error(fmt.Sprintf(format, args...)) })
 }
-func (storeLog) Fatalf(format string, args ...any) { panic(storeFailure{fmt.Errorf(format, args...)}) }
+
+// Fatalf may not return, so it parks its goroutine for good.
+func (l storeLog) Fatalf(format string, args ...any) {
+	l.guard.trip(fmt.Errorf(format, args...))
+	select {}
+}

@@ -189,3 +189,10 @@ func (l *Log) commit(w api.Write) api.Result {
 	}
 	return api.Result{Outcome: api.Committed, Position: uint64(i + 1), Duplicate: true}
 }
+
+// Clone returns a log with the same identity and records.
+func (l *Log) Clone() *Log {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &Log{info: l.info, records: slices.Clone(l.records), reached: map[api.ID]uint32{}}
+}
