@@ -83,6 +83,7 @@ func (c *Client) learn(ctx context.Context, info api.Info) error {
 	if info.Epoch >= c.info.Epoch {
 		c.info = info
 	}
+	c.accepted = cmp.Or(c.accepted, info.Epoch) // so that nobody sees the identity without an epoch
 	c.mu.Unlock()
 	return c.checkEpoch(info.Epoch)
 }

@@ -65,10 +65,16 @@ func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record 
 
 // Lookup is Client.Lookup for the gateway's own writes, and needs no token. The key
 // must not be retired, and finds what the gateway's earlier keys wrote as well.
-func (g *Gateway) Lookup(ctx context.Context, id api.ID) (record api.Record, err error) {
+func (g *Gateway) Lookup(ctx context.Context, id api.ID) (api.Record, error) {
+	return g.lookUp(ctx, api.OwnLookup{ID: id})
+}
+
+func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (record api.Record, err error) {
+	request.Gateway, request.KeyVersion = g.key.Gateway, g.key.Version
 	err = g.client.read(ctx, 0, func(ctx context.Context, t Transport) (epoch uint64, err error) {
-		signature := g.signer.Sign(api.AppendSignedLookup(nil, g.client.logID(), g.key.Gateway, id))
-		record, epoch, err = t.LookupOwn(ctx, api.OwnLookup{Gateway: g.key.Gateway, ID: id, Signature: signature[:], KeyVersion: g.key.Version})
+		signature := g.signer.Sign(request.Signed(g.client.logID()))
+		request.Signature = signature[:]
+		record, epoch, err = t.LookupOwn(ctx, request)
 		return epoch, err
 	})
 	if err != nil {

@@ -79,3 +79,34 @@ func TestIdleCallersLeaveTheOutboxItsFiles(t *testing.T) {
 	}
 	waitFor(t, "an empty outbox", func() bool { return m.status().Waiting == 0 })
 }
+
+func TestAValidatorShowsUpAnOldCopyOfTheFolder(t *testing.T) {
+	t.Parallel()
+	for _, grpc := range []string{"--grpc=false", "--grpc"} {
+		t.Run(grpc, func(t *testing.T) {
+			t.Parallel()
+			m, old := newMerchant(t, cluster.Options{Validators: 1, GRPC: true}), t.TempDir()
+			commit := func(reference string) {
+				m.start(grpc)
+				if m.status(); m.call(http.MethodPut, "/v1/outbox/"+reference+"?wait=60s", "pay", nil) != http.StatusOK {
+					t.Fatalf("%s did not commit: %+v", reference, m.status())
+				}
+				m.kill()
+			}
+			commit("a")
+			must(t, os.CopyFS(old, os.DirFS(m.dir)))
+			must(t, os.Chmod(filepath.Join(old, "token"), 0o600))
+			m.run("write", "by another program")
+			commit("b")
+
+			m.dir = old
+			m.start(grpc)
+			m.status()
+			m.call(http.MethodPut, "/v1/outbox/b", "pay", nil)
+			waitFor(t, "the notice", func() bool { return m.status().Forgot })
+			if last := m.lastPosition(); last != 3 || m.call(http.MethodGet, "/readyz", "", nil) != http.StatusServiceUnavailable {
+				t.Errorf("the log ends at %d, or the outbox is ready", last)
+			}
+		})
+	}
+}

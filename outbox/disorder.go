@@ -22,14 +22,13 @@ type Disorder struct {
 
 // checkOrder is for a transfer that turns out to be in the log already.
 func (t *tx) checkOrder(found *row) {
-	for _, id := range t.scan(positions, positionBytes(found.Position+1)) {
-		if later(found.ID, api.ID(id)) {
+	for _, overtaken := range t.committedPast(found.Position, api.ID{}, 1) {
+		if later(found.ID, overtaken.ID) {
 			if t.Disorder.Epoch != t.Epoch {
-				t.Disorder = Disorder{From: t.row(api.ID(id)).Reference, Epoch: t.Epoch, NoticedAt: t.now}
+				t.Disorder = Disorder{From: overtaken.Reference, Epoch: t.Epoch, NoticedAt: t.now}
 			}
 			t.Disorder.Through = found.Reference
 		}
-		break
 	}
 }
 

@@ -2,9 +2,7 @@ package outbox
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -56,11 +54,10 @@ func (r *recovery) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.revise(ctx, r.committedAfter(min(kept, math.MaxUint64-1))); err != nil {
+	if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.committedPast(kept, after, stepRows) }); err != nil {
 		return err
 	}
-	// Only now can a transfer take a new position without meeting another's old one.
-	if err := r.revise(ctx, r.lostOnes()); err != nil {
+	if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.inState(Lost, after, stepRows) }); err != nil {
 		return err
 	}
 	if err := r.store.do(func(t *tx) { t.Epoch = r.epoch }); err != nil {
@@ -81,41 +78,14 @@ func (r *recovery) keptSince(ctx context.Context, epoch uint64) (kept uint64, er
 	return kept, err
 }
 
-// rowSource gives some more rows with each call, and none at its end.
-type rowSource func(*tx) []row
-
-func (r *recovery) committedAfter(position uint64) rowSource {
-	return func(t *tx) (some []row) {
-		for key, id := range t.scan(positions, positionBytes(position+1)) {
-			position = binary.BigEndian.Uint64(key)
-			if some = append(some, t.row(api.ID(id))); len(some) == stepRows {
-				break
-			}
-		}
-		return some
-	}
-}
-
-func (r *recovery) lostOnes() rowSource {
-	var after api.ID
-	return func(t *tx) (some []row) {
-		for id := range t.scan(lost, t.startAfter(lost, after)) {
-			after = api.ID(id)
-			if some = append(some, t.row(after)); len(some) == stepRows {
-				break
-			}
-		}
-		return some
-	}
-}
-
 // revise gives each row the state that it has in the new epoch.
-func (r *recovery) revise(ctx context.Context, source rowSource) error {
-	for {
+func (r *recovery) revise(ctx context.Context, source func(t *tx, after api.ID) []row) error {
+	for after := (api.ID{}); ; {
 		var old []row
-		if err := r.store.do(func(t *tx) { old = source(t) }); err != nil || len(old) == 0 {
+		if err := r.store.do(func(t *tx) { old = source(t, after) }); err != nil || len(old) == 0 {
 			return err
 		}
+		after = old[len(old)-1].ID
 		next, err := r.judge(ctx, old)
 		if err != nil {
 			return err
@@ -195,7 +165,7 @@ func horizonIn(err error) (position uint64, forgotten bool) {
 // watchLog asks for the log's epoch now and then. It drops old payloads only when
 // it has just heard that the log still holds them.
 func (s *sender) watchLog(ctx context.Context) {
-	old := expiry{sender: s}
+	old := newExpiry(s)
 	for ctx.Err() == nil {
 		info, err := s.client.Info(ctx)
 		if errors.As(err, new(*client.EpochError)) {

@@ -1,86 +1,132 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
-
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/weirlog/weir/api"
+	"math"
+	"slices"
+	"time"
 )
+
+// slowClock is how far the log's date must be past this machine's clock to show that clock wrong.
+const slowClock = time.Hour
 
 // expiry drops the payloads that no restore will call for: those that are older than
 // Config.Keep, and that the log's backup holds if it has one.
 type expiry struct {
 	*sender
-	// through is how far payloads of this epoch may go, by the cluster's last answer.
-	// That lasts for days, so the cluster is seldom asked.
-	epoch, through uint64
-	warned         bool
+	// ranBefore is the running time of earlier starts. It is measured on a clock that nobody can set.
+	ranBefore time.Duration
+	startedAt time.Time
+	warned    bool
 }
 
-// run is for an epoch that the cluster has just confirmed.
+func newExpiry(s *sender) *expiry {
+	return &expiry{sender: s, ranBefore: s.store.summary().Ages.Ran, startedAt: time.Now()}
+}
+
+func (e *expiry) ran() time.Duration { return e.ranBefore + time.Since(e.startedAt) }
+
+// run is for an epoch that the cluster has just confirmed. It asks the cluster only when a mark
+// is due or has grown old, which is seldom. A store that fails says so through Done.
 func (e *expiry) run(ctx context.Context, epoch uint64) {
-	if e.epoch != epoch {
-		e.epoch, e.through = epoch, 0
-	}
-	newest, blocked := e.drop(ctx)
-	if !blocked {
+	var (
+		newest      row
+		next        mark
+		wanted, old bool
+	)
+	err := e.inEpoch(epoch, func(t *tx) {
+		t.Ages.remove(func(m mark) bool { return m.Epoch != epoch })
+		if !slices.ContainsFunc(t.shelf.books, func(b *book) bool { return b.KeptFrom != noneKept }) {
+			t.Ages.Marks = nil
+			return
+		}
+		newest = t.newestCommit()
+		next = mark{Epoch: epoch, Position: newest.Position, Ran: e.ran(), Clock: t.now}
+		wanted, old = t.Ages.wants(next, e.cfg.Keep), t.Ages.older(e.cfg.Keep, next.Ran) != nil
+		if wanted || next.Ran-t.Ages.Ran >= min(e.cfg.Keep/marksPerKeep, saveRanEvery) {
+			t.Ages.Ran = next.Ran
+		}
+	})
+	if err != nil || newest.State == "" || !wanted && !old {
 		return
 	}
 	record, err := e.gateway.Lookup(ctx, newest.ID)
+	backedUp := uint64(math.MaxUint64) // a backup that begins later will hold these
 	switch horizon, forgotten := horizonIn(err); {
 	case forgotten: // the log trims nothing that its backup lacks
-		e.through = horizon
-	case err == nil && record.BackedUp != nil:
-		e.through = *record.BackedUp
-	case err == nil:
-		e.through = newest.Position // a backup that begins later will hold these
-	default:
+		backedUp = horizon
+	case err != nil:
+		return
+	case record.BackedUp != nil:
+		backedUp = *record.BackedUp
+	}
+	var marks []mark
+	err = e.inEpoch(epoch, func(t *tx) {
+		if next.Log = record.Time.Time; wanted {
+			t.Ages.add(next)
+		}
+		marks = t.Ages.older(e.cfg.Keep, next.Ran)
+	})
+	if err != nil || len(marks) == 0 {
 		return
 	}
-	if _, blocked = e.drop(ctx); blocked && !e.warned {
-		e.cfg.Log.Warn("the log's backup is behind, so old payloads are kept until it holds them", "backed_up", e.through)
+	for _, m := range marks {
+		if e.drop(ctx, m, min(m.Position, backedUp)) != nil {
+			return
+		}
 	}
-	e.warned = blocked
+	// The last of them stays until the backup has reached it.
+	last := marks[len(marks)-1].Position
+	_ = e.inEpoch(epoch, func(t *tx) {
+		t.Ages.remove(func(m mark) bool { return m.Position < last || m.Position == last && last <= backedUp })
+	})
+	if last > backedUp && !e.warned {
+		e.cfg.Log.Warn("the log's backup is behind, so old payloads are kept until it holds them", "backed_up", backedUp)
+	}
+	e.warned = last > backedUp
 }
 
-// drop reports whether an old payload lies past e.through, and if so the newest commit.
-func (e *expiry) drop(ctx context.Context) (newest row, blocked bool) {
-	// A store that fails says so through Done.
+// saveRanEvery bounds the running time that a stop forgets.
+const saveRanEvery = 10 * time.Minute
+
+func (e *expiry) inEpoch(epoch uint64, run func(*tx)) error {
+	return e.store.do(func(t *tx) {
+		if t.Epoch == epoch {
+			run(t)
+		}
+	})
+}
+
+// drop takes the payloads through a position, one book in each step.
+func (e *expiry) drop(ctx context.Context, m mark, through uint64) error {
 	err := e.store.repeat(func(t *tx) (more bool) {
-		if t.Epoch != e.epoch {
+		i := slices.IndexFunc(t.shelf.books, func(b *book) bool { return b.KeptFrom <= through })
+		if i < 0 || t.Epoch != m.Epoch {
 			return false
 		}
-		before, seen := t.now.Add(-e.cfg.Keep), 0
-		for position, id := range t.scan(positions, positionBytes(t.ExpireFrom)) {
-			if seen++; seen > stepRows {
-				return ctx.Err() == nil
+		b := t.shelf.books[i]
+		b.KeptFrom = noneKept
+		for r := range t.open(b).all() {
+			switch {
+			case r.state() != Committed || r.payloadBytes() == 0:
+			case r.position() > through:
+				b.KeptFrom = min(b.KeptFrom, r.position())
+			default:
+				t.replace(r.row(), m.expired(r.row()))
 			}
-			if r := t.row(api.ID(id)); r.payloadBytes > 0 {
-				if !r.CommittedAt.Before(before) {
-					break
-				}
-				if blocked = r.Position > e.through; blocked {
-					newest = t.newestCommit()
-					break
-				}
-				next := r
-				next.payloadBytes = 0
-				t.replace(r, next)
-			}
-			t.ExpireFrom = binary.BigEndian.Uint64(position) + 1
 		}
-		return false
+		return ctx.Err() == nil
 	})
-	return newest, blocked && err == nil
+	return cmp.Or(err, ctx.Err())
 }
 
-func (t *tx) newestCommit() (newest row) {
-	t.walk(positions, nil, func(cursor *pebble.Iterator) {
-		if cursor.Last() {
-			newest = t.row(api.ID(cursor.Value()))
-		}
-	})
-	return newest
+// expired returns a row without its payload, which Prune may then take. So it
+// first replaces dates that came from a slow clock with the latest that could be right.
+func (m mark) expired(r row) row {
+	r.payloadBytes = 0
+	if m.Log.Sub(m.Clock) > slowClock && !r.CommittedAt.After(m.Clock) {
+		r.AcceptedAt, r.CommittedAt = m.Log, m.Log
+	}
+	return r
 }

@@ -3,27 +3,47 @@ package outbox
 import (
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 var IDAfter = idAfter
 
-// On returns the configuration with another file system.
-func (c Config) On(fs vfs.FS) Config {
-	c.fs = fs
+// On returns the configuration with another disk for the store.
+func (c Config) On(fs disk.FS) Config {
+	c.wrap = func(disk.FS) disk.FS { return fs }
 	return c
 }
 
-func (c Config) Small() Config { return c }
-
-// Failing asks fault before each operation on a file.
-func (c Config) Failing(fault func() error) Config {
-	return c.On(errorfs.Wrap(realFS{vfs.Default}, errorfs.InjectorFunc(func(errorfs.Op) error { return fault() })))
+// Through returns the configuration with a layer over the store's disk.
+func (c Config) Through(wrap func(disk.FS) disk.FS) Config {
+	below := c.wrap
+	c.wrap = func(fs disk.FS) disk.FS {
+		if below != nil {
+			fs = below(fs)
+		}
+		return wrap(fs)
+	}
+	return c
 }
 
-// Still calls use once the store's files have stopped changing.
-func (o *Outbox) Still(use func()) {
-	time.Sleep(200 * time.Millisecond)
-	use()
+// Small makes a few dozen transfers call for checkpoints and an index.
+func (c Config) Small() Config {
+	c.sizes = sizes{bookRows: 4, journalBytes: 3000}
+	return c
+}
+
+// Still calls use at a moment when the store's files are not changing.
+func (o *Outbox) Still(use func()) error {
+	return o.store.repeat(func(t *tx) (more bool) {
+		if more = t.store.checkpointing != nil; !more {
+			use()
+		}
+		return more
+	})
+}
+
+// WithClock returns the configuration with another wall clock.
+func (c Config) WithClock(now func() time.Time) Config {
+	c.clock = now
+	return c
 }

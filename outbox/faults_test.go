@@ -1,11 +1,12 @@
 package outbox_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
-	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,15 +14,18 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
+	"github.com/weirlog/weir/outbox/internal/twin"
 )
 
 var (
-	places    = flag.Int("places", 4, "at how many places to spoil each file, beside its ends")
+	places    = flag.Int64("places", 8, "at how many places to spoil each file, beside its ends")
 	hangAfter = flag.Duration("hang-after", patience, "how long the tests of faults wait before they call it a hang")
 )
 
@@ -78,7 +82,8 @@ func (l *ledger) trade(cfg outbox.Config, name string, n int, down bool) (box *o
 	l.inTime("taking transfers", func() {
 		box, err = outbox.Open(cfg)
 		for i := 0; i < n && err == nil; i++ {
-			reference, transfer := fmt.Sprint(name, "-", i), outbox.Transfer{}
+			var transfer outbox.Transfer
+			reference := fmt.Sprint(name, "-", i)
 			if transfer, err = box.Put(reference, payloadOf(reference)); err != nil {
 				return
 			}
@@ -164,42 +169,45 @@ func TestAFailureOfAnyFileOperationStopsTheOutboxAndLosesNothing(t *testing.T) {
 	// A fault lasts, as a full disk does, or strikes once.
 	failFrom := func(t *testing.T, first, last int64, cause error) (operations int64) {
 		var count atomic.Int64
-		l := newLedger(t)
-		box, _ := l.history(l.cfg.Failing(func() error {
+		l, disk := newLedger(t), memdisk.New()
+		l.cfg = l.cfg.On(disk)
+		box, _ := l.history(around(l.cfg, func(_ string, operation func() error) error {
 			if n := count.Add(1); n >= first && n <= last {
 				return cause
 			}
-			return nil
-		}), 10)
+			return operation()
+		}), 24)
 		_ = l.close(box)
+		disk.PowerLoss(rand.New(rand.NewPCG(uint64(first), 0)))
 		if operations = count.Load(); l.audit() > 0 {
 			t.Error("a failed operation has cost a payload")
 		}
 		return operations
 	}
-	for n := range failFrom(t, 0, 0, nil) {
+	operations := failFrom(t, 0, 0, nil)
+	t.Logf("%d operations", operations)
+	for n := range operations {
 		t.Run(fmt.Sprint("from-", n+1), func(t *testing.T) { t.Parallel(); failFrom(t, n+1, 1<<62, syscall.ENOSPC) })
 		t.Run(fmt.Sprint("only-", n+1), func(t *testing.T) { t.Parallel(); failFrom(t, n+1, n+1, syscall.EIO) })
 	}
 }
 
-// harms returns the ways to spoil a file of some size, by name.
-func harms(size int) map[string]func(path string, data []byte) error {
-	all := map[string]func(string, []byte) error{"deleted": func(path string, _ []byte) error { return os.Remove(path) }}
+// harms returns the ways to spoil a file, by name.
+func harms(name string, data []byte) map[string]func(*memdisk.Disk) error {
+	all := map[string]func(*memdisk.Disk) error{"deleted": func(d *memdisk.Disk) error { return d.Remove(name) }}
+	size := int64(len(data))
 	if size == 0 {
 		return all
 	}
-	all["halved"] = func(path string, data []byte) error { return os.WriteFile(path, data[:size/2], 0o600) }
-	all["zeroed"] = func(path string, _ []byte) error { return os.WriteFile(path, make([]byte, size), 0o600) }
-	offsets := []int{0, max(size-20, 0), size - 1}
+	all["halved"] = func(d *memdisk.Disk) error { return twin.WriteOne(d, name, data[:size/2]) }
+	all["zeroed"] = func(d *memdisk.Disk) error { return twin.WriteOne(d, name, make([]byte, size)) }
+	all["bad-sector"] = func(d *memdisk.Disk) error { return d.SpoilSector(name, size-1) }
+	offsets := []int64{0, max(size-20, 0), size - 1}
 	for i := range *places {
 		offsets = append(offsets, size*(i+1)/(*places+1))
 	}
 	for _, offset := range offsets {
-		all[fmt.Sprint("flip-", offset)] = func(path string, data []byte) error {
-			data[offset] ^= 1 << (offset % 8)
-			return os.WriteFile(path, data, 0o600)
-		}
+		all[fmt.Sprint("flip-", offset)] = func(d *memdisk.Disk) error { return d.FlipByte(name, offset, 1<<(offset%8)) }
 	}
 	return all
 }
@@ -207,44 +215,246 @@ func harms(size int) map[string]func(path string, data []byte) error {
 // afterAKill returns a ledger whose folder is as a kill leaves it.
 func afterAKill(t *testing.T) *ledger {
 	l := newLedger(t)
-	box, err := l.history(l.cfg, 50)
+	box, err := l.history(l.cfg, 28)
 	must(t, err)
 	image := t.TempDir()
-	box.Still(func() { must(t, os.CopyFS(image, os.DirFS(l.cfg.Dir))) })
-	must(t, box.Close())
+	must(t, box.Still(func() { err = os.CopyFS(image, os.DirFS(l.cfg.Dir)) }))
+	must(t, errors.Join(err, box.Close()))
 	l.cfg.Dir = image
 	return l
 }
 
-// fork copies the folder and the log.
-func (l *ledger) fork(t *testing.T) *ledger {
-	forked := *l
-	forked.t, forked.log, forked.cfg.Dir = t, l.log.Clone(), t.TempDir()
-	forked.cfg.Cluster = forked.log.Cluster()
-	must(t, os.CopyFS(forked.cfg.Dir, os.DirFS(l.cfg.Dir)))
-	return &forked
-}
-
 func TestWhicheverFileIsSpoiltWhatIsIntactIsSentAndTheRestIsNamed(t *testing.T) {
 	t.Parallel()
-	whole := afterAKill(t)
-	files, err := os.ReadDir(filepath.Join(whole.cfg.Dir, "store"))
+	whole, disk := newLedger(t), memdisk.New()
+	box, err := whole.history(whole.cfg.On(disk), 28)
+	must(t, err)
+	must(t, errors.Join(box.Still(func() { disk = disk.Clone() }), box.Close()))
+	files, err := disk.List()
 	must(t, err)
 	for _, file := range files {
-		info, err := file.Info()
+		data, err := twin.ReadOne(disk, file)
 		must(t, err)
-		all := harms(int(info.Size()))
-		for _, name := range slices.Sorted(maps.Keys(all)) {
-			t.Run(file.Name()+"-"+name, func(t *testing.T) {
+		for name, harm := range harms(file, data) {
+			t.Run(file+"-"+name, func(t *testing.T) {
 				t.Parallel()
-				l := whole.fork(t)
-				path := filepath.Join(l.cfg.Dir, "store", file.Name())
-				data, err := os.ReadFile(path)
-				must(t, errors.Join(err, all[name](path, data)))
-				if named := l.audit(); named > 1 && strings.HasPrefix(name, "flip") {
-					t.Errorf("one bit has cost %d payloads", named)
+				l, spoilt := *whole, disk.Clone()
+				must(t, harm(spoilt))
+				l.t, l.log, l.cfg = t, l.log.Clone(), l.cfg.On(spoilt)
+				l.cfg.Dir, l.cfg.Cluster = t.TempDir(), l.log.Cluster()
+				// Only a journal's first copy has anything that is stored once.
+				if named := l.audit(); named > 0 && !strings.HasSuffix(file, ".journal.a") || named > 1 && strings.HasPrefix(name, "flip") {
+					t.Errorf("it has cost %d payloads", named)
 				}
 			})
 		}
+	}
+}
+
+func TestAPowerCutAtAnyMomentAndThenAFlippedBitLoseNothing(t *testing.T) {
+	t.Parallel()
+	cutAt := func(t *testing.T, n int) (changes int) {
+		l, disk, random := newLedger(t), memdisk.New(), rand.New(rand.NewPCG(uint64(n), 0))
+		if l.cfg = l.cfg.On(disk); n > 0 {
+			disk.CrashAt(n)
+		}
+		box, _ := l.history(l.cfg, 24)
+		_ = l.close(box)
+		changes = disk.Changes()
+		disk.PowerLoss(random)
+		if names, _ := disk.List(); len(names) > 0 && n%2 == 0 {
+			name := names[random.IntN(len(names))]
+			data, err := twin.ReadOne(disk, name)
+			if must(t, err); len(data) > 0 {
+				must(t, disk.FlipByte(name, random.Int64N(int64(len(data))), 1))
+			}
+		}
+		if named := l.audit(); named > 1-n%2 {
+			t.Errorf("%d payloads are lost", named)
+		}
+		return changes
+	}
+	for n := range cutAt(t, 0) {
+		t.Run(fmt.Sprint(n+1), func(t *testing.T) { t.Parallel(); cutAt(t, n+1) })
+	}
+}
+
+// spoil flips the bit at some part of each file that matches.
+func spoil(t *testing.T, pattern string, at func(data []byte) int) {
+	paths, err := filepath.Glob(pattern)
+	if must(t, err); len(paths) == 0 {
+		t.Fatal("nothing matches ", pattern)
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if must(t, err); at(data) >= 0 {
+			data[at(data)] ^= 1
+			must(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+}
+
+func TestOneBadBitAmongThousandsCostsOneNamedTransfer(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.SetDown(true)
+	references := s.putMany(8000)
+	_, err := s.Put("unlucky", []byte("the payload that goes bad"))
+	must(t, errors.Join(err, s.Close()))
+	spoil(t, filepath.Join(s.cfg.Dir, "store", "*.journal.a"), func(data []byte) int { return bytes.Index(data, []byte("goes bad")) })
+	s.log.SetDown(false)
+	s.open()
+	s.drain()
+	lost, err := s.List(outbox.Lost, api.ID{})
+	if must(t, err); len(lost) != 1 || lost[0].Reference != "unlucky" || len(s.log.Payloads()) != len(references) || len(s.Status().Problems) != 1 {
+		t.Fatalf("the lost are %+v, and the status is %+v", lost, s.Status())
+	}
+}
+
+func TestADamagedCopyIsMadeAgainBeforeItsTwinGoesBad(t *testing.T) {
+	t.Parallel()
+	l := afterAKill(t)
+	must(t, errors.Join(os.Remove(firstBook(t, l)+".b"), os.Remove(filepath.Join(l.cfg.Dir, "store", "00000000-00000016.index"))))
+	old := firstBook(t, l)
+	box, err := outbox.Open(l.cfg)
+	must(t, err)
+	waitFor(t, "new files", func() bool {
+		_, err := os.Stat(filepath.Join(l.cfg.Dir, "store", "00000000-00000016.index"))
+		return err == nil && firstBook(t, l) != old
+	})
+	must(t, box.Close())
+	must(t, os.Remove(firstBook(t, l)+".a"))
+	l.audit()
+}
+
+func firstBook(t *testing.T, l *ledger) string {
+	paths, err := filepath.Glob(filepath.Join(l.cfg.Dir, "store", "00000000-*.book.a"))
+	must(t, err)
+	return strings.TrimSuffix(paths[0], ".a")
+}
+
+// wantNotice checks that the outbox refuses new references until a file is deleted, and deletes it.
+func wantNotice(t *testing.T, box *outbox.Outbox, dir, name string) {
+	t.Helper()
+	path := filepath.Join(dir, "store", name)
+	waitFor(t, "the notice", func() bool { return strings.Contains(fmt.Sprint(box.Status().Problems), path) })
+	wantRefusal(t, outbox.Forgot)(box.Put("unknown", []byte("unknown")))
+	wantRefusal(t, outbox.Forgot)(box.Get("unknown"))
+	wantRefusal(t, outbox.Forgot)(box.Cancel("unknown"))
+	must(t, os.Remove(path))
+	waitFor(t, "the notice to go", func() bool { return !box.Status().Forgot })
+}
+
+func TestABookThatIsBadInBothCopiesIsNamedAndTheRestIsSent(t *testing.T) {
+	t.Parallel()
+	l := afterAKill(t)
+	spoil(t, firstBook(t, l)+".?", func([]byte) int { return 9 })
+	l.log.SetDown(false)
+	box, err := outbox.Open(l.cfg)
+	must(t, err)
+	defer box.Close()
+	wantRefusal(t, outbox.Forgot)(box.Put("run0-0", payloadOf("run0-0")))
+	if l.drain(box); len(l.log.Payloads()) != len(l.ids) || !strings.Contains(fmt.Sprint(box.Status().Problems), l.ids["run0-0"].String()) {
+		t.Fatalf("the log holds %d of %d, and the status is %+v", len(l.log.Payloads()), len(l.ids), box.Status())
+	}
+	wantNotice(t, box, l.cfg.Dir, "FORGOTTEN")
+}
+
+func TestAJournalThatIsBadInBothCopiesHoldsEverything(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.SetDown(true)
+	s.put("first", "third", "second")
+	image := t.TempDir()
+	must(t, os.CopyFS(image, os.DirFS(s.cfg.Dir)))
+	must(t, s.Close())
+	s.cfg.Dir = image
+	spoil(t, filepath.Join(image, "store", "*.journal.?"), func(data []byte) int { return bytes.LastIndex(data, []byte("second")) })
+	s.log.SetDown(false)
+	s.open()
+	waitFor(t, "contact", func() bool { return s.Status().Epoch > 0 })
+	if wantRefusal(t, outbox.Forgot)(s.Put("second", []byte("second"))); len(s.log.Payloads()) > 0 {
+		t.Fatal("it has sent ", s.log.Payloads())
+	}
+	wantNotice(t, s.Outbox, image, "OUTDATED")
+	s.drain()
+	s.wantLog("first", "third")
+}
+
+func TestAnOutboxDoesNotStartAnewWithoutItsStore(t *testing.T) {
+	t.Parallel()
+	for name, pattern := range map[string]string{"no folder": "store", "an empty folder": "store/*", "no catalog": "store/*.catalog.?"} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop(t, outbox.Config{})
+			s.commit("a")
+			must(t, s.Close())
+			aside := t.TempDir()
+			paths, err := filepath.Glob(filepath.Join(s.cfg.Dir, pattern))
+			must(t, err)
+			for _, path := range paths {
+				must(t, os.Rename(path, filepath.Join(aside, filepath.Base(path))))
+			}
+			for range 2 {
+				if _, err := outbox.Open(s.cfg); err == nil || !strings.Contains(err.Error(), "its store is missing") {
+					t.Fatalf("it opened with %v", err)
+				}
+			}
+			for _, path := range paths {
+				must(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(aside, filepath.Base(path)), path)))
+			}
+			s.open()
+			s.commit("a")
+			s.wantLog("a")
+		})
+	}
+}
+
+func TestADiskThatHangsStopsTheOutbox(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var hung atomic.Bool
+		l, released := newLedger(t), make(chan struct{})
+		defer close(released)
+		box, err := outbox.Open(around(l.cfg.On(memdisk.New()), func(_ string, operation func() error) error {
+			if hung.Load() {
+				<-released
+			}
+			return operation()
+		}))
+		must(t, err)
+		time.Sleep(time.Hour) // idleness is no hang
+		_, err = box.Put("a", []byte("a"))
+		must(t, err)
+		hung.Store(true)
+		wantRefusal(t, outbox.Stopped)(box.Put("b", []byte("b")))
+		if err := box.Close(); err == nil || !strings.Contains(err.Error(), "has not answered") {
+			t.Errorf("it closed with %v", err)
+		}
+	})
+}
+
+func TestAStepThatRunsDuringASyncIsNotAnsweredIfThatSyncFails(t *testing.T) {
+	var holding atomic.Bool
+	began, outcome := make(chan struct{}), make(chan error)
+	s := newShop(t, around(outbox.Config{}, func(name string, operation func() error) error {
+		if name == "Sync" && holding.CompareAndSwap(true, false) {
+			close(began)
+			return <-outcome
+		}
+		return operation()
+	}))
+	s.commit("first")
+	holding.Store(true)
+	answers, ran := make(chan error, 2), make(chan struct{})
+	go func() {
+		_, err := s.Put("a", []byte("a"))
+		answers <- err
+	}()
+	<-began
+	go func() { answers <- s.Still(func() { close(ran) }) }()
+	if <-ran; s.Status().Waiting != 0 {
+		t.Error("the status counts a transfer that is not synced")
+	}
+	outcome <- syscall.EIO
+	for range 2 {
+		wantRefusal(t, outbox.Stopped)(outbox.Transfer{}, <-answers)
 	}
 }

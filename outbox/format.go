@@ -3,72 +3,94 @@ package outbox
 import (
 	"encoding/binary"
 	"fmt"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 )
 
-// formatVersion rises whenever an older program could misread the store.
-const formatVersion = 1
+// formatVersion rises whenever an older program could misread the store. docs/format-outbox.md describes it.
+const formatVersion = 2
 
-// A table is the first byte of the store's keys. IDs rise in the order of acceptance.
-type table byte
+// Each checkpoint begins a journal, and the files that it writes bear that journal's number.
+func journalName(journal uint32) string    { return fmt.Sprintf("%08d.journal", journal) }
+func catalogName(journal uint32) string    { return fmt.Sprintf("%08d.catalog", journal) }
+func bookName(book, journal uint32) string { return fmt.Sprintf("%08d-%08d.book", book, journal) }
 
-const (
-	summaryTable table = 's' // nothing → the summary, as JSON
-	rows         table = 't' // ID → row
-	payloads     table = 'p' // ID → payload, while the row has one
-	references   table = 'r' // reference → ID
-	positions    table = 'c' // position → ID, for committed rows
-	waiting      table = 'w' // ID → nothing, for waiting rows
-	lost         table = 'l' // ID → nothing, for lost rows
-)
+// storeFile matches the files that checkpoints make and remove. It captures the first number, and the kind.
+var storeFile = regexp.MustCompile(`^(\d+)(?:-\d+)?\.(journal|catalog|book|index)(\.[ab](\.tmp)?)?$`)
 
-func (t table) key(rest []byte) []byte {
-	return append(append(make([]byte, 0, 1+len(rest)), byte(t)), rest...)
+// catalog is the store as it stood when a journal began.
+type catalog struct {
+	Format int `json:"format"`
+	// Secret keys the hashes of references, and salts checksums.
+	Secret  [2]uint64   `json:"secret"`
+	Summary summary     `json:"summary"`
+	Books   []bookEntry `json:"books"`
+	// Indexed is how many books the indexes cover.
+	Indexed uint32 `json:"indexed"`
 }
 
-func positionBytes(position uint64) []byte { return binary.BigEndian.AppendUint64(nil, position) }
-
-// summary is stored with every change, so that a restart reads nothing else.
+// summary is all that is known of the store without reading a row.
 type summary struct {
-	Format  int       `json:"format"`
+	facts
+	// The rest follows from the changes to rows, so the journal leaves it out.
+	tally
+	LastID api.ID `json:"last_id"`
+	// Taken counts the rows ever added, and Frames the transactions that have changed the store.
+	Taken  uint64 `json:"taken"`
+	Frames uint64 `json:"frames"`
+	// No waiting row is below Oldest.
+	Oldest   api.ID    `json:"oldest"`
+	OldestAt time.Time `json:"oldest_at"`
+}
+
+// facts are what a step may set. A slice among them is replaced, never changed.
+type facts struct {
 	Gateway string    `json:"gateway"`
 	LogID   api.LogID `json:"log_id"`
 	// Epoch is the one that every stored position belongs to.
-	Epoch  uint64 `json:"epoch"`
-	LastID api.ID `json:"last_id"`
-	// Saved counts the transactions that have changed the store.
-	Saved uint64 `json:"saved"`
-
-	Waiting   int64 `json:"waiting"`
-	Committed int64 `json:"committed"`
-	Cancelled int64 `json:"cancelled"`
-	Lost      int64 `json:"lost"`
-	Bytes     int64 `json:"bytes"`
-
-	// No waiting row is below Oldest, and no committed row that has its payload is
-	// below ExpireFrom. Scans start there, so as not to cross all the deleted keys.
-	Oldest     api.ID    `json:"oldest"`
-	OldestAt   time.Time `json:"oldest_at"`
-	ExpireFrom uint64    `json:"expire_from"`
-
+	Epoch    uint64   `json:"epoch"`
 	Disorder Disorder `json:"disorder,omitzero"`
+	Lineage  lineage  `json:"lineage"`
+	Ages     ages     `json:"ages"`
+	Pruned   pruneCut `json:"pruned,omitzero"`
 }
 
-func (s *summary) count(r *row, sign int64) {
-	s.Bytes += sign * r.size()
-	switch r.State {
+// tally counts rows by their states, and their sizes.
+type tally struct {
+	Waiting   int64 `json:"waiting,omitempty"`
+	Committed int64 `json:"committed,omitempty"`
+	Cancelled int64 `json:"cancelled,omitempty"`
+	Lost      int64 `json:"lost,omitempty"`
+	Bytes     int64 `json:"bytes,omitempty"`
+}
+
+func (t *tally) of(state State) *int64 {
+	switch state {
 	case Waiting:
-		s.Waiting += sign
+		return &t.Waiting
 	case Committed:
-		s.Committed += sign
+		return &t.Committed
 	case Cancelled:
-		s.Cancelled += sign
-	case Lost:
-		s.Lost += sign
+		return &t.Cancelled
+	}
+	return &t.Lost
+}
+
+func (t *tally) count(r record, sign int64) {
+	if state := r.state(); state != "" {
+		*t.of(state) += sign
+		t.Bytes += sign * rowSize(len(r.reference()), r.payloadBytes())
 	}
 }
+
+func (t *tally) subtract(part tally) {
+	*t = tally{t.Waiting - part.Waiting, t.Committed - part.Committed, t.Cancelled - part.Cancelled, t.Lost - part.Lost, t.Bytes - part.Bytes}
+}
+
+func (t *tally) rows() int64 { return t.Waiting + t.Committed + t.Cancelled + t.Lost }
 
 // row is a transfer as it is stored. The zero row stands for none.
 type row struct {
@@ -76,8 +98,12 @@ type row struct {
 	digest digest
 	// payloadBytes is zero once the payload has been dropped.
 	payloadBytes int
+	payloadAt    place
 	exposure     exposure
 }
+
+// place is where a payload lies.
+type place struct{ journal, offset uint32 }
 
 // barred reports whether the row only holds a reference that was cancelled before any Put came.
 func (r *row) barred() bool { return r.digest == digest{} }
@@ -94,68 +120,81 @@ const (
 	sent
 )
 
-// rowOverhead is about what the store holds for a transfer beside its payload and
-// the two copies of its reference.
+// rowOverhead is what a transfer counts toward the limit, beside its payload and twice its reference.
 const rowOverhead = 128
 
-func (r *row) size() int64 { return int64(rowOverhead + 2*len(r.Reference) + r.payloadBytes) }
-
-// index returns the key that lists the row by its state, if there is one.
-func (r *row) index() (key, value []byte) {
-	switch r.State {
-	case Waiting:
-		return waiting.key(r.ID[:]), nil
-	case Lost:
-		return lost.key(r.ID[:]), nil
-	case Committed:
-		return positions.key(positionBytes(r.Position)), r.ID[:]
-	}
-	return nil, nil
+func rowSize(referenceBytes, payloadBytes int) int64 {
+	return int64(rowOverhead + 2*referenceBytes + payloadBytes)
 }
 
-// A stored row is, with numbers big-endian and times in Unix milliseconds:
-//
-//	state(1) exposure(1) payloadBytes(4) acceptedAt(8) committedAt(8) position(8) epoch(8) digest(16) reference
-const rowHeadBytes = 54
-
-var (
-	stateCodes  = map[State]byte{Waiting: 1, Committed: 2, Cancelled: 3, Lost: 4}
-	codedStates = map[byte]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost}
-)
-
-func (r *row) encode() []byte {
-	data := make([]byte, rowHeadBytes, rowHeadBytes+len(r.Reference))
-	data[0], data[1] = stateCodes[r.State], byte(r.exposure)
-	binary.BigEndian.PutUint32(data[2:], uint32(r.payloadBytes))
-	binary.BigEndian.PutUint64(data[6:], uint64(r.AcceptedAt.UnixMilli()))
-	if r.State == Committed {
-		binary.BigEndian.PutUint64(data[14:], uint64(r.CommittedAt.UnixMilli()))
-		binary.BigEndian.PutUint64(data[22:], r.Position)
-		binary.BigEndian.PutUint64(data[30:], r.Epoch)
-	}
-	copy(data[38:], r.digest[:])
-	return append(data, r.Reference...)
-}
-
-func decodeRow(id api.ID, data []byte) (row, error) {
-	if len(data) <= rowHeadBytes || codedStates[data[0]] == "" {
-		return row{}, fmt.Errorf("transfer %s is missing or damaged", id)
-	}
-	timeAt := func(offset int) time.Time { return time.UnixMilli(int64(binary.BigEndian.Uint64(data[offset:]))).UTC() }
-	r := row{
-		Transfer:     Transfer{Reference: string(data[rowHeadBytes:]), ID: id, State: codedStates[data[0]], AcceptedAt: timeAt(6)},
-		digest:       digest(data[38:]),
-		payloadBytes: int(binary.BigEndian.Uint32(data[2:])),
-		exposure:     exposure(data[1]),
-	}
-	if r.State == Committed {
-		r.CommittedAt, r.Position, r.Epoch = timeAt(14), binary.BigEndian.Uint64(data[22:]), binary.BigEndian.Uint64(data[30:])
-	}
-	return r, nil
-}
+func (r *row) size() int64 { return rowSize(len(r.Reference), r.payloadBytes) }
 
 // in returns the row in another state than Committed.
 func (r row) in(state State) row {
 	r.State, r.Position, r.Epoch, r.CommittedAt = state, 0, 0, time.Time{}
 	return r
 }
+
+// A record is a row's bytes, with numbers big-endian and times in Unix milliseconds.
+// Only the first line, its head, ever changes. A state of zero removes the row.
+//
+//	id(16) state(1) exposure(1) payloadBytes(4) journal(4) offset(4) acceptedAt(8) committedAt(8) position(8) epoch(8)
+//	digest(16) referenceBytes(1) reference
+type record []byte
+
+const (
+	headBytes   = 62
+	referenceAt = headBytes + 17
+)
+
+var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost}
+
+func (r record) id() api.ID        { return api.ID(r) }
+func (r record) state() State      { return codedStates[r[16]] }
+func (r record) payloadBytes() int { return int(binary.BigEndian.Uint32(r[18:])) }
+func (r record) journal() uint32   { return binary.BigEndian.Uint32(r[22:]) }
+func (r record) position() uint64  { return binary.BigEndian.Uint64(r[46:]) }
+func (r record) size() int         { return referenceAt + int(r[referenceAt-1]) }
+func (r record) reference() []byte { return r[referenceAt:r.size()] }
+
+func (r record) acceptedAt() time.Time { return r.timeAt(30) }
+
+func (r record) timeAt(offset int) time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(r[offset:]))).UTC()
+}
+
+func (r *row) appendHead(b []byte) []byte {
+	b = append(append(b, r.ID[:]...), byte(slices.Index(codedStates[:], r.State)), byte(r.exposure))
+	for _, n := range [...]uint32{uint32(r.payloadBytes), r.payloadAt.journal, r.payloadAt.offset} {
+		b = binary.BigEndian.AppendUint32(b, n)
+	}
+	for _, n := range [...]uint64{uint64(r.AcceptedAt.UnixMilli()), uint64(r.CommittedAt.UnixMilli()), r.Position, r.Epoch} {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return b
+}
+
+func (r *row) appendRecord(b []byte) []byte {
+	return append(append(append(r.appendHead(b), r.digest[:]...), byte(len(r.Reference))), r.Reference...)
+}
+
+func (r record) row() row {
+	decoded := row{
+		Transfer:     Transfer{Reference: string(r.reference()), ID: r.id(), State: r.state(), AcceptedAt: r.acceptedAt()},
+		digest:       digest(r[headBytes:]),
+		payloadBytes: r.payloadBytes(),
+		payloadAt:    place{r.journal(), binary.BigEndian.Uint32(r[26:])},
+		exposure:     exposure(r[17]),
+	}
+	if decoded.State == Committed {
+		decoded.CommittedAt, decoded.Position, decoded.Epoch = r.timeAt(38), r.position(), binary.BigEndian.Uint64(r[54:])
+	}
+	return decoded
+}
+
+// A frame's note is changes, compressed with S2. Each is one of these bytes, and what it names.
+const (
+	addedRecord = 'a'
+	changedHead = 'c'
+	newFacts    = 'f' // as JSON, to the end of the note
+)

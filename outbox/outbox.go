@@ -11,8 +11,7 @@
 // A refusal is an *api.Error, whose reason [client.HasReason] tests. Package
 // outboxhttp serves an Outbox to programs in other languages.
 //
-// A disk failure stops the Outbox, and its methods then return errors. The exception is a
-// failure while its store reorganises files in the background, which can panic the process.
+// A disk failure stops the Outbox, and its methods then return errors.
 package outbox
 
 import (
@@ -21,16 +20,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // What a Config that sets none gets.
@@ -62,13 +58,17 @@ type Config struct {
 	// Log is slog.Default() if nil.
 	Log *slog.Logger
 
-	fs vfs.FS // tests cut its power
+	// Tests shrink the store's files, break its disk and set its clock.
+	clock func() time.Time
+	sizes sizes
+	wrap  func(disk.FS) disk.FS
 }
 
 // Outbox is an open folder, and the goroutines that empty it. It is safe for
 // concurrent use.
 type Outbox struct {
 	cfg      Config
+	folder   *folder
 	store    *store
 	sender   *sender
 	watchers watchers
@@ -87,7 +87,10 @@ func Open(cfg Config) (*Outbox, error) {
 	}
 	cfg.MaxBytes, cfg.Keep = cmp.Or(cfg.MaxBytes, DefaultMaxBytes), cmp.Or(cfg.Keep, DefaultKeep)
 	cfg.CheckEvery, cfg.Log = cmp.Or(cfg.CheckEvery, DefaultCheckEvery), cmp.Or(cfg.Log, slog.Default())
-	cfg.fs = cmp.Or[vfs.FS](cfg.fs, realFS{vfs.Default})
+	cfg.sizes = cmp.Or(cfg.sizes, defaultSizes)
+	if cfg.clock == nil {
+		cfg.clock = time.Now
+	}
 	o := &Outbox{cfg: cfg}
 	if err := o.open(); err != nil {
 		return nil, fmt.Errorf("outbox %s: %w", cfg.Dir, err)
@@ -96,50 +99,41 @@ func Open(cfg Config) (*Outbox, error) {
 	o.stop = stop
 	o.running.Go(func() { o.sender.run(ctx) })
 	o.running.Go(func() { o.sender.watchLog(ctx) })
-	o.running.Go(func() { o.watchDisk(ctx) })
+	o.running.Go(func() { o.tend(ctx) })
 	o.close = sync.OnceValue(func() error {
 		o.stop()
-		o.running.Wait()
-		return cmp.Or(o.store.close(), o.sender.client.Close())
+		ended := make(chan struct{})
+		go func() { o.running.Wait(); close(ended) }()
+		select {
+		case <-ended:
+		case <-o.store.stalled:
+		}
+		return cmp.Or(o.closeStore(), o.sender.client.Close())
 	})
 	return o, nil
 }
 
 func (o *Outbox) open() (err error) {
-	dir, err := filepath.Abs(filepath.Join(o.cfg.Dir, "store"))
-	if err != nil {
+	if o.folder, err = openFolder(&o.cfg); err != nil {
 		return err
 	}
-	if err := makeFolder(o.cfg.fs, dir); err != nil {
-		return err
-	}
-	if o.store, err = openStore(o.cfg.fs, dir, o.cfg.Log, o.watchers.wake); err != nil {
-		return err
+	if o.store, err = o.folder.open(&o.cfg, o.watchers.wake); err != nil {
+		return errors.Join(err, o.folder.watched.Close())
 	}
 	if err = o.adopt(); err != nil {
-		return errors.Join(err, o.store.close())
+		return errors.Join(err, o.closeStore())
 	}
 	o.measureDisk()
 	return nil
 }
 
-// makeFolder makes a folder and any that are missing above it, so that they outlast a power cut.
-func makeFolder(fs vfs.FS, path string) error {
-	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
+// closeStore leaves the folder locked if a write to it may still be under way.
+func (o *Outbox) closeStore() error {
+	err := o.store.close()
+	if errors.Is(err, errStalled) {
 		return err
 	}
-	parent := filepath.Dir(path)
-	if err := makeFolder(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	folder, err := fs.OpenDir(parent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return cmp.Or(err, o.folder.watched.Close())
 }
 
 // adopt checks that the folder is this gateway's and this log's. IDs are scoped to
@@ -177,17 +171,15 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 		return Transfer{}, err
 	}
 	given := row{Transfer: Transfer{Reference: reference, State: Waiting}, digest: digestOf(payload), payloadBytes: len(payload)}
-	seen, revived := o.store.lookFor(reference), false
+	revived := false
 	transfer, err := o.ask(func(t *tx) (row, error) {
-		old, found := t.findAgain(seen)
+		old, found := t.find(reference)
 		next := given
 		switch {
 		case !found:
-			if err := o.checkRoom(&t.summary, next.size()); err != nil {
+			if err := o.admit(t, &next); err != nil {
 				return row{}, err
 			}
-			t.LastID = idAfter(t.LastID)
-			next.ID, next.AcceptedAt = t.LastID, t.now
 		case old.digest != given.digest && !old.barred():
 			return old, api.Errorf(api.Conflict, "reference %q already has another payload", reference)
 		case old.State == Cancelled: // so that a late copy of the first request cannot revive it
@@ -200,15 +192,21 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 		default:
 			return old, nil
 		}
-		t.set(payloads.key(next.ID[:]), payload)
+		t.keep(&next, payload)
 		t.replace(old, next)
 		return next, nil
 	})
-	if revived {
+	if err == nil && revived {
 		notify(o.sender.rewind)
 	}
 	notify(o.sender.news)
 	return transfer, err
+}
+
+// admit gives a new row its ID and its date, if the outbox can take it.
+func (o *Outbox) admit(t *tx, r *row) error {
+	r.ID, r.AcceptedAt = t.nextID(), t.now
+	return cmp.Or(o.store.notices.refusal(), o.checkRoom(&t.summary, r.size()))
 }
 
 // Get returns a transfer's present state, or api.NotFound.
@@ -274,11 +272,10 @@ func (o *Outbox) barIfUnknown(reference string) error {
 		if _, found := t.find(reference); found {
 			return row{}, nil
 		}
-		bar := row{Transfer: Transfer{Reference: reference, ID: idAfter(t.LastID), State: Cancelled, AcceptedAt: t.now}}
-		if err := o.checkRoom(&t.summary, bar.size()); err != nil {
+		bar := row{Transfer: Transfer{Reference: reference, State: Cancelled}}
+		if err := o.admit(t, &bar); err != nil {
 			return row{}, err
 		}
-		t.LastID = bar.ID
 		t.replace(row{}, bar)
 		return row{}, nil
 	})
@@ -306,6 +303,6 @@ func (o *Outbox) askOf(reference string, run func(*tx, row) (row, error)) (Trans
 		if r, found := t.find(reference); found && !r.barred() {
 			return run(t, r)
 		}
-		return row{}, api.Errorf(api.NotFound, "the outbox has no reference %q", reference)
+		return row{}, cmp.Or[error](o.store.notices.refusal(), api.Errorf(api.NotFound, "the outbox has no reference %q", reference))
 	})
 }

@@ -3,26 +3,20 @@ package outbox_test
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
 )
@@ -208,13 +202,13 @@ func TestWhatNeverLeftCanBeCancelled(t *testing.T) {
 }
 
 func TestWhatIsInDoubtCannotBeCancelled(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := memdisk.New()
 	s := newShop(t, outbox.Config{}.On(disk))
-	must(t, syncAll(disk, s.cfg.Dir))
 	s.log.Judge(always(api.Result{Outcome: api.Unknown, Reason: api.LeaderLost}))
 	s.put("a")
 	waitFor(t, "an attempt", func() bool { return len(s.log.Payloads()) > 0 })
-	afterCut := disk.CrashClone(vfs.CrashCloneCfg{})
+	var afterCut *memdisk.Disk
+	must(t, s.Still(func() { afterCut = disk.Clone() }))
 	s.log.SetDown(true)
 	wantRefusal(t, outbox.AlreadySent)(s.Cancel("a"))
 	must(t, s.Close())
@@ -407,64 +401,57 @@ func TestAFullOutboxRefusesOnlyWhatIsNew(t *testing.T) {
 	s.wantLog("a", "b")
 }
 
-type smallDisk struct {
-	vfs.FS
-	free atomic.Uint64
-}
-
-func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: d.free.Load(), TotalBytes: 1 << 40}, nil
-}
-
 func TestANearlyFullDiskRefusesUntilItHasRoom(t *testing.T) {
-	disk := &smallDisk{FS: vfs.NewMem()}
-	disk.free.Store(100 << 20)
+	disk := memdisk.New()
+	disk.SetCapacity(100 << 20)
 	s := newShop(t, outbox.Config{}.On(disk))
 	wantRefusal(t, outbox.Full)(s.Put("a", []byte("a")))
-	disk.free.Store(1 << 30)
+	disk.SetCapacity(1 << 30)
 	waitFor(t, "room", func() bool { return !s.Status().Full })
 	s.commit("a")
 }
 
-func TestAFailedSyncStopsTheOutboxAndSendsNothing(t *testing.T) {
-	var broken atomic.Bool
-	s := newShop(t, outbox.Config{}.On(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if broken.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
-			return syscall.EIO
+func TestExpiryGivesAFullDiskItsRoomBack(t *testing.T) {
+	disk := memdisk.New()
+	disk.SetCapacity(260 << 20)
+	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond}.On(disk))
+	s.log.BackUp(0)
+	for i := range 12 { // which the journal holds twice
+		_, err := s.Put(fmt.Sprint(i), make([]byte, api.MaxPayloadBytes))
+		if !client.HasReason(err, outbox.Full) {
+			must(t, err)
 		}
-		return nil
-	}))))
+	}
+	waitFor(t, "a full disk", func() bool { return s.Status().Full })
+	s.log.BackUp(100)
+	waitFor(t, "room", func() bool { return !s.Status().Full && disk.Used() < 100_000 })
 	s.commit("a")
-	broken.Store(true)
+}
+
+func TestAFailedSyncStopsTheOutboxAndSendsNothing(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("a")
+	disk.FailSyncs(true)
 	wantRefusal(t, outbox.Stopped)(s.Put("b", []byte("b")))
-	broken.Store(false)
+	disk.FailSyncs(false)
 	wantRefusal(t, outbox.Stopped)(s.Put("b", []byte("b")))
 	<-s.Done()
 	if err := s.Close(); err == nil || len(s.log.Payloads()) != 1 {
 		t.Errorf("it closed with %v, and the log holds %q", err, s.log.Payloads())
 	}
-}
 
-func TestDamageStopsTheOutboxAndSendsNothing(t *testing.T) {
-	s := newShop(t, outbox.Config{})
-	s.log.SetDown(true)
-	payload := rand.Text() + rand.Text() + rand.Text()
-	_, err := s.Put("a", []byte(payload))
-	must(t, errors.Join(err, s.Close()))
-	s.open() // which moves the transfer from the write-ahead log to a table
+	// The next start still reads the bytes whose sync failed, and must not act on them until they are safe.
+	s.open()
+	s.drain()
 	must(t, s.Close())
-	tables, err := filepath.Glob(filepath.Join(s.cfg.Dir, "store", "*.sst"))
-	must(t, err)
-	for _, path := range tables {
-		data, err := os.ReadFile(path)
-		must(t, err)
-		data[40] ^= 1
-		must(t, os.WriteFile(path, data, 0o600))
-	}
-	s.log.SetDown(false)
-	if box, err := outbox.Open(s.cfg); err == nil || !strings.Contains(err.Error(), "checksum") || len(s.log.Payloads()) > 0 {
-		t.Errorf("got %v, %v, and the log holds %q", box, err, s.log.Payloads())
-	}
+	disk.PowerLoss(rand.New(rand.NewPCG(1, 1)))
+	s.log.Restore(0)
+	s.open()
+	s.put("b")
+	waitFor(t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
+	s.drain()
+	s.wantLog("a", "b")
 }
 
 func TestAFolderKeepsToItsGatewayAndItsLog(t *testing.T) {

@@ -82,7 +82,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 		} else if len(claims) > 0 {
 			p.send(ctx, claims)
 			continue
-		} else if p.mayClaim(ctx) { // all that it read had been cancelled
+		} else if p.mayClaim(ctx) { // all that it read had been damaged
 			continue
 		}
 		done := ctx.Done()
@@ -111,10 +111,7 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	if len(commits) > 0 {
 		p.health.noteCommit()
 	}
-	var next upcoming
-	if mayClaim {
-		next = p.readNext()
-	}
+	limits := p.window()
 	known := p.store.summary().Disorder
 	err = p.store.do(func(t *tx) {
 		for _, c := range commits {
@@ -127,16 +124,21 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 				p.giveBack(t, c)
 			}
 		}
-		claims = p.claim(t, next)
+		if mayClaim {
+			claims = p.claim(t, limits)
+		}
 	})
+	if err != nil {
+		return nil, err
+	}
 	if now := p.store.summary().Disorder; now.Epoch != known.Epoch {
 		p.cfg.Log.Error("a restore has put transfers out of order; the status names them", "from", now.From)
 	}
-	return claims, err
+	return claims, nil
 }
 
 func (p *pass) mayClaim(ctx context.Context) bool {
-	return ctx.Err() == nil && p.calls < p.window().calls && later(p.store.summary().LastID, p.after)
+	return ctx.Err() == nil && p.calls < p.window().calls && later(p.store.summary().LastID, p.after) && !p.store.notices.holdsSending()
 }
 
 func (p *pass) window() window {
@@ -153,40 +155,21 @@ func (p *pass) window() window {
 	return w
 }
 
-// upcoming is claims that have been read, and are not yet stored.
-type upcoming struct {
-	lookAhead
-	claims []*claim
-}
-
-// readNext moves on past the next transfers.
-func (p *pass) readNext() (next upcoming) {
-	held, limits := p.store.summary(), p.window() // before the view, which therefore holds all that it counts
-	next.lookAhead = p.store.lookAhead(func(v *view) {
-		bytes := 0
-		for r, payload := range v.waitingFrom(held.startAfter(waiting, p.after)) {
-			next.claims = append(next.claims, &claim{row: r, Entry: client.Entry{ID: r.ID, Payload: payload}})
-			if p.after, bytes = r.ID, bytes+len(payload); len(next.claims) == limits.writes || bytes >= limits.bytes {
-				return
-			}
+// claim takes the next transfers, and moves on past them.
+func (p *pass) claim(t *tx, limits window) (claims []*claim) {
+	rows, bytes := t.inState(Waiting, p.after, limits.writes), 0
+	if len(rows) == 0 {
+		p.after = t.LastID
+	}
+	for _, old := range rows {
+		if bytes >= limits.bytes {
+			break
 		}
-		if later(held.LastID, p.after) {
-			p.after = held.LastID
+		payload := t.payload(old)
+		if p.after, bytes = old.ID, bytes+old.payloadBytes; payload == nil {
+			continue
 		}
-	})
-	return next
-}
-
-// claim stores the upcoming claims, less any that has been cancelled since it was read.
-func (p *pass) claim(t *tx, next upcoming) (claims []*claim) {
-	t.fail(next.err)
-	for _, c := range next.claims {
-		if t.changedSince(next.lookAhead, c.row.Reference) {
-			if c.row, _ = t.find(c.row.Reference); c.row.ID != c.ID || c.row.State != Waiting {
-				continue
-			}
-		}
-		old := c.row
+		c := &claim{row: old, Entry: client.Entry{ID: old.ID, Payload: payload}}
 		c.NeverSent, c.InDoubt = old.exposure == unsent, old.exposure != unsent
 		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
 		if c.row.exposure = sent; c.NeverSent {

@@ -1,3 +1,5 @@
+//go:build extras
+
 package outbox_test
 
 import (
@@ -11,15 +13,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/internal/twin"
 	"github.com/weirlog/weir/outbox/outboxhttp"
 )
 
@@ -47,36 +49,51 @@ type doomed struct {
 }
 
 func (d *doomed) run() error {
-	disk, store := &cuttable{MemFS: vfs.NewCrashableMem()}, filepath.Join(d.Dir, "store")
+	memory, path := memdisk.New(), filepath.Join(d.Dir, "store")
 	key, err := client.LoadKey(d.KeyFile)
-	if err := errors.Join(err, disk.MkdirAll(store, 0o700), syncAll(disk, store)); err != nil {
+	if err := errors.Join(err, withFolder(path, func(folder disk.FS) error { return copyFiles(folder, memory) })); err != nil {
 		return err
 	}
-	if _, err := vfs.Clone(vfs.Default, disk, store, store, vfs.CloneSync); err != nil {
-		return err
-	}
+	var power sync.RWMutex // nothing returns once it is cut
+	cfg := around(outbox.Config{}.On(memory), func(name string, operation func() error) error {
+		if name == "Sync" {
+			time.Sleep(3 * time.Millisecond) // so that a cut usually finds bytes unsynced
+		}
+		power.RLock()
+		defer power.RUnlock()
+		return operation()
+	})
 	failed := make(chan error, 2)
-	go func() { failed <- d.serve(disk, key) }()
+	go func() { failed <- d.serve(cfg, key) }()
 	go func() { _, err := io.Copy(io.Discard, os.Stdin); failed <- err }()
 	if err := <-failed; err != nil {
 		return err
 	}
-
-	// Half of the cuts spare no unsynced byte, and the others spare some blocks at random.
-	random := rand.New(rand.NewPCG(d.Seed, 0))
-	disk.cut.Store(true)
-	disk.nested.Lock()
-	spared := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(2) * random.IntN(100), RNG: random})
-	if err := os.RemoveAll(store); err != nil {
-		return err
-	}
-	_, err = vfs.Clone(spared, vfs.Default, store, store)
-	return err
+	power.Lock()
+	memory.PowerLoss(rand.New(rand.NewPCG(d.Seed, 0)))
+	return errors.Join(os.RemoveAll(path), withFolder(path, func(folder disk.FS) error { return copyFiles(memory, folder) }))
 }
 
-func (d *doomed) serve(disk vfs.FS, key client.Key) error {
-	cfg := outbox.Config{Dir: d.Dir, Key: key, Cluster: client.Config{Endpoints: d.Endpoints}, Ordered: d.Ordered, CheckEvery: time.Second}
-	box, err := outbox.Open(cfg.On(disk))
+func withFolder(path string, use func(disk.FS) error) error {
+	folder, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(folder), folder.Close())
+}
+
+func copyFiles(from, to disk.FS) error {
+	names, err := from.List()
+	for _, name := range names {
+		data, readErr := twin.ReadOne(from, name)
+		err = errors.Join(err, readErr, twin.WriteOne(to, name, data))
+	}
+	return errors.Join(err, to.SyncDir())
+}
+
+func (d *doomed) serve(cfg outbox.Config, key client.Key) error {
+	cfg.Dir, cfg.Key, cfg.Cluster.Endpoints, cfg.Ordered, cfg.CheckEvery = d.Dir, key, d.Endpoints, d.Ordered, time.Second
+	box, err := outbox.Open(cfg)
 	if err != nil {
 		return err
 	}
@@ -85,71 +102,4 @@ func (d *doomed) serve(disk vfs.FS, key client.Key) error {
 		return err
 	}
 	return errors.Join(outboxhttp.Serve(context.Background(), listener, box, d.Token), box.Close())
-}
-
-// syncAll syncs a folder and all those above it.
-func syncAll(disk vfs.FS, path string) error {
-	folder, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(folder.Sync(), folder.Close()); err != nil || path == "/" {
-		return err
-	}
-	return syncAll(disk, filepath.Dir(path))
-}
-
-// cuttable is a disk whose syncs take time, and never return once its power is cut.
-type cuttable struct {
-	*vfs.MemFS
-	cut atomic.Bool
-	// nested keeps CrashClone apart from the calls that take MemFS's read lock twice, or they would deadlock.
-	nested sync.Mutex
-}
-
-func (c *cuttable) Lock(name string) (io.Closer, error) {
-	c.nested.Lock()
-	defer c.nested.Unlock()
-	return c.MemFS.Lock(name)
-}
-
-func (c *cuttable) Link(old, name string) error {
-	c.nested.Lock()
-	defer c.nested.Unlock()
-	return c.MemFS.Link(old, name)
-}
-
-func (c *cuttable) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return c.wrap(c.MemFS.Create(name, category))
-}
-
-func (c *cuttable) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	c.nested.Lock()
-	defer c.nested.Unlock()
-	return c.wrap(c.MemFS.ReuseForWrite(old, name, category))
-}
-
-func (c *cuttable) OpenDir(name string) (vfs.File, error) { return c.wrap(c.MemFS.OpenDir(name)) }
-
-func (c *cuttable) wrap(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	return cuttableFile{file, c}, nil
-}
-
-type cuttableFile struct {
-	vfs.File
-	disk *cuttable
-}
-
-func (f cuttableFile) SyncData() error { return f.Sync() }
-
-func (f cuttableFile) Sync() error {
-	time.Sleep(3 * time.Millisecond) // so that a cut usually finds bytes unsynced
-	err := f.File.Sync()
-	if f.disk.cut.Load() {
-		select {}
-	}
-	return err
 }

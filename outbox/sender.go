@@ -90,7 +90,11 @@ func (s *sender) pause() (resume func()) {
 }
 
 func (s *sender) pass(ctx context.Context) error {
-	if err := s.followEpoch(ctx); err != nil {
+	err := s.followEpoch(ctx)
+	if err == nil {
+		err = s.checkLineage(ctx)
+	}
+	if err != nil {
 		if ctx.Err() == nil {
 			s.health.noteContact(err)
 		}

@@ -30,6 +30,8 @@ type Status struct {
 	MaxBytes int64 `json:"max_bytes"`
 	// Full is whether the outbox or its disk has no room for a large transfer.
 	Full bool `json:"full"`
+	// Forgot is whether it refuses new references because it has forgotten some.
+	Forgot bool `json:"forgot,omitempty"`
 	// Pace is the cluster's latest limit in writes a second, or zero for none.
 	Pace float64 `json:"pace"`
 
@@ -62,13 +64,16 @@ func (o *Outbox) Status() Status {
 		report(o.store.stopped())
 	default:
 	}
+	forgot := o.store.notices.refusal()
+	status.Forgot = forgot != nil
+	report(forgot)
 	report(o.sender.health.problem(held, attempts))
 	noRoom := o.checkRoom(held, min(api.MaxPayloadBytes, o.cfg.MaxBytes/16))
 	status.Full = noRoom != nil
 	report(noRoom)
 	report(held.Disorder.problem(o.cfg.Keep))
 	if held.Lost > 0 {
-		report(fmt.Errorf("a recovery undid %d transfers whose payloads were no longer kept; put them again", held.Lost))
+		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged, or had gone when a recovery undid them; put them again", held.Lost))
 	}
 	return status
 }
@@ -83,25 +88,19 @@ func (s *summary) oldestAge() time.Duration {
 // List returns the first MaxListed transfers that are Waiting, or Lost, and whose
 // IDs are above after. They are in the order of their acceptance.
 func (o *Outbox) List(state State, after api.ID) ([]Transfer, error) {
-	index, listed := map[State]table{Waiting: waiting, Lost: lost}[state]
-	if !listed {
+	if state != Waiting && state != Lost {
 		return nil, badField(api.Malformed, "state", "only the transfers that are %s or %s can be listed", Waiting, Lost)
 	}
 	list := []Transfer{}
-	err := o.store.do(func(t *tx) {
-		for id := range t.scan(index, t.startAfter(index, after)) {
-			if list = append(list, t.row(api.ID(id)).Transfer); len(list) == MaxListed {
-				break
-			}
+	err := o.store.repeat(func(t *tx) (more bool) {
+		rows := t.inState(state, after, MaxListed-len(list))
+		for _, r := range rows {
+			list, after = append(list, r.Transfer), r.ID
 		}
+		return len(rows) > 0 && len(list) < MaxListed
 	})
-	return list, err
-}
-
-// startAfter returns the key from which to scan an index for the IDs above after.
-func (s *summary) startAfter(index table, after api.ID) []byte {
-	if index == waiting && later(s.Oldest, after) {
-		return s.Oldest[:]
+	if err != nil {
+		return nil, err
 	}
-	return append(after[:], 0)
+	return list, nil
 }

@@ -5,61 +5,73 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
+	"reflect"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/outbox/internal/openfiles"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/outbox/internal/twin"
 )
 
-// The store's memory, whatever it holds. See journal/outbox.md.
+// sizes shape the store's files. Tests make them small. A folder's bookRows cannot change.
+type sizes struct {
+	bookRows int
+	// journalBytes is the size at which a checkpoint begins the next journal.
+	journalBytes int64
+}
+
+var defaultSizes = sizes{bookRows: 4096, journalBytes: 16 << 20}
+
 const (
-	cacheBytes    = 48 << 20 // which includes the memory tables
-	memTableBytes = 8 << 20
-	// groupBytes ends a transaction early, so that it stays well within one memory table.
+	// groupBytes and groupSteps end a transaction early.
 	groupBytes = 2 << 20
 	groupSteps = 1024
+	// stallSeconds without one finished step or file means that the disk has hung.
+	stallSeconds = 60
 )
 
-// manifestBytes bounds the history of the store's files, all of which a start reads.
-const manifestBytes = 1 << 20
+var errStalled = fmt.Errorf("its disk has not answered for %d seconds", stallSeconds)
 
-// ErrLocked means that another outbox has the folder open.
-var ErrLocked = errors.New("another outbox is using this folder")
-
-// store runs steps one at a time, and commits those that arrive together with one
-// sync, during which it runs the next ones. Reads are steps too: Pebble shows a change
-// before it is synced, and nobody may act on one that a power cut could undo.
+// store runs steps one at a time, and commits those that arrive together with one sync,
+// during which it runs the next ones. Reads are steps too, since nobody may act on a change
+// that a power cut could undo. It never tries anything again: its first error stops it.
 type store struct {
-	guard   *guard
-	db      *pebble.DB
-	lock    *pebble.Lock
-	files   *watchedFS
-	witness witness
-	// closing guards the reads that are made outside the loop.
-	closing sync.RWMutex
-	closed  bool
+	sizes
+	folder  disk.FS
+	log     *slog.Logger
+	notices *notices
+	clock   func() time.Time
 
-	applied      summary       // of the last transaction that Pebble shows; only for the loop
-	transactions atomic.Uint64 // how many Pebble shows
-	changes      changes
+	// These are only for the loop.
+	applied       summary // of the last transaction in the journal
+	shelf         shelf
+	references    references
+	reader        payloadReader
+	journal       *twin.Journal
+	journalNumber uint32
+	// checkpointing is nil unless a checkpoint is being written.
+	checkpointing    chan *checkpoint
+	checkpointWanted bool
+	// unscrubbed lists books of which a copy may be damaged.
+	unscrubbed []uint32
 
-	steps   chan step
-	quit    chan struct{}
-	done    chan struct{}
-	err     error // why it stopped by itself; set before done is closed
-	durable atomic.Pointer[summary]
+	steps    chan step
+	durable  atomic.Pointer[summary]
+	progress atomic.Uint64
 	// onSettled hears of the references that have stopped waiting, once that is on disk.
 	onSettled func(references []string)
+
+	stopping sync.Once
+	done     chan struct{} // closed once no more steps are answered
+	err      error         // why, unless it was closed; set before done is closed
+	ended    chan struct{} // closed once the loop has let go of the files
+	endErr   error
+	stalled  chan struct{} // closed if that may never happen
 }
 
 type step struct {
@@ -73,104 +85,21 @@ type group struct {
 	steps []step
 }
 
-func (g *group) full() bool { return len(g.steps) >= groupSteps || g.batch.Len() >= groupBytes }
-
-// guard hears of Pebble's first failure, on whichever goroutine.
-type guard struct {
-	once   sync.Once
-	err    error
-	failed chan struct{}
-}
-
-func (g *guard) trip(err error) { g.once.Do(func() { g.err = err; close(g.failed) }) }
-
-// run abandons work if Pebble fails meanwhile, since it may then never return.
-func (g *guard) run(work func() error) error {
-	ended := make(chan error, 1)
-	go func() {
-		defer func() {
-			if cause := recover(); cause != nil {
-				g.trip(fmt.Errorf("%v", cause))
-			}
-		}()
-		ended <- work()
-	}()
-	select {
-	case err := <-ended:
-		return err
-	case <-g.failed:
-		return g.err
-	}
-}
-
-func openStore(fs vfs.FS, dir string, log *slog.Logger, onSettled func([]string)) (*store, error) {
-	g := &guard{failed: make(chan struct{})}
-	lock, err := pebble.LockDirectory(dir, fs)
-	if errors.Is(err, syscall.EAGAIN) {
-		return nil, ErrLocked
-	} else if err != nil {
-		return nil, err
-	}
-	files := &watchedFS{FS: fs}
-	options := &pebble.Options{
-		FS: files, Lock: lock, Logger: storeLog{log, g, &rate.Sometimes{Interval: time.Second}},
-		// The default for damage is a panic. The read that met it also fails, which stops the store.
-		EventListener: &pebble.EventListener{BackgroundError: func(err error) { g.trip(err) }, DataCorruption: func(damage pebble.DataCorruptionInfo) {
-			log.Error("a file of the outbox is damaged", "path", damage.Path)
-		}},
-		// This format tells damage in the write-ahead log from an unfinished write, except near its end.
-		FormatMajorVersion:         pebble.FormatTableFormatV6,
-		MaxOpenFiles:               openfiles.Store(),
-		MaxManifestFileSize:        manifestBytes,
-		CacheSize:                  cacheBytes,
-		MemTableSize:               memTableBytes,
-		L0StopWritesThreshold:      24,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
-	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and so for every level; most references are new
-	merges := newMerges()
-	options.Experimental.CompactionScheduler = merges
-	var db *pebble.DB
-	if err := g.run(func() (err error) { db, err = pebble.Open(dir, options); return err }); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	s := &store{guard: g, db: db, lock: lock, files: files, steps: make(chan step, groupSteps), quit: make(chan struct{}), done: make(chan struct{}), onSettled: onSettled}
-	s.changes.seed = maphash.MakeSeed()
-	if err := s.loadSummary(); err != nil {
-		return nil, errors.Join(err, g.run(db.Close), lock.Close())
-	}
-	s.applied = *s.summary()
-	if s.witness, err = openWitness(fs, dir, s.applied.Saved); err != nil {
-		return nil, errors.Join(err, g.run(db.Close), lock.Close())
-	}
-	merges.start()
-	go s.loop()
-	return s, nil
-}
-
-func (s *store) loadSummary() error {
-	loaded := &summary{Format: formatVersion}
-	s.durable.Store(loaded)
-	text, closer, err := s.db.Get(summaryTable.key(nil))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	if err := json.Unmarshal(text, loaded); err != nil {
-		return err
-	}
-	if loaded.Format != formatVersion {
-		return fmt.Errorf("it has format %d, and this release reads format %d", loaded.Format, formatVersion)
-	}
-	return nil
+func (g *group) full() bool {
+	return len(g.steps) >= groupSteps || len(g.payloads)+len(g.changes) >= groupBytes
 }
 
 // summary returns the last one that is on disk.
 func (s *store) summary() *summary { return s.durable.Load() }
 
-// do returns once what run did, and all that it saw, is on disk.
+func (s *store) salt() uint32 { return uint32(hashOf(s.references.secret, nil)[0]) }
+
+func (s *store) noteMended(file string) {
+	s.log.Warn("a file of the outbox is damaged or missing, and is being made again with no loss", "file", file)
+}
+
+// do returns once what run did, and all that it saw, is on disk. After an error,
+// run may still be at work on a disk that has hung, so its results must not be read.
 func (s *store) do(run func(*tx)) error {
 	synced := make(chan struct{})
 	select {
@@ -181,16 +110,28 @@ func (s *store) do(run func(*tx)) error {
 	case <-synced:
 		return nil
 	case <-s.done:
-		return s.stopped()
 	}
+	select {
+	case <-s.ended:
+	case <-s.stalled:
+	}
+	return s.stopped()
 }
 
 // repeat does a long job in short steps, so that others get their turn.
 func (s *store) repeat(run func(*tx) (more bool)) (err error) {
-	for more := true; more && err == nil; {
+	for more := true; err == nil && more; {
 		err = s.do(func(t *tx) { more = run(t) })
 	}
 	return err
+}
+
+// stop takes nil for an orderly close. Only the first call counts.
+func (s *store) stop(err error) {
+	s.stopping.Do(func() {
+		s.err = err
+		close(s.done)
+	})
 }
 
 func (s *store) stopped() error {
@@ -200,72 +141,104 @@ func (s *store) stopped() error {
 	return api.Errorf(Stopped, "the outbox is closed")
 }
 
-// loop stops at the first error, since after a failed sync only a restart can tell what is on disk.
-// So that nothing is written after one, a group is applied only once the one before it is synced.
-func (s *store) loop() {
-	defer close(s.done)
+func (s *store) start() {
+	s.durable.Store(new(s.applied))
+	go s.watchForStall()
+	go func() {
+		defer close(s.ended)
+		err := s.loop()
+		s.stop(err)
+		if s.checkpointing != nil {
+			err = cmp.Or(err, s.endCheckpoint(<-s.checkpointing))
+		}
+		if cmp.Or(err, s.err) == nil && s.journal.Size() > 0 {
+			err = s.checkpointNow() // so that the next start has nothing to replay
+		}
+		s.endErr = cmp.Or(err, s.closeFiles())
+	}()
+}
+
+// loop returns nil only if the store was stopped, and its memory agrees with its journal.
+// A frame is written only once the one before it is synced, so a power cut can tear only the last.
+func (s *store) loop() (err error) {
 	var (
 		open    *group
 		syncing chan error // nil unless a sync is under way
+		done    = s.done
 	)
-	for s.err == nil {
-		steps := s.steps
-		if open != nil && open.full() {
+	defer func() {
+		if s.stop(err); syncing != nil {
+			err = cmp.Or(err, <-syncing)
+		}
+	}()
+	for err == nil {
+		steps, idle := s.steps, open == nil && syncing == nil
+		if done == nil || s.awaitsRoom() || open != nil && open.full() {
 			steps = nil
 		}
-		if open != nil && syncing == nil && len(steps) == 0 {
-			syncing, s.err = s.commit(open)
+		switch {
+		case open != nil && syncing == nil && len(steps) == 0:
+			syncing, err = s.commit(open)
 			open = nil
+			continue
+		case idle && done == nil:
+			return nil
+		case idle && s.checkpointDue():
+			err = s.startCheckpoint()
 			continue
 		}
 		select {
 		case next := <-steps:
 			if open == nil {
-				open = s.begin()
+				open = &group{tx: s.begin()}
 			}
 			next.run(&open.tx)
-			open.steps = append(open.steps, next)
-		case s.err = <-syncing:
+			open.steps, err = append(open.steps, next), open.err
+		case err = <-syncing:
 			syncing = nil
-		case <-s.guard.failed:
-			s.err = s.guard.err
-		case <-s.quit:
-			if syncing != nil {
-				s.err = <-syncing
-			}
-			return
+		case c := <-s.checkpointing:
+			err = s.endCheckpoint(c)
+		case <-done:
+			done, err = nil, s.err
 		}
 	}
+	return err
 }
 
-func (s *store) begin() *group {
-	batch := s.db.NewIndexedBatch()
-	return &group{tx: tx{
-		summary: s.applied, view: view{reader: batch}, batch: batch, now: time.Now().UTC().Truncate(time.Millisecond),
-		number: s.transactions.Load() + 1, changes: &s.changes,
-	}}
+func (s *store) begin() tx {
+	return tx{summary: s.applied, store: s, shelf: &s.shelf, now: s.clock().UTC().Truncate(time.Millisecond)}
 }
 
-// commit applies a group, and answers its steps in the background once that is synced.
+// commit writes a group's frame, and answers its steps in the background once that is synced.
 func (s *store) commit(g *group) (synced chan error, err error) {
-	changed, err := s.apply(&g.tx)
-	if err != nil {
-		return nil, err
+	if len(g.settled) > 0 {
+		g.findOldest()
+	}
+	if !reflect.DeepEqual(&g.facts, &s.applied.facts) {
+		text, err := json.Marshal(g.facts)
+		g.fail(err)
+		g.changes = append(append(g.changes, newFacts), text...)
+	}
+	changed := len(g.changes) > 0
+	if changed && g.err == nil {
+		g.Frames++
+		g.fail(s.journal.Append(twin.Frame{Number: g.Frames, Bulk: g.payloads, Note: s2.Encode(nil, g.changes)}))
+	}
+	if g.err != nil {
+		return nil, g.err
 	}
 	s.applied = g.summary
-	s.transactions.Store(g.number)
+	s.noteEmptyJournals()
 	synced = make(chan error, 1)
 	go func() {
 		if changed {
-			if g.fail(s.guard.run(g.batch.SyncWait)); g.err == nil {
-				g.fail(s.witness.record(g.Saved))
+			if err := s.journal.Sync(); err != nil {
+				synced <- err
+				return
 			}
 		}
-		if err := cmp.Or(g.err, g.batch.Close(), s.files.check()); err != nil {
-			synced <- err
-			return
-		}
 		s.durable.Store(new(g.summary))
+		s.progress.Add(1)
 		synced <- nil
 		for _, step := range g.steps {
 			close(step.synced)
@@ -275,55 +248,39 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 	return synced, nil
 }
 
-func (s *store) apply(t *tx) (changed bool, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			fatal, ok := cause.(storeFailure)
-			if !ok {
-				panic(cause)
-			}
-			err = fatal
+// watchForStall counts ticks and not time, so that a process that was paused does not blame its disk.
+// An idle outbox still takes a step every second, to tend its folder.
+func (s *store) watchForStall() {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for seen, still := uint64(0), 0; still < stallSeconds; still++ {
+		select {
+		case <-tick.C:
+		case <-s.ended:
+			return
 		}
-	}()
-	t.findOldest()
-	if changed = !t.batch.Empty() || t.summary != s.applied; changed && t.err == nil {
-		t.Saved++
-		text, err := json.Marshal(t.summary)
-		t.fail(err)
-		if t.set(summaryTable.key(nil), text); t.err == nil {
-			t.fail(s.guard.run(func() error { return s.db.ApplyNoSyncWait(t.batch, pebble.Sync) }))
+		if now := s.progress.Load(); now != seen {
+			seen, still = now, -1
 		}
 	}
-	return changed, t.err
+	s.stop(errStalled)
+	close(s.stalled)
 }
 
 func (s *store) close() error {
-	close(s.quit)
-	<-s.done
-	s.closing.Lock()
-	defer s.closing.Unlock()
-	s.closed = true
-	return cmp.Or(s.err, s.guard.run(s.db.Close), s.witness.close(), s.lock.Close())
+	s.stop(nil)
+	select {
+	case <-s.ended:
+		return cmp.Or(s.err, s.endErr)
+	case <-s.stalled:
+		return errStalled
+	}
 }
 
-// storeLog keeps Pebble's routine messages out of the log.
-type storeLog struct {
-	*slog.Logger
-	guard *guard
-	// failures are spaced out, since Pebble tries a failed flush again at once.
-	failures *rate.Sometimes
-}
-
-// storeFailure is the panic with which Fatalf ends, since Pebble does not allow it to return.
-type storeFailure struct{ error }
-
-func (l storeLog) Infof(format string, args ...any) { l.Debug(fmt.Sprintf(format, args...)) }
-func (l storeLog) Errorf(format string, args ...any) {
-	l.failures.Do(func() { l.Error(fmt.Sprintf(format, args...)) })
-}
-
-// Fatalf may not return, so it parks its goroutine for good.
-func (l storeLog) Fatalf(format string, args ...any) {
-	l.guard.trip(fmt.Errorf(format, args...))
-	select {}
+func (s *store) closeFiles() error {
+	err := errors.Join(s.reader.close(), s.references.adopt(nil, 0))
+	if s.journal != nil {
+		err = errors.Join(err, s.journal.Close())
+	}
+	return err
 }

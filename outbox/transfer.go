@@ -23,7 +23,7 @@ const (
 	Committed State = "committed"
 	// Cancelled is not in the log, and never will be.
 	Cancelled State = "cancelled"
-	// Lost was undone by a recovery after the outbox had dropped its payload.
+	// Lost has no payload to send: that is damaged, or had been dropped when a recovery undid it.
 	// Putting it again sends it again.
 	Lost State = "lost"
 )
@@ -36,6 +36,8 @@ const (
 	WasCancelled api.Reason = "cancelled"
 	// AlreadySent refuses to cancel a transfer that is in the log, or may yet be.
 	AlreadySent api.Reason = "already_sent"
+	// Forgot refuses a reference that the outbox does not know, once it has found that it has forgotten some.
+	Forgot api.Reason = "forgot"
 	// Stopped answers any call once the outbox has been closed or its disk has failed.
 	Stopped api.Reason = "stopped"
 )

@@ -19,8 +19,8 @@ func TestAnOutboxThatLosesItsFolderAcceptsNothingAndStops(t *testing.T) {
 		"replaced by a copy": func(dir, aside string) error {
 			return errors.Join(os.Rename(dir, aside), os.CopyFS(dir, os.DirFS(aside)))
 		},
-		"its write-ahead log deleted": func(dir, _ string) error {
-			logs, err := filepath.Glob(filepath.Join(dir, "store", "*.log"))
+		"its journal deleted": func(dir, _ string) error {
+			logs, err := filepath.Glob(filepath.Join(dir, "store", "*.journal.?"))
 			for _, log := range logs {
 				err = errors.Join(err, os.Remove(log))
 			}
@@ -41,16 +41,15 @@ func TestAnOutboxThatLosesItsFolderAcceptsNothingAndStops(t *testing.T) {
 
 func TestAnOutboxThatLosesAnyFileOfItsStoreStops(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"*.sst", "MANIFEST-*", "marker.*"} {
+	for _, pattern := range []string{"*.book.a", "*.catalog.b", "00000001.journal.a"} {
 		t.Run(pattern, func(t *testing.T) {
 			s := newShop(t, outbox.Config{})
 			s.commit("before")
 			must(t, s.Close())
-			s.open() // which moves the write-ahead log into a table
+			s.open() // which leaves the first journal behind
 			paths, err := filepath.Glob(filepath.Join(s.cfg.Dir, "store", pattern))
 			must(t, err)
 			must(t, os.Remove(paths[len(paths)-1]))
-			// The folder's timestamp may be too coarse to show it at once.
 			for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 				_, err = s.Put("after", []byte("after"))
 			}

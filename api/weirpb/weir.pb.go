@@ -813,7 +813,9 @@ type OwnLookupRequest struct {
 	// 64 bytes, over the bytes that docs/api.md gives for a lookup.
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Names the gateway key that signed, which must not be retired. Zero means 1.
-	KeyVersion    uint32 `protobuf:"varint,4,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	KeyVersion uint32 `protobuf:"varint,4,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	// If set, asks for the gateway's first write from this position on with a later ID.
+	LaterFrom     uint64 `protobuf:"varint,5,opt,name=later_from,json=laterFrom,proto3" json:"later_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +874,13 @@ func (x *OwnLookupRequest) GetSignature() []byte {
 func (x *OwnLookupRequest) GetKeyVersion() uint32 {
 	if x != nil {
 		return x.KeyVersion
+	}
+	return 0
+}
+
+func (x *OwnLookupRequest) GetLaterFrom() uint64 {
+	if x != nil {
+		return x.LaterFrom
 	}
 	return 0
 }
@@ -1456,13 +1465,15 @@ const file_weir_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12!\n" +
-	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\"{\n" +
+	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\"\x9a\x01\n" +
 	"\x10OwnLookupRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
-	"keyVersion\"D\n" +
+	"keyVersion\x12\x1d\n" +
+	"\n" +
+	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"D\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"N\n" +

@@ -178,7 +178,7 @@ func (t *transport) Lookup(ctx context.Context, gateway string, id api.ID) (api.
 
 func (t *transport) LookupOwn(ctx context.Context, r api.OwnLookup) (api.Record, uint64, error) {
 	return t.lookUp(ctx, func(trailer grpc.CallOption) (*weirpb.Record, error) {
-		request := &weirpb.OwnLookupRequest{Gateway: r.Gateway, Id: r.ID[:], Signature: r.Signature, KeyVersion: r.KeyVersion}
+		request := &weirpb.OwnLookupRequest{Gateway: r.Gateway, Id: r.ID[:], Signature: r.Signature, KeyVersion: r.KeyVersion, LaterFrom: r.LaterFrom}
 		return t.weir.LookupOwn(naming(ctx, client.LogOf(ctx)), request, trailer)
 	})
 }

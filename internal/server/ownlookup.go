@@ -40,6 +40,9 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 		return api.Record{}, errLookupsBusy
 	}
 	defer func() { v.ownLookups.end(time.Now(), turn) }()
+	if request.LaterFrom != 0 {
+		return v.findLater(ctx, g, request.ID, request.LaterFrom)
+	}
 	found, err := v.lookupCurrent(request.Gateway, request.ID)
 	if limit := state.BackupLimit(v.node.State.Cluster()); err == nil && limit != math.MaxUint64 {
 		found.BackedUp = &limit
@@ -57,7 +60,7 @@ func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {
 		return &api.Error{Reason: api.UnknownKey, Field: "key_version", Message: fmt.Sprintf("the gateway's newest key is version %d", g.Versions())}
 	}
 	info, genuine := v.Info(), false
-	signed := api.AppendSignedLookup(nil, info.LogID, g.Name, request.ID)
+	signed := request.Signed(info.LogID)
 	fullness := v.runChecks(1, func(int) { genuine = api.Verify(info.Signatures, key, signed, request.Signature) })
 	switch {
 	case fullness >= 1:

@@ -248,8 +248,11 @@ func (h *handler) alive(w http.ResponseWriter, _ *http.Request, _ url.Values) er
 }
 
 func (h *handler) ready(w http.ResponseWriter, r *http.Request, query url.Values) error {
-	if h.box.Status().Full {
-		return api.Errorf(outbox.Full, "the outbox is full; /v1/status says why") // to those who have the token
+	switch status := h.box.Status(); { // which says more to those who have the token
+	case status.Forgot:
+		return api.Errorf(outbox.Forgot, "the outbox takes no new reference; /v1/status says why")
+	case status.Full:
+		return api.Errorf(outbox.Full, "the outbox is full; /v1/status says why")
 	}
 	return h.alive(w, r, query)
 }
@@ -292,7 +295,7 @@ func refuse(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case outbox.WasCancelled, outbox.AlreadySent:
 		status = http.StatusConflict
-	case outbox.Full, outbox.Stopped:
+	case outbox.Full, outbox.Forgot, outbox.Stopped:
 		status = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", "1")
 	}

@@ -175,7 +175,8 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Unavailable:
       description: |
-        The outbox is full and has not taken the transfer (outbox_full), or it is stopping and the request may
+        The outbox has not taken the transfer, because it is full (outbox_full) or has forgotten some references (forgot).
+        Or it is stopping and the request may
         or may not have taken effect (stopped). Send the same request again later.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
@@ -206,6 +207,7 @@ components:
         bytes: {$ref: "#/components/schemas/Count"}
         max_bytes: {$ref: "#/components/schemas/Count"}
         full: {type: boolean}
+        forgot: {type: boolean, description: The outbox takes no new reference until a person has dealt with those that it has forgotten.}
         pace: {type: number, description: The cluster's limit in writes a second. Zero is no limit.}
         out_of_order:
           type: object

@@ -28,7 +28,7 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 	if output, err := writeLines(t, c, filepath.Join(set, "notes"), "first\nbad\rline\n"); err == nil {
 		t.Fatal("the run has finished:", output)
 	}
-	for _, state := range sampleStates { // each opening moves the earlier ones into the store's tables
+	for _, state := range sampleStates { // each opening moves the earlier ones into the store's books
 		box := openOutbox(t, c, filepath.Join(set, "outbox"))
 		_, err := box.Put(string(state), []byte(state))
 		must(t, err)
@@ -46,9 +46,18 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 }
 
 func TestSampleOutboxesStillOpen(t *testing.T) {
-	for _, set := range setsWith(t, "outbox") {
+	// A second sample in a set is the first one converted, with one more transfer that is only in its journal.
+	samples, err := filepath.Glob(filepath.Join("testdata", "*", "outbox*"))
+	if must(t, err); len(samples) < 2 {
+		t.Fatal("the samples are ", samples)
+	}
+	for _, sample := range samples {
+		set, kind := filepath.Split(sample)
 		c := restored(t, set)
-		box := openOutbox(t, c, copyOf(t, set, "outbox"))
+		box := openOutbox(t, c, copyOf(t, set, kind))
+		if transfer, err := box.Get("in the journal"); kind != "outbox" && transfer.State != outbox.Cancelled {
+			t.Fatalf("%s: the last transfer is now %+v, %v", sample, transfer, err)
+		}
 		for _, state := range sampleStates {
 			if transfer, err := box.Get(string(state)); err != nil || transfer.State != state {
 				t.Fatalf("%s: the %s transfer is now %+v, %v", set, state, transfer, err)

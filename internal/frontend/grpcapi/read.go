@@ -57,6 +57,7 @@ func (c *call) lookupOwn() error {
 	defer cancel()
 	record, err := c.svc.LookupOwn(ctx, &api.OwnLookup{
 		Gateway: request.GetGateway(), ID: id, Signature: request.GetSignature(), KeyVersion: request.GetKeyVersion(),
+		LaterFrom: request.GetLaterFrom(),
 	})
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 // ErrVanished reports that something else has deleted, moved or replaced a folder
 // or one of its files. An open file goes on taking writes and syncs after that, and
 // all of them would be gone at the next start.
-var ErrVanished = errors.New("was deleted, moved or replaced while the validator was running")
+var ErrVanished = errors.New("was deleted, moved or replaced while it was in use")
 
 // Watched is a Dir that notices such a loss: in every Sync of the file itself, and
 // for all the other files in Check.

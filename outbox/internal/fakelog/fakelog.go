@@ -4,8 +4,10 @@ package fakelog
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -26,11 +28,13 @@ type Log struct {
 	judge   func(api.Write) api.Result
 	backup  *uint64
 	lookups int
+	dates   map[api.ID]time.Time
+	ahead   time.Duration
 }
 
 // New returns an empty log that commits every write.
 func New() *Log {
-	return &Log{info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}, reached: map[api.ID]uint32{}}
+	return &Log{info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}, dates: map[api.ID]time.Time{}, reached: map[api.ID]uint32{}}
 }
 
 // Cluster is the configuration of a client for the log.
@@ -132,12 +136,20 @@ func (l *Log) LookupOwn(_ context.Context, request api.OwnLookup) (record api.Re
 	if l.down {
 		return api.Record{}, 0, client.ErrUnreachable
 	}
+	if request.LaterFrom != 0 {
+		for i := request.LaterFrom; i <= uint64(len(l.records)); i++ {
+			if id := l.records[i-1].ID; bytes.Compare(id[:], request.ID[:]) > 0 {
+				return api.Record{Position: i, ID: id}, l.info.Epoch, nil
+			}
+		}
+		return api.Record{}, l.info.Epoch, api.Errorf(api.NotFound, "no later ID")
+	}
 	l.lookups++
 	i := slices.IndexFunc(l.records, func(record api.Write) bool { return record.ID == request.ID })
 	if i < 0 {
 		return api.Record{}, l.info.Epoch, api.Errorf(api.NotFound, "no such write")
 	}
-	return api.Record{Position: uint64(i + 1), Payload: l.records[i].Payload, BackedUp: l.backup}, l.info.Epoch, nil
+	return api.Record{Position: uint64(i + 1), Time: api.Time{Time: l.dates[request.ID]}, Payload: l.records[i].Payload, BackedUp: l.backup}, l.info.Epoch, nil
 }
 
 // Write is part of client.Transport.
@@ -182,7 +194,7 @@ func (l *Log) commit(w api.Write) api.Result {
 	i := slices.IndexFunc(l.records, func(record api.Write) bool { return record.ID == w.ID })
 	switch {
 	case i < 0:
-		l.records = append(l.records, w)
+		l.records, l.dates[w.ID] = append(l.records, w), time.Now().Add(l.ahead)
 		return api.Result{Outcome: api.Committed, Position: uint64(len(l.records))}
 	case !bytes.Equal(l.records[i].Payload, w.Payload):
 		return api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: uint64(i + 1)}
@@ -194,5 +206,12 @@ func (l *Log) commit(w api.Write) api.Result {
 func (l *Log) Clone() *Log {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &Log{info: l.info, records: slices.Clone(l.records), reached: map[api.ID]uint32{}}
+	return &Log{info: l.info, records: slices.Clone(l.records), dates: maps.Clone(l.dates), reached: map[api.ID]uint32{}}
+}
+
+// SetClock dates the records from now on so far ahead of this process's clock.
+func (l *Log) SetClock(ahead time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ahead = ahead
 }

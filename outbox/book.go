@@ -1,0 +1,104 @@
+package outbox
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/weirlog/weir/api"
+)
+
+// A book is a few thousand rows that were accepted one after another. Transfers are put,
+// sent, expired and pruned in about that order, so the work touches few books at a time.
+type book struct {
+	bookEntry
+	// page is nil unless the rows are in memory. They stay there while they are not in a file.
+	page   *page
+	dirty  bool
+	usedAt uint64
+}
+
+// bookEntry is what the catalog says of a book, so that a search can pass it by.
+type bookEntry struct {
+	Number uint32 `json:"number"`
+	// Saved is the journal in the name of its files.
+	Saved uint32 `json:"saved"`
+	// No row's ID is below First.
+	First api.ID `json:"first"`
+	tally
+	// No position is above Top, and none that has its payload is below KeptFrom.
+	Top      uint64 `json:"top,omitempty"`
+	KeptFrom uint64 `json:"kept_from"`
+	// Payloads counts its rows' payloads by the journal that holds them.
+	Payloads []payloadCount `json:"payloads,omitempty"`
+}
+
+const noneKept = math.MaxUint64
+
+type payloadCount struct {
+	Journal uint32 `json:"journal"`
+	Count   int64  `json:"count"`
+}
+
+func (e *bookEntry) name() string { return bookName(e.Number, e.Saved) }
+
+// count adds a record to the entry's figures, or takes it away.
+func (e *bookEntry) count(r record, sign int64) {
+	e.tally.count(r, sign)
+	if r.state() == Committed && sign > 0 {
+		if e.Top = max(e.Top, r.position()); r.payloadBytes() > 0 {
+			e.KeptFrom = min(e.KeptFrom, r.position())
+		}
+	}
+	if r.payloadBytes() == 0 {
+		return
+	}
+	i := slices.IndexFunc(e.Payloads, func(p payloadCount) bool { return p.Journal == r.journal() })
+	if i < 0 {
+		e.Payloads = append(e.Payloads, payloadCount{r.journal(), sign})
+	} else if e.Payloads[i].Count += sign; e.Payloads[i].Count == 0 {
+		e.Payloads = slices.Delete(e.Payloads, i, i+1)
+	}
+}
+
+// page is a book's records, in the order of their IDs. A book's file holds the same bytes.
+type page struct {
+	data   []byte
+	starts []uint32
+}
+
+func pageOf(data []byte) *page {
+	p := &page{data: data}
+	for start := 0; start < len(data); start += record(data[start:]).size() {
+		p.starts = append(p.starts, uint32(start))
+	}
+	return p
+}
+
+func (p *page) add(r record) {
+	p.starts, p.data = append(p.starts, uint32(len(p.data))), append(p.data, r...)
+}
+
+// from yields the records whose IDs are not below id. A change to one changes the page.
+func (p *page) from(id api.ID) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		at := func(i int) record { return p.data[p.starts[i]:] }
+		for i := sort.Search(len(p.starts), func(i int) bool { return !later(id, at(i).id()) }); i < len(p.starts); i++ {
+			if r := at(i); r.state() != "" && !yield(r[:r.size()]) {
+				return
+			}
+		}
+	}
+}
+
+func (p *page) all() iter.Seq[record] { return p.from(api.ID{}) }
+
+// bytes returns a copy, without the rows that have been removed.
+func (p *page) bytes() []byte {
+	data := make([]byte, 0, len(p.data)+8)
+	for r := range p.all() {
+		data = append(data, r...)
+	}
+	return data
+}

@@ -1,0 +1,151 @@
+package outbox
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/outbox/internal/firststore"
+	"github.com/weirlog/weir/outbox/internal/twin"
+)
+
+// ErrLocked means that another outbox has the folder open.
+var ErrLocked = errors.New("another outbox is using this folder")
+
+const (
+	storeName = "store"
+	// usedName lies beside the store's folder, and so outlasts a mount that has failed.
+	usedName = "used"
+	usedText = "The folder " + storeName + " holds this outbox's transfers, and it does not start without them.\n"
+	// stampName marks a store that is complete. Its birth time shows whether the folder
+	// is a copy, and its name keeps release 0.2.0 from starting an empty store here.
+	stampName = firststore.Barrier
+)
+
+var errNoStore = errors.New("its store is missing, or both copies of the catalog are damaged. Is a disk not mounted? " +
+	"To start empty, and so forget every transfer and reference, move away the folder " + storeName + " and the file " + usedName)
+
+// folder is the store's, locked.
+type folder struct {
+	disk.FS
+	watched *disk.Watched
+	path    string
+}
+
+func openFolder(cfg *Config) (*folder, error) {
+	path := filepath.Join(cfg.Dir, storeName)
+	dir, err := disk.OpenDir(path)
+	if errors.Is(err, disk.ErrLocked) {
+		return nil, ErrLocked
+	} else if err != nil {
+		return nil, err
+	}
+	watched, err := disk.Watch(dir, storeFile.MatchString)
+	if err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	f := &folder{FS: watched, watched: watched, path: path}
+	if cfg.wrap != nil {
+		f.FS = cfg.wrap(watched)
+	}
+	return f, nil
+}
+
+// open returns the folder's store. It makes one, or converts that of release 0.2.0, if need be.
+func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
+	names, err := f.List()
+	if err != nil {
+		return nil, err
+	}
+	_, err = os.Stat(filepath.Join(cfg.Dir, usedName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	used, stamped := err == nil, slices.Contains(names, stampName)
+
+	var first *firststore.Store
+	if !stamped && slices.ContainsFunc(names, firststore.Owns) {
+		if used && slices.ContainsFunc(names, storeFile.MatchString) {
+			return nil, errors.New("it holds two stores, one of them from release 0.2.0; move away the files of the one that is not wanted")
+		}
+		if first, err = firststore.Open(f.path); errors.Is(err, firststore.ErrLocked) {
+			return nil, ErrLocked
+		} else if err != nil {
+			return nil, err
+		}
+		defer first.Close()
+		// A conversion that was cut short begins again.
+		if err := errors.Join(markUsed(cfg.Dir, false), removeFiles(f, storeFile.MatchString)); err != nil {
+			return nil, err
+		}
+		used = false
+	}
+	s, err := openStore(f, cfg, !used && !stamped, onSettled)
+	if err != nil {
+		return nil, err
+	}
+	if first != nil {
+		if err := s.convert(first, cfg.Keep); err != nil {
+			_ = s.close()
+			return nil, errors.Join(err, removeFiles(f, storeFile.MatchString))
+		}
+	}
+	if err := f.complete(s, cfg.Dir, stamped, used); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+// complete leaves the marks by which the next start knows that a store must be here, and which one.
+func (f *folder) complete(s *store, dir string, stamped, used bool) error {
+	if !stamped {
+		if err := twin.WriteOne(f, stampName, nil); err != nil {
+			return err
+		}
+		if err := f.SyncDir(); err != nil {
+			return err
+		}
+	}
+	if err := removeFiles(f, firststore.Owns); err != nil {
+		return err
+	}
+	var born time.Time
+	err := disk.WithFile(f, stampName, func(file disk.File, _ int64) (err error) {
+		born, err = file.Born()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.do(func(t *tx) { t.noteStart(born) }); err != nil || used {
+		return err
+	}
+	return markUsed(dir, true)
+}
+
+func markUsed(path string, used bool) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	if used {
+		err = twin.WriteOne(dir, usedName, []byte(usedText))
+	} else if err = dir.Remove(usedName); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return errors.Join(err, dir.SyncDir(), dir.Close())
+}
+
+func removeFiles(folder disk.FS, unwanted func(name string) bool) error {
+	names, err := folder.List()
+	for _, name := range names {
+		if err == nil && unwanted(name) {
+			err = folder.Remove(name)
+		}
+	}
+	return err
+}

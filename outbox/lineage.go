@@ -1,0 +1,123 @@
+package outbox
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// An old copy of a folder lacks the references that were put after it was made, and would pay
+// them again. So an outbox's IDs end in a tag, and each start asks the log for a later ID with it.
+
+// The last five bytes of an ID are these two, and three that stand for the folder.
+const (
+	outboxTag = "\x0b\x0c"
+	tagAt     = len(api.ID{}) - 5
+)
+
+// Others may write in the gateway's name. The search ends after so many of their later IDs.
+const (
+	othersToPass        = 16
+	othersToPassInACopy = 1024
+)
+
+// lineage is what the store knows of being a copy.
+type lineage struct {
+	// Tag is the folder's. It changes once it has shown up a copy, which then goes its own way.
+	Tag uint32 `json:"tag"`
+	// Born is the birth time of a file, which copying does not preserve.
+	Born time.Time `json:"born"`
+	// Unchecked was the last ID at a start since which the log has not been asked. Until it has, nothing is sent.
+	Unchecked api.ID `json:"unchecked,omitzero"`
+	// Copied means that the files have been copied since then, and Converted that they come from release 0.2.0.
+	Copied    bool `json:"copied,omitempty"`
+	Converted bool `json:"converted,omitempty"`
+	// DoubtThrough is the last transfer that may have been sent, whatever its row says.
+	DoubtThrough api.ID `json:"doubt_through,omitzero"`
+}
+
+func (t *tx) noteStart(born time.Time) {
+	l := &t.Lineage
+	if l.Tag == 0 {
+		t.newTag()
+	} else if !born.Equal(l.Born) {
+		l.Copied = t.Taken > 0
+		t.doubtAll()
+	}
+	if l.Born = born.UTC(); l.Unchecked == (api.ID{}) {
+		l.Unchecked = t.LastID
+	}
+}
+
+func (t *tx) newTag() { t.Lineage.Tag = rand.Uint32() | 1<<31 }
+
+func (t *tx) doubtAll() { t.Lineage.DoubtThrough = t.LastID }
+
+// nextID returns the ID for a new row.
+func (t *tx) nextID() api.ID {
+	id := idAfter(t.LastID)
+	binary.BigEndian.PutUint32(id[len(id)-4:], t.Lineage.Tag)
+	copy(id[tagAt:], outboxTag)
+	return id
+}
+
+// mayHaveGiven reports whether another copy of the folder gave an ID. A copy of a
+// folder from before there were tags cannot know its own.
+func (l *lineage) mayHaveGiven(id api.ID) bool {
+	return bytes.HasPrefix(id[tagAt:], []byte(outboxTag)) && (l.Converted || binary.BigEndian.Uint32(id[len(id)-4:])<<8 == l.Tag<<8)
+}
+
+// checkLineage returns nil once the log has been asked whether the folder is an old copy.
+func (s *sender) checkLineage(ctx context.Context) error {
+	l := s.store.summary().Lineage
+	if l.Unchecked == (api.ID{}) {
+		return nil
+	}
+	var known uint64
+	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
+		return err
+	}
+	proof, err := s.findLater(ctx, &l, known+1)
+	if err != nil {
+		return err
+	}
+	return s.store.do(func(t *tx) {
+		if proof != nil {
+			t.post(outdated, "This folder is an old copy: at position %d the log holds its later transfer %s. It knows none that was accepted between %s and this start.",
+				proof.Position, proof.ID, l.Unchecked)
+			if later(l.Unchecked, t.Lineage.DoubtThrough) { // those taken since then have surely not left
+				t.Lineage.DoubtThrough = l.Unchecked
+			}
+			t.newTag()
+		}
+		t.Lineage.Unchecked, t.Lineage.Copied, t.Lineage.Converted = api.ID{}, false, false
+	})
+}
+
+func (s *sender) findLater(ctx context.Context, l *lineage, from uint64) (*api.Record, error) {
+	tries := othersToPass
+	if l.Copied {
+		tries = othersToPassInACopy
+	}
+	for range tries {
+		record, err := s.gateway.FindLater(ctx, l.Unchecked, from)
+		switch {
+		case client.HasReason(err, api.NotFound), client.HasReason(err, api.UnknownGateway):
+			return nil, nil
+		case client.HasReason(err, api.UpgradeNeeded):
+			s.cfg.Log.Warn("the cluster cannot tell whether this folder is an old copy until it is upgraded")
+			return nil, nil
+		case err != nil:
+			return nil, err
+		case l.mayHaveGiven(record.ID):
+			return &record, nil
+		}
+		from = record.Position + 1
+	}
+	return nil, nil
+}

@@ -1,0 +1,75 @@
+package outbox_test
+
+import (
+	"testing"
+
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/outbox"
+)
+
+func (s *shop) restartOn(disk *memdisk.Disk) {
+	must(s.t, s.Close())
+	s.cfg = s.cfg.On(disk)
+	s.open()
+}
+
+func TestAnOldCopyOfTheFolderPaysNothingTwice(t *testing.T) {
+	t.Parallel()
+	for name, copyOf := range map[string]func(*memdisk.Disk) *memdisk.Disk{"of its files": (*memdisk.Disk).Copy, "of its disk": (*memdisk.Disk).Clone} {
+		t.Run(name, func(t *testing.T) {
+			disk, old := memdisk.New(), memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("a")
+			must(t, s.Still(func() { old = copyOf(disk) }))
+			s.commit("b")
+
+			s.log.SetDown(true)
+			s.restartOn(old)
+			s.put("b", "c")
+			s.restartOn(old) // with its own IDs now above the original's
+			s.log.SetDown(false)
+			waitFor(t, "the notice", func() bool { return s.Status().Forgot })
+			s.restartOn(old)
+			wantRefusal(t, outbox.Forgot)(s.Put("d", []byte("d")))
+			if transfer, err := s.Cancel("b"); err != nil || len(s.log.Payloads()) != 2 {
+				t.Fatalf("the repeat is %+v, %v, and the log holds %q", transfer, err, s.log.Payloads())
+			}
+			must(t, old.Remove("OUTDATED"))
+			s.await("c", outbox.Committed)
+			s.restartOn(old)
+			s.commit("d")
+			if got := s.log.Payloads(); len(got) != 4 {
+				t.Errorf("the log holds %q", got)
+			}
+		})
+	}
+}
+
+func TestACopyCannotCancelWhatTheOriginalMayHaveSent(t *testing.T) {
+	disk, old := memdisk.New(), memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.log.SetDown(true)
+	s.put("a")
+	must(t, s.Still(func() { old = disk.Copy() }))
+	s.log.SetDown(false)
+	s.drain()
+	s.log.SetDown(true)
+	s.restartOn(old)
+	wantRefusal(t, outbox.AlreadySent)(s.Cancel("a"))
+	s.log.SetDown(false)
+	s.wantLog("a")
+}
+
+func TestAMovedFolderGoesOnBesideAnotherOutboxOfItsGateway(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("a")
+	must(t, s.Close())
+	other := shop{t: t, log: s.log, cfg: s.cfg.On(memdisk.New())}
+	other.cfg.Dir = t.TempDir()
+	other.open()
+	defer other.Close()
+	other.commit("b", "c")
+	s.restartOn(disk.Copy())
+	s.commit("d")
+}

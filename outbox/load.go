@@ -1,0 +1,153 @@
+package outbox
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/weirlog/weir/outbox/internal/refindex"
+	"github.com/weirlog/weir/outbox/internal/twin"
+)
+
+// numbersOf returns the numbers of the journals, or of the catalogs, in rising order.
+func numbersOf(kind string, names []string) (numbers []uint32) {
+	for _, name := range names {
+		if parts := storeFile.FindStringSubmatch(name); parts != nil && parts[2] == kind {
+			if number, err := strconv.ParseUint(parts[1], 10, 32); err == nil {
+				numbers = append(numbers, uint32(number))
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// openStore reads the newest catalog and the journals since, and starts the loop.
+// If there is no catalog and mayBeNew, it makes an empty store.
+func openStore(f *folder, cfg *Config, mayBeNew bool, onSettled func([]string)) (*store, error) {
+	s := &store{
+		sizes: cfg.sizes, clock: cfg.clock, folder: f, log: cfg.Log, notices: &notices{folder: f, log: cfg.Log}, onSettled: onSettled,
+		shelf: shelf{payloads: map[uint32]int64{}}, references: references{recent: map[[2]uint64]recentRow{}},
+		steps: make(chan step, groupSteps), done: make(chan struct{}), ended: make(chan struct{}), stalled: make(chan struct{}),
+	}
+	err := s.load(mayBeNew)
+	if err == nil {
+		err = s.checkpointNow()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.closeFiles())
+	}
+	s.checkpointWanted = s.indexable() > s.references.indexed || slices.ContainsFunc(s.references.indexes, (*refindex.Index).Damaged)
+	s.start()
+	return s, nil
+}
+
+func (s *store) load(mayBeNew bool) error {
+	names, err := s.folder.List()
+	if err != nil {
+		return err
+	}
+	if err := s.notices.read(); err != nil {
+		return err
+	}
+	journals := numbersOf("journal", names)
+	for _, number := range slices.Backward(numbersOf("catalog", names)) {
+		text, damaged, err := twin.Read(s.folder, catalogName(number), true)
+		if errors.Is(err, twin.ErrDamaged) {
+			continue // if its checkpoint was cut short, the one before it is still there
+		} else if err != nil {
+			return err
+		}
+		if damaged != "" {
+			s.noteMended(damaged)
+		}
+		t := s.begin()
+		t.fail(t.adopt(text, names))
+		t.replay(number, journals)
+		s.applied = t.summary
+		return t.err
+	}
+	if !mayBeNew {
+		return errNoStore
+	}
+	s.references.secret = [2]uint64{rand.Uint64(), rand.Uint64()}
+	return nil
+}
+
+// adopt takes the store's state from a catalog.
+func (t *tx) adopt(text []byte, names []string) error {
+	var c catalog
+	if err := json.Unmarshal(text, &c); c.Format != formatVersion {
+		return fmt.Errorf("it has format %d, and this release reads format %d", c.Format, formatVersion)
+	} else if err != nil {
+		return err
+	}
+	s := t.store
+	t.summary, s.references.secret, s.references.indexed = c.Summary, c.Secret, c.Indexed
+	for _, entry := range c.Books {
+		t.shelf.books = append(t.shelf.books, &book{bookEntry: entry})
+		for _, p := range entry.Payloads {
+			t.shelf.payloads[p.Journal] += p.Count
+		}
+		for _, name := range twin.Names(entry.name()) {
+			if _, found := slices.BinarySearch(names, name); !found {
+				s.unscrubbed = append(s.unscrubbed, entry.Number)
+			}
+		}
+	}
+	for _, b := range t.shelf.books {
+		if b.Number >= c.Indexed {
+			for r := range t.open(b).all() {
+				s.references.add(r, b.Number)
+			}
+		}
+	}
+	for _, span := range spansFor(c.Indexed, t.shelf.books) {
+		index := refindex.New(s.folder, span, s.bookRows, s.salt())
+		if err := index.Open(); err != nil {
+			return err
+		}
+		s.references.indexes = append(s.references.indexes, index)
+	}
+	return nil
+}
+
+// replay applies the journals from the catalog's own on.
+func (t *tx) replay(first uint32, journals []uint32) {
+	s, wasHeld := t.store, t.store.notices.holdsSending()
+	if s.journalNumber = first; !slices.Contains(journals, first) {
+		t.post(outdated, "Both copies of %s are missing. It held the outbox's latest changes.", journalName(first))
+	}
+	for _, number := range journals {
+		if number < first || t.err != nil {
+			continue
+		}
+		s.journalNumber = number
+		frames, mended, err := twin.Recover(s.folder, journalName(number), s.salt())
+		t.fail(err)
+		for _, name := range mended {
+			s.noteMended(name)
+		}
+		for _, frame := range frames {
+			if frame.Number != t.Frames+1 {
+				t.post(outdated, "Both copies of %s lack some changes, which were made after the transfer with ID %s.", journalName(number), t.LastID)
+			}
+			if len(frame.Note) == 0 {
+				t.Frames = frame.Number - 1
+				continue
+			}
+			changes, err := s2.Decode(nil, frame.Note)
+			t.fail(err)
+			t.apply(changes)
+			t.Frames = frame.Number
+		}
+	}
+	if t.findOldest(); !wasHeld && s.notices.holdsSending() {
+		t.doubtAll() // the changes that are gone may have claimed any of them
+	}
+}

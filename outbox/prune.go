@@ -1,0 +1,86 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Pruning says which references to forget.
+type Pruning struct {
+	// Before spares those that were accepted at this time or later.
+	Before time.Time
+	// Lost includes the lost ones, and so gives them up.
+	Lost bool
+}
+
+// pruneCut says that every transfer through an ID had been accepted by some time.
+type pruneCut struct {
+	Through api.ID    `json:"through"`
+	By      time.Time `json:"by"`
+}
+
+// Prune forgets references, and returns how many. It spares every transfer that is
+// waiting, or whose payload is still kept. Putting a forgotten
+// reference makes a new transfer.
+func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
+	cut, err := o.findCut(ctx, which.Before)
+	if err != nil {
+		return 0, err
+	}
+	pruned, after := 0, api.ID{}
+	err = o.store.repeat(func(t *tx) (more bool) {
+		if later(cut.Through, t.Pruned.Through) {
+			t.Pruned = cut
+		}
+		rows := t.search(after, stepRows,
+			func(b *book) bool { return !later(b.First, cut.Through) && b.rows() > b.Waiting },
+			func(r record) bool { return !later(r.id(), cut.Through) })
+		for _, r := range rows {
+			if after = r.ID; r.payloadBytes == 0 && r.State != Waiting && (r.State != Lost || which.Lost) {
+				t.replace(r, row{})
+				pruned++
+			}
+		}
+		return len(rows) > 0 && ctx.Err() == nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return pruned, ctx.Err()
+}
+
+// findCut returns the last transfer that was accepted before a time. It goes by the order of
+// acceptance, and believes no date that lies in the future or before an earlier transfer's.
+func (o *Outbox) findCut(ctx context.Context, before time.Time) (cut pruneCut, err error) {
+	if earlier := o.store.summary().Pruned; earlier.By.Before(before) {
+		cut = earlier
+	}
+	after := cut.Through
+	err = o.store.repeat(func(t *tx) (more bool) {
+		now := t.now
+		if t.Ages.LogDate.After(now) {
+			now = t.Ages.LogDate
+		}
+		rows := t.search(after, stepRows, func(*book) bool { return true }, func(record) bool { return true })
+		for _, r := range rows {
+			switch after = r.ID; {
+			case r.AcceptedAt.After(now) || r.AcceptedAt.Before(cut.By):
+			case r.AcceptedAt.Before(before):
+				cut = pruneCut{r.ID, r.AcceptedAt}
+			default:
+				return false
+			}
+		}
+		if len(rows) == 0 && now.Before(before) {
+			cut.Through = t.LastID
+		}
+		return len(rows) > 0 && ctx.Err() == nil
+	})
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return pruneCut{}, err
+	}
+	return cut, nil
+}

@@ -1,0 +1,62 @@
+package outbox
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	tendEvery = 250 * time.Millisecond
+	// The folder is listed at every fourth turn, and a book is scrubbed at every twentieth.
+	listTurns  = 4
+	scrubTurns = 20
+)
+
+// tend looks after the folder: its free space, its notices, and files that go missing or bad.
+func (o *Outbox) tend(ctx context.Context) {
+	var scrubbed uint32 // the books below it have had their turn
+	for turn := 0; ctx.Err() == nil; turn++ {
+		sleep(ctx, tendEvery)
+		o.measureDisk()
+		if turn%listTurns == 0 {
+			if err := o.folder.watched.Check(); err != nil {
+				o.store.stop(err)
+			}
+		}
+		held := o.store.notices.holdsSending()
+		err := o.store.do(func(t *tx) {
+			if len(t.store.notices.standing()) > 0 {
+				t.fail(t.store.notices.read())
+			}
+			if turn%scrubTurns == 0 {
+				scrubbed = t.scrubNext(scrubbed)
+			}
+			t.scrubSuspects()
+		})
+		if err != nil {
+			return
+		}
+		if held && !o.store.notices.holdsSending() {
+			notify(o.sender.rewind)
+		}
+	}
+}
+
+// scrubNext scrubs the first book from a number on, and returns where to go on.
+func (t *tx) scrubNext(from uint32) uint32 {
+	for _, b := range t.shelf.books {
+		if b.Number >= from {
+			t.scrub(b.Number)
+			return b.Number + 1
+		}
+	}
+	return 0
+}
+
+func (t *tx) scrubSuspects() {
+	some := t.store.unscrubbed[:min(len(t.store.unscrubbed), stepBooks)]
+	t.store.unscrubbed = t.store.unscrubbed[len(some):]
+	for _, number := range some {
+		t.scrub(number)
+	}
+}
