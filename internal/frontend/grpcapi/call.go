@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -25,9 +26,10 @@ var errNotReading = status.Error(codes.Aborted, "the client stopped reading what
 // call is one call of a Weir method.
 type call struct {
 	*Server
-	stream grpc.ServerStream
-	link   *link
-	log    []byte // the one that the caller names, if any
+	stream  grpc.ServerStream
+	link    *link
+	metered *stream
+	log     []byte // the one that the caller names, if any
 
 	sendMu sync.Mutex
 	// sends is raised before and after each send, so it is odd during one.
@@ -37,6 +39,8 @@ type call struct {
 func (s *Server) handler(method func(*call) error) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
 		c := &call{Server: s, stream: stream, link: linkOf(stream.Context()), log: namedLog(stream.Context())}
+		c.meter(stream.Context())
+		defer c.link.measure(func(m *meter) { m.letGo(c.metered) })
 		err := method(c)
 		if epoch := c.epoch(); epoch != 0 {
 			// Neither a record nor an error has a field for it.
@@ -51,6 +55,12 @@ func (s *Server) handler(method func(*call) error) grpc.StreamHandler {
 		}
 		return err
 	}
+}
+
+// meter makes the handler a user of its stream, since a reset frees nothing while it runs.
+func (c *call) meter(ctx context.Context) {
+	c.metered = ctx.Value(meteredKey{}).(*stream)
+	c.link.measure(func(m *meter) { m.use(c.metered) })
 }
 
 // context ends when the call does or the server stops.
@@ -81,6 +91,15 @@ func (c *call) receiveRead(request any) error {
 	return c.stream.RecvMsg(request)
 }
 
+// sendMessage is send for a generated message.
+func (c *call) sendMessage(message proto.Message) error {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return c.send(&encoded)
+}
+
 // send sends the one message that pieces hold, and takes their buffers. It is
 // safe for concurrent use.
 func (c *call) send(pieces ...*[]byte) error {
@@ -91,6 +110,9 @@ func (c *call) send(pieces ...*[]byte) error {
 		if message[i] = p.Buffer; p.charge != nil {
 			charges = append(charges, p.charge)
 		}
+	}
+	if len(charges) == 0 {
+		c.link.measure(func(m *meter) { m.add(c.metered, &c.metered.unsent, answerBytes+prefixBytes+message.Len()) })
 	}
 	c.sendMu.Lock()
 	defer c.sendMu.Unlock()

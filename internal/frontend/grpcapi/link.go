@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"net"
@@ -17,6 +18,8 @@ import (
 // sweepInterval is how often a link looks for a stall.
 const sweepInterval = 5 * time.Second
 
+const readBufferBytes = 32 << 10
+
 // linkListener makes every connection a link.
 type linkListener struct {
 	net.Listener
@@ -32,11 +35,13 @@ func (l linkListener) Accept() (net.Conn, error) {
 }
 
 // link is a connection that accounts for what gRPC's transport holds on its
-// behalf. The library bounds neither the messages that have partly arrived nor
+// behalf. The library bounds neither the messages that no handler has taken nor
 // the answers that a client leaves unread, in size across calls or in time. A
 // link that overdraws its quota, or stalls either way, closes itself.
 type link struct {
 	net.Conn
+	// in buffers for the transport, so that the meter is never ahead of it by a frame.
+	in *bufio.Reader
 
 	mu     sync.Mutex
 	lease  limits.Lease
@@ -50,7 +55,7 @@ type link struct {
 }
 
 func newLink(c net.Conn, transit *limits.Quota) *link {
-	l := &link{Conn: c, lease: transit.Lease(), meter: newMeter()}
+	l := &link{Conn: c, in: bufio.NewReaderSize(c, readBufferBytes), lease: transit.Lease(), meter: newMeter()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sweep = time.AfterFunc(sweepInterval, l.closeIfStalled)
@@ -71,24 +76,35 @@ func linkOf(ctx context.Context) *link {
 }
 
 func (l *link) Read(p []byte) (int, error) {
-	n, err := l.Conn.Read(p)
-	if !l.measure((*meter).observe, p[:n]) {
+	n, err := l.in.Read(p)
+	if !l.measure(func(m *meter) { m.observe(p[:n]) }) {
 		return 0, net.ErrClosed
 	}
 	return n, err
 }
 
 func (l *link) Write(p []byte) (int, error) {
-	l.measure((*meter).observeSent, p) // it can only free bytes
+	l.measure(func(m *meter) { m.observeSent(p) }) // it can only free bytes
 	return l.Conn.Write(p)
 }
 
-// measure shows p to the meter, and charges for the change in what that holds.
-// If it cannot, the link is closed.
-func (l *link) measure(observe func(*meter, []byte), p []byte) bool {
+// begin returns the stream whose headers the transport has just read, and has onEnd
+// called once nothing is held for it. If that is so already, it returns nil.
+func (l *link) begin(onEnd func()) (s *stream) {
+	l.measure(func(m *meter) {
+		if s = m.open[m.header.stream()]; s != nil {
+			s.onEnd = onEnd
+		}
+	})
+	return s
+}
+
+// measure charges for the change that act makes in what the meter holds. If it
+// cannot, the link is closed.
+func (l *link) measure(act func(*meter)) bool {
 	l.mu.Lock()
 	before := l.meter.held
-	observe(&l.meter, p)
+	act(&l.meter)
 	change := l.meter.held - before
 	ok := !l.closed
 	if ok && change < 0 {
@@ -101,25 +117,6 @@ func (l *link) measure(observe func(*meter, []byte), p []byte) bool {
 		l.Close()
 	}
 	return ok
-}
-
-// grow charges for n more bytes. If it cannot, the link is closed.
-func (l *link) grow(n int) bool {
-	l.mu.Lock()
-	ok := !l.closed && l.lease.Grow(n)
-	l.mu.Unlock()
-	if !ok {
-		l.Close()
-	}
-	return ok
-}
-
-func (l *link) shrink(n int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.closed {
-		l.lease.Shrink(n)
-	}
 }
 
 // outgoingBuffer is a buffer on its way out. A small one has no charge.
@@ -140,12 +137,12 @@ func (l *link) outgoing(buffer *[]byte) outgoingBuffer {
 		buffer = new(exact)
 	}
 	c := &charge{link: l, bytes: cap(*buffer)}
-	l.grow(c.bytes) // if this closes the link, the send reports it
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.unsent++; l.unsent == 1 {
-		l.lastSent = time.Now()
-	}
+	l.measure(func(m *meter) { // if this closes the link, the send reports it
+		m.held += c.bytes
+		if l.unsent++; l.unsent == 1 {
+			l.lastSent = time.Now()
+		}
+	})
 	return outgoingBuffer{mem.NewBuffer(buffer, c), c}
 }
 
@@ -170,11 +167,11 @@ func (c *charge) release() {
 		return
 	}
 	l := c.link
-	l.shrink(c.bytes)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.unsent--
-	l.lastSent = time.Now()
+	l.measure(func(m *meter) {
+		m.held -= c.bytes
+		l.unsent--
+		l.lastSent = time.Now()
+	})
 }
 
 // closeIfStalled gives unread answers twice the time, so that a stalled tail is
@@ -195,6 +192,9 @@ func (l *link) closeIfStalled() {
 func (l *link) Close() error {
 	l.mu.Lock()
 	l.closed = true
+	for id := range l.meter.open {
+		l.meter.forget(id)
+	}
 	l.lease.Release()
 	l.sweep.Stop()
 	l.mu.Unlock()

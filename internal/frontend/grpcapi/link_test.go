@@ -34,9 +34,9 @@ func TestMeterAgreesWithAModel(t *testing.T) {
 	wire := bytes.NewBufferString(http2.ClientPreface)
 	framer, m := http2.NewFramer(wire, nil), newMeter()
 	var streams [4]struct {
-		open   bool
-		unsent []byte // of the message in progress
-		sent   int
+		open bool
+		sent int
+		rest []byte // of the message in progress
 	}
 	var answers bytes.Buffer
 	server := http2.NewFramer(&answers, nil)
@@ -51,30 +51,30 @@ func TestMeterAgreesWithAModel(t *testing.T) {
 			s.open = false
 		case 2:
 			check(t, server.WriteData(id, false, make([]byte, random.IntN(60))))
-			check(t, server.WriteRSTStream(id, http2.ErrCodeNo))
+			if random.IntN(2) == 0 {
+				check(t, server.WriteRSTStream(id, http2.ErrCodeNo))
+			} else {
+				check(t, server.WriteHeaders(http2.HeadersFrameParam{StreamID: id, EndHeaders: true, EndStream: true}))
+			}
 			s.open = false
 		case 3, 4, 5, 6:
 			if !s.open {
-				s.open, s.unsent, s.sent = random.IntN(10) > 0, nil, 0
-				check(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, EndHeaders: true, EndStream: !s.open}))
+				s.open, s.rest, s.sent = true, nil, 0
+				check(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, EndHeaders: true, EndStream: random.IntN(10) == 0}))
 			}
 		default:
 			var data, padding []byte
 			for n := random.IntN(60); n > 0; n-- {
-				if len(s.unsent) == 0 {
-					s.unsent = prefixed(random.IntN(50))
+				if len(s.rest) == 0 {
+					s.rest = prefixed(random.IntN(50))
 				}
-				data, s.unsent = append(data, s.unsent[0]), s.unsent[1:]
-				if s.sent++; len(s.unsent) == 0 {
-					s.sent = 0
-				}
+				data, s.rest = append(data, s.rest[0]), s.rest[1:]
+				s.sent++
 			}
 			if random.IntN(3) == 0 {
 				padding = make([]byte, random.IntN(4))
 			}
-			end := random.IntN(30) == 0
-			check(t, framer.WriteDataPadded(id, end, data, padding))
-			s.open = s.open && !end
+			check(t, framer.WriteDataPadded(id, random.IntN(30) == 0, data, padding))
 		}
 
 		for wire.Len() > 0 {
@@ -115,7 +115,7 @@ func TestLinkClosesItself(t *testing.T) {
 		act    func(l *link, send func([]byte) error) error
 		closes bool
 	}{
-		"not after whole messages": {func(_ *link, send func([]byte) error) error { return send(prefixed(limit / 2)) }, false},
+		"not after whole messages": {func(_ *link, send func([]byte) error) error { return send(prefixed(limits.Allowance / 2)) }, false},
 		"not after answers that left": {func(l *link, _ func([]byte) error) error {
 			l.outgoing(new(make([]byte, limit/2))).Free()
 			return nil
@@ -186,7 +186,7 @@ func TestAnswerThatTheTransportDropsIsForgotten(t *testing.T) {
 		budget := limits.New(config.Limits{BufferedBytes: 1 << 20})
 		l, send := openLink(t, &budget.Transit)
 		ctx, reset := context.WithCancel(t.Context())
-		c := &call{stream: droppingStream{ctx: ctx, reset: reset}, link: l}
+		c := &call{stream: droppingStream{ctx: ctx, reset: reset}, link: l, metered: &stream{}}
 		check(t, c.send(new(make([]byte, 1<<19))))
 		charged := budget.Transit.Used()
 		time.Sleep(3 * limits.SendTimeout)

@@ -18,7 +18,9 @@ const (
 	prefixBytes = 5
 
 	// streamBytes is charged for keeping track of one stream.
-	streamBytes = 128
+	streamBytes = 256
+	// answerBytes is about what the transport spends on queueing one message.
+	answerBytes = 256
 )
 
 // frameHeader gathers the header of a frame, however its bytes are cut up.
@@ -39,15 +41,15 @@ func (h *frameHeader) kind() byte         { return h.bytes[3] }
 func (h *frameHeader) has(flag byte) bool { return h.bytes[4]&flag != 0 }
 func (h *frameHeader) stream() uint32     { return binary.BigEndian.Uint32(h.bytes[5:]) &^ (1 << 31) }
 
-// meter watches a connection's bytes, and knows how many of the client's belong
-// to messages that have begun and not ended. It judges nothing: the transport
-// sees the same bytes, and drops a client that breaks the protocol.
+// meter watches a connection's bytes, and knows how much the transport holds for
+// each stream. It judges nothing: the transport sees the same bytes, and drops a
+// client that breaks the protocol.
 type meter struct {
-	// held is the size of all partial messages, and of the entries in open.
+	// held is the size of every stream that has a user, and of the buffers on their way out.
 	held int
-	// open has each stream on which the client may still send, with its partial
-	// message. The transport discards the data of any other.
-	open map[uint32]partial
+	// open has each stream that the transport still keeps, which it does until the
+	// call's last frame has been written. It discards the data of any other.
+	open map[uint32]*stream
 
 	header frameHeader
 	// What is left of the client's current frame: a padding length if padded, then
@@ -60,6 +62,18 @@ type meter struct {
 	sentSkip   int
 }
 
+// stream is what one call costs, from its first frame until it has no user.
+type stream struct {
+	partial
+	// untaken is the whole messages that the handler has not taken, and unsent the
+	// answers that are too small to be charged by their buffers.
+	untaken, unsent int
+	// users counts the transport and the handler, either of which may let go first.
+	users int
+	// onEnd may be nil.
+	onEnd func()
+}
+
 // partial is a message on its way in.
 type partial struct {
 	prefix [prefixBytes]byte
@@ -67,7 +81,34 @@ type partial struct {
 	begun  time.Time
 }
 
-func newMeter() meter { return meter{open: map[uint32]partial{}, skip: prefaceBytes} }
+func newMeter() meter { return meter{open: map[uint32]*stream{}, skip: prefaceBytes} }
+
+// add changes one of a stream's counts, which never falls below zero.
+func (m *meter) add(s *stream, count *int, n int) {
+	if n = max(n, -*count); s.users > 0 {
+		*count += n
+		m.held += n
+	}
+}
+
+// use adds a user to a stream, unless it has ended.
+func (m *meter) use(s *stream) {
+	if s.users > 0 {
+		s.users++
+	}
+}
+
+func (m *meter) letGo(s *stream) {
+	if s.users == 0 {
+		return
+	}
+	if s.users--; s.users == 0 {
+		m.held -= streamBytes + s.got + s.untaken + s.unsent
+		if s.onEnd != nil {
+			s.onEnd()
+		}
+	}
+}
 
 // observe takes the client's next bytes.
 func (m *meter) observe(p []byte) {
@@ -78,12 +119,10 @@ func (m *meter) observe(p []byte) {
 			n, m.padded = 1, false
 			m.skip = min(int(p[0]), m.data-1)
 			m.data -= 1 + m.skip
-			m.endData()
 		case m.data > 0:
 			n = min(m.data, len(p))
 			m.data -= n
 			m.observeData(p[:n])
-			m.endData()
 		case m.skip > 0:
 			n = min(m.skip, len(p))
 			m.skip -= n
@@ -97,8 +136,7 @@ func (m *meter) observe(p []byte) {
 	}
 }
 
-// observeSent takes the server's next bytes. When the server ends a call in the
-// middle of a message, its reset is the only sign: the client just stops sending.
+// observeSent takes the server's next bytes.
 func (m *meter) observeSent(p []byte) {
 	for len(p) > 0 {
 		var n int
@@ -108,78 +146,73 @@ func (m *meter) observeSent(p []byte) {
 			m.sentSkip -= n
 		} else if n, whole = m.sentHeader.fill(p); whole {
 			m.sentSkip = m.sentHeader.length()
-			if m.sentHeader.kind() == frameReset {
-				m.forget(m.sentHeader.stream())
-			}
+			m.beginSentFrame()
 		}
 		p = p[n:]
+	}
+}
+
+func (m *meter) beginSentFrame() {
+	h := &m.sentHeader
+	if h.kind() == frameReset || h.kind() == frameHeaders && h.has(flagEndStream) {
+		m.forget(h.stream())
+	} else if s := m.open[h.stream()]; s != nil && h.kind() == frameData {
+		m.add(s, &s.unsent, -(answerBytes + h.length()))
 	}
 }
 
 func (m *meter) beginFrame() {
-	length, stream := m.header.length(), m.header.stream()
+	length, id := m.header.length(), m.header.stream()
 	if m.header.kind() == frameData {
 		m.data, m.padded = length, length > 0 && m.header.has(flagPadded)
-		m.endData()
 		return
 	}
 	m.skip = length
-	switch m.header.kind() {
-	case frameHeaders:
-		if m.forget(stream); !m.header.has(flagEndStream) {
-			m.open[stream] = partial{}
-			m.held += streamBytes
-		}
-	case frameReset:
-		m.forget(stream)
+	switch kind := m.header.kind(); {
+	case kind == frameHeaders && m.open[id] == nil:
+		m.open[id] = &stream{users: 1}
+		m.held += streamBytes
+	case kind == frameReset:
+		m.forget(id)
 	}
 }
 
-// endData forgets a stream after its last frame, even in the middle of a message.
-func (m *meter) endData() {
-	if m.data == 0 && m.header.has(flagEndStream) {
-		m.forget(m.header.stream())
-	}
-}
-
-func (m *meter) forget(stream uint32) {
-	if message, ok := m.open[stream]; ok {
-		m.held -= streamBytes + message.got
-		delete(m.open, stream)
+func (m *meter) forget(id uint32) {
+	if s := m.open[id]; s != nil {
+		delete(m.open, id)
+		m.letGo(s)
 	}
 }
 
 func (m *meter) observeData(p []byte) {
-	message, ok := m.open[m.header.stream()]
-	if !ok {
+	s := m.open[m.header.stream()]
+	if s == nil {
 		return
 	}
-	m.held -= message.got
+	m.held += len(p)
 	for len(p) > 0 {
 		var n int
-		if message.got < prefixBytes {
-			n = copy(message.prefix[message.got:], p)
+		if s.got < prefixBytes {
+			n = copy(s.prefix[s.got:], p)
 		} else {
-			n = min(message.size()-message.got, len(p))
+			n = min(s.size()-s.got, len(p))
 		}
-		if message.got += n; message.got >= prefixBytes && message.got == message.size() {
-			message = partial{}
+		if s.got += n; s.got >= prefixBytes && s.got == s.size() {
+			s.untaken, s.partial = s.untaken+s.got, partial{}
 		}
 		p = p[n:]
 	}
-	if message.got > 0 && message.begun.IsZero() {
-		message.begun = time.Now()
+	if s.got > 0 && s.begun.IsZero() {
+		s.begun = time.Now()
 	}
-	m.held += message.got
-	m.open[m.header.stream()] = message
 }
 
 func (p *partial) size() int { return prefixBytes + int(binary.BigEndian.Uint32(p.prefix[1:])) }
 
 // begunBefore reports whether a partial message is older than t.
 func (m *meter) begunBefore(t time.Time) bool {
-	for _, message := range m.open {
-		if message.got > 0 && message.begun.Before(t) {
+	for _, s := range m.open {
+		if s.got > 0 && s.begun.Before(t) {
 			return true
 		}
 	}

@@ -16,7 +16,7 @@ func (c *call) info() error {
 	if err := c.stream.RecvMsg(new(weirpb.InfoRequest)); err != nil {
 		return err
 	}
-	return c.stream.SendMsg(weirpb.FromInfo(c.svc.Info()))
+	return c.sendMessage(weirpb.FromInfo(c.svc.Info()))
 }
 
 func (c *call) lookup() error {
@@ -38,7 +38,7 @@ func (c *call) lookup() error {
 	if err = cmp.Or(bearer.Authorize(c.svc, c.authorization(), api.RoleRead), err); err != nil {
 		return err
 	}
-	return c.stream.SendMsg(weirpb.FromRecord(&record))
+	return c.sendMessage(weirpb.FromRecord(&record))
 }
 
 func (c *call) lookupOwn() error {
@@ -62,7 +62,7 @@ func (c *call) lookupOwn() error {
 	if err != nil {
 		return err
 	}
-	return c.stream.SendMsg(weirpb.FromRecord(&record))
+	return c.sendMessage(weirpb.FromRecord(&record))
 }
 
 func (c *call) read() error {

@@ -69,7 +69,7 @@ func New(svc service.Service, o Options) *Server {
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(newCodec()),
 		grpc.InTapHandle(s.admit),
-		grpc.StreamInterceptor(s.limitReflection),
+		grpc.ReadBufferSize(0), // see link.in
 		grpc.MaxRecvMsgSize(api.MaxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(callsPerConnection),
@@ -130,21 +130,29 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// admit counts a call before any memory is spent on it.
-func (s *Server) admit(ctx context.Context, _ *tap.Info) (context.Context, error) {
+// admit counts a call before any memory is spent on it, and until all of that is free.
+// A client that does not read its answer keeps a call going after its handler has returned.
+func (s *Server) admit(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if !s.Budget.Calls.Take(1) {
 		return nil, weirpb.FromError(limits.ErrCalls)
 	}
-	context.AfterFunc(ctx, func() { s.Budget.Calls.Give(1) })
-	return ctx, nil
+	reflects := strings.Contains(info.FullMethodName, "grpc.reflection.")
+	if reflects && !s.reflections.TryAcquire(1) {
+		s.Budget.Calls.Give(1)
+		return nil, status.Errorf(codes.ResourceExhausted, "%d reflection calls are in progress", maxReflections)
+	}
+	end := func() {
+		if s.Budget.Calls.Give(1); reflects {
+			s.reflections.Release(1)
+		}
+	}
+	metered := linkOf(ctx).begin(end)
+	if metered == nil {
+		end()
+		return nil, status.Error(codes.Unavailable, "the connection is closing")
+	}
+	return context.WithValue(ctx, meteredKey{}, metered), nil
 }
 
-func (s *Server) limitReflection(impl any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if strings.HasPrefix(info.FullMethod, "/grpc.reflection.") {
-		if !s.reflections.TryAcquire(1) {
-			return status.Errorf(codes.ResourceExhausted, "%d reflection calls are in progress", maxReflections)
-		}
-		defer s.reflections.Release(1)
-	}
-	return handle(impl, stream)
-}
+// meteredKey is how a call finds its stream in the meter.
+type meteredKey struct{}

@@ -86,7 +86,7 @@ func (w *writeStream) receive() {
 		if err == nil {
 			if cause := w.take(r); cause != nil {
 				limits.PutBuffer(r.message)
-				err = w.refuseNow(r, cause)
+				err = w.refuse(r, cause)
 			}
 		}
 		if errors.Is(err, io.EOF) {
@@ -98,14 +98,6 @@ func (w *writeStream) receive() {
 			return
 		}
 	}
-}
-
-// refuseNow may block, and meanwhile the client can fill the stream's window.
-func (w *writeStream) refuseNow(r request, cause *api.Error) error {
-	if w.link.grow(streamWindow) {
-		defer w.link.shrink(streamWindow)
-	}
-	return w.refuse(r, cause)
 }
 
 // take queues r for a worker, or says why it cannot.

@@ -1,6 +1,9 @@
 package grpcapi
 
 import (
+	"errors"
+	"io"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
@@ -18,12 +21,22 @@ func (c *call) receiveWrites(raw *rawMessage) (request, error) {
 	if err := c.stream.RecvMsg(raw); err != nil {
 		return request{}, err
 	}
+	c.link.measure(func(m *meter) { m.add(c.metered, &c.metered.untaken, -(prefixBytes + len(*raw.bytes))) })
 	tag, writes, err := surveyRequest(*raw.bytes)
 	if err != nil {
 		limits.PutBuffer(raw.bytes)
 		return request{}, err
 	}
 	return request{raw.bytes, tag, writes}, nil
+}
+
+// receiveOnly takes in the request of a call that has one.
+func (c *call) receiveOnly() (request, error) {
+	r, err := c.receiveWrites(new(rawMessage))
+	if errors.Is(err, io.EOF) {
+		err = api.Errorf(api.Malformed, "the call ended with no request")
+	}
+	return r, err
 }
 
 func (c *call) refuse(r request, cause *api.Error) error {
@@ -37,7 +50,7 @@ func (c *call) answer(tag uint64, batch *submit.Batch) error {
 }
 
 func (c *call) write() error {
-	r, err := c.receiveWrites(new(rawMessage))
+	r, err := c.receiveOnly()
 	if err != nil {
 		return err
 	}
@@ -45,7 +58,7 @@ func (c *call) write() error {
 }
 
 func (c *call) writeOrdered() error {
-	r, err := c.receiveWrites(new(rawMessage))
+	r, err := c.receiveOnly()
 	if err != nil {
 		return err
 	}

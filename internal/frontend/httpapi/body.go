@@ -52,6 +52,13 @@ func (b buffer) free(lease *limits.Lease) {
 // text is the buffer as JSON, where an editor may have left a byte-order mark.
 func (b buffer) text() []byte { return bytes.TrimPrefix(*b.bytes, byteOrderMark) }
 
+// invite lets a client that asked first send its body. fasthttp would write the
+// invitation under the deadline of the connection's last answer.
+func invite(ctx *fasthttp.RequestCtx) (status int) {
+	_ = ctx.Conn().SetWriteDeadline(time.Now().Add(limits.SendTimeout)) // the write reports a closed connection
+	return fasthttp.StatusContinue
+}
+
 // readBody reads the request's whole body. After an error, nothing is left to
 // free but the lease.
 func readBody(ctx *fasthttp.RequestCtx, lease *limits.Lease) (buffer, error) {

@@ -118,6 +118,7 @@ func New(svc service.Service, o Options) *Server {
 		ReadTimeout:    headerTimeout,
 		WriteTimeout:   limits.SendTimeout,
 		IdleTimeout:    limits.IdleTimeout,
+		ExpectHandler:  invite,
 		// Handlers read bodies themselves, so as to charge for bytes as they come.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
@@ -241,6 +242,8 @@ func setNumber(ctx *fasthttp.RequestCtx, header string, n uint64) {
 
 func infallible(handle fasthttp.RequestHandler) func(*fasthttp.RequestCtx) error {
 	return func(ctx *fasthttp.RequestCtx) error {
+		// These routes take no body, and a library's handler would read all of one, outside the budget.
+		ctx.Request.ResetBody()
 		handle(ctx)
 		return nil
 	}
