@@ -24,14 +24,14 @@ type Command struct {
 	// MoveLeader hands over to the named voter, or to any if the name is empty.
 	MoveLeader *Named `json:"move_leader,omitempty"`
 
-	SetBound     *Bound     `json:"set_bound,omitempty"`
-	SetRetention *Retention `json:"set_retention,omitempty"`
+	SetBound     *Bound           `json:"set_bound,omitempty"`
+	SetRetention *RetentionChange `json:"set_retention,omitempty"`
 	// PreviewRetention changes nothing. It counts the records that SetRetention would delete at once.
-	PreviewRetention *Retention `json:"preview_retention,omitempty"`
+	PreviewRetention *RetentionChange `json:"preview_retention,omitempty"`
 	// Trim lets go of the records up to a position, rounded down to a batch.
 	Trim         *Through      `json:"trim,omitempty"`
 	ReportBackup *BackupReport `json:"report_backup,omitempty"`
-	// BackedUp is a report from a backup with no name. It can only lower the position of a named one.
+	// BackedUp is refused. Use ReportBackup.
 	BackedUp *Through `json:"backed_up,omitempty"`
 }
 
@@ -123,9 +123,21 @@ const (
 type Retention struct {
 	MaxBytes   int64 `json:"max_bytes,omitempty"`
 	MaxSeconds int64 `json:"max_seconds,omitempty"`
-	// OnlyBackedUp stops every trim at the last backup. In a command, nil leaves it as
-	// it is. Until it is set, it is nil in a log with no backup, and true from the first.
+	// OnlyBackedUp stops every trim at the last backup. Until it is set, it is nil
+	// in a log with no backup, and true from the first.
 	OnlyBackedUp *bool `json:"only_backed_up,omitempty"`
+}
+
+// RetentionChange changes a Retention. A nil field stays as it is, and zero removes a limit.
+type RetentionChange struct {
+	MaxBytes     *int64 `json:"max_bytes,omitempty"`
+	MaxSeconds   *int64 `json:"max_seconds,omitempty"`
+	OnlyBackedUp *bool  `json:"only_backed_up,omitempty"`
+}
+
+// Change returns the change that sets both of r's limits.
+func (r Retention) Change() *RetentionChange {
+	return &RetentionChange{MaxBytes: &r.MaxBytes, MaxSeconds: &r.MaxSeconds, OnlyBackedUp: r.OnlyBackedUp}
 }
 
 // Gateway is a registered gateway.

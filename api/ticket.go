@@ -3,7 +3,7 @@ package api
 import "errors"
 
 // A ticket makes a Command take effect at most once, and never after a later one.
-// A caller posts to PathAdmin with ?ticket=new, and is answered TicketNeeded with
+// A caller posts to PathAdmin with no ticket or ?ticket=new, and is answered TicketNeeded with
 // Error.Ticket. It puts that ticket on every further attempt, at any validator,
 // unless it is answered TicketNeeded again.
 const (

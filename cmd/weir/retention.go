@@ -2,12 +2,10 @@ package main
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -34,26 +32,25 @@ at once says how many, and asks.`,
 			if err != nil {
 				return err
 			}
-			retention, changed := overview.Retention, cmd.Flags().Changed
+			change, changed := api.RetentionChange{}, cmd.Flags().Changed
 			if changed("max-bytes") {
-				retention.MaxBytes = wanted.MaxBytes
+				change.MaxBytes, overview.Retention.MaxBytes = &wanted.MaxBytes, wanted.MaxBytes
 			}
 			if changed("max-age") {
-				retention.MaxSeconds = wanted.MaxSeconds
+				change.MaxSeconds, overview.Retention.MaxSeconds = &wanted.MaxSeconds, wanted.MaxSeconds
 			}
-			command := api.Retention{MaxBytes: retention.MaxBytes, MaxSeconds: retention.MaxSeconds}
 			if changed("only-backed-up") {
-				retention.OnlyBackedUp, command.OnlyBackedUp = &onlyBackedUp, &onlyBackedUp
+				change.OnlyBackedUp, overview.Retention.OnlyBackedUp = &onlyBackedUp, &onlyBackedUp
 			}
-			if slices.ContainsFunc([]string{"max-bytes", "max-age", "only-backed-up"}, changed) {
-				if err := a.confirmRetention(cmd, &confirm, &command, overview); err != nil {
+			if change != (api.RetentionChange{}) {
+				if err := a.confirmRetention(cmd, &confirm, &change); err != nil {
 					return err
 				}
-				if _, err := a.send(cmd, api.Command{SetRetention: &command}); err != nil {
+				if _, err := a.send(cmd, api.Command{SetRetention: &change}); err != nil {
 					return err
 				}
 			}
-			return a.print(cmd, retention, cli.DescribeRetention(retention, overview.FirstPosition))
+			return a.print(cmd, overview.Retention, cli.DescribeRetention(overview.Retention, overview.FirstPosition))
 		},
 	})
 	flags := cmd.Flags()
@@ -65,14 +62,8 @@ at once says how many, and asks.`,
 }
 
 // confirmRetention asks before a retention that would delete records at once.
-func (a *admin) confirmRetention(cmd *cobra.Command, confirm *cli.Confirmation, r *api.Retention, overview *cli.Overview) error {
-	if r.MaxBytes == 0 && r.MaxSeconds == 0 {
-		return nil
-	}
-	preview, err := a.send(cmd, api.Command{PreviewRetention: r})
-	if client.HasReason(err, api.Malformed) { // release 0.1.0 cannot count them
-		preview.Deletes, err = overview.LastPosition+1-overview.FirstPosition, nil
-	}
+func (a *admin) confirmRetention(cmd *cobra.Command, confirm *cli.Confirmation, change *api.RetentionChange) error {
+	preview, err := a.send(cmd, api.Command{PreviewRetention: change})
 	if err != nil || preview.Deletes == 0 {
 		return err
 	}

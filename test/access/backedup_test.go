@@ -42,10 +42,10 @@ func TestAGatewayLearnsHowFarTheBackupReaches(t *testing.T) {
 		command api.Command
 		want    *uint64
 	}{
-		{api.Command{SetRetention: &api.Retention{}}, nil},
+		{api.Command{SetRetention: api.Retention{}.Change()}, nil},
 		{api.Command{ReportBackup: &api.BackupReport{ID: backup, Folder: "archive"}}, new(uint64(0))},
 		{api.Command{ReportBackup: &api.BackupReport{ID: backup, Folder: "archive", Position: 1}}, new(uint64(1))},
-		{api.Command{SetRetention: &api.Retention{OnlyBackedUp: new(false)}}, nil},
+		{api.Command{SetRetention: api.Retention{OnlyBackedUp: new(false)}.Change()}, nil},
 	} {
 		_, err := c.Admin(ctx, step.command)
 		must(err)

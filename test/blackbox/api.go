@@ -152,12 +152,22 @@ func (c client) do(node int, path string, body, reply any) (call, error) {
 
 // command posts an administrator's request, and fails unless it took effect.
 func (c client) command(node int, path string, body any) error {
-	var reply struct{ Message string }
-	exchange, err := c.do(node, path, body, &reply)
+	exchange, message, err := c.doWithTicket(node, path, body)
 	if err == nil && exchange.HTTP != http.StatusOK {
-		err = fmt.Errorf("%s%s: HTTP %d: %s", c.endpoints[node], path, exchange.HTTP, reply.Message)
+		err = fmt.Errorf("%s%s: HTTP %d: %s", c.endpoints[node], path, exchange.HTTP, message)
 	}
 	return err
+}
+
+// doWithTicket posts a request again for as long as the answer is a ticket.
+func (c client) doWithTicket(node int, path string, body any) (exchange call, message string, err error) {
+	for query := ""; ; {
+		var reply struct{ Message, Ticket string }
+		if exchange, err = c.do(node, path+query, body, &reply); err != nil || reply.Ticket == "" {
+			return exchange, reply.Message, err
+		}
+		query = "?ticket=" + reply.Ticket
+	}
 }
 
 func (c client) status(node int) (sample, bool) {

@@ -116,7 +116,7 @@ func (in injector) giveCommands() []call {
 	}
 	var calls []call
 	for _, command := range commands {
-		exchange, _ := in.api.do(leader.Node, "/v1/admin", command, nil) // a failure shows as HTTP 0
+		exchange, _, _ := in.api.doWithTicket(leader.Node, "/v1/admin", command) // a failure shows as HTTP 0
 		calls = append(calls, exchange)
 	}
 	return calls

@@ -218,7 +218,8 @@ func (r *rig) moveLeader(to int) {
 
 func (r *rig) askToHandOver(from, to int) (agreed bool) {
 	command := api.Command{MoveLeader: &api.Named{Name: r.Name(to)}}
-	return r.call(r.ctx, from, api.PathAdmin, command, new(api.CommandResult)) == nil
+	ticket := api.TicketIn(r.call(r.ctx, from, api.PathAdmin, command, new(api.CommandResult)))
+	return r.call(r.ctx, from, api.PathAdmin+"?ticket="+ticket, command, new(api.CommandResult)) == nil
 }
 
 // whole reports whether every validator takes writes, and is a current voter.

@@ -4,26 +4,24 @@ package operations
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
-	"errors"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
@@ -62,43 +60,11 @@ func (p *echoingProxy) deliverCopies() {
 	}
 }
 
-// ticketless is a command as curl would send it.
-func (s *site) ticketless(ctx context.Context, endpoint, command string) *http.Request {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint+api.PathAdmin, strings.NewReader(command))
-	s.must(err)
-	request.Header.Set("Authorization", "Bearer "+s.Token())
-	return request
-}
-
-// postAndGiveUp returns the connection, on which any late answer can still be read.
-func (s *site) postAndGiveUp(paused int, command string) net.Conn {
-	request := s.ticketless(s.context(), s.URL(paused), command)
-	conn, err := new(net.Dialer).DialContext(s.context(), "tcp", request.URL.Host)
-	s.must(err)
-	s.t.Cleanup(func() { conn.Close() })
-	s.must(request.Write(conn))
-	s.must(conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond)))
-	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-		s.t.Fatalf("a paused validator answered: %v", err)
-	}
-	// Close would tell the validator nothing while a program that another test is starting holds a copy of the socket.
-	s.must(conn.(*net.TCPConn).CloseWrite())
-	deadline, _ := s.context().Deadline()
-	s.must(conn.SetReadDeadline(deadline))
-	return conn
-}
-
-func (s *site) post(ctx context.Context, endpoint, command string) error {
-	request := s.ticketless(ctx, endpoint, command)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if text, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", response.Status, text)
-	}
-	return nil
+// postWithNoTicket sends a command as curl would.
+func (s *site) postWithNoTicket(url, token, command string) error {
+	validator := endpoint.Endpoint{URL: url, Token: token, Transport: &http.Transport{DisableKeepAlives: true}}
+	_, err := validator.Call(s.context(), api.PathAdmin, json.RawMessage(command), new(api.CommandResult))
+	return err
 }
 
 // currentStatus returns the status of a validator that has applied every command so far.
@@ -128,35 +94,50 @@ func TestALateCommandChangesNothing(t *testing.T) {
 	hash := sha256.Sum256([]byte("secret"))
 	admin(proxied, api.Command{AddToken: &api.AddToken{Name: "x", Role: api.RoleAdmin, SHA256: hash[:]}})
 	admin(proxied, bound(1000))
-	s.must(s.post(s.context(), proxy.URL, `{"set_retention": {"max_seconds": 1800}}`))
 	admin(s.client(), api.Command{RemoveToken: &api.Named{Name: "x"}})
 	admin(s.client(), bound(2000))
-	s.must(s.post(s.context(), s.URL(1), `{"set_retention": {"max_seconds": 77760000}}`))
+	err := s.postWithNoTicket(proxy.URL, s.Token(), `{"add_validator": {"name": "v9", "address": "127.0.0.1:1", "replica": true}}`)
+	if api.TicketIn(err) == "" {
+		t.Errorf("a command with no ticket got %v", err)
+	}
 	proxy.deliverCopies()
-	if status := s.currentStatus(0); status.Tokens["x"] != "" || status.Bound.MaxBacklog != 2000 || status.Retention.MaxSeconds != 77760000 {
-		t.Errorf("after the late copies: %v, %+v, %+v", status.Tokens, status.Bound, status.Retention)
-	}
-
-	// A caller with no ticket gives up on a paused follower, which then reads its request.
-	leader, err := s.Leader(s.context())
-	s.must(err)
-	follower := (leader + 1) % s.Size()
-	s.must(s.Pause(follower))
-	abandoned := s.postAndGiveUp(follower, `{"set_bound": {"max_backlog": 3000}}`)
-	s.must(s.post(s.context(), s.URL(leader), `{"set_bound": {"max_backlog": 4000}}`))
-	s.must(s.Resume(s.context(), follower))
-	if answer, err := io.ReadAll(abandoned); err != nil || !bytes.Contains(answer, []byte("the command was dropped")) {
-		t.Errorf("the abandoned command got %q, %v", answer, err)
-	}
-	if got := s.currentStatus(follower).Bound.MaxBacklog; got != 4000 {
-		t.Errorf("the bound is %d", got)
+	if status := s.currentStatus(0); status.Tokens["x"] != "" || status.Bound.MaxBacklog != 2000 || len(status.Validators) != s.Size() {
+		t.Errorf("after the late copies: %v, %+v, %+v", status.Tokens, status.Bound, status.Validators)
 	}
 
 	// Every validator logs who did what, once.
-	log, err := os.ReadFile(s.LogPath(follower))
+	log, err := os.ReadFile(s.LogPath(0))
 	s.must(err)
 	if got := bytes.Count(log, []byte(`command=add_token by=founder result="token x may admin"`)); got != 1 || bytes.Contains(log, []byte(s.Token())) {
 		t.Errorf("the new token is logged %d times in\n%s", got, log)
+	}
+	if want := s.key.Gateway + " " + base64.StdEncoding.EncodeToString(s.key.PublicKey()); !bytes.Contains(log, []byte(want)) {
+		t.Errorf("the registration of %s is not named in\n%s", want, log)
+	}
+}
+
+func TestAReplacedTokenCommandsNothingThroughAValidatorThatIsBehind(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	add := func(c *client.Client, name, secret string) error {
+		hash := sha256.Sum256([]byte(secret))
+		_, err := c.Admin(s.context(), api.Command{AddToken: &api.AddToken{Name: name, Role: api.RoleAdmin, SHA256: hash[:]}})
+		return err
+	}
+	leader := s.leader()
+	behind := (leader + 1) % s.Size()
+	s.must(add(s.client(behind), "ops", "the old secret"))
+	s.postJSON(behind, api.PathLab, `{"sync_micros": 2000000}`) // it applies only what it has stored
+	_, err := s.client(leader).Admin(s.context(), api.Command{RemoveToken: &api.Named{Name: "ops"}})
+	s.must(err)
+	s.must(add(s.client(leader), "ops", "the new secret"))
+
+	former := s.connect(client.Config{Endpoints: []string{s.URL(behind)}, Token: "the old secret"})
+	if err := add(former, "extra", "another secret"); !client.HasReason(err, api.Unauthorized) {
+		t.Errorf("the old secret got %v", err)
+	}
+	if role := s.currentStatus(leader).Tokens["extra"]; role != "" {
+		t.Errorf("the old secret has added a token that may %s", role)
 	}
 }
 

@@ -60,7 +60,7 @@ func TestTheBackedUpPositionStaysInTheLogAndCanComeDown(t *testing.T) {
 	s.write(200)
 	report := func(position uint64, accepted bool, want uint64) {
 		t.Helper()
-		_, err := s.client().Admin(s.context(), api.Command{BackedUp: &api.Through{Position: position}})
+		_, err := s.client().Admin(s.context(), api.Command{ReportBackup: &api.BackupReport{Folder: "tapes", Position: position}})
 		if accepted && err != nil || !accepted && !client.HasReason(err, api.Rejected) {
 			t.Fatalf("a report of position %d got %v", position, err)
 		}
@@ -75,9 +75,7 @@ func TestTheBackedUpPositionStaysInTheLogAndCanComeDown(t *testing.T) {
 	s.backUp(dir)
 	s.checkBackedUp(100)
 	s.backUp(dir, "--rely")
-	report(0, true, 0)
-	report(100, false, 0)
-	s.refused("reaches only position 0", "trim", "--through", "200", "--yes")
+	report(0, false, 200)
 
 	// A restored log has no backup, and waits for one.
 	s.restore(dir, s.ledger)

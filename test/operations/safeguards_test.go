@@ -20,6 +20,9 @@ func (s *site) postJSON(i int, path, body string) {
 	s.t.Helper()
 	validator := endpoint.Endpoint{URL: s.URL(i), Token: s.Token(), Transport: &http.Transport{DisableKeepAlives: true}}
 	_, err := validator.Call(s.context(), path, json.RawMessage(body), new(api.CommandResult))
+	if ticket := api.TicketIn(err); ticket != "" {
+		_, err = validator.Call(s.context(), path+"?ticket="+ticket, json.RawMessage(body), new(api.CommandResult))
+	}
 	s.must(err)
 }
 
@@ -43,10 +46,13 @@ func TestAFieldLeftOutKeepsItsSafeguard(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{Validators: 1})
 	s.write(100)
-	s.weir("retention", "--only-backed-up")
+	s.weir("retention", "--only-backed-up", "--max-bytes", "1TB")
 	s.postJSON(0, api.PathAdmin, `{"set_retention": {"max_seconds": 172800}}`)
 	s.refused("retention may not pass it", "trim", "--through", "100", "--yes")
 	s.postJSON(0, api.PathAdmin, `{"set_retention": {"only_backed_up": false}}`)
+	if kept := s.status(0).Retention; kept.MaxBytes != 1e12 || kept.MaxSeconds != 172800 {
+		t.Fatalf("the limits that were left out are now %+v", kept)
+	}
 	s.weir("trim", "--through", "100", "--yes")
 
 	s.weir("validator", "add", "reports", "127.0.0.1:1", "--replica")

@@ -20,36 +20,36 @@ import (
 )
 
 const (
-	// firstRelease is the commit of release 0.1.0.
-	firstRelease = "f0506b4"
-	longestGap   = 2 * time.Second
-	raised       = "the log moves to it"
+	// lastRelease is the commit of release 0.2.0.
+	lastRelease = "62ed64f"
+	longestGap  = 2 * time.Second
+	raised      = "the log moves to it"
 )
 
-// buildFirstRelease needs the repository's history.
-func buildFirstRelease(t *testing.T) string {
+// buildLastRelease needs the repository's history.
+func buildLastRelease(t *testing.T) string {
 	dir := t.TempDir()
 	run := func(in string, command ...string) error {
 		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
 		cmd.Dir, cmd.Stderr = in, t.Output()
 		return cmd.Run()
 	}
-	if run(".", "git", "cat-file", "-e", firstRelease) != nil {
-		t.Skip("this copy of the source lacks the history of release 0.1.0")
+	if run(".", "git", "cat-file", "-e", lastRelease) != nil {
+		t.Skip("this copy of the source lacks the history of release 0.2.0")
 	}
 	for _, err := range []error{
-		run("../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), firstRelease),
+		run("../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), lastRelease),
 		run(dir, "tar", "xf", "source.tar"),
-		run(dir, "go", "build", "-buildvcs=false", "-o", "weir-0.1.0", "./cmd/weir"),
+		run(dir, "go", "build", "-buildvcs=false", "-o", "weir-0.2.0", "./cmd/weir"),
 	} {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	return filepath.Join(dir, "weir-0.1.0")
+	return filepath.Join(dir, "weir-0.2.0")
 }
 
-// oldSite is a site that began on release 0.1.0.
+// oldSite is a site that began on release 0.2.0.
 type oldSite struct {
 	*site
 	old string
@@ -58,16 +58,13 @@ type oldSite struct {
 }
 
 func startOld(t *testing.T) *oldSite {
-	return startOldWith(t, cluster.Options{
+	options := cluster.Options{
 		Validators: 5, Lab: true, SegmentBytes: 128 << 10, IndexSpan: 4096,
 		Disk: cluster.Disk{Sync: 20 * time.Millisecond}, Bound: api.Bound{MaxBacklog: 200},
-	})
-}
-
-func startOldWith(t *testing.T, options cluster.Options) *oldSite {
+	}
 	s := &oldSite{
 		site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)},
-		old:  buildFirstRelease(t), installed: filepath.Join(t.TempDir(), "weir"),
+		old:  buildLastRelease(t), installed: filepath.Join(t.TempDir(), "weir"),
 	}
 	s.install(s.old)
 	s.Cluster = clustertest.StartProgram(t, s.installed, options)
@@ -100,15 +97,15 @@ func (s *oldSite) runOld(args ...string) (output string, err error) {
 func (s *oldSite) oldDoes(args ...string) {
 	s.t.Helper()
 	if output, err := s.runOld(args...); err != nil {
-		s.t.Fatalf("release 0.1.0, weir %v: %v\n%s", args, err, output)
+		s.t.Fatalf("release 0.2.0, weir %v: %v\n%s", args, err, output)
 	}
 }
 
 func (s *oldSite) oldRefuses(args ...string) {
 	s.t.Helper()
 	output, err := s.runOld(args...)
-	if err == nil || !strings.Contains(output, "a newer release") && !strings.Contains(output, "this release reads format 1") {
-		s.t.Fatalf("release 0.1.0, weir %v: want a refusal of the format, got %v\n%s", args, err, output)
+	if err == nil || !strings.Contains(output, "a newer release") && !strings.Contains(output, "this release reads formats 1 to 2") {
+		s.t.Fatalf("release 0.2.0, weir %v: want a refusal of the format, got %v\n%s", args, err, output)
 	}
 }
 
@@ -157,7 +154,7 @@ func (s *site) overload() (stop func() time.Duration) {
 	return stop
 }
 
-func TestAnUpgradeFromTheFirstReleaseLosesNothing(t *testing.T) {
+func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	s, backup, current := startOld(t), filepath.Join(t.TempDir(), "backup"), clustertest.Binary(t)
 	all, last := upTo(s.Size()), s.Size()-1
 	s.write(1500)
@@ -169,13 +166,14 @@ func TestAnUpgradeFromTheFirstReleaseLosesNothing(t *testing.T) {
 	for _, i := range all[:last] {
 		s.move(i, current)
 	}
-	s.move(0, s.old) // there is still a way back
+	s.weir("retention", "--max-age", "30d") // commands pass between the two releases
+	s.move(0, s.old)                        // there is still a way back
 	s.move(0, current)
 	if status := s.status(last); status.Ingress.Failed[api.OverCapacity]+status.Ingress.Failed[api.OverShare] == 0 {
 		t.Fatalf("the load is no overload: %+v", status.Ingress)
 	}
 	if s.levelHasRisen() {
-		t.Fatal("the level rose while a validator ran release 0.1.0")
+		t.Fatal("the level rose while a validator ran release 0.2.0")
 	}
 	s.move(last, current)
 	s.await(0, "the level to rise", func(api.Status) bool { return s.levelHasRisen() })
@@ -184,7 +182,7 @@ func TestAnUpgradeFromTheFirstReleaseLosesNothing(t *testing.T) {
 	s.checkLog(all...)
 	s.checkRetries(2000)
 
-	// Release 0.1.0 now stops at the folder, and leaves it fit for this one.
+	// Release 0.2.0 now stops at the folder, and leaves it fit for this one.
 	s.must(s.Stop(s.context(), last))
 	s.oldRefuses("serve", "--config", s.ConfigPath(last))
 	s.oldRefuses("verify", s.DataDir(last))
@@ -197,7 +195,7 @@ func TestAnUpgradeFromTheFirstReleaseLosesNothing(t *testing.T) {
 	s.install(s.old)
 	s.must(s.Restart(last))
 	s.await(last, "a refusal of the format", func(status api.Status) bool {
-		return strings.Contains(status.Waiting, "this release reads format 1")
+		return strings.Contains(status.Waiting, "this release reads formats 1 to 2")
 	})
 	s.install(current)
 	s.must(s.Stop(s.context(), last))

@@ -32,7 +32,6 @@ func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
 	}
 	result, err := s.svc.Admin(s.running, &command, service.Caller{
 		Token: bearer.Token(authorization(ctx)), Ticket: string(q.args.Peek("ticket")),
-		Waiting: func() bool { return !conn(ctx).HungUp() },
 	})
 	if err != nil {
 		return err
@@ -51,7 +50,7 @@ func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
 		return q.err
 	}
 	page, err := s.svc.Gateways(s.running, name, uint32(after), cmp.Or(int(limit), defaultGateways))
-	if err != nil {
+	if err = s.unlessRemoved(ctx, err); err != nil {
 		return err
 	}
 	if page.Gateways == nil {
@@ -66,7 +65,7 @@ func (s *Server) matchGateways(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	page, err := s.svc.MatchGateways(s.running, &match)
-	if err != nil {
+	if err = s.unlessRemoved(ctx, err); err != nil {
 		return err
 	}
 	return answerJSON(ctx, page)
@@ -81,13 +80,17 @@ func (s *Server) fetch(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	answer, err := s.svc.Fetch(s.running, *request.bytes)
-	// The validator may have learnt meanwhile that the token was removed.
-	if err = cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleAdmin), err); err != nil {
+	if err = s.unlessRemoved(ctx, err); err != nil {
 		return err
 	}
 	ctx.SetContentType(typeBytes)
 	ctx.Response.SetBodyRaw(answer)
 	return nil
+}
+
+// unlessRemoved returns err, unless the validator has learnt meanwhile that the token was removed.
+func (s *Server) unlessRemoved(ctx *fasthttp.RequestCtx, err error) error {
+	return cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleAdmin), err)
 }
 
 func (s *Server) setFaults(ctx *fasthttp.RequestCtx) error {

@@ -67,8 +67,6 @@ type Service interface {
 // Caller is who sent a command.
 type Caller struct {
 	Token string
-	// Ticket is empty if the caller uses no tickets.
+	// Ticket is empty or api.NewTicket in a request for one.
 	Ticket string
-	// Waiting reports whether the caller's connection is still open.
-	Waiting func() bool
 }

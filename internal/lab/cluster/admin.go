@@ -26,7 +26,7 @@ var errNoneRunning = errors.New("no validator is running")
 // Admin runs a command, trying the running validators in turn until one carries
 // it out or gives a final answer.
 func (c *Cluster) Admin(ctx context.Context, command api.Command) (result api.CommandResult, err error) {
-	turn := 0
+	turn, ticket := 0, api.NewTicket
 	err = c.retry(ctx, "run a command", func(ctx context.Context) error {
 		serving := c.serving()
 		if len(serving) == 0 {
@@ -34,7 +34,13 @@ func (c *Cluster) Admin(ctx context.Context, command api.Command) (result api.Co
 		}
 		n := c.node(serving[turn%len(serving)])
 		turn++
-		return c.call(ctx, n, api.PathAdmin, command, &result)
+		for {
+			err := c.call(ctx, n, api.PathAdmin+"?ticket="+ticket, command, &result)
+			if api.TicketIn(err) == "" {
+				return err
+			}
+			ticket = api.TicketIn(err)
+		}
 	})
 	return result, err
 }

@@ -111,7 +111,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	c.logID = status.LogID
 	if c.options.Retention != (api.Retention{}) {
-		_, err = c.Admin(ctx, api.Command{SetRetention: &c.options.Retention})
+		_, err = c.Admin(ctx, api.Command{SetRetention: c.options.Retention.Change()})
 	}
 	return err
 }

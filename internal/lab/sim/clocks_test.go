@@ -11,7 +11,7 @@ import (
 const maxAge = 8 * time.Second
 
 func (w *world) retainByAge() {
-	w.insist(&api.Command{SetRetention: &api.Retention{MaxSeconds: int64(maxAge.Seconds())}})
+	w.insist(&api.Command{SetRetention: api.Retention{MaxSeconds: int64(maxAge.Seconds())}.Change()})
 	w.await("the retention is set", w.operator.busy)
 }
 
@@ -177,7 +177,7 @@ func TestDatesComeRightAfterEveryClockWasWrong(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
-				w.insist(&api.Command{SetRetention: &api.Retention{MaxSeconds: 300}})
+				w.insist(&api.Command{SetRetention: api.Retention{MaxSeconds: 300}.Change()})
 				w.write(leader, 40)
 				w.misleadClocks(spell)
 			})
@@ -188,9 +188,7 @@ func TestDatesComeRightAfterEveryClockWasWrong(t *testing.T) {
 // At the second level no date may go back, so the log comes right with the upgrade.
 func TestDatesOfTheSecondLevelComeRightAtTheThird(t *testing.T) {
 	found := func(w *world) {
-		for _, m := range w.machines {
-			m.installed = record.Level2
-		}
+		w.beginOnOldRelease(record.Level2)
 		w.found()
 	}
 	scheduleFrom(t, found, 3, func(w *world, _ *machine, _ []*machine) {

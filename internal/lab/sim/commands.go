@@ -14,10 +14,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+var founderToken = sha256.Sum256([]byte("founder"))
+
 // command is one act of the operator, over all its attempts.
 type command struct {
 	*api.Command
-	stored *wire.Command
+	trim *wire.Mark
 	// ticket is the one that its attempts carry, and ticketedAt when it came.
 	ticket              string
 	beganAt, ticketedAt time.Duration
@@ -29,18 +31,14 @@ type command struct {
 }
 
 func (w *world) newCommand(c *api.Command) *command {
-	stored, err := state.Encode(c)
-	if err != nil {
-		w.failf("encoding a command: %v", err)
-	}
-	return &command{Command: c, stored: stored, ticket: api.NewTicket, beganAt: w.now}
+	return &command{Command: c, ticket: api.NewTicket, beganAt: w.now}
 }
 
 // try sends a command through a validator as a client does, following the tickets
 // that it is given. done may be nil, and may never be called.
 func (w *world) try(p *process, c *command, done func(api.CommandResult, error)) {
 	if held, ok := wire.ParseTicket(c.ticket); ok && held.Epoch != w.ledger.state.Cluster().GetEpoch() {
-		*c = command{Command: c.Command, stored: c.stored, ticket: api.NewTicket, beganAt: w.now} // a recovery makes it a new act
+		*c = command{Command: c.Command, trim: c.trim, ticket: api.NewTicket, beganAt: w.now} // a recovery makes it a new act
 	}
 	ticket := c.ticket
 	if c.stallUntil > w.now && ticket != api.NewTicket {
@@ -74,12 +72,9 @@ func (w *world) deliverLate(c *command, ticket string) {
 
 func (p *process) send(c *command, ticket string, done func(api.CommandResult, error)) {
 	p.onLoop(func() {
-		attempt := c.stored
-		if p.node.State.Level() >= record.Level2 || ticket != api.NewTicket {
-			var err error
-			if attempt, err = state.Guarded(c.Command, c.stored, ticket, &wire.Guard{By: "founder"}); err != nil {
-				p.failf("guarding a command: %v", err)
-			}
+		attempt, err := state.Guarded(c.Command, c.trim, ticket, &wire.Guard{By: "founder", TokenSha256: founderToken[:]})
+		if err != nil {
+			p.failf("guarding a command: %v", err)
 		}
 		p.node.Command(attempt, func(result api.CommandResult, err error) {
 			p.tell("%s answers %.80s with ticket %s: %s %v", p, attempt.Json, ticket, result.Message, err)

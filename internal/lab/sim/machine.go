@@ -118,7 +118,7 @@ func (m *machine) start() {
 	m.process, p.run = p, m.runs
 	var err error
 	p.node, err = node.Open(node.Options{
-		Name: m.name, Seeds: seeds, Lab: true, Disk: folder{m.drive.disk, p}, Host: p,
+		Name: m.name, Seeds: seeds, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
 		SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,

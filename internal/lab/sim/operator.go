@@ -49,7 +49,7 @@ func (w *world) found() {
 		return w.notReady(w.machines)
 	})
 	w.insist(&api.Command{AddGateways: w.newGateways()})
-	w.insist(&api.Command{SetRetention: &w.plan.retention})
+	w.insist(&api.Command{SetRetention: w.plan.retention.Change()})
 	w.await("the gateways are registered", w.operator.busy)
 }
 
@@ -139,8 +139,8 @@ func (w *world) trim() {
 func (p *process) trimThrough(position uint64) {
 	c := p.newCommand(&api.Command{Trim: &api.Through{Position: position}})
 	var err error
-	if c.stored, err = p.node.TrimCommand(position); err == nil {
-		p.operator.trims = append(p.operator.trims, c.stored.Trim.Index)
+	if c.trim, err = p.node.TrimMark(position); err == nil {
+		p.operator.trims = append(p.operator.trims, c.trim.Index)
 		p.try(p, c, nil)
 	}
 }

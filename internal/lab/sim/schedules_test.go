@@ -210,7 +210,7 @@ func TestFourOfNineAreWipedAtOnce(t *testing.T) {
 
 func TestAFollowerUnheardThroughATrimCatchesUp(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
-		w.insist(&api.Command{SetRetention: &api.Retention{MaxBytes: 1}})
+		w.insist(&api.Command{SetRetention: api.Retention{MaxBytes: 1}.Change()})
 		w.await("the retention is set", w.operator.busy)
 		unheard := followers[0]
 		w.cut([]*machine{unheard}, w.machines, never, wire.Control, wire.Bulk)
@@ -296,7 +296,7 @@ func TestServiceReturnsWithTheSpace(t *testing.T) {
 		if w.pass(time.Second); w.report.Reached[string(api.NoSpace)] == 0 || w.ledger.last != last {
 			w.failf("writes were not refused for lack of space")
 		}
-		w.insist(&api.Command{SetRetention: &api.Retention{MaxBytes: 1}})
+		w.insist(&api.Command{SetRetention: api.Retention{MaxBytes: 1}.Change()})
 		w.write(leader, 1)
 	})
 }

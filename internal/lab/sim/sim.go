@@ -14,6 +14,8 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
+
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // Report is what a run did.
@@ -32,7 +34,7 @@ func Run(seed uint64, story io.Writer) (Report, error) {
 	w := newWorld(random, drawPlan(random), story)
 	return w.play(func() {
 		if w.chance(1.0 / 3) {
-			w.beginOnOldRelease()
+			w.beginOnOldRelease(pick(random, record.Level1, record.Level2))
 		}
 		w.found()
 		w.upgrade()

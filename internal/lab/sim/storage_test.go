@@ -28,7 +28,7 @@ func TestATrimRestoresServiceWithNoByteFree(t *testing.T) {
 					meanwhile(m)
 				}
 				w.pass(3 * time.Second)
-				w.insist(&api.Command{SetRetention: &api.Retention{MaxBytes: 1}})
+				w.insist(&api.Command{SetRetention: api.Retention{MaxBytes: 1}.Change()})
 				w.write(leader, 1)
 			})
 		})

@@ -10,10 +10,10 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// beginOnOldRelease has the founders read only the first level.
-func (w *world) beginOnOldRelease() {
+// beginOnOldRelease has the founders read only an earlier level.
+func (w *world) beginOnOldRelease(level record.Level) {
 	for _, m := range w.machines {
-		m.installed = record.Level1
+		m.installed = level
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // reportTo is what this backup would say to a cluster in some state.
@@ -38,7 +37,7 @@ func (r *run) holdRetention(ctx context.Context) error {
 		held = min(last.Position, cluster.BackedUp)
 	}
 	report := r.reportTo(cluster, held)
-	if cluster.Level() < record.Level2 || !state.Follows(cluster, report) || state.Names(cluster, report) {
+	if !state.Follows(cluster, report) || state.Names(cluster, report) {
 		return nil
 	}
 	return r.send(ctx, api.Command{ReportBackup: report})
@@ -51,19 +50,11 @@ func (r *run) report(ctx context.Context) error {
 		return err
 	}
 	report := r.reportTo(cluster, r.result.Last)
-	switch r.result.Relied = state.Follows(cluster, report); {
-	case !r.result.Relied:
+	if r.result.Relied = state.Follows(cluster, report); !r.result.Relied {
 		r.result.Follows = fmt.Sprintf("%s, which reaches position %d", state.NameBackup(cluster), cluster.BackedUp)
 		return nil
-	case cluster.Level() >= record.Level2:
-		return r.send(ctx, api.Command{ReportBackup: report})
 	}
-	// The log cannot name its backup yet, so the folder remembers that it is the one.
-	r.folder.Label.Extra = false
-	if err := r.folder.Label.Write(r.dir); err != nil {
-		return err
-	}
-	return r.send(ctx, api.Command{BackedUp: &api.Through{Position: report.Position}})
+	return r.send(ctx, api.Command{ReportBackup: report})
 }
 
 func (r *run) send(ctx context.Context, command api.Command) error {

@@ -37,17 +37,17 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.options.Send(from, wire.Control, NotLeading(m))
 	case c.decoded != nil && c.decoded.PreviewRetention != nil:
 		l.answer(c, l.options.PreviewRetention(c.decoded.PreviewRetention), nil)
-	case guard != nil && guard.Ticket == nil:
+	case guard.GetTicket() == nil:
 		l.refuse(c, l.issueTicket())
-	case guard.GetTicket().GetTerm() == l.term && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
+	case guard.Ticket.Term == l.term && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
 		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
-	case c.decoded != nil && c.decoded.MoveLeader != nil && (guard == nil || l.issued(guard.Ticket)):
+	case c.decoded != nil && c.decoded.MoveLeader != nil && l.issued(guard.Ticket):
 		result, err := l.onMove(now, c)
 		l.answer(c, result, err)
 	case len(l.commands) >= maxCommands:
 		l.refuse(c, errTooMany)
 	default:
-		if l.issued(guard.GetTicket()) {
+		if l.issued(guard.Ticket) {
 			l.latestTaken = max(l.latestTaken, guard.Ticket.Serial)
 		}
 		l.commands = append(l.commands, c)

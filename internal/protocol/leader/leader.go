@@ -50,7 +50,7 @@ type Options struct {
 	// TrimDue returns where retention would have the log start, if that has moved.
 	TrimDue func(now time.Time) (through record.Mark, due bool)
 	// PreviewRetention answers the command of that name.
-	PreviewRetention func(*api.Retention) api.CommandResult
+	PreviewRetention func(*api.RetentionChange) api.CommandResult
 }
 
 // Leader lasts for one term. It is driven by the validator's loop.

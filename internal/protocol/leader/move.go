@@ -14,14 +14,11 @@ type pastMove struct {
 	err    error
 }
 
-// onMove carries out a move_leader command that has no ticket, or one of this term.
+// onMove carries out a move_leader command whose ticket is of this term.
 // It waits for no commit, since a leader that cannot commit is one that an operator
 // wants moved. A ticket is good for one term, so the leader's memory can judge it.
 func (l *Leader) onMove(now time.Time, c command) (api.CommandResult, error) {
 	guard := c.stored.Guard
-	if guard == nil {
-		return l.move(now, c.decoded.MoveLeader.Name)
-	}
 	switch serial := guard.Ticket.Serial; {
 	case serial == l.lastMove.serial:
 		return l.lastMove.result, l.lastMove.err
@@ -29,7 +26,7 @@ func (l *Leader) onMove(now time.Time, c command) (api.CommandResult, error) {
 		return api.CommandResult{}, state.Overtaken(c.decoded)
 	case serial <= l.latestTaken:
 		return api.CommandResult{}, l.issueTicket()
-	case !l.options.State.MayCommand(guard.By):
+	case !l.options.State.MayCommand(guard):
 		return api.CommandResult{}, state.ErrTokenRemoved
 	}
 	idle := !l.handover.active()

@@ -55,7 +55,7 @@ func TestAMoveNeedsNoCommitAndKeepsTheOrderOfTickets(t *testing.T) {
 		{"a later move came first", "0-2-5", "founder", move("d"), "a later command about the leader", c, 1},
 		{"the operator thinks again", "0-2-7", "founder", move("d"), "handing over to d", d, 1},
 	} {
-		stored, err := state.Guarded(step.command, &wire.Command{}, step.ticket, &wire.Guard{By: step.by})
+		stored, err := state.Guarded(step.command, nil, step.ticket, &wire.Guard{By: step.by})
 		if err != nil {
 			t.Fatal(err)
 		}

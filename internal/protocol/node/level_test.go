@@ -6,15 +6,12 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func TestTheLevelRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 	r := newRigWith(t, Options{Reads: record.Level1})
-	stored, err := state.Encode(&api.Command{AddValidator: &api.AddValidator{Name: "b", Address: "b:1", Replica: new(true)}})
-	r.must(err)
-	r.Command(stored, func(_ api.CommandResult, err error) { r.must(err) })
+	r.admin(&api.Command{AddValidator: &api.AddValidator{Name: "b", Address: "b:1", Replica: new(true)}})
 	r.await("a replica is listed", func() bool { return r.State.Cluster().Roster.Member("b") != nil })
 	r.options.Reads = record.Level2
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -90,6 +91,7 @@ func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 func (r *rig) start(o Options) {
 	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
 	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
+	o.FoundingTokenSHA256 = make([]byte, sha256.Size)
 	o.RunChecks = func(count int, check func(int)) (fullness float64) {
 		for i := range count {
 			check(i)
@@ -141,10 +143,25 @@ func (r *rig) await(what string, happened func() bool) {
 
 // command sends a command, and returns whether it has been carried out yet.
 func (r *rig) command() (carriedOut func() bool) {
-	stored, err := state.Encode(&api.Command{BackedUp: &api.Through{Position: 1}})
-	r.must(err)
+	return r.admin(&api.Command{SetBound: &api.Bound{}})
+}
+
+func (r *rig) admin(c *api.Command) (carriedOut func() bool) {
 	answered := false
-	r.Command(stored, func(_ api.CommandResult, err error) { r.must(err); answered = true })
+	var send func(ticket string)
+	send = func(ticket string) {
+		guard := &wire.Guard{By: "founder", TokenSha256: r.options.FoundingTokenSHA256}
+		stored, err := state.Guarded(c, nil, ticket, guard)
+		r.must(err)
+		r.Command(stored, func(_ api.CommandResult, err error) {
+			if answered = err == nil; api.TicketIn(err) != "" {
+				r.jobs = append(r.jobs, func() { send(api.TicketIn(err)) })
+			} else {
+				r.must(err)
+			}
+		})
+	}
+	send(api.NewTicket)
 	return func() bool { return answered }
 }
 

@@ -83,7 +83,7 @@ func (n *Node) expired(now time.Time) uint64 {
 
 // previewRetention counts the records that a retention would let go now, and the
 // present one would not. No trim passes the leader's own view, so that is the most.
-func (n *Node) previewRetention(r *api.Retention) api.CommandResult {
+func (n *Node) previewRetention(r *api.RetentionChange) api.CommandResult {
 	ages, segments := n.expiry.ages, n.log.Segments()
 	trimPoint := func(c *wire.Cluster) uint64 {
 		limits := upkeep.Limits{MaxBytes: c.RetainBytes, Needed: state.BackupLimit(c)}
@@ -99,15 +99,15 @@ func (n *Node) previewRetention(r *api.Retention) api.CommandResult {
 	return api.CommandResult{Deletes: deletes, Message: fmt.Sprintf("records that this retention would delete at once: %d", deletes)}
 }
 
-// TrimCommand returns the command that trims through a position, rounded down to
+// TrimMark returns where a trim through a position ends, rounded down to
 // the end of an entry. Any goroutine may call it, and it may read the disk.
-func (n *Node) TrimCommand(position uint64) (*wire.Command, error) {
+func (n *Node) TrimMark(position uint64) (*wire.Mark, error) {
 	last, _ := n.Reader.Applied()
 	if position > last {
 		return nil, api.Errorf(api.Rejected, "the log ends at position %d", last)
 	}
 	if position < n.Reader.First() {
-		return &wire.Command{Trim: &wire.Mark{}}, nil
+		return &wire.Mark{}, nil
 	}
 	index, err := n.log.IndexOf(position)
 	var mark record.Mark
@@ -120,7 +120,7 @@ func (n *Node) TrimCommand(position uint64) (*wire.Command, error) {
 	if err != nil {
 		return nil, api.Errorf(api.Repairing, "finding position %d: %v", position, err)
 	}
-	return &wire.Command{Trim: wire.MarkOf(mark)}, nil
+	return wire.MarkOf(mark), nil
 }
 
 // trimPoint is the newest committed trim that any peer has told of. A validator

@@ -12,7 +12,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
@@ -20,9 +19,7 @@ var testSigner = api.NewSigner(api.Ed25519, [api.KeyBytes]byte{1})
 
 func (r *rig) addGateway() {
 	key := testSigner.PublicKey()
-	stored, err := state.Encode(&api.Command{AddGateways: []api.NewGateway{{Name: "g", PublicKey: key[:]}}})
-	r.must(err)
-	r.Command(stored, func(_ api.CommandResult, err error) { r.must(err) })
+	r.admin(&api.Command{AddGateways: []api.NewGateway{{Name: "g", PublicKey: key[:]}}})
 	r.await("the gateway is known", func() bool { return r.State.Gateways.Count() == 1 })
 }
 

@@ -24,7 +24,7 @@ type Applied struct {
 	Result api.CommandResult
 	Err    error
 	// Ran is the operator's command, unless it was a repeat or came too late. By
-	// names the token that sent it, which a log at the first level does not record.
+	// names the token that sent it, which release 0.1.0 did not record.
 	Ran *api.Command
 	By  string
 	// ConfChange, if not nil, must be applied to Raft as well.
@@ -85,13 +85,20 @@ func Encode(c *api.Command) (*wire.Command, error) {
 
 // Decode is the inverse of Encode, and validates the command.
 func Decode(stored *wire.Command) (*api.Command, error) {
-	var c api.Command
+	var c struct {
+		api.Command
+		// Earlier releases stored this report, which does not name its backup.
+		BackedUp *api.Through `json:"backed_up"`
+	}
 	decoder := json.NewDecoder(bytes.NewReader(stored.GetJson()))
 	decoder.DisallowUnknownFields() // for the reason that unmarshalWhole gives
 	if err := decoder.Decode(&c); err != nil {
 		return nil, err
 	}
-	return &c, Validate(&c)
+	if c.BackedUp != nil && len(kinds(&c.Command)) == 0 {
+		return &api.Command{ReportBackup: &api.BackupReport{Position: c.BackedUp.Position}}, nil
+	}
+	return &c.Command, Validate(&c.Command)
 }
 
 // unmarshalWhole fails at a field that this release does not know. To apply the
@@ -156,8 +163,8 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 	case c.SetRetention != nil:
 		SetRetention(draft, c.SetRetention)
 		return done("retention is set")
-	case c.BackedUp != nil:
-		return setBackedUp(draft, c.BackedUp.Position)
+	case c.ReportBackup != nil && c.ReportBackup.Folder == "": // see Decode
+		return setBackedUp(draft, c.ReportBackup.Position)
 	case c.ReportBackup != nil:
 		return reportBackup(draft, c.ReportBackup)
 	}

@@ -58,14 +58,3 @@ func setBackedUp(draft *wire.Cluster, position uint64) (api.CommandResult, error
 func backedUp(c *wire.Cluster) (api.CommandResult, error) {
 	return done("the log is backed up through position %d", c.BackedUp)
 }
-
-// CheckBackup holds a command about a backup to the log as it stands, which ends at last.
-func CheckBackup(c *api.Command, level record.Level, last uint64) error {
-	switch {
-	case c.ReportBackup != nil && level < record.Level2:
-		return api.Errorf(api.Rejected, "report_backup needs every validator on release 0.2.0; until then use backed_up")
-	case c.ReportBackup != nil && c.ReportBackup.Position > last, c.BackedUp != nil && c.BackedUp.Position > last:
-		return api.Errorf(api.Rejected, "no backup can reach that far: the log ends at position %d", last)
-	}
-	return nil
-}

@@ -7,7 +7,7 @@ import (
 )
 
 // Level is what the log may hold as of the state's index. Any goroutine may call it.
-// Whoever proposes something that release 0.1.0 lacks must first find record.Level2 here.
+// Whoever proposes something that an earlier release lacks must first find its level here.
 func (s *State) Level() record.Level { return s.Cluster().Level() }
 
 func (s *State) raiseLevel(level record.Level) error {

@@ -68,9 +68,9 @@ func checkBound(c *wire.Cluster) error {
 }
 
 func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, error) {
-	roster, replica := draft.Roster, isTrue(r.Replica)
+	roster, replica := draft.Roster, valueOr(r.Replica, false)
 	if m := roster.Member(r.Name); m != nil {
-		if r.Replica == nil && draft.Level() >= record.Level2 { // see KeepSafeguards
+		if r.Replica == nil && draft.Level() >= record.Level2 { // see CheckLeftOut
 			replica = m.Replica
 		}
 		if m.Voter != 0 && replica {

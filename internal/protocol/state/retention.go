@@ -32,11 +32,14 @@ func Retention(c *wire.Cluster) api.Retention {
 }
 
 // SetRetention changes a draft of the cluster.
-func SetRetention(draft *wire.Cluster, r *api.Retention) {
-	draft.RetainBytes, draft.RetainSeconds = r.MaxBytes, r.MaxSeconds
+func SetRetention(draft *wire.Cluster, r *api.RetentionChange) {
+	if draft.Level() < record.Level3 { // see CheckLeftOut
+		draft.RetainBytes, draft.RetainSeconds = 0, 0
+	}
+	draft.RetainBytes, draft.RetainSeconds = valueOr(r.MaxBytes, draft.RetainBytes), valueOr(r.MaxSeconds, draft.RetainSeconds)
 	switch {
 	case draft.Level() < record.Level2:
-		draft.RetainUntilBackedUp = isTrue(r.OnlyBackedUp) // see KeepSafeguards
+		draft.RetainUntilBackedUp = valueOr(r.OnlyBackedUp, false)
 	case r.OnlyBackedUp != nil:
 		draft.RetainUntilBackedUp, draft.TrimPastBackup = *r.OnlyBackedUp, !*r.OnlyBackedUp
 	}

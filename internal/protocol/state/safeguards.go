@@ -1,20 +1,41 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// KeepSafeguards writes into a command the safeguards that are on and that it
-// does not mention. A log at the first level needs that: release 0.1.0 reads a
-// field that is left out as false, and every validator must apply a command alike.
-func KeepSafeguards(c *api.Command, cluster *wire.Cluster) {
-	if r := c.SetRetention; r != nil && r.OnlyBackedUp == nil && cluster.GetRetainUntilBackedUp() {
-		r.OnlyBackedUp = new(true)
+// CheckLeftOut refuses a command that would clear a setting by not naming it. The
+// lower levels read a field that is left out as zero, and stored logs depend on that.
+func CheckLeftOut(c *api.Command, cluster *wire.Cluster) error {
+	var field string
+	r, v, level := cmp.Or(c.SetRetention, c.PreviewRetention), c.AddValidator, cluster.Level()
+	switch {
+	case level >= record.Level3:
+		return nil
+	case r != nil && r.MaxBytes == nil && cluster.GetRetainBytes() > 0:
+		field = "max_bytes (--max-bytes)"
+	case r != nil && r.MaxSeconds == nil && cluster.GetRetainSeconds() > 0:
+		field = "max_seconds (--max-age)"
+	case level == record.Level2:
+		return nil
+	case r != nil && r.OnlyBackedUp == nil && cluster.GetRetainUntilBackedUp():
+		field = "only_backed_up (--only-backed-up)"
+	case v != nil && v.Replica == nil && cluster.GetRoster().Member(v.Name).GetReplica():
+		field = "replica (--replica)"
+	default:
+		return nil
 	}
-	if v := c.AddValidator; v != nil && v.Replica == nil && cluster.GetRoster().Member(v.Name).GetReplica() {
-		v.Replica = new(true)
-	}
+	return api.Errorf(api.Rejected, "until every validator has been upgraded, this command must also give %s", field)
 }
 
-func isTrue(field *bool) bool { return field != nil && *field }
+// valueOr reads a field that a command may leave out.
+func valueOr[T any](field *T, leftOut T) T {
+	if field == nil {
+		return leftOut
+	}
+	return *field
+}

@@ -1,31 +1,49 @@
 package state
 
 import (
-	"math"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// Release 0.1.0 must reach the same state from the same entries.
-func TestAtTheFirstLevelSafeguardsAreKeptInTheCommand(t *testing.T) {
-	listed := func() *wire.Cluster {
-		return &wire.Cluster{BackedUp: 7, RetainUntilBackedUp: true, Roster: &wire.Roster{Members: []*wire.Member{{Name: "r", Replica: true}}}}
+// Stored commands of the lower levels clear what they leave out, so no new one may.
+func TestACommandNeverClearsASettingThatItLeavesOut(t *testing.T) {
+	size, age, waits := new(int64(9)), new(int64(8)), new(true)
+	for name, c := range map[string]struct {
+		command  api.Command
+		keptFrom record.Level
+	}{
+		"max_bytes":      {api.Command{SetRetention: &api.RetentionChange{MaxSeconds: age, OnlyBackedUp: waits}}, record.Level3},
+		"max_seconds":    {api.Command{SetRetention: &api.RetentionChange{MaxBytes: size, OnlyBackedUp: waits}}, record.Level3},
+		"only_backed_up": {api.Command{SetRetention: &api.RetentionChange{MaxBytes: size, MaxSeconds: age}}, record.Level2},
+		"replica":        {api.Command{AddValidator: &api.AddValidator{Name: "r"}}, record.Level2},
+	} {
+		for level := record.Level1; level <= record.NewestLevel; level++ {
+			cluster := &wire.Cluster{
+				RaisedLevel: uint32(level), RetainBytes: *size, RetainSeconds: *age, RetainUntilBackedUp: true,
+				Roster: &wire.Roster{Members: []*wire.Member{{Name: "r", Replica: true}}},
+			}
+			draft := proto.CloneOf(cluster)
+			if _, err := new(State).changeCluster(draft, &c.command); err != nil {
+				t.Fatal(err)
+			}
+			if kept, allowed := proto.Equal(draft, cluster), CheckLeftOut(&c.command, cluster) == nil; kept != (level >= c.keptFrom) || allowed != kept {
+				t.Errorf("%s at level %d: kept is %v, and allowed %v", name, level, kept, allowed)
+			}
+		}
 	}
-	for _, completed := range []bool{false, true} {
-		cluster := listed()
-		retain, move := api.Command{SetRetention: &api.Retention{MaxSeconds: 1}}, api.Command{AddValidator: &api.AddValidator{Name: "r"}}
-		if completed {
-			KeepSafeguards(&retain, cluster)
-			KeepSafeguards(&move, cluster)
-		}
-		SetRetention(cluster, retain.SetRetention)
-		if _, err := addMember(cluster, move.AddValidator); err != nil {
-			t.Fatal(err)
-		}
-		if waits := BackupLimit(cluster) != math.MaxUint64; waits != completed || cluster.Roster.Members[0].Replica != completed {
-			t.Errorf("with completed = %v, the state is %v", completed, cluster)
-		}
+}
+
+func TestAStoredBackedUpCommandStillApplies(t *testing.T) {
+	s := founded(t)
+	if applied, err := s.applyCommand(1, &wire.Command{Json: []byte(`{"backed_up": {"position": 7}}`)}); err != nil || applied.Err != nil {
+		t.Fatal(err, applied.Err)
+	}
+	if c := s.Cluster(); c.BackedUp != 7 || c.Backup != nil {
+		t.Errorf("the state is %v", c)
 	}
 }

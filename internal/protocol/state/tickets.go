@@ -15,7 +15,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"google.golang.org/protobuf/proto"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -37,9 +37,12 @@ func Overtaken(c *api.Command) error {
 	return api.Errorf(api.Rejected, "a later command about %s came first, so this one does not take effect", clip(subject(c)))
 }
 
-// MayCommand reports whether the token of this name is an administrator's.
-func (s *State) MayCommand(token string) bool {
-	return slices.ContainsFunc(s.Cluster().Tokens, func(t *wire.Token) bool { return t.Name == token && t.Role == string(api.RoleAdmin) })
+// MayCommand reports whether the token that sent a command is still an administrator's.
+// The lower levels go by its name alone, which may have passed to another token.
+func (s *State) MayCommand(guard *wire.Guard) bool {
+	return slices.ContainsFunc(s.Cluster().Tokens, func(t *wire.Token) bool {
+		return t.Name == guard.By && t.Role == string(api.RoleAdmin) && (s.Level() < record.Level3 || bytes.Equal(t.Sha256, guard.TokenSha256))
+	})
 }
 
 // runOnce runs a command that came with a guard, in an entry of the given term,
@@ -62,7 +65,7 @@ func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run f
 		return Applied{Err: Overtaken(c)}
 	case at < len(past) || this.Ticket.GetTerm() != term:
 		return Applied{Err: ErrTicketExpired}
-	case !s.MayCommand(guard.By):
+	case !s.MayCommand(guard):
 		return Applied{Err: ErrTokenRemoved}
 	case guard.Unticketed && s.undoesSafeguard(this, c):
 		return rejected("this repeats a command about %s that a later one replaced, so it may be a delayed copy; "+
@@ -82,8 +85,8 @@ func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run f
 }
 
 // undoesSafeguard reports whether a command repeats a remembered one, and would
-// bring back a removed token or keep fewer records than now. Without a ticket from
-// its caller, a delayed copy looks like a change of mind, so only these are refused.
+// bring back a removed token or keep fewer records than now. Release 0.2.0 took
+// commands with no ticket from their caller and refused these, so its logs must replay alike.
 func (s *State) undoesSafeguard(this *wire.PastCommand, c *api.Command) bool {
 	now := s.Cluster()
 	repeats := func(p *wire.PastCommand) bool { return p.Reason == "" && bytes.Equal(p.Digest, this.Digest) }
@@ -122,7 +125,7 @@ func subject(c *api.Command) string {
 		return "the leader"
 	case c.SetBound != nil:
 		return "the bound"
-	case c.ReportBackup != nil, c.BackedUp != nil:
+	case c.ReportBackup != nil:
 		return "the backup"
 	case c.SetRetention != nil, c.Trim != nil:
 		return "retention"
@@ -149,18 +152,17 @@ func clip(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), rememberedTextBytes)], "")
 }
 
-// Guarded returns a copy of a stored command with a guard, which gets the ticket
-// unless that is empty or api.NewTicket. The leader answers a guard that has no
-// ticket by issuing one.
-func Guarded(c *api.Command, stored *wire.Command, ticket string, guard *wire.Guard) (*wire.Command, error) {
+// Guarded converts a command for the log, with the place through which it trims, if it
+// does. The guard gets the ticket unless that is empty or api.NewTicket. The leader
+// answers a guard that has no ticket by issuing one.
+func Guarded(c *api.Command, trim *wire.Mark, ticket string, guard *wire.Guard) (*wire.Command, error) {
 	if ticket != "" && ticket != api.NewTicket {
 		var ok bool
 		if guard.Ticket, ok = wire.ParseTicket(ticket); !ok {
 			return nil, malformed("ticket", "must be %q, or a ticket that the cluster gave", api.NewTicket)
 		}
 	}
-	text, err := Encode(c) // a trim needs its text too, by which its repeats are known
-	guarded := proto.CloneOf(stored)
-	guarded.Json, guarded.Guard = text.Json, guard
-	return guarded, err
+	stored, err := Encode(c) // a trim needs its text too, by which its repeats are known
+	stored.Trim, stored.Guard = trim, guard
+	return stored, err
 }

@@ -24,11 +24,11 @@ type attempt struct {
 
 func (a attempt) check(t *testing.T, s *State) {
 	t.Helper()
-	guard := &wire.Guard{By: "founder", Unticketed: a.unticketed}
+	guard := &wire.Guard{By: "founder", TokenSha256: s.Cluster().Tokens[0].Sha256, Unticketed: a.unticketed}
 	if a.by != "" {
-		guard.By = a.by
+		guard.By, guard.TokenSha256 = a.by, key(1)
 	}
-	stored, err := Guarded(&a.command, &wire.Command{}, a.ticket, guard)
+	stored, err := Guarded(&a.command, nil, a.ticket, guard)
 	data, marshalErr := proto.Marshal(stored)
 	before := s.Cluster()
 	applied, applyErr := s.Apply(&raftpb.Entry{Index: new(s.Index() + 1), Term: new(uint64(2)), Data: record.CommandData(data)})
@@ -50,7 +50,9 @@ func TestACommandRunsOnceAndNeverAfterALaterOne(t *testing.T) {
 	addX := api.Command{AddToken: &api.AddToken{Name: "x", Role: api.RoleAdmin, SHA256: key(1)}}
 	removeX := api.Command{RemoveToken: &api.Named{Name: "x"}}
 	bound := func(writes int64) api.Command { return api.Command{SetBound: &api.Bound{MaxBacklog: writes}} }
-	keep := func(seconds int64) api.Command { return api.Command{SetRetention: &api.Retention{MaxSeconds: seconds}} }
+	keep := func(seconds int64) api.Command {
+		return api.Command{SetRetention: api.Retention{MaxSeconds: seconds}.Change()}
+	}
 	for name, script := range map[string][]attempt{
 		"a repeat gets the first answer": {
 			{ticket: "1-2-1", command: addX, want: "ran"},
@@ -78,6 +80,10 @@ func TestACommandRunsOnceAndNeverAfterALaterOne(t *testing.T) {
 			{ticket: "1-2-1", command: addX, want: "ran"},
 			{ticket: "1-2-2", command: removeX, by: "x", want: "ran"},
 			{ticket: "1-2-3", command: addX, by: "x", want: "unauthorized"},
+		},
+		"nor does it once its name has passed to another": {
+			{ticket: "1-2-1", command: api.Command{AddToken: &api.AddToken{Name: "x", Role: api.RoleAdmin, SHA256: key(2)}}, want: "ran"},
+			{ticket: "1-2-2", command: bound(50), by: "x", want: "unauthorized"},
 		},
 		"without the caller's ticket, a repeat neither revives a token nor shortens retention": {
 			{ticket: "1-2-1", command: addX, unticketed: true, want: "ran"},

@@ -35,9 +35,9 @@ func Validate(c *api.Command) error {
 			return malformed("add_validator.address", "must be host:port")
 		}
 		return validateName("add_validator.name", c.AddValidator.Name)
-	case c.SetRetention != nil && min(c.SetRetention.MaxBytes, c.SetRetention.MaxSeconds) < 0:
+	case isNegative(c.SetRetention):
 		return malformed("set_retention", "must not be negative")
-	case c.PreviewRetention != nil && min(c.PreviewRetention.MaxBytes, c.PreviewRetention.MaxSeconds) < 0:
+	case isNegative(c.PreviewRetention):
 		return malformed("preview_retention", "must not be negative")
 	case c.ReportBackup != nil && (c.ReportBackup.Folder == "" || len(c.ReportBackup.Folder) > maxFolderBytes):
 		return malformed("report_backup.folder", "must be 1 to %d bytes", maxFolderBytes)
@@ -47,6 +47,10 @@ func Validate(c *api.Command) error {
 		return malformed("found.signatures", "only a lab may use synthetic signatures")
 	}
 	return nil
+}
+
+func isNegative(r *api.RetentionChange) bool {
+	return r != nil && min(valueOr(r.MaxBytes, 0), valueOr(r.MaxSeconds, 0)) < 0
 }
 
 // Kind is the name, in JSON, of a valid command's one field.

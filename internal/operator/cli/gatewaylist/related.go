@@ -10,7 +10,7 @@ import (
 )
 
 // related yields the registered gateways that have a row's name, and some that have
-// a row's key. It may yield one twice, and others besides.
+// a row's key. It may yield one twice.
 func related(ctx context.Context, c *client.Client, rows []Row) iter.Seq2[api.Gateway, error] {
 	return func(yield func(api.Gateway, error) bool) {
 		for rows := range slices.Chunk(rows, perCommand) {
@@ -19,10 +19,7 @@ func related(ctx context.Context, c *client.Client, rows []Row) iter.Seq2[api.Ga
 				match.Names, match.Keys = append(match.Names, row.Name), append(match.Keys, row.PublicKey)
 			}
 			gateways, err := c.MatchGateways(ctx, match)
-			if client.HasReason(err, api.Malformed) { // a validator of 0.1.0 can only list them all
-				c.Gateways(ctx)(yield)
-				return
-			} else if err != nil {
+			if err != nil {
 				yield(api.Gateway{}, err)
 				return
 			}
