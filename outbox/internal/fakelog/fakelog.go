@@ -1,44 +1,44 @@
-// Package fakelog is a log in memory, which the outbox's tests can refuse, cut off and restore.
+// Package fakelog connects an outbox to the fake validator, in a way that tests can cut off and restore.
 package fakelog
 
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 // Key is a gateway's, for tests that need any.
 var Key = client.Key{Gateway: "shop", Secret: [api.KeyBytes]byte{7}}
 
-// Log is a client.Transport that takes writes of one gateway.
+// Log is the fake validator's log, with epochs and ordered sequences.
 type Log struct {
-	client.Transport // the calls that an outbox never makes
+	*servicetest.Fake
 
 	mu      sync.Mutex
 	info    api.Info
-	records []api.Write
 	reached map[api.ID]uint32 // by ordered sequence
 	down    bool
-	judge   func(api.Write) api.Result
-	backup  *uint64
 	lookups int
-	dates   map[api.ID]time.Time
 	ahead   time.Duration
 }
 
 // New returns an empty log that commits every write.
 func New() *Log {
-	return &Log{info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}, dates: map[api.ID]time.Time{}, reached: map[api.ID]uint32{}}
+	l := &Log{Fake: servicetest.New(), info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}, reached: map[api.ID]uint32{}}
+	l.OncePerID, l.Date = true, func(uint64) api.Time { return api.Time{Time: time.Now().Add(l.ahead)} }
+	return l
 }
 
 // Cluster is the configuration of a client for the log.
-func (l *Log) Cluster() client.Config { return client.Config{Transports: []client.Transport{l}} }
+func (l *Log) Cluster() client.Config {
+	return client.Config{Transports: []client.Transport{link{log: l}}}
+}
 
 // SetDown makes the log unreachable, or brings it back.
 func (l *Log) SetDown(down bool) {
@@ -47,35 +47,25 @@ func (l *Log) SetDown(down bool) {
 	l.down = down
 }
 
-// Judge has every write answered by judge, unless that returns the zero Result.
-// A write whose outcome is unknown commits all the same.
-func (l *Log) Judge(judge func(api.Write) api.Result) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.judge = judge
-}
-
 // Restore begins a new epoch that has only the first records.
 func (l *Log) Restore(kept int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.records = l.records[:kept]
-	l.info.Recoveries = append(slices.Clone(l.info.Recoveries), api.Recovery{Epoch: l.info.Epoch + 1, FromEpoch: l.info.Epoch, KeptThrough: uint64(kept)})
-	l.info.Epoch++
+	b := l.Copy()
+	b.records = b.records[:kept]
+	l.RestoreFrom(b)
 }
 
 // Backup is a copy of a log.
 type Backup struct {
 	epoch      uint64
 	recoveries []api.Recovery
-	records    []api.Write
+	records    []api.Record
 }
 
 // Copy returns a backup of the whole log.
 func (l *Log) Copy() Backup {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return Backup{l.info.Epoch, slices.Clone(l.info.Recoveries), slices.Clone(l.records)}
+	return Backup{l.info.Epoch, slices.Clone(l.info.Recoveries), l.Records()}
 }
 
 // RestoreFrom begins a new epoch from a backup. It is a salvage if the records at some
@@ -83,20 +73,13 @@ func (l *Log) Copy() Backup {
 func (l *Log) RestoreFrom(b Backup, damaged ...int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.records = slices.Clone(b.records)
-	kept := len(l.records)
+	records, kept := slices.Clone(b.records), len(b.records)
 	for _, position := range slices.Backward(damaged) {
-		l.records[position-1], kept = api.Write{}, position-1
+		records[position-1], kept = api.Record{}, position-1
 	}
+	l.Replace(records)
 	l.info.Epoch++
 	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept)})
-}
-
-// BackUp gives the log a backup that holds the first records.
-func (l *Log) BackUp(through uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.backup = &through
 }
 
 // Lookups counts the calls of LookupOwn.
@@ -108,105 +91,20 @@ func (l *Log) Lookups() int {
 
 // Payloads lists the log.
 func (l *Log) Payloads() (payloads []string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, record := range l.records {
+	for _, record := range l.Records() {
 		payloads = append(payloads, string(record.Payload))
 	}
 	return payloads
-}
-
-// Close does nothing, so that the log outlasts its clients.
-func (l *Log) Close() error { return nil }
-
-// Info is part of client.Transport.
-func (l *Log) Info(context.Context) (api.Info, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.down {
-		return api.Info{}, client.ErrUnreachable
-	}
-	return l.info, nil
-}
-
-// LookupOwn is part of client.Transport. It leaves out what an outbox does not read.
-func (l *Log) LookupOwn(_ context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.down {
-		return api.Record{}, 0, client.ErrUnreachable
-	}
-	if request.LaterFrom != 0 {
-		for i := request.LaterFrom; i <= uint64(len(l.records)); i++ {
-			if id := l.records[i-1].ID; bytes.Compare(id[:], request.ID[:]) > 0 {
-				return api.Record{Position: i, ID: id}, l.info.Epoch, nil
-			}
-		}
-		return api.Record{}, l.info.Epoch, api.Errorf(api.NotFound, "no later ID")
-	}
-	l.lookups++
-	i := slices.IndexFunc(l.records, func(record api.Write) bool { return record.ID == request.ID })
-	if i < 0 {
-		return api.Record{}, l.info.Epoch, api.Errorf(api.NotFound, "no such write")
-	}
-	return api.Record{Position: uint64(i + 1), Time: api.Time{Time: l.dates[request.ID]}, Payload: l.records[i].Payload, BackedUp: l.backup}, l.info.Epoch, nil
-}
-
-// Write is part of client.Transport.
-func (l *Log) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
-	return l.write(nil, writes)
-}
-
-// WriteOrdered is part of client.Transport. It refuses a request that has overtaken
-// another, where a real log would hold it.
-func (l *Log) WriteOrdered(_ context.Context, order api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
-	return l.write(&order, writes)
-}
-
-func (l *Log) write(order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.down {
-		return nil, 0, client.ErrUnreachable
-	}
-	for i, w := range writes {
-		var result api.Result
-		if order != nil && (order.Epoch != l.info.Epoch || l.reached[order.Sequence] != order.Offset+uint32(i)) {
-			result = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: 1}
-		} else if l.judge != nil {
-			result = l.judge(w)
-		}
-		switch result.Outcome {
-		case "":
-			result = l.commit(w)
-		case api.Unknown:
-			l.commit(w)
-		}
-		if order != nil && result.Outcome == api.Committed {
-			l.reached[order.Sequence]++
-		}
-		results = append(results, result)
-	}
-	return results, l.info.Epoch, nil
-}
-
-func (l *Log) commit(w api.Write) api.Result {
-	i := slices.IndexFunc(l.records, func(record api.Write) bool { return record.ID == w.ID })
-	switch {
-	case i < 0:
-		l.records, l.dates[w.ID] = append(l.records, w), time.Now().Add(l.ahead)
-		return api.Result{Outcome: api.Committed, Position: uint64(len(l.records))}
-	case !bytes.Equal(l.records[i].Payload, w.Payload):
-		return api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: uint64(i + 1)}
-	}
-	return api.Result{Outcome: api.Committed, Position: uint64(i + 1), Duplicate: true}
 }
 
 // Clone returns a log with the same identity and records.
 func (l *Log) Clone() *Log {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &Log{info: l.info, records: slices.Clone(l.records), dates: maps.Clone(l.dates), reached: map[api.ID]uint32{}}
+	clone := New()
+	clone.info = l.info
+	clone.Replace(l.Records())
+	return clone
 }
 
 // SetClock dates the records from now on so far ahead of this process's clock.
@@ -214,4 +112,70 @@ func (l *Log) SetClock(ahead time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ahead = ahead
+}
+
+// link is the way to a Log.
+type link struct {
+	client.Transport // the calls that an outbox never makes
+	log              *Log
+}
+
+func (link) Close() error { return nil }
+
+// reach makes a call within one epoch, unless the log is down.
+func (k link) reach(call func(l *Log) error) (epoch uint64, err error) {
+	k.log.mu.Lock()
+	defer k.log.mu.Unlock()
+	if k.log.down {
+		return 0, client.ErrUnreachable
+	}
+	return k.log.info.Epoch, call(k.log)
+}
+
+func (k link) Info(context.Context) (info api.Info, err error) {
+	_, err = k.reach(func(l *Log) error { info = l.info; return nil })
+	return info, err
+}
+
+func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.Record, epoch uint64, err error) {
+	epoch, err = k.reach(func(l *Log) (err error) {
+		if request.LaterFrom == 0 {
+			l.lookups++
+			found, err = l.LookupOwn(ctx, &request)
+			return err
+		}
+		for _, found = range l.Records() {
+			if found.Position >= request.LaterFrom && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
+				return nil
+			}
+		}
+		found = api.Record{}
+		return api.Errorf(api.NotFound, "no later ID")
+	})
+	return found, epoch, err
+}
+
+func (k link) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	epoch, err = k.reach(func(l *Log) error {
+		results = make([]api.Result, len(writes))
+		l.Submit(writes, results, func() {})
+		return nil
+	})
+	return results, epoch, err
+}
+
+// WriteOrdered refuses a request that has overtaken another, where a real log would hold it.
+func (k link) WriteOrdered(_ context.Context, order api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	epoch, err = k.reach(func(l *Log) error {
+		results = slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: 1}}, len(writes))
+		for i := range writes {
+			if order.Epoch == l.info.Epoch && l.reached[order.Sequence] == order.Offset+uint32(i) {
+				if l.Submit(writes[i:i+1], results[i:i+1], func() {}); results[i].Outcome == api.Committed {
+					l.reached[order.Sequence]++
+				}
+			}
+		}
+		return nil
+	})
+	return results, epoch, err
 }

@@ -40,13 +40,14 @@ type Fake struct {
 	OnSubmit func()
 	// OncePerID, if set before serving begins, answers a taken ID as a real log does.
 	OncePerID bool
+	// Date gives a new record its time.
+	Date func(position uint64) api.Time
 
 	// turn takes writes one at a time.
 	turn  sync.Mutex
 	judge func(api.Write) api.Result
 
 	mu        sync.RWMutex
-	info      api.Info
 	records   []api.Record
 	positions map[writeKey]uint64
 	backedUp  *uint64
@@ -60,10 +61,7 @@ var _ service.Service = (*Fake)(nil)
 
 // New returns a Fake with an empty log.
 func New() *Fake {
-	return &Fake{
-		info:      api.Info{LogID: logID, Epoch: Epoch, Signatures: api.Ed25519, Validator: "v1", Version: "test"},
-		positions: map[writeKey]uint64{}, more: make(chan struct{}),
-	}
+	return &Fake{Date: TimeOf, positions: map[writeKey]uint64{}, more: make(chan struct{})}
 }
 
 // Writes returns n distinct writes with random payloads of one size.
@@ -137,9 +135,7 @@ func (f *Fake) failure() error {
 
 // Info implements service.Service.
 func (f *Fake) Info() api.Info {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	return f.info
+	return api.Info{LogID: logID, Epoch: Epoch, Signatures: api.Ed25519, Validator: "v1", Version: "test"}
 }
 
 // Status implements service.Service.

@@ -2,6 +2,7 @@ package servicetest
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/weirlog/weir/api"
@@ -57,7 +58,7 @@ func (f *Fake) Append(w api.Write) api.Result {
 	defer f.mu.Unlock()
 	position, gateway := uint64(len(f.records)+1), strings.Clone(w.Gateway)
 	f.records = append(f.records, api.Record{
-		Position: position, Time: TimeOf(position), Gateway: gateway, ID: w.ID,
+		Position: position, Time: f.Date(position), Gateway: gateway, ID: w.ID,
 		KeyVersion: max(1, w.KeyVersion), Payload: append([]byte{}, w.Payload...), Signature: bytes.Clone(w.Signature),
 	})
 	f.positions[writeKey{gateway, w.ID}] = position
@@ -78,6 +79,17 @@ func (f *Fake) Records() []api.Record {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	return f.records
+}
+
+// Replace gives the log other records, as a restore does.
+func (f *Fake) Replace(records []api.Record) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.records = slices.Clip(records)
+	clear(f.positions)
+	for i, r := range records {
+		f.positions[writeKey{r.Gateway, r.ID}] = uint64(i + 1)
+	}
 }
 
 // Trim makes the records up to a position unreadable.
