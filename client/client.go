@@ -50,7 +50,7 @@ type Config struct {
 	// past a position that any recovery has given out again gets that error.
 	Epoch uint64
 
-	// Timeout is how long one validator gets to answer, how long a read goes on
+	// Timeout is how long one validator gets to answer or to send more of its answer, how long a read goes on
 	// retrying, and how long a Tail stays with a validator that has no records.
 	Timeout time.Duration
 	// OnFailure, if set, hears why the client left a validator. It may be called

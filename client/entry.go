@@ -10,6 +10,13 @@ import (
 // IDs are the cheapest for the cluster to check.
 func NewID() api.ID { return uuid.Must(uuid.NewV7()) }
 
+// RenewedID returns an ID to use in place of one that is api.TooOld and has surely not committed.
+// It is the same ID marked as a UUIDv4, which is never too old, so a later run can work it out.
+func RenewedID(id api.ID) api.ID {
+	id[6] = id[6]&0x0f | 0x40
+	return id
+}
+
 // Entry is one write, and what is known of it after all its attempts. Retry with
 // the same Entry, and leave it alone while a call has it.
 type Entry struct {
@@ -67,7 +74,10 @@ func (e *Entry) record(result api.Result) {
 	case api.Committed:
 		e.InDoubt = false
 	case api.Invalid:
-		e.InDoubt = e.InDoubt && result.Reason != api.Conflict // the ID is another payload's for good
+		// The ID is another payload's for good, or there is no position at which it can have committed.
+		if result.Reason == api.Conflict || result.Reason == api.TooOld && result.Position == 0 {
+			e.InDoubt = false
+		}
 	case api.Unknown:
 		e.InDoubt = true
 	case api.Refused:

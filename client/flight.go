@@ -77,15 +77,13 @@ func (f *flight) full() bool {
 func (f *flight) count(group []outgoing, sign int) {
 	f.requests += sign
 	f.writes += sign * len(group)
-	for _, o := range group {
-		f.bytes += sign * o.size()
-	}
+	f.bytes += sign * sizeOf(group)
 }
 
 // launch sends a group that the throttle has let through.
-func (f *flight) launch(ctx context.Context, group []outgoing) {
+func (f *flight) launch(ctx context.Context, p permit, group []outgoing) {
 	f.count(group, 1)
-	go func() { f.landed <- landing{group, f.attempt(ctx, group)} }()
+	go func() { f.landed <- landing{group, f.attempt(ctx, p, group)} }()
 }
 
 // land waits for one request.
@@ -156,7 +154,7 @@ func (f *flight) collect(l landing) error {
 }
 
 // attempt makes one request, and gives its results to the entries and the throttle.
-func (f *flight) attempt(ctx context.Context, group []outgoing) error {
+func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error {
 	writes := make([]api.Write, len(group))
 	for i := range group {
 		o := &group[i]
@@ -165,8 +163,7 @@ func (f *flight) attempt(ctx context.Context, group []outgoing) error {
 		}
 		writes[i] = *o.signed
 	}
-	writes[0].Outbox = f.gateway.report()
-	results, epoch, err := f.gateway.client.submit(ctx, nil, writes)
+	results, epoch, err := f.gateway.send(ctx, p, nil, writes)
 	for i := range group {
 		group[i].take(results[i], epoch)
 	}

@@ -32,7 +32,7 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 		return nil, fmt.Errorf("log %s is a restore drill, which takes no writes; use the live cluster's profile", c.logID())
 	}
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
-	return &Gateway{client: c, key: key, signer: key.signer(), throttle: newThrottle()}, nil
+	return &Gateway{client: c, key: key, signer: key.signer(), throttle: newThrottle(c.timeout)}, nil
 }
 
 // Format keeps the secret out of anything that prints a Gateway.
@@ -64,10 +64,10 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 			err = flight.await(ctx)
 			continue
 		}
-		var n int
-		if n, err = g.throttle.wait(ctx, g.fit(*source)); err == nil {
-			flight.launch(ctx, (*source)[:n])
-			*source = (*source)[n:]
+		var p permit
+		if p, err = g.throttle.wait(ctx, g.fit(*source), false); err == nil {
+			flight.launch(ctx, p, (*source)[:p.writes])
+			*source = (*source)[p.writes:]
 			err = flight.landReady()
 		}
 	}
@@ -87,9 +87,9 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 			err = context.Cause(ctx)
 		} else if flight.full() {
 			err = flight.land()
-		} else if n := g.throttle.try(g.fit(fresh), false); n > 0 {
-			flight.launch(ctx, fresh[:n])
-			fresh = fresh[n:]
+		} else if p := g.throttle.try(g.fit(fresh)); p.writes > 0 {
+			flight.launch(ctx, p, fresh[:p.writes])
+			fresh = fresh[p.writes:]
 		} else {
 			break
 		}
@@ -97,6 +97,15 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	err = cmp.Or(err, flight.landAll())
 	g.hint(slices.Concat(flight.again, flight.aside, fresh))
 	return firstFailure(entries, err)
+}
+
+// send makes the request that a permit is for.
+func (g *Gateway) send(ctx context.Context, p permit, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	writes[0].Outbox = g.report()
+	began := time.Now()
+	results, epoch, err := g.client.submit(ctx, order, writes)
+	g.throttle.land(p, time.Since(began), !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason))
+	return results, epoch, err
 }
 
 // hint tells the entries that may be tried again when the gateway may next send.

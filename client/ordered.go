@@ -177,12 +177,13 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 				return
 			}
 		}
-		rest, n := c.waiting[next:], 0
+		rest, p := c.gateway.fit(c.waiting[next:]), permit{}
 		if c.patient {
-			n, _ = c.gateway.throttle.wait(sending, c.gateway.fit(rest)) // it fails only when sending ends
+			p, _ = c.gateway.throttle.wait(sending, rest, true) // it fails only when sending ends
 		} else if sending.Err() == nil {
-			n = c.gateway.throttle.try(c.gateway.fit(rest), false)
+			p = c.gateway.throttle.try(rest)
 		}
+		n := p.writes
 		if n == 0 {
 			return
 		}
@@ -190,14 +191,14 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 		if c.committed.Load() == int64(next) {
 			order = api.Order{Sequence: uuid.New(), Epoch: c.epoch}
 		}
-		r := c.launch(ctx, order, rest[:n], c.signatures[next:])
+		r := c.launch(ctx, p, order, rest[:n], c.signatures[next:])
 		flying, bytes = append(flying, r), bytes+r.weight
 		next, order.Offset = next+n, order.Offset+uint32(n)
 		sent <- r
 	}
 }
 
-func (c *orderedCall) launch(ctx context.Context, order api.Order, group []outgoing, signatures []signature) *orderedRequest {
+func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, group []outgoing, signatures []signature) *orderedRequest {
 	g := c.gateway
 	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{})}
 	c.requests.Go(func() {
@@ -208,8 +209,7 @@ func (c *orderedCall) launch(ctx context.Context, order api.Order, group []outgo
 			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e.ID, e.Payload) })
 			writes[i] = s.write
 		}
-		writes[0].Outbox = g.report()
-		r.results, _, r.err = g.client.submit(ctx, &order, writes)
+		r.results, _, r.err = g.send(ctx, p, &order, writes)
 	})
 	return r
 }

@@ -51,7 +51,7 @@ func (c *Client) Read(ctx context.Context, query Query) (page api.Page, err erro
 // Lookup finds a write by its ID. If that has not committed, the error is an
 // *api.Error with the reason api.NotFound; an attempt in flight may yet commit, so
 // only writing it again gives a final answer. A name that no gateway has gives
-// api.UnknownGateway.
+// api.UnknownGateway. api.TooOld says that the write may have committed and been forgotten.
 func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, err error) {
 	err = c.read(ctx, 0, func(ctx context.Context, t Transport) (epoch uint64, err error) {
 		record, epoch, err = t.Lookup(ctx, gateway, id)

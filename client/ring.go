@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 const (
@@ -101,9 +103,20 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 }
 
 func (r *ring[T]) attempt(ctx context.Context, turn uint64, request func(context.Context, T) error) error {
-	ctx, cancel := context.WithTimeout(r.naming(ctx), r.timeout)
+	patient, cancel := endpoint.WithPatience(r.naming(ctx), r.timeout)
 	defer cancel()
-	return asStranger(request(ctx, r.at(turn)))
+	err := asStranger(request(patient, r.at(turn)))
+	if err == nil || patient.Err() == nil || ctx.Err() != nil || permanent(err) {
+		return err
+	}
+	// A transport may call this a cancellation, which would read as the caller's own.
+	timedOut := fmt.Errorf("no answer in %v (%s): %w", r.timeout, err.Error(), context.DeadlineExceeded)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return err
+	} else if errors.Is(err, ErrUnreachable) {
+		return fmt.Errorf("%w: %w", ErrUnreachable, timedOut)
+	}
+	return timedOut
 }
 
 func (r *ring[T]) close() (err error) {

@@ -45,14 +45,23 @@ func (l *requestLimit) turnedDown(size int) {
 	l.bytes, l.until = bytes, time.Now().Add(proxyLimitLasts)
 }
 
-// fit returns how many of the first entries go in one request, which is at least one.
-func (g *Gateway) fit(waiting []outgoing) int {
-	waiting = waiting[:min(len(waiting), maxRequestWrites)]
-	room := g.client.requestLimit.get()
+// fit returns the first entries that may go in one request, which are at least one.
+func (g *Gateway) fit(waiting []outgoing) []outgoing {
+	return within(waiting[:min(len(waiting), maxRequestWrites)], g.client.requestLimit.get())
+}
+
+func within(waiting []outgoing, bytes int) []outgoing {
 	for i, o := range waiting {
-		if room -= o.size(); room < 0 {
-			return max(i, 1)
+		if bytes -= o.size(); bytes < 0 {
+			return waiting[:max(i, 1)]
 		}
 	}
-	return len(waiting)
+	return waiting
+}
+
+func sizeOf(group []outgoing) (bytes int) {
+	for _, o := range group {
+		bytes += o.size()
+	}
+	return bytes
 }

@@ -36,48 +36,75 @@ type throttle struct {
 
 	mu        sync.Mutex
 	pacer     pace.Pacer
+	line      pace.Line
 	waiters   int
 	heldUntil time.Duration
 	stats     Stats
 }
 
-func newThrottle() *throttle {
-	return &throttle{origin: time.Now(), turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+// permit is leave to send one request. The zero value is none.
+type permit struct{ writes, bytes, load int }
+
+func newThrottle(timeout time.Duration) *throttle {
+	return &throttle{origin: time.Now(), line: pace.NewLine(timeout), turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 }
 
-// try returns how many of the waiting writes may go now. It never goes ahead of
-// a caller that waits. A patient caller is one that will wait for the rest.
-func (t *throttle) try(waiting int, patient bool) int {
+// try lets as many of the waiting writes through as the pace allows now. It never
+// goes ahead of a caller that waits.
+func (t *throttle) try(waiting []outgoing) permit {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Since(t.origin)
-	if t.waiters > 0 {
-		return 0
+	if !t.open() {
+		return permit{}
 	}
-	if now > t.heldUntil+idleAfter {
-		t.pacer.Idle(now)
+	return t.take(time.Since(t.origin), waiting)
+}
+
+// tryPatiently is try for a caller that will wait for the rest, and so can spare the cluster and the line.
+func (t *throttle) tryPatiently(waiting []outgoing, ordered bool) permit {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.open() {
+		return permit{}
 	}
-	if patient && waiting > 1 && t.pacer.InFlight()+waiting > burst {
+	if len(waiting) > 1 && t.pacer.InFlight()+len(waiting) > burst {
 		t.pacer.Ramp(burst)
 	}
-	return t.take(now, waiting)
+	return t.take(time.Since(t.origin), t.forLine(waiting, ordered))
 }
 
-func (t *throttle) take(now time.Duration, waiting int) int {
-	n := t.pacer.Take(now, waiting, rand.Float64())
-	if n < waiting {
+// open reports whether no caller waits, and ends the pacing if none has for a while.
+func (t *throttle) open() bool {
+	if now := time.Since(t.origin); t.waiters == 0 && now > t.heldUntil+idleAfter {
+		t.pacer.Idle(now)
+	}
+	return t.waiters == 0
+}
+
+// forLine returns the writes that the line has room for.
+func (t *throttle) forLine(waiting []outgoing, ordered bool) []outgoing {
+	if waiting = within(waiting, t.line.RequestBytes(ordered)); !t.line.Fits(sizeOf(waiting), ordered) {
+		return nil
+	}
+	return waiting
+}
+
+func (t *throttle) take(now time.Duration, waiting []outgoing) permit {
+	n := t.pacer.Take(now, len(waiting), rand.Float64())
+	if n < len(waiting) {
 		t.heldUntil = max(now, t.pacer.Next())
 	}
-	return n
+	bytes := sizeOf(waiting[:n])
+	return permit{n, bytes, t.line.Send(bytes)}
 }
 
-// wait is try, but gives at least one. Callers take turns.
-func (t *throttle) wait(ctx context.Context, waiting int) (int, error) {
+// wait is try, but lets at least one through. Callers take turns.
+func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (permit, error) {
 	if ctx.Err() != nil {
-		return 0, context.Cause(ctx)
+		return permit{}, context.Cause(ctx)
 	}
-	if n := t.try(waiting, true); n > 0 {
-		return n, nil
+	if p := t.tryPatiently(waiting, ordered); p.writes > 0 {
+		return p, nil
 	}
 	t.addWaiters(1)
 	defer t.addWaiters(-1)
@@ -85,22 +112,35 @@ func (t *throttle) wait(ctx context.Context, waiting int) (int, error) {
 	case t.turn <- struct{}{}:
 		defer func() { <-t.turn }()
 	case <-ctx.Done():
-		return 0, context.Cause(ctx)
+		return permit{}, context.Cause(ctx)
 	}
 	for {
 		t.mu.Lock()
-		n := t.take(time.Since(t.origin), waiting)
+		fitting := t.forLine(waiting, ordered)
+		p := t.take(time.Since(t.origin), fitting)
 		t.mu.Unlock()
-		if n > 0 {
-			return n, nil
+		if p.writes > 0 {
+			return p, nil
+		}
+		var due <-chan time.Time // only a landing makes room on the line
+		if len(fitting) > 0 {
+			due = time.After(t.delay())
 		}
 		select {
-		case <-time.After(t.delay()):
+		case <-due:
 		case <-t.changed:
 		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+			return permit{}, context.Cause(ctx)
 		}
 	}
+}
+
+// land frees a request's part of the line.
+func (t *throttle) land(p permit, took time.Duration, answered bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.line.Land(p.bytes, p.load, took, answered)
+	t.wake()
 }
 
 func (t *throttle) addWaiters(n int) {

@@ -148,9 +148,9 @@ func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *c
 		return err
 	}
 	if query.MinPosition = minPosition; r.filter.IsZero() {
-		return cli.ReadRange(ctx, c, query, limit, printer.Print)
+		return cli.ReadRange(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print)
 	}
-	return cli.Search(ctx, c.Read, query, limit, cmd.ErrOrStderr(), printer.Print)
+	return cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, cmd.ErrOrStderr(), printer.Print)
 }
 
 // query returns what the flags ask for, and the most records to print.

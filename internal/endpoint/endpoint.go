@@ -169,7 +169,7 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 		if e.statesEpoch != nil {
 			e.statesEpoch.Store(epoch != 0)
 		}
-		return response.Body, epoch, nil
+		return watched(ctx, response.Body), epoch, nil
 	}
 	defer response.Body.Close()
 	return nil, epoch, e.failure(response, target, epoch)

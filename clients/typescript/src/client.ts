@@ -130,6 +130,7 @@ export class Client {
   /**
    * Finds a write by its ID. Undefined means that it has not committed. An attempt in flight still may, so only
    * writing it again gives a final answer. A name that no gateway has is an ApiError, "unknown_gateway".
+   * So is an ID that the log may have forgotten, "too_old": that write may have committed.
    */
   async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
     return this.#read(0, { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, signal }, toRecord).catch(absent);

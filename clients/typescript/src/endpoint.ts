@@ -19,6 +19,8 @@ const IDLE_TIMEOUT_MS = 20_000;
 /** Holds the largest page in base64, with its field names. */
 const MAX_ANSWER_BYTES = 16 << 20;
 const MAX_ERROR_BYTES = 16 << 10;
+/** How much of an answer earns more time, so that a trickle does not. */
+const PROGRESS_BYTES = 4 << 10;
 const MAX_LINE_BYTES = 2 * MAX_PAYLOAD_BYTES;
 /** The reasons with which a validator turns a read down for good, by their status. */
 const FINAL_REASONS: Record<number, string[]> = {
@@ -40,7 +42,7 @@ export interface Request {
   logId?: string;
   /** The value of Weir-Outbox. */
   outbox?: string;
-  /** For the whole exchange. */
+  /** For the whole exchange, unless the answer is arriving: a page has the same size however thin the line is. */
   timeoutMs?: number;
   signal?: AbortSignal;
   /** Hears the epoch of a validator's answer, or zero if that states none, before the body of a 200 is read. It may throw. */
@@ -142,6 +144,16 @@ export class Endpoint {
       request.on("socket", (socket) => {
         if (socket.connecting) socket.once(this.#secure ? "secureConnect" : "connect", connected);
         else connected();
+      });
+      request.on("response", ({ socket }) => {
+        let mark = socket.bytesRead;
+        const renew = () => {
+          if (socket.bytesRead - mark < PROGRESS_BYTES) return;
+          mark = socket.bytesRead;
+          deadline?.refresh();
+        };
+        socket.on("data", renew);
+        request.on("close", () => socket.off("data", renew));
       });
       request.on("error", (cause: NodeJS.ErrnoException) => {
         const why = cause.message || cause.code; // a host with several addresses gives no message

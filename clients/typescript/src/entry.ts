@@ -95,8 +95,9 @@ export class Entry {
   record(result: Result, epoch = 0): void {
     if (this.committed) return; // by another call that was given the same entry
     if (result.outcome === "committed") this.#epoch = epoch;
-    // With a conflict, the ID is another payload's for good.
-    if (result.outcome === "committed" || result.reason === "conflict") this.#inDoubt = false;
+    // The ID is another payload's for good, or there is no position at which it can have committed.
+    const ruledOut = result.reason === "conflict" || (result.reason === "too_old" && !result.position);
+    if (result.outcome === "committed" || ruledOut) this.#inDoubt = false;
     if (result.outcome === "unknown") this.#inDoubt = true;
     this.#result = this.#inDoubt && result.outcome === "refused" ? { ...result, outcome: "unknown" } : result;
   }

@@ -1,13 +1,13 @@
 import type { OrderJson, Result, WriteJson } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Entry } from "./entry.js";
-import { EpochError } from "./errors.js";
+import { ApiError, EpochError } from "./errors.js";
 import type { Key } from "./key.js";
 import type { OutboxReporter } from "./outbox.js";
 import { waitAloneMs } from "./pacer.js";
-import { MAX_REQUEST_WRITES, wireSize } from "./sizes.js";
+import { MAX_REQUEST_WRITES, wireSize, within } from "./sizes.js";
 import { type Attempt, submit } from "./submit.js";
-import type { Throttle } from "./throttle.js";
+import type { Permit, Throttle } from "./throttle.js";
 
 // What one call may have in flight.
 export const MAX_REQUESTS_IN_FLIGHT = 256;
@@ -38,25 +38,24 @@ const sizeOf = ({ entry }: Outgoing) => wireSize(entry.payload);
 export const weightOf = (group: Outgoing[]): number =>
   group.reduce((sum, outgoing) => sum + Math.max(sizeOf(outgoing), MAX_BYTES_IN_FLIGHT / MAX_WRITES_IN_FLIGHT), 0);
 
-/** How many of the first of at most MAX_REQUEST_WRITES entries go in one request, which is at least one. */
-export function fitRequest({ cluster }: Sender, next: Outgoing[]): number {
-  let room = cluster.requestLimit.bytes;
-  const overflow = next.findIndex((outgoing) => (room -= sizeOf(outgoing)) < 0);
-  return overflow < 0 ? next.length : Math.max(overflow, 1);
-}
+/** Of at most MAX_REQUEST_WRITES entries, the sizes of the first that may go in one request. */
+export const fitRequest = ({ cluster }: Sender, next: Outgoing[]): number[] => within(next.map(sizeOf), cluster.requestLimit.bytes);
 
 /** Makes one request, which is ordered if it has an order. */
-export function send(
+export async function send(
   { cluster, key, throttle, outbox }: Sender,
   logId: string,
+  permit: Permit,
   group: Outgoing[],
   order: OrderJson | undefined,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, logId, outgoing.entry)));
   const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
-  const bytes = group.reduce((sum, outgoing) => sum + sizeOf(outgoing), 0);
-  return submit(cluster, ring, { writes, bytes, order, outbox: outbox.header(throttle.inFlight) }, signal);
+  const began = performance.now();
+  const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, order, outbox: outbox.header(throttle.inFlight) }, signal);
+  throttle.land(permit, performance.now() - began, attempt.error === undefined || attempt.error instanceof ApiError);
+  return attempt;
 }
 
 function sign(key: Key, logId: string, { id, payload }: Entry): string {
@@ -133,16 +132,16 @@ export class Flight {
     for (const outgoing of back.reverse()) (outgoing.due > now ? this.#aside : this.#waiting).push(outgoing);
   }
 
-  /** How many of the next entries fit in one request. */
-  fit(): number {
+  /** The sizes of the next entries that fit in one request. */
+  fit(): number[] {
     return fitRequest(this.sender, this.#waiting.slice(-MAX_REQUEST_WRITES).reverse());
   }
 
-  /** Sends the next n entries, which the throttle has let through. */
-  launch(n: number): void {
-    const group = this.#waiting.splice(-n).reverse();
+  /** Sends the next entries, which the throttle has let through. */
+  launch(permit: Permit): void {
+    const group = this.#waiting.splice(-permit.writes).reverse();
     this.#count(group, 1);
-    this.#attempt(group)
+    this.#attempt(permit, group)
       .catch((error: unknown) => (this.#error ??= error))
       .finally(() => {
         this.#count(group, -1);
@@ -176,8 +175,8 @@ export class Flight {
     for (const outgoing of group) this.#bytes += sign * sizeOf(outgoing);
   }
 
-  async #attempt(group: Outgoing[]): Promise<void> {
-    const { results, epoch, error } = await send(this.sender, this.logId, group, undefined, this.signal);
+  async #attempt(permit: Permit, group: Outgoing[]): Promise<void> {
+    const { results, epoch, error } = await send(this.sender, this.logId, permit, group, undefined, this.signal);
     group.forEach((outgoing, i) => take(this.sender, outgoing, results[i]!, epoch));
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.

@@ -18,7 +18,7 @@ export class Gateway {
   /** @internal */
   constructor(cluster: Cluster, key: Key) {
     if (isDrill(cluster.logId ?? "")) throw new Error(`log ${cluster.logId} is a restore drill, which takes no writes`);
-    this.#sender = { cluster, key, throttle: new Throttle(), outbox: new OutboxReporter() };
+    this.#sender = { cluster, key, throttle: new Throttle(cluster.ring.timeoutMs), outbox: new OutboxReporter() };
   }
 
   /** Counts the gateway's attempts so far. */
@@ -144,9 +144,9 @@ export class Gateway {
   async #sendOnce(entries: Entry[], signal: AbortSignal | undefined): Promise<void> {
     const flight = new Flight(this.#sender, await this.#logId(entries, signal), entries, signal);
     while (!flight.failed && !signal?.aborted && flight.waiting > 0) {
-      const n = this.#sender.throttle.try(flight.fit());
-      if (n === 0) break;
-      flight.launch(n);
+      const permit = this.#sender.throttle.try(flight.fit());
+      if (!permit) break;
+      flight.launch(permit);
       while (flight.full && flight.waiting > 0) await flight.land();
     }
     await flight.finish();

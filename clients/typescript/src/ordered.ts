@@ -89,12 +89,13 @@ export class OrderedCall {
       const next = this.#outgoing.slice(at, at + MAX_REQUEST_WRITES);
       if (stop.signal.aborted) break;
       const fit = fitRequest(this.sender, next);
-      const n = this.patient ? await throttle.wait(fit, stop.signal).catch(() => 0) : throttle.try(fit);
-      if (n === 0) break;
+      const permit = this.patient ? await throttle.wait(fit, stop.signal, true).catch(() => undefined) : throttle.try(fit);
+      if (!permit) break;
+      const n = permit.writes;
       // With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
       if (this.#committed === at) Object.assign(order, { sequence: randomUUID(), offset: 0 });
       const group = next.slice(0, n);
-      const answer = send(this.sender, this.logId, group, { ...order }, this.signal);
+      const answer = send(this.sender, this.logId, permit, group, { ...order }, this.signal);
       last = last.then(() => collect(group, answer));
       sent.push({ collected: last, weight: weightOf(group) });
       weight += weightOf(group);

@@ -24,3 +24,11 @@ export class RequestLimit {
     this.#until = performance.now() + PROXY_LIMIT_LASTS_MS;
   }
 }
+
+export const sum = (sizes: number[]): number => sizes.reduce((total, size) => total + size, 0);
+
+/** The first sizes that fit in so many bytes, which are at least one. */
+export function within(sizes: number[], bytes: number): number[] {
+  const overflow = sizes.findIndex((size) => (bytes -= size) < 0);
+  return overflow < 0 ? sizes : sizes.slice(0, Math.max(overflow, 1));
+}

@@ -1,5 +1,7 @@
 import type { Outcome, Result } from "./api.js";
+import { Line } from "./line.js";
 import { Pacer, waitAloneMs } from "./pacer.js";
+import { sum, within } from "./sizes.js";
 import { onAbort } from "./wait.js";
 
 /**
@@ -20,9 +22,17 @@ export interface Stats extends Record<Outcome, number> {
   lastSetback: Result | undefined;
 }
 
+/** Leave to send one request. */
+export interface Permit {
+  writes: number;
+  bytes: number;
+  load: number;
+}
+
 interface Waiter {
-  waiting: number;
-  grant(n: number): void;
+  waiting: number[];
+  ordered: boolean;
+  grant(permit: Permit): void;
 }
 
 /** Shares one Pacer among the calls that write for a gateway. */
@@ -33,6 +43,11 @@ export class Throttle {
   #lastSetback: Result | undefined;
   #heldUntil = 0;
   #timer: NodeJS.Timeout | undefined;
+  readonly #line: Line;
+
+  constructor(timeoutMs: number) {
+    this.#line = new Line(timeoutMs);
+  }
 
   stats(): Stats {
     return { ...this.#counts, pace: this.#pacer.pace, lastSetback: this.#lastSetback };
@@ -48,23 +63,23 @@ export class Throttle {
   }
 
   /**
-   * Returns how many of the waiting writes may go now. It never goes ahead of a
+   * Takes the sizes of the waiting writes, and lets as many through as may go now. It never goes ahead of a
    * call that waits. A patient caller is one that will wait for the rest.
    */
-  try(waiting: number, patient = false): number {
-    if (this.#waiters.size > 0) return 0;
+  try(waiting: number[], patient = false, ordered = false): Permit | undefined {
+    if (this.#waiters.size > 0) return undefined;
     const now = performance.now();
     if (now > this.#heldUntil + IDLE_AFTER_MS) this.#pacer.idle(now);
-    if (patient && waiting > 1 && this.#pacer.inFlight + waiting > BURST) this.#pacer.ramp(BURST);
-    return this.#take(waiting);
+    if (patient && waiting.length > 1 && this.#pacer.inFlight + waiting.length > BURST) this.#pacer.ramp(BURST);
+    return this.#take(patient ? this.#forLine(waiting, ordered) : waiting);
   }
 
-  /** As try, but gives at least one. Calls take turns. */
-  wait(waiting: number, signal: AbortSignal | undefined): Promise<number> {
+  /** As try, but lets at least one through. Calls take turns. */
+  wait(waiting: number[], signal: AbortSignal | undefined, ordered = false): Promise<Permit> {
     return new Promise((resolve, reject) => {
       signal?.throwIfAborted();
-      const n = this.try(waiting, true);
-      if (n > 0) return resolve(n);
+      const permit = this.try(waiting, true, ordered);
+      if (permit) return resolve(permit);
 
       const forget = onAbort(signal, () => {
         this.#waiters.delete(waiter);
@@ -73,6 +88,7 @@ export class Throttle {
       });
       const waiter: Waiter = {
         waiting,
+        ordered,
         grant(granted) {
           forget();
           resolve(granted);
@@ -105,11 +121,24 @@ export class Throttle {
     this.#serve();
   }
 
-  #take(waiting: number): number {
+  /** Frees a request's part of the line. */
+  land({ bytes, load }: Permit, tookMs: number, answered: boolean): void {
+    this.#line.land(bytes, load, tookMs, answered);
+    setImmediate(() => this.#serve()); // after the answer, which may ask for a pause
+  }
+
+  /** The writes that the line has room for. */
+  #forLine(waiting: number[], ordered: boolean): number[] {
+    const fitting = within(waiting, this.#line.requestBytes(ordered));
+    return this.#line.fits(sum(fitting), ordered) ? fitting : [];
+  }
+
+  #take(waiting: number[]): Permit | undefined {
     const now = performance.now();
-    const n = this.#pacer.take(now, waiting, Math.random());
-    if (n < waiting) this.#heldUntil = Math.max(now, this.#pacer.next());
-    return n;
+    const writes = this.#pacer.take(now, waiting.length, Math.random());
+    if (writes < waiting.length) this.#heldUntil = Math.max(now, this.#pacer.next());
+    const bytes = sum(waiting.slice(0, writes));
+    return writes > 0 ? { writes, bytes, load: this.#line.send(bytes) } : undefined;
   }
 
   /** Grants what is due, and sets the timer for the rest. */
@@ -117,13 +146,15 @@ export class Throttle {
     clearTimeout(this.#timer);
     for (const waiter of this.#waiters) {
       this.#heldUntil = Math.max(this.#heldUntil, performance.now());
-      const n = this.#take(waiter.waiting);
-      if (n === 0) {
+      const fitting = this.#forLine(waiter.waiting, waiter.ordered);
+      if (fitting.length === 0) return; // only a landing makes room
+      const permit = this.#take(fitting);
+      if (!permit) {
         this.#timer = setTimeout(() => this.#serve(), Math.ceil(this.delayMs()));
         return;
       }
       this.#waiters.delete(waiter);
-      waiter.grant(n);
+      waiter.grant(permit);
     }
   }
 }

@@ -143,3 +143,29 @@ test("bad arguments are named", async () => {
   await assert.rejects(client.gateway(key).write("text" as never), /wrap each payload in an Entry/);
   assert.throws(() => client.tail(NaN), /from must be a whole number/);
 });
+
+test("a backlog of large writes opens with few bytes", async (t) => {
+  const { gateway, seen } = await connect(t, () => {});
+  const stop = new AbortController();
+  const writing = gateway.write(Array.from({ length: 300 }, () => new Entry(Buffer.alloc(32 << 10))), { signal: stop.signal });
+  while (seen.length === 0) await new Promise((resolve) => setTimeout(resolve, 200));
+  stop.abort();
+  await assert.rejects(writing, WriteError);
+  assert.ok(seen.reduce((total, { bytes }) => total + bytes, 0) <= 256 << 10);
+});
+
+test("a page that keeps arriving may outlast the timeout", async (t) => {
+  const script: Script = async (_, response) => {
+    for (let i = 0; i < 15; i++) await new Promise((resolve) => response.write(" ".repeat(16 << 10), () => setTimeout(resolve, 100)));
+    return { records: [], next: 1, last: 0 };
+  };
+  const { client } = await connect(t, script, { timeoutMs: 1000 });
+  assert.equal((await client.read()).next, 1);
+});
+
+test("a write that is too old stays in doubt if it may have been sent before", async (t) => {
+  const { gateway } = await connect(t, ({ writes }) => ({ results: writes.map(() => ({ outcome: "invalid", reason: "too_old", position: 9 })) }));
+  const entries = [new Entry("new"), new Entry("old", { id: "019a3f5e-7c20-7000-8000-000000000001" })];
+  await assert.rejects(gateway.write(entries), /too_old/);
+  assert.deepEqual(entries.map(({ inDoubt }) => inDoubt), [false, true]);
+});

@@ -66,7 +66,7 @@ func (h *overHTTP) Sleep(ctx context.Context, d time.Duration) error {
 }
 
 func (h *overHTTP) Fetch(ctx context.Context, validator int, request *wire.Fetch, timeout time.Duration) (*wire.Fetched, uint64, error) {
-	ctx, cancel := context.WithTimeout(endpoint.WithLog(ctx, h.cfg.LogID), timeout)
+	ctx, cancel := endpoint.WithPatience(endpoint.WithLog(ctx, h.cfg.LogID), timeout)
 	defer cancel()
 	body, err := proto.Marshal(request)
 	if err != nil {

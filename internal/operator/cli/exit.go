@@ -127,6 +127,7 @@ var advice = map[api.Reason]string{
 	api.RetiredKey:     "Sign with the gateway's newest key, or register one with `weir gateway rotate`.",
 	api.BadSignature:   "Check the key file and its version against `weir gateway list NAME`.",
 	api.Conflict:       "The ID already belongs to another payload; `weir read --id ID` shows it.",
+	api.TooOld:         "The log has forgotten IDs that old. If a write had this one, `weir read --backup DIR` shows it.",
 	api.NoLeader:       seeStatus,
 	api.CatchingUp:     seeStatus,
 	api.TimedOut:       seeStatus,

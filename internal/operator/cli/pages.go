@@ -19,9 +19,9 @@ type fetched struct {
 
 // ReadRange visits up to limit records in order, as far as the log reached when
 // it began.
-func ReadRange(ctx context.Context, c *client.Client, query client.Query, limit uint64, visit func(*api.Record) error) error {
+func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64, visit func(*api.Record) error) error {
 	query.Limit = int(min(limit, api.MaxPageRecords))
-	first, err := c.Read(ctx, query)
+	first, err := read(ctx, query)
 	if err != nil || len(first.Records) == 0 {
 		return err
 	}
@@ -37,7 +37,7 @@ func ReadRange(ctx context.Context, c *client.Client, query client.Query, limit 
 			pages := make(chan fetched, 1)
 			select {
 			case stretches <- pages:
-				go fetchStretch(ctx, c, from, min(from+api.MaxPageRecords-1, end), pages)
+				go fetchStretch(ctx, read, from, min(from+api.MaxPageRecords-1, end), pages)
 			case <-ctx.Done():
 				return
 			}
@@ -68,10 +68,10 @@ func ReadRange(ctx context.Context, c *client.Client, query client.Query, limit 
 }
 
 // fetchStretch needs no leader, since the positions are known to be committed.
-func fetchStretch(ctx context.Context, c *client.Client, from, through uint64, pages chan<- fetched) {
+func fetchStretch(ctx context.Context, read Pages, from, through uint64, pages chan<- fetched) {
 	defer close(pages)
 	for from <= through {
-		page, err := c.Read(ctx, client.Query{From: from, Limit: int(through - from + 1), MinPosition: through})
+		page, err := read(ctx, client.Query{From: from, Limit: int(through - from + 1), MinPosition: through})
 		select {
 		case pages <- fetched{page.Records, err}:
 		case <-ctx.Done():

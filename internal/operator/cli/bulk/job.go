@@ -20,6 +20,7 @@ type Writer interface {
 	TryWrite(context.Context, ...*client.Entry) error
 	WriteOrdered(context.Context, ...*client.Entry) error
 	TryWriteOrdered(context.Context, ...*client.Entry) error
+	Lookup(context.Context, api.ID) (api.Record, error)
 	Stats() client.Stats
 }
 
@@ -63,6 +64,8 @@ type Summary struct {
 	// Duplicates were in the log already: from an earlier run, or an earlier attempt.
 	Duplicates int
 	InDoubt    int
+	// TooOld are those in doubt whose IDs the log may have forgotten.
+	TooOld, firstTooOld int
 	// First and Last are the lowest and highest positions.
 	First, Last uint64
 }
@@ -88,6 +91,9 @@ func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err er
 		// Ctrl-C also kills what writes to a pipe, which looks like the input's end.
 		err = cmp.Or(err, ctx.Err())
 	}
+	if err == nil && summary.TooOld > 0 {
+		err = j.tooOldError(summary)
+	}
 	if err == nil || summary.Committed > 0 {
 		err = cmp.Or(err, conclude(summary))
 	}
@@ -102,8 +108,10 @@ func (j *Job) settle(summary Summary, err error) error {
 	}
 	untouched := summary.Committed+summary.InDoubt == 0 && !resumed
 	switch {
-	case j.run == nil && (err == nil || untouched):
+	case j.run == nil && (err == nil || untouched || errors.Is(err, errTooOld)):
 		return err
+	case errors.Is(err, errTooOld): // the note stays, or the same command would write those lines anew
+		err = fmt.Errorf("%w\nThen end this run with: weir write --forget %s", err, j.run.own.First)
 	case j.run == nil:
 		return fmt.Errorf("%w\n%s", err, "The same IDs can safely be sent again.")
 	case err == nil:

@@ -57,7 +57,7 @@ func (j *Job) pump(ctx context.Context) (summary Summary, err error) {
 		j.await(c, giveUp)
 		err = cmp.Or(err, c.err)
 		for i, entry := range c.entries {
-			summary.add(entry)
+			summary.add(c.items[i].line, entry)
 			err = cmp.Or(err, j.report(c.items[i].line, entry))
 		}
 		if reported.Store(int64(summary.Committed)); err != nil {
@@ -67,7 +67,10 @@ func (j *Job) pump(ctx context.Context) (summary Summary, err error) {
 	return summary, err
 }
 
-func (s *Summary) add(e *client.Entry) {
+func (s *Summary) add(line int, e *client.Entry) {
+	if forgotten(e) {
+		s.TooOld, s.firstTooOld = s.TooOld+1, cmp.Or(s.firstTooOld, line)
+	}
 	if e.InDoubt {
 		s.InDoubt++
 	}
@@ -206,7 +209,7 @@ func (j *Job) write(ctx context.Context, c *chunk) error {
 			return err
 		}
 	}
-	err := j.call(ctx, c.entries)
+	err := j.callPastTooOld(ctx, c.entries)
 	var failure *client.WriteError
 	if !errors.As(err, &failure) || j.Format == Whole {
 		return err
@@ -222,17 +225,23 @@ func (j *Job) write(ctx context.Context, c *chunk) error {
 // await waits for a chunk, and gives up on the job if nothing at all commits for too long.
 func (j *Job) await(c *chunk, giveUp context.CancelCauseFunc) {
 	for j.Patience > 0 {
-		before := j.Gateway.Stats().Committed
+		before := j.settled()
 		select {
 		case <-c.done:
 			return
 		case <-time.After(j.Patience):
-			if j.Gateway.Stats().Committed == before {
+			if j.settled() == before {
 				giveUp(fmt.Errorf("nothing committed for %v", j.Patience))
 			}
 		}
 	}
 	<-c.done
+}
+
+// settled counts the final answers, of which a late rerun may get many that are too old.
+func (j *Job) settled() uint64 {
+	stats := j.Gateway.Stats()
+	return stats.Committed + stats.Invalid
 }
 
 func (j *Job) describe(committed int, elapsed time.Duration) string {

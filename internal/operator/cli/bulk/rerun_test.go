@@ -27,6 +27,8 @@ var errOutage = errors.New("the cluster stopped answering")
 // shakyLog keeps each ID once, as a cluster does. In a run with an outage, a write
 // may be lost, or commit without its answer.
 type shakyLog struct {
+	Writer // the calls that these runs never make
+
 	mu       sync.Mutex
 	payloads map[api.ID]string
 	// fates is by the write's place in the run, so that a seed replays.

@@ -1,0 +1,48 @@
+package endpoint
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// progressBytes is how much of an answer earns more time, so that a trickle does not.
+const progressBytes = 4 << 10
+
+type patienceKey struct{}
+
+// WithPatience is a timeout that starts again whenever more of an answer has arrived,
+// since a page has the same size however thin the line is. When it ends, the context's
+// cause is context.DeadlineExceeded.
+func WithPatience(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return context.WithValue(ctx, patienceKey{}, func() { timer.Reset(timeout) }), func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// watched makes an answer's body renew the patience of ctx, if that has any.
+func watched(ctx context.Context, body io.ReadCloser) io.ReadCloser {
+	if renew, ok := ctx.Value(patienceKey{}).(func()); ok {
+		return &watchedBody{ReadCloser: body, renew: renew}
+	}
+	return body
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	renew func()
+	since int
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	// A chunked body fills all of p if it can, however long that takes.
+	n, err := b.ReadCloser.Read(p[:min(len(p), 4*progressBytes)])
+	if b.since += n; b.since >= progressBytes {
+		b.since = 0
+		b.renew()
+	}
+	return n, err
+}
