@@ -31,8 +31,6 @@ type Command struct {
 	// Trim lets go of the records up to a position, rounded down to a batch.
 	Trim         *Through      `json:"trim,omitempty"`
 	ReportBackup *BackupReport `json:"report_backup,omitempty"`
-	// BackedUp is refused. Use ReportBackup.
-	BackedUp *Through `json:"backed_up,omitempty"`
 }
 
 // CommandResult answers a Command that took effect.

@@ -230,11 +230,11 @@ paths:
     post:
       operationId: admin
       summary: Run one command (admin token)
-      description: With a ticket, a command takes effect at most once, and never after one that was begun later.
+      description: A command needs a ticket, with which it takes effect at most once, and never after one that was begun later.
       parameters:
         - name: ticket
           in: query
-          description: The word new at first, and then the ticket in the latest 428 answer.
+          description: The ticket in the latest 428 answer. To get one, leave this out or give the word new.
           schema: {type: string}
       requestBody:
         required: true
@@ -500,7 +500,7 @@ components:
           type: string
           format: date-time
           nullable: true
-          description: When the record was given its position, in UTC with three decimals. It never goes back along the log. It is null for a record that has none.
+          description: When the record was given its position, in UTC with three decimals. It goes back only where wrong clocks were put right. It is null for a record that has none.
         gateway: {$ref: "#/components/schemas/Name"}
         id: {$ref: "#/components/schemas/UUID"}
         key_version: {$ref: "#/components/schemas/Uint32"}
@@ -722,7 +722,6 @@ components:
             folder: {type: string, minLength: 1, maxLength: 4096}
             position: {type: integer, format: int64, description: "It may be lower than the last time, and may not pass the log's end."}
             rely: {type: boolean, description: Makes this the backup that retention follows. The first of an epoch needs none.}
-        backed_up: {$ref: "#/components/schemas/Through"}
     CommandResult:
       type: object
       required: [message]
@@ -735,8 +734,8 @@ components:
     Bound: {type: object, properties: {max_backlog: *integer, max_backlog_bytes: *integer}}
     Retention:
       description: >-
-        A limit that is zero or left out deletes nothing. If a command leaves out only_backed_up, it stays as it is.
-        Until it is set, it is absent in a log with no backup, and true from the first backup.
+        A limit of zero deletes nothing, and the status leaves it out. A field that a command leaves out stays as it is.
+        Until only_backed_up is set, it is absent in a log with no backup, and true from the first backup.
       type: object
       properties: {max_bytes: *integer, max_seconds: *integer, only_backed_up: {type: boolean}}
     GatewayPage:

@@ -35,7 +35,7 @@ An ingress cannot know that a write needs a lookup, so the leader tells it how m
 
 A fixed number of places does not work. Random IDs need thousands of cached lookups in a burst, and a cold disk can serve a few dozen in the same time. So the limit is a wait, 250 ms, worked out from the measured time of a lookup.
 
-The hint is short, 100 ms, and new clients double it for the one write. A long hint would have paced retries better, but a gateway written for 0.1.0 pauses all its writes for it.
+The hint was 100 ms when the figures below were taken, because a gateway written for 0.1.0 pauses all its writes for it. That brought a write back before the queue that refused it had cleared. It is now 800 ms, and clients double it three times in place of six, so the longest wait is still 6.4 s. The change has not been measured on separate machines.
 
 ## Measured
 

@@ -7,7 +7,7 @@ import (
 )
 
 // mostDoublingsAlone keeps the longest wait of one write to some seconds.
-const mostDoublingsAlone = 6
+const mostDoublingsAlone = 3
 
 // ProxyLimit is the reason of a write whose request a proxy found too large.
 const ProxyLimit api.Reason = "proxy_limit"

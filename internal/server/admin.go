@@ -44,8 +44,6 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	var trim *wire.Mark
 	token := s.TokenOf(caller.Token)
 	switch last, _ := v.Applied(); {
-	case command.BackedUp != nil:
-		return nil, api.Errorf(api.Malformed, "use report_backup in place of backed_up")
 	case token == nil:
 		return nil, state.ErrTokenRemoved
 	case command.ReportBackup != nil && command.ReportBackup.Position > last:

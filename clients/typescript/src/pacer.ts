@@ -37,7 +37,7 @@ const SLOWEST_PACE = 0.01;
 const DETOURS = 3;
 
 /** Keeps the longest wait of one write to some seconds. */
-const MAX_DOUBLINGS_ALONE = 6;
+const MAX_DOUBLINGS_ALONE = 3;
 
 /**
  * How long a result holds back its own write, if it says nothing of the gateway's others, and

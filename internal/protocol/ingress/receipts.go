@@ -8,8 +8,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// lookupsBusyWait is short, since older clients pause the whole gateway for it.
-const lookupsBusyWait = 100 * time.Millisecond
+// lookupsBusyWait outlasts the queue of lookups that the write has just met.
+const lookupsBusyWait = 800 * time.Millisecond
 
 func (in *Ingress) settle(receipt *wire.Receipt) {
 	s := in.session
