@@ -57,8 +57,10 @@ func (r *recovery) run(ctx context.Context) error {
 	if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.committedPast(kept, after, stepRows) }); err != nil {
 		return err
 	}
-	if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.inState(Lost, after, stepRows) }); err != nil {
-		return err
+	for _, state := range []State{Lost, TooOld} { // this log may hold them, or remember more
+		if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.inState(state, after, stepRows) }); err != nil {
+			return err
+		}
 	}
 	if err := r.store.do(func(t *tx) { t.Epoch = r.epoch }); err != nil {
 		return err
@@ -110,16 +112,16 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 	next := make([]row, len(old))
 	for i := range old {
 		next[i] = old[i].in(Lost)
-		if old[i].State == Lost {
+		if old[i].payloadBytes > 0 {
+			next[i].State = Waiting
+		}
+		if old[i].State != Committed {
 			continue
 		}
-		switch kept, err := r.keptSince(ctx, old[i].Epoch); {
-		case err != nil:
+		if kept, err := r.keptSince(ctx, old[i].Epoch); err != nil {
 			return nil, err
-		case old[i].Position <= kept:
+		} else if old[i].Position <= kept {
 			next[i] = old[i]
-		case old[i].payloadBytes > 0:
-			next[i] = old[i].in(Waiting)
 		}
 	}
 	lookups, ctx := errgroup.WithContext(ctx)
@@ -134,19 +136,19 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 
 // lookUp leaves next lost unless the log holds the transfer.
 func (r *recovery) lookUp(ctx context.Context, old row, next *row) error {
-	record, err := r.gateway.Lookup(ctx, old.ID)
-	switch horizon, forgotten := horizonIn(err); {
+	record, err := r.gateway.Lookup(ctx, old.logID())
+	switch {
 	case client.HasReason(err, api.NotFound):
-	case forgotten: // and so trimmed, which a restore does not undo
-		if old.Position <= horizon {
-			*next = old
+	case client.HasReason(err, api.TooOld):
+		if old.State != Lost {
+			next.State = TooOld
 		}
 	case err != nil:
 		return err
 	case !record.Trimmed && digestOf(record.Payload) != old.digest: // somebody has used its ID since
 	case record.Position == old.Position:
 		*next = old
-	case old.State == Lost:
+	default:
 		next.State, next.Position, next.Epoch, next.CommittedAt = Committed, record.Position, r.epoch, time.Now().UTC()
 	}
 	return nil

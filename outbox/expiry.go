@@ -51,7 +51,7 @@ func (e *expiry) run(ctx context.Context, epoch uint64) {
 	if err != nil || newest.State == "" || !wanted && !old {
 		return
 	}
-	record, err := e.gateway.Lookup(ctx, newest.ID)
+	record, err := e.gateway.Lookup(ctx, newest.logID())
 	backedUp := uint64(math.MaxUint64) // a backup that begins later will hold these
 	switch horizon, forgotten := horizonIn(err); {
 	case forgotten: // the log trims nothing that its backup lacks

@@ -64,6 +64,7 @@ type tally struct {
 	Committed int64 `json:"committed,omitempty"`
 	Cancelled int64 `json:"cancelled,omitempty"`
 	Lost      int64 `json:"lost,omitempty"`
+	TooOld    int64 `json:"too_old,omitempty"`
 	Bytes     int64 `json:"bytes,omitempty"`
 }
 
@@ -75,6 +76,8 @@ func (t *tally) of(state State) *int64 {
 		return &t.Committed
 	case Cancelled:
 		return &t.Cancelled
+	case TooOld:
+		return &t.TooOld
 	}
 	return &t.Lost
 }
@@ -87,10 +90,13 @@ func (t *tally) count(r record, sign int64) {
 }
 
 func (t *tally) subtract(part tally) {
-	*t = tally{t.Waiting - part.Waiting, t.Committed - part.Committed, t.Cancelled - part.Cancelled, t.Lost - part.Lost, t.Bytes - part.Bytes}
+	*t = tally{
+		t.Waiting - part.Waiting, t.Committed - part.Committed, t.Cancelled - part.Cancelled,
+		t.Lost - part.Lost, t.TooOld - part.TooOld, t.Bytes - part.Bytes,
+	}
 }
 
-func (t *tally) rows() int64 { return t.Waiting + t.Committed + t.Cancelled + t.Lost }
+func (t *tally) rows() int64 { return t.Waiting + t.Committed + t.Cancelled + t.Lost + t.TooOld }
 
 // row is a transfer as it is stored. The zero row stands for none.
 type row struct {
@@ -100,6 +106,8 @@ type row struct {
 	payloadBytes int
 	payloadAt    place
 	exposure     exposure
+	// renewed means that its ID was too old for the log. See logID.
+	renewed bool
 }
 
 // place is where a payload lies.
@@ -145,9 +153,11 @@ type record []byte
 const (
 	headBytes   = 62
 	referenceAt = headBytes + 17
+	// renewedBit shares the byte of the exposure.
+	renewedBit = 0x80
 )
 
-var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost}
+var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld}
 
 func (r record) id() api.ID        { return api.ID(r) }
 func (r record) state() State      { return codedStates[r[16]] }
@@ -165,6 +175,9 @@ func (r record) timeAt(offset int) time.Time {
 
 func (r *row) appendHead(b []byte) []byte {
 	b = append(append(b, r.ID[:]...), byte(slices.Index(codedStates[:], r.State)), byte(r.exposure))
+	if r.renewed {
+		b[len(b)-1] |= renewedBit
+	}
 	for _, n := range [...]uint32{uint32(r.payloadBytes), r.payloadAt.journal, r.payloadAt.offset} {
 		b = binary.BigEndian.AppendUint32(b, n)
 	}
@@ -184,7 +197,8 @@ func (r record) row() row {
 		digest:       digest(r[headBytes:]),
 		payloadBytes: r.payloadBytes(),
 		payloadAt:    place{r.journal(), binary.BigEndian.Uint32(r[26:])},
-		exposure:     exposure(r[17]),
+		exposure:     exposure(r[17] &^ renewedBit),
+		renewed:      r[17]&renewedBit != 0,
 	}
 	if decoded.State == Committed {
 		decoded.CommittedAt, decoded.Position, decoded.Epoch = r.timeAt(38), r.position(), binary.BigEndian.Uint64(r[54:])

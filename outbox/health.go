@@ -20,6 +20,8 @@ type health struct {
 	progressAt time.Time
 	noContact  error // from the last question to the cluster
 	rejection  error // of a write, since the last commit
+	// oversize is the first transfer that a proxy has turned down in the latest pass that met one.
+	oversize row
 }
 
 func (h *health) noteCommit() {
@@ -50,6 +52,15 @@ func (h *health) noteRejection(err error) {
 	h.rejection = err
 }
 
+func (h *health) noteOversize(r row) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.oversize.ID != r.ID {
+		h.log.Error("a proxy does not take a transfer of this size, which will wait here", "reference", r.Reference, "bytes", r.payloadBytes)
+	}
+	h.oversize = r
+}
+
 func (h *health) rejected() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -65,8 +76,10 @@ func (h *health) problem(held *summary, attempts client.Stats) error {
 		return fmt.Errorf("the cluster rejects this gateway's writes: %w", h.rejection)
 	case h.noContact != nil:
 		return fmt.Errorf("cannot reach the log: %w", h.noContact)
+	case held.Waiting > 0 && !later(held.Oldest, h.oversize.ID):
+		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size", h.oversize.Reference, h.oversize.payloadBytes)
 	case stalled > stalledAfter:
-		return fmt.Errorf("nothing has committed for %s; the last setback was %q", stalled.Round(time.Second), attempts.LastSetback.Reason)
+		return fmt.Errorf("nothing has committed for %s; the last setback was %q %s", stalled.Round(time.Second), attempts.LastSetback.Reason, attempts.LastSetback.Message)
 	}
 	return nil
 }

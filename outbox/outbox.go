@@ -188,7 +188,7 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 			if err := o.checkRoom(&t.summary, int64(len(payload))); err != nil {
 				return old, err
 			}
-			next.ID, next.AcceptedAt, next.exposure, revived = old.ID, old.AcceptedAt, sent, true
+			next.ID, next.renewed, next.AcceptedAt, next.exposure, revived = old.ID, old.renewed, old.AcceptedAt, sent, true
 		default:
 			return old, nil
 		}
@@ -291,7 +291,7 @@ func (o *Outbox) ask(run func(*tx) (row, error)) (Transfer, error) {
 	if err := o.store.do(func(t *tx) { answer, refusal = run(t) }); err != nil {
 		return Transfer{}, err
 	}
-	return answer.Transfer, refusal
+	return answer.transfer(), refusal
 }
 
 // askOf is ask about a reference that must exist.

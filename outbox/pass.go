@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -48,6 +50,10 @@ type pass struct {
 	ended chan call
 	// lastEnd gives the error of the latest call to the one that follows it in order.
 	lastEnd chan error
+	// ending is set to take no more claims, so that the next pass can go back for some.
+	ending bool
+	// renewing is set once an ID has been too old, and skipped once a transfer has been too large for a proxy.
+	renewing, skipped bool
 
 	mu      sync.Mutex
 	commits []*claim // not yet stored
@@ -63,16 +69,29 @@ func newPass(s *sender) *pass {
 func (p *pass) run(ctx context.Context) (failure error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	var retry <-chan time.Time // of what it has skipped, once the rest has been claimed
 	for {
 		var ended []call
 		for len(p.ended) > 0 {
 			c := <-p.ended
-			if ended = append(ended, c); c.err != nil && ctx.Err() == nil {
-				stop()
-				if !errors.As(c.err, new(*client.EpochError)) && !client.HasReason(c.err, api.Conflict) {
-					failure = c.err
-					p.health.noteRejection(c.err)
+			ended = append(ended, c)
+			if slices.ContainsFunc(c.claims, (*claim).tooOld) {
+				p.renewing, p.ending = true, true
+			}
+			switch {
+			case c.err == nil, ctx.Err() != nil:
+			case client.HasReason(c.err, api.TooOld): // stopping would put the other calls' transfers in doubt
+			case client.HasReason(c.err, client.ProxyLimit):
+				if !p.skipped {
+					p.health.noteOversize(c.claims[slices.IndexFunc(c.claims, func(c *claim) bool { return !c.Committed() })].row)
 				}
+				p.skipped = true
+			case errors.As(c.err, new(*client.EpochError)), client.HasReason(c.err, api.Conflict):
+				stop()
+			default:
+				stop()
+				failure = c.err
+				p.health.noteRejection(c.err)
 			}
 		}
 		p.calls -= len(ended)
@@ -87,11 +106,17 @@ func (p *pass) run(ctx context.Context) (failure error) {
 		}
 		done := ctx.Done()
 		if ctx.Err() != nil {
-			if done = nil; p.calls == 0 {
-				return failure
-			}
+			done = nil
+		}
+		if (done == nil || p.ending) && p.calls == 0 {
+			return failure
+		}
+		if p.skipped && retry == nil && !later(p.store.summary().LastID, p.after) {
+			retry = time.After(p.cfg.CheckEvery)
 		}
 		select {
+		case <-retry:
+			p.ending = true
 		case <-p.news:
 		case <-done:
 		}
@@ -110,6 +135,7 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	}
 	if len(commits) > 0 {
 		p.health.noteCommit()
+		p.amidTooOld = false
 	}
 	limits := p.window()
 	known := p.store.summary().Disorder
@@ -138,11 +164,11 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 }
 
 func (p *pass) mayClaim(ctx context.Context) bool {
-	return ctx.Err() == nil && p.calls < p.window().calls && later(p.store.summary().LastID, p.after) && !p.store.notices.holdsSending()
+	return ctx.Err() == nil && !p.ending && p.calls < p.window().calls && later(p.store.summary().LastID, p.after) && !p.store.notices.holdsSending()
 }
 
 func (p *pass) window() window {
-	if p.health.rejected() {
+	if p.health.rejected() || p.cfg.Ordered && p.amidTooOld { // each of which ends an ordered call
 		return probeWindow
 	}
 	w := unorderedWindow
@@ -169,7 +195,7 @@ func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 		if p.after, bytes = old.ID, bytes+old.payloadBytes; payload == nil {
 			continue
 		}
-		c := &claim{row: old, Entry: client.Entry{ID: old.ID, Payload: payload}}
+		c := &claim{row: old, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
 		c.NeverSent, c.InDoubt = old.exposure == unsent, old.exposure != unsent
 		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
 		if c.row.exposure = sent; c.NeverSent {
@@ -232,10 +258,14 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		p.cfg.Log.Warn("another payload has committed under a transfer's ID, which cancels it",
 			"reference", next.Reference, "id", next.ID, "position", c.Result.Position)
 		next.State, next.payloadBytes = Cancelled, 0
+	case c.tooOld() && c.InDoubt:
+		p.cfg.Log.Error("a transfer may have committed so long ago that the log has forgotten it", "reference", next.Reference, "id", c.ID)
+		next.State, next.exposure, p.amidTooOld = TooOld, sent, true
 	case c.InDoubt || c.Committed():
 		next.exposure = sent
 	default:
-		next.exposure = unsent
+		// Those that an order has held back would each be found too old in their turn.
+		next.exposure, next.renewed = unsent, next.renewed || c.tooOld() || p.cfg.Ordered && p.renewing
 	}
 	t.replace(c.row, next)
 }

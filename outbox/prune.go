@@ -12,7 +12,7 @@ import (
 type Pruning struct {
 	// Before spares those that were accepted at this time or later.
 	Before time.Time
-	// Lost includes the lost ones, and so gives them up.
+	// Lost includes those that are Lost or TooOld, and so gives them up.
 	Lost bool
 }
 
@@ -39,7 +39,8 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 			func(b *book) bool { return !later(b.First, cut.Through) && b.rows() > b.Waiting },
 			func(r record) bool { return !later(r.id(), cut.Through) })
 		for _, r := range rows {
-			if after = r.ID; r.payloadBytes == 0 && r.State != Waiting && (r.State != Lost || which.Lost) {
+			unsettled := r.State == Lost || r.State == TooOld
+			if after = r.ID; unsettled && which.Lost || !unsettled && r.State != Waiting && r.payloadBytes == 0 {
 				t.replace(r, row{})
 				pruned++
 			}

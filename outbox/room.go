@@ -31,7 +31,7 @@ func (o *Outbox) checkRoom(held *summary, bytes int64) error {
 	switch free := o.diskFree.Load(); {
 	case held.Bytes+bytes > o.cfg.MaxBytes:
 		full = api.Errorf(Full, "the outbox has reached its limit of %s, with %d transfers waiting and %d others remembered; prune it, or raise the limit",
-			humanize.IBytes(uint64(o.cfg.MaxBytes)), held.Waiting, held.Committed+held.Cancelled+held.Lost)
+			humanize.IBytes(uint64(o.cfg.MaxBytes)), held.Waiting, held.rows()-held.Waiting)
 	case free < diskReserve:
 		full = api.Errorf(Full, "the outbox's disk has %s free, and it needs %s to spare", humanize.IBytes(free), humanize.IBytes(diskReserve))
 	default:

@@ -22,6 +22,8 @@ type sender struct {
 	health  health
 	// unstored counts the commits that the store still holds as waiting.
 	unstored atomic.Int64
+	// amidTooOld lasts from a transfer that turns out TooOld until the next commit. Only passes use it.
+	amidTooOld bool
 
 	news    chan struct{} // a transfer has been added or has committed
 	rewind  chan struct{} // ends the pass

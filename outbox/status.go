@@ -23,8 +23,11 @@ type Status struct {
 	Committed int64 `json:"committed"`
 	Cancelled int64 `json:"cancelled"`
 	Lost      int64 `json:"lost"`
+	TooOld    int64 `json:"too_old"`
 	// OldestWaitingMS is how long ago the oldest waiting transfer was accepted.
 	OldestWaitingMS int64 `json:"oldest_waiting_ms"`
+	// OldestWaitingAt is when. No transfer that was accepted before it is waiting.
+	OldestWaitingAt time.Time `json:"oldest_waiting_at,omitzero"`
 
 	Bytes    int64 `json:"bytes"`
 	MaxBytes int64 `json:"max_bytes"`
@@ -49,10 +52,13 @@ func (o *Outbox) Status() Status {
 	held, attempts := o.store.summary(), o.sender.gateway.Stats()
 	status := Status{
 		Gateway: held.Gateway, LogID: held.LogID, Epoch: held.Epoch,
-		Waiting: held.Waiting, Committed: held.Committed, Cancelled: held.Cancelled, Lost: held.Lost,
+		Waiting: held.Waiting, Committed: held.Committed, Cancelled: held.Cancelled, Lost: held.Lost, TooOld: held.TooOld,
 		OldestWaitingMS: held.oldestAge().Milliseconds(),
 		Bytes:           held.Bytes, MaxBytes: o.cfg.MaxBytes, Pace: attempts.Pace,
 		OutOfOrder: held.Disorder, Problems: []string{}, Attempts: attempts,
+	}
+	if held.Waiting > 0 {
+		status.OldestWaitingAt = held.OldestAt
 	}
 	report := func(problem error) {
 		if problem != nil {
@@ -75,6 +81,9 @@ func (o *Outbox) Status() Status {
 	if held.Lost > 0 {
 		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged, or had gone when a recovery undid them; put them again", held.Lost))
 	}
+	if held.TooOld > 0 {
+		report(fmt.Errorf("%d transfers may have committed so long ago that the log has forgotten them; look for their IDs in its backup", held.TooOld))
+	}
 	return status
 }
 
@@ -85,17 +94,17 @@ func (s *summary) oldestAge() time.Duration {
 	return max(time.Since(s.OldestAt), 0)
 }
 
-// List returns the first MaxListed transfers that are Waiting, or Lost, and whose
-// IDs are above after. They are in the order of their acceptance.
+// List returns the first MaxListed transfers that are Waiting, Lost or TooOld, after
+// the one with a given ID. They are in the order of their acceptance.
 func (o *Outbox) List(state State, after api.ID) ([]Transfer, error) {
-	if state != Waiting && state != Lost {
-		return nil, badField(api.Malformed, "state", "only the transfers that are %s or %s can be listed", Waiting, Lost)
+	if state != Waiting && state != Lost && state != TooOld {
+		return nil, badField(api.Malformed, "state", "only the transfers that are %s, %s or %s can be listed", Waiting, Lost, TooOld)
 	}
-	list := []Transfer{}
+	list, after := []Transfer{}, rowID(after)
 	err := o.store.repeat(func(t *tx) (more bool) {
 		rows := t.inState(state, after, MaxListed-len(list))
 		for _, r := range rows {
-			list, after = append(list, r.Transfer), r.ID
+			list, after = append(list, r.transfer()), r.ID
 		}
 		return len(rows) > 0 && len(list) < MaxListed
 	})

@@ -26,6 +26,9 @@ const (
 	// Lost has no payload to send: that is damaged, or had been dropped when a recovery undid it.
 	// Putting it again sends it again.
 	Lost State = "lost"
+	// TooOld may have committed so long ago that the log has forgotten it, so it cannot be
+	// sent again. Only a backup of the log can tell.
+	TooOld State = "too_old"
 )
 
 // Reasons that the outbox gives in an *api.Error, beside those of package api.
@@ -48,7 +51,7 @@ const MaxReferenceBytes = 200
 // Transfer is what the outbox knows of one reference.
 type Transfer struct {
 	Reference string `json:"reference"`
-	// ID is the one that the transfer has in the log.
+	// ID is the one that the transfer has in the log. It can change once, while the transfer waits.
 	ID         api.ID    `json:"id"`
 	State      State     `json:"state"`
 	AcceptedAt time.Time `json:"accepted_at"`

@@ -151,6 +151,8 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 		return err
 	case transfer.State == outbox.Cancelled:
 		return api.Errorf(outbox.WasCancelled, "reference %q was cancelled", transfer.Reference)
+	case transfer.State == outbox.TooOld:
+		return api.Errorf(api.TooOld, "reference %q may have committed so long ago that the log has forgotten it; look for ID %s in the log's backup", transfer.Reference, transfer.ID)
 	case transfer.State == outbox.Committed:
 		return answer(w, http.StatusOK, transfer)
 	}

@@ -144,7 +144,7 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 		"PUT /v1/outbox/": "reference", "PUT /v1/outbox/a%0A": "control", "PUT /v1/outbox/caf%E9": "UTF-8",
 		"PUT /v1/outbox/" + strings.Repeat("x", 201): "200 bytes",
 		"PUT /v1/outbox/a?7":                         "%3F", "PUT /v1/outbox/a?wait=5": "unit", "PUT /v1/outbox/a?wait=2m": "at most 60s",
-		"POST /v1/outbox/a": "takes DELETE, GET, PUT", "PUT /v1/box/a": "openapi.yaml", "GET /v1/outbox": "waiting or lost", "GET /v1/outbox?state=lost&after=7": "after",
+		"POST /v1/outbox/a": "takes DELETE, GET, PUT", "PUT /v1/box/a": "openapi.yaml", "GET /v1/outbox": "waiting, lost or too_old", "GET /v1/outbox?state=lost&after=7": "after",
 		"POST /v1/prune": "before", "POST /v1/prune?before=2027-01-01T00:00:00Z&lost=maybe": "true or false",
 	} {
 		s.want(line, "pay", 400, cause)

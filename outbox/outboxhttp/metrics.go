@@ -25,7 +25,8 @@ func collect(status outbox.Status, out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, nil, value) }
 
 	for state, count := range map[outbox.State]int64{
-		outbox.Waiting: status.Waiting, outbox.Committed: status.Committed, outbox.Cancelled: status.Cancelled, outbox.Lost: status.Lost,
+		outbox.Waiting: status.Waiting, outbox.Committed: status.Committed, outbox.Cancelled: status.Cancelled,
+		outbox.Lost: status.Lost, outbox.TooOld: status.TooOld,
 	} {
 		emit(prometheus.GaugeValue, "transfers", "References that the outbox remembers.", prometheus.Labels{"state": string(state)}, float64(count))
 	}

@@ -41,6 +41,9 @@ paths:
         "409":
           description: The reference has another payload (conflict), or has been cancelled (cancelled).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "410":
+          description: The transfer may have committed so long ago that the log has forgotten it (too_old).
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "413":
           description: The payload is over 256 KiB (too_large).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -78,7 +81,7 @@ paths:
       operationId: list
       summary: List up to 1,000 transfers in one state, in the order of their acceptance.
       parameters:
-        - {name: state, in: query, required: true, schema: {type: string, enum: [waiting, lost]}}
+        - {name: state, in: query, required: true, schema: {type: string, enum: [waiting, lost, too_old]}}
         - {name: after, in: query, description: The id of the last transfer on the page before., schema: {type: string, format: uuid}}
       responses:
         "200":
@@ -99,7 +102,7 @@ paths:
       summary: Forget old references. Those that are waiting, or whose payloads are still kept, stay.
       parameters:
         - {name: before, in: query, required: true, description: Only references accepted before this time., schema: {type: string, format: date-time}}
-        - {name: lost, in: query, description: Whether to forget lost transfers too., schema: {type: boolean, default: false}}
+        - {name: lost, in: query, description: Whether to forget lost and too_old transfers too., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: How many references were forgotten.
@@ -187,14 +190,14 @@ components:
       properties:
         reference: {type: string}
         id: {type: string, format: uuid, description: The transfer's ID in the log.}
-        state: {type: string, enum: [waiting, committed, cancelled, lost]}
+        state: {type: string, enum: [waiting, committed, cancelled, lost, too_old]}
         accepted_at: {type: string, format: date-time}
         position: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
         committed_at: {type: string, format: date-time}
     Status:
       type: object
-      required: [gateway, waiting, committed, cancelled, lost, oldest_waiting_ms, bytes, max_bytes, full, pace, problems]
+      required: [gateway, waiting, committed, cancelled, lost, too_old, oldest_waiting_ms, bytes, max_bytes, full, pace, problems]
       properties:
         gateway: {type: string}
         log_id: {type: string, format: uuid}
@@ -203,6 +206,8 @@ components:
         committed: {$ref: "#/components/schemas/Count"}
         cancelled: {$ref: "#/components/schemas/Count"}
         lost: {$ref: "#/components/schemas/Count"}
+        too_old: {$ref: "#/components/schemas/Count"}
+        oldest_waiting_at: {type: string, format: date-time, description: No transfer that was accepted before this is waiting.}
         oldest_waiting_ms: {$ref: "#/components/schemas/Count"}
         bytes: {$ref: "#/components/schemas/Count"}
         max_bytes: {$ref: "#/components/schemas/Count"}

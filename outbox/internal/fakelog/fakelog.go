@@ -6,10 +6,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
@@ -19,6 +21,8 @@ var Key = client.Key{Gateway: "shop", Secret: [api.KeyBytes]byte{7}}
 // Log is the fake validator's log, with epochs and ordered sequences.
 type Log struct {
 	*servicetest.Fake
+	// ProxyLimit, if set, is the most bytes of payload that a proxy passes in one unordered request.
+	ProxyLimit atomic.Int64
 
 	mu      sync.Mutex
 	info    api.Info
@@ -157,6 +161,13 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 
 func (k link) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) error {
+		size := 0
+		for _, w := range writes {
+			size += len(w.Payload)
+		}
+		if limit := l.ProxyLimit.Load(); limit > 0 && int64(size) > limit {
+			return endpoint.ErrProxyLimit
+		}
 		results = make([]api.Result, len(writes))
 		l.Submit(writes, results, func() {})
 		return nil

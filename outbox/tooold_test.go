@@ -1,0 +1,105 @@
+package outbox_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/outbox"
+)
+
+// forgetAll has the log forget an ID that is later than any of the outbox's.
+func (s *shop) forgetAll() {
+	s.log.Judge(func(w api.Write) api.Result {
+		if w.ID.Version() == 7 {
+			return api.Result{Outcome: api.Invalid, Reason: api.TooOld, Position: 1000}
+		}
+		return api.Result{}
+	})
+}
+
+func TestABacklogThatHasGrownTooOldStillDrains(t *testing.T) {
+	for _, ordered := range []bool{false, true} {
+		t.Run(fmt.Sprint("ordered=", ordered), func(t *testing.T) {
+			s := newShop(t, outbox.Config{Ordered: ordered, CheckEvery: time.Millisecond})
+			s.log.SetDown(true)
+			references := s.putMany(600)
+			accepted, err := s.List(outbox.Waiting, api.ID{})
+			must(t, err)
+			backup := s.log.Copy()
+			s.forgetAll()
+			s.log.SetDown(false)
+			s.drain()
+			s.wantLog(references...)
+			for i, payload := range s.log.Payloads() {
+				if ordered && payload != accepted[i].Reference {
+					t.Fatalf("position %d holds %s, and not %s", i+1, payload, accepted[i].Reference)
+				}
+			}
+
+			// A log that remembers more would take the old IDs too, so the new ones must last.
+			renewed := s.await(references[0], outbox.Committed).ID
+			must(t, s.Close())
+			s.log.Judge(nil)
+			s.open()
+			s.restoreFrom(backup)
+			s.wantLog(references...)
+			if id := s.await(references[0], outbox.Committed).ID; id != renewed || id.Version() != 4 {
+				t.Errorf("its ID was %s, and is now %s", renewed, id)
+			}
+		})
+	}
+}
+
+func TestWhatMayHaveCommittedLongAgoIsNeitherRenewedNorFailed(t *testing.T) {
+	s := newShop(t, outbox.Config{Ordered: true, CheckEvery: time.Millisecond})
+	s.log.Judge(func(api.Write) api.Result { return api.Result{Outcome: api.Unknown, Reason: api.TimedOut} })
+	s.put("unanswered")
+	waitFor(t, "an attempt", func() bool { return s.Status().Attempts.Unknown > 0 })
+	s.forgetAll()
+	s.await("unanswered", outbox.TooOld)
+	s.commit("next")
+
+	wantRefusal(t, outbox.AlreadySent)(s.Cancel("unanswered"))
+	listed, err := s.List(outbox.TooOld, api.ID{})
+	if status := s.Status(); err != nil || len(listed) != 1 || status.TooOld != 1 || len(status.Problems) != 1 {
+		t.Errorf("it lists %+v, %v, and its status is %+v", listed, err, status)
+	}
+	if got := s.log.Payloads(); !slices.Equal(got, []string{"unanswered", "next"}) {
+		t.Errorf("the log holds %q", got)
+	}
+
+	s.log.Judge(nil)
+	s.restoreFrom(s.log.Copy())
+	s.wantLog("next", "unanswered")
+}
+
+func TestTransfersThatAreTooLargeForAProxyHoldUpNoOthers(t *testing.T) {
+	s := newShop(t, outbox.Config{CheckEvery: 20 * time.Millisecond})
+	s.log.ProxyLimit.Store(1000)
+	const large = 20 // more than the calls that the sender makes at once
+	for i := range large {
+		_, err := s.Put(fmt.Sprint("large-", i), make([]byte, 2000))
+		must(t, err)
+		s.commit(fmt.Sprint("small-", i))
+	}
+	waitFor(t, "the problem", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), `"large-0"`) })
+	s.log.ProxyLimit.Store(0)
+	s.drain()
+	if status := s.Status(); status.Committed != 2*large || len(status.Problems) > 0 {
+		t.Errorf("the status is %+v", status)
+	}
+}
+
+func TestTheStatusSaysBeforeWhenNothingWaits(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.commit("january")
+	s.log.SetDown(true)
+	s.put("february", "march")
+	if first, err := s.Get("february"); err != nil || !s.Status().OldestWaitingAt.Equal(first.AcceptedAt) {
+		t.Errorf("%+v, %v waits, and the status is %+v", first, err, s.Status())
+	}
+}
