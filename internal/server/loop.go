@@ -54,7 +54,7 @@ func newLoop() *loop {
 	l.started = time.Now()
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
 	for worker, count := range []int{
-		host.LogWriter: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers,
+		host.LogWriter: 1, host.LogAhead: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers,
 	} {
 		l.jobs[worker] = make(chan func(), queuedJobs)
 		for range count {
@@ -81,8 +81,9 @@ func (l *loop) SetPeers(addresses map[string]string)              { l.links.SetP
 
 func (l *loop) Go(worker host.Worker, work, done func()) {
 	l.jobs[worker] <- func() {
-		work()
-		l.done <- done
+		if work(); done != nil {
+			l.done <- done
+		}
 	}
 }
 

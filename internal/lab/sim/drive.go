@@ -45,6 +45,7 @@ type file struct {
 	unsyncedFrom  int64
 	unsyncedBytes int
 	contents      []*content
+	syncs         int
 }
 
 func inLog(name string) bool { return strings.HasPrefix(name, "log-") }
@@ -154,13 +155,20 @@ func (f *file) WriteAt(data []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// Sync covers what had been written when it began, and no more.
 func (f *file) Sync() error {
-	if err := f.p.sync(f.unsyncedBytes, f.File.Sync); err != nil {
-		return err
+	size, _ := f.Size() // the sync fails too
+	bytes, contents, syncs := f.unsyncedBytes, len(f.contents), f.syncs
+	if err := f.p.sync(bytes, memdisk.BeginSync(f.File)); err != nil || f.syncs != syncs {
+		return err // or a later sync has overtaken it
 	}
-	f.p.ledger.onSynced(f.p.machine, f.contents)
-	f.contents, f.unsyncedBytes = nil, 0
-	f.p.drive.unsynced = slices.DeleteFunc(f.p.drive.unsynced, func(other *file) bool { return other == f })
+	f.p.ledger.onSynced(f.p.machine, f.contents[:contents])
+	f.contents, f.unsyncedBytes, f.unsyncedFrom, f.syncs = f.contents[contents:], f.unsyncedBytes-bytes, size, syncs+1
+	if f.unsyncedBytes == 0 {
+		f.p.drive.unsynced = slices.DeleteFunc(f.p.drive.unsynced, func(other *file) bool { return other == f })
+	} else {
+		f.p.reach("append during a sync")
+	}
 	return nil
 }
 

@@ -11,6 +11,9 @@ import (
 // maxJobs is the length of a server's queues, beyond which its loop would block.
 const maxJobs = 256
 
+// aheadBytes is so few that most syncs have an append beside them.
+const aheadBytes = 512
+
 // task is a coroutine. It stands still inside a sync while the rest of the
 // world moves on, yet only one thing ever runs at a time.
 type task struct {
@@ -79,6 +82,9 @@ func (p *process) resumeAt(when time.Duration, t *task) {
 // Go implements host.Host. A job's work and its done are separate events.
 func (p *process) Go(worker host.Worker, work, done func()) {
 	ws := &p.workers
+	if done == nil {
+		done = func() {}
+	}
 	switch {
 	case ws.external != nil:
 		*ws.external = job{work, done}
@@ -104,7 +110,7 @@ func (p *process) Go(worker host.Worker, work, done func()) {
 		ws.queued[worker] = append(ws.queued[worker], job{work, done})
 		p.after(p.between(0, ms/10), func() { p.do(p.startJobs) })
 	}
-	if max(ws.reading, len(ws.queued[host.LogWriter]), len(ws.queued[host.Upkeep])) > maxJobs {
+	if max(ws.reading, len(ws.queued[host.LogWriter]), len(ws.queued[host.LogAhead]), len(ws.queued[host.Upkeep])) > maxJobs {
 		p.failf("%s has more than %d jobs waiting for one worker", p, maxJobs)
 	}
 }
@@ -120,8 +126,8 @@ func (p *process) soon(step func()) {
 
 func (p *process) startJobs() {
 	ws := &p.workers
-	for _, worker := range []host.Worker{host.Upkeep, host.LogWriter} {
-		if ws.busy[worker] || ws.busy[host.LogWriter] || len(ws.queued[worker]) == 0 {
+	for _, worker := range []host.Worker{host.Upkeep, host.LogWriter, host.LogAhead} {
+		if ws.busy[worker] || ws.busy[host.LogWriter] && worker != host.LogAhead || len(ws.queued[worker]) == 0 {
 			continue
 		}
 		next := ws.queued[worker][0]

@@ -3,9 +3,6 @@ package consensus
 import (
 	"testing"
 	"time"
-
-	"github.com/weirlog/weir/internal/storage/disk/memdisk"
-	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 const ms = time.Millisecond
@@ -15,30 +12,18 @@ const ms = time.Millisecond
 func saveEveryMillisecond(t *testing.T, syncEnds func(start time.Duration) time.Duration) (wait, held time.Duration) {
 	t.Helper()
 	const length, measured = 6 * time.Second, time.Second
-	log, _, err := logstore.Open(memdisk.New(), logstore.Options{})
-	must(t, err)
-	h := &heldJobs{}
-	var now, ends, waited, saves time.Duration
-	w := NewWriter(log, logstore.State{}, h, func() time.Time { return time.Unix(1e9, 0).Add(now) })
-	for ; now < length; now += ms {
-		if ends > 0 && now >= ends {
-			jobs := h.jobs
-			h.jobs, ends = nil, 0
-			for _, job := range jobs {
-				job()
-			}
-		}
-		asked := now
-		w.Save(1, 0, 0, func() {
-			if now >= length-measured {
-				waited, saves = waited+now-asked, saves+1
+	var waited, saves time.Duration
+	r := newRig(t, syncEnds)
+	for ; r.now < length; r.now += ms {
+		r.work()
+		asked := r.now
+		r.Save(1, 0, 0, func() {
+			if r.now >= length-measured {
+				waited, saves = waited+r.now-asked, saves+1
 			}
 		})
-		w.Advance(false)
-		if w.writing > 0 && ends == 0 {
-			ends = syncEnds(now)
-		}
-		if now >= length-measured && !w.Due().IsZero() {
+		due := r.Advance(false)
+		if r.work(); r.now >= length-measured && !due.IsZero() && r.syncing == nil {
 			held += ms
 		}
 	}

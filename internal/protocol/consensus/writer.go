@@ -1,8 +1,7 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 )
 
 const (
-	// A validator that is catching up still syncs, and so answers, regularly.
-	maxSyncBytes = 4 << 20
 	retimeAbove  = 250 * time.Millisecond
 	fullDiskWait = 100 * time.Millisecond
 	// delayMemory is the longest that one slow sync shows in the delay.
@@ -33,14 +30,14 @@ type Writer struct {
 	// queue is bounded by the leader's limit on what is in flight to a follower,
 	// and on the leader by credit.
 	queue   []*change
-	writing int // how many changes at the front are with the worker
+	handed  int // how many changes at the front have gone to the workers
+	jobs    int // of the LogWriter, that have not been heard from
 	retryAt time.Time
-	spacing Spacing
+	handoff handoff
 
 	wanted  logstore.State // once the whole queue is written
 	durable logstore.State
-	local   []byte // to go out with the next sync
-	unsaved []byte // what the sync under way took of that
+	local   []byte // to go out with the next change
 
 	lastDelay time.Duration
 	// startedAt and finishedAt are those of the last write that succeeded.
@@ -48,7 +45,6 @@ type Writer struct {
 	syncs                 uint64
 	err                   error
 
-	holdEntries bool
 	// onDurable is the running Raft's, if there is one.
 	onDurable func(entries []*raftpb.Entry, responses []*raftpb.Message)
 }
@@ -59,18 +55,16 @@ type change struct {
 	state     logstore.State
 	responses []*raftpb.Message
 	queuedAt  time.Time
-	// promise is set if the change holds something that peers will rely on.
-	promise bool
-	sync    bool
 	// then is called once it is durable; alone, if set, runs in its place.
 	then  func()
 	alone func() error
 }
 
-// NewWriter continues from the state that the log was opened with.
-func NewWriter(log *logstore.Log, state logstore.State, h host.Host, now func() time.Time) *Writer {
+// NewWriter continues from the state that the log was opened with. While a sync is
+// under way, it appends for the next whenever aheadBytes have gathered.
+func NewWriter(log *logstore.Log, state logstore.State, h host.Host, now func() time.Time, aheadBytes int) *Writer {
 	state.Local = nil
-	return &Writer{log: log, host: h, now: now, wanted: state, durable: state}
+	return &Writer{log: log, host: h, now: now, wanted: state, durable: state, handoff: handoff{log: log, now: now, aheadBytes: aheadBytes}}
 }
 
 // State is the term, vote and commit index, whether durable yet or not.
@@ -105,14 +99,14 @@ func (w *Writer) Delay() time.Duration {
 	return max(w.lastDelay, min(w.Stalled(), w.now().Sub(w.startedAt)))
 }
 
-// SetLocal has local saved by the next sync, whatever causes that.
+// SetLocal has local saved with the next change, whatever that is.
 func (w *Writer) SetLocal(local []byte) { w.local = local }
 
 // Flush saves the commit index and any SetLocal, if no sync is on its way. It also
 // times a slow disk again, which in an idle cluster would pass for slow for ever.
 func (w *Writer) Flush() {
 	if w.Idle() && (w.local != nil || w.wanted.Commit != w.durable.Commit || w.lastDelay > retimeAbove) {
-		w.enqueue(&change{sync: true})
+		w.enqueue(&change{})
 	}
 }
 
@@ -120,26 +114,24 @@ func (w *Writer) Flush() {
 // calls then. No Raft may be running.
 func (w *Writer) Save(term, vote, commit uint64, then func()) {
 	w.wanted.Term, w.wanted.Vote, w.wanted.Commit = term, vote, commit
-	w.enqueue(&change{promise: true, sync: true, then: then})
+	w.promise(&change{then: then})
 }
 
 // Alone runs work on the log once all before it is written, and then calls then.
 func (w *Writer) Alone(work func() error, then func()) {
-	w.enqueue(&change{sync: true, alone: work, then: then})
+	w.enqueue(&change{alone: work, then: then})
 }
 
 // append takes a MsgStorageAppend, with any other messages that must wait for it.
 func (w *Writer) append(m *raftpb.Message, responses []*raftpb.Message) {
-	c := &change{entries: m.GetEntries(), promise: len(m.GetEntries()) > 0}
+	promises := len(m.GetEntries()) > 0
 	if m.Term != nil {
-		c.promise = c.promise || m.GetTerm() != w.wanted.Term || m.GetVote() != w.wanted.Vote
+		promises = promises || m.GetTerm() != w.wanted.Term || m.GetVote() != w.wanted.Vote
 		w.wanted.Term, w.wanted.Vote, w.wanted.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
-	c.sync = c.promise
 	switch {
-	case c.sync:
-		c.responses = supersede(nil, responses)
-		w.enqueue(c)
+	case promises:
+		w.promise(&change{entries: m.GetEntries(), responses: supersede(nil, responses)})
 	case w.Idle():
 		w.onDurable(nil, responses)
 	default:
@@ -166,110 +158,69 @@ func supersede(older, newer []*raftpb.Message) []*raftpb.Message {
 	return older
 }
 
+// promise queues a change that peers will rely on. Only those raise the counter:
+// if saving notes did, peers would never stop saving theirs.
+func (w *Writer) promise(c *change) {
+	w.wanted.Counter++
+	w.enqueue(c)
+}
+
 func (w *Writer) enqueue(c *change) {
 	c.state, c.queuedAt = w.wanted, w.now()
+	if c.alone == nil {
+		c.state.Local, w.local = w.local, nil
+	}
 	w.queue = append(w.queue, c)
 }
 
-// Advance starts the next sync, if there is none under way. holdEntries keeps
-// entries off a disk that is nearly full, until a call says otherwise.
-func (w *Writer) Advance(holdEntries bool) {
-	w.holdEntries = holdEntries
-	w.writeNext()
-}
-
-// Due is when Advance must be called for a sync that is being spaced from the
-// last. It is zero if there is none.
-func (w *Writer) Due() time.Time {
-	if next := w.spacing.Next(); w.writing == 0 && !w.Idle() && w.now().Before(next) && w.queuedBytes() < UnspacedBytes {
-		return next
-	}
-	return time.Time{}
-}
-
-func (w *Writer) writeNext() {
-	if w.writing > 0 || w.Idle() || w.err != nil || w.now().Before(w.retryAt) {
-		return
+// Advance gives the workers what they may take, and returns when it must next be called,
+// or the zero time. holdEntries keeps entries off a disk that is nearly full.
+func (w *Writer) Advance(holdEntries bool) (next time.Time) {
+	if w.Idle() || w.err != nil || w.now().Before(w.retryAt) {
+		return time.Time{}
 	}
 	if first := w.queue[0]; first.alone != nil {
-		w.run(1, first.alone, func() {})
-		return
-	}
-	if !w.Due().IsZero() {
-		return
-	}
-	count, entries, promise := w.nextGroup()
-	if w.holdEntries && len(entries) > 0 {
-		return
-	}
-	state := w.queue[count-1].state
-	if count == len(w.queue) {
-		state.Commit = w.wanted.Commit
-	}
-	state.Counter, state.Local, w.local = w.durable.Counter, w.local, nil
-	if promise {
-		// Saving notes must not raise the counter, or peers would never stop saving theirs.
-		state.Counter++
-	}
-	w.spacing.Start(w.now(), size(entries))
-	w.run(count, func() error {
-		if err := w.log.Append(entries, state); err != nil {
-			return err
+		if w.jobs == 0 {
+			w.run(func() (int, error) { return 1, first.alone() })
 		}
-		if err := w.log.Sync(); err != nil {
-			return fmt.Errorf("%w: %s", errSyncFailed, err.Error()) // not wrapped: even ENOSPC is final here
-		}
-		return nil
-	}, func() {
-		w.syncs++
-		w.spacing.Finish(w.now())
-		w.durable, w.durable.Local = state, nil
-		if promise {
-			// A failure only weakens one of the ways in which a restore shows.
-			w.host.Go(host.LogWriter, func() { _ = w.log.Announce(state.Counter) }, func() {})
-		}
-	})
-	w.unsaved = state.Local
-}
-
-var errSyncFailed = errors.New("a sync failed, so the disk may not hold what was written")
-
-// nextGroup merges the changes that one sync will cover.
-func (w *Writer) nextGroup() (count int, entries []*raftpb.Entry, promise bool) {
-	bytes := 0
-	for _, c := range w.queue {
-		if c.alone != nil || bytes >= maxSyncBytes {
+		return time.Time{}
+	}
+	for ; w.handed < len(w.queue); w.handed++ {
+		if c := w.queue[w.handed]; c.alone != nil || holdEntries && len(c.entries) > 0 || !w.handoff.add(c) {
 			break
 		}
-		entries = extend(entries, c.entries)
-		bytes += size(c.entries)
-		promise = promise || c.promise
-		count++
 	}
-	return count, entries, promise
+	work := w.handoff.takeWork(w.jobs > 0)
+	if work.sync {
+		w.run(w.handoff.sync)
+	}
+	if work.ahead {
+		w.host.Go(host.LogAhead, w.handoff.appendAhead, nil)
+	}
+	return work.syncAt
 }
 
-// run gives the worker the first count changes. On a full disk they stay queued
-// and are tried again; any other failure is final.
-func (w *Writer) run(count int, work func() error, succeeded func()) {
-	w.writing = count
-	startedAt := w.now()
-	var err error
-	w.host.Go(host.LogWriter, func() { err = work() }, func() {
-		w.writing = 0
-		unsaved := w.unsaved
-		w.unsaved = nil
+// run gives the worker a job, which makes some changes at the front of the queue durable.
+// On a full disk they stay queued and are tried again; any other failure is final.
+func (w *Writer) run(job func() (changes int, err error)) {
+	w.jobs++
+	var (
+		startedAt time.Time
+		changes   int
+		err       error
+	)
+	w.host.Go(host.LogWriter, func() {
+		startedAt = w.now()
+		changes, err = job()
+	}, func() {
+		w.jobs--
 		switch {
 		case disk.IsFull(err):
 			w.retryAt = w.now().Add(fullDiskWait)
-			if w.local == nil {
-				w.local = unsaved
-			}
 		case err != nil:
-			w.err = err
-		default:
-			succeeded()
-			w.finish(count, startedAt)
+			w.err = cmp.Or(w.err, err)
+		case changes > 0:
+			w.finish(changes, startedAt)
 		}
 	})
 }
@@ -282,7 +233,14 @@ func (w *Writer) finish(count int, startedAt time.Time) {
 	now := w.now()
 	w.lastDelay = max(min(now.Sub(done[0].queuedAt), now.Sub(w.startedAt)), min(w.lastDelay, delayMemory)-now.Sub(w.finishedAt))
 	w.startedAt, w.finishedAt = startedAt, now
-	w.writeNext() // the disk is the limit, so it gets its next work first
+	if last := done[count-1]; last.alone == nil {
+		if counter := last.state.Counter; counter > w.durable.Counter {
+			// A failure only weakens one of the ways in which a restore shows.
+			w.host.Go(host.LogAhead, func() { _ = w.log.Announce(counter) }, nil)
+		}
+		w.handed, w.syncs = w.handed-count, w.syncs+1
+		w.durable, w.durable.Local = last.state, nil
+	}
 
 	var entries []*raftpb.Entry
 	var responses []*raftpb.Message

@@ -8,9 +8,11 @@ import "github.com/weirlog/weir/internal/network/wire"
 // Worker is a place to do work that would hold up the loop.
 type Worker uint8
 
-// The workers. The first two run their jobs one at a time, in order.
+// The workers. The first three run their jobs one at a time, in order.
 const (
 	LogWriter Worker = iota
+	// LogAhead does what the log's next sync would otherwise wait for.
+	LogAhead
 	Upkeep
 	Readers
 	// Lookups find IDs. Writes wait for them, so no catch-up read may be in their way.
@@ -37,7 +39,7 @@ type Host interface {
 	Drop(peer string)
 	// SetPeers says whom to keep links to, by name and address.
 	SetPeers(addresses map[string]string)
-	// Go runs work off the loop, and then done on it. Callers keep few jobs
-	// outstanding.
+	// Go runs work off the loop, and then done on it, unless that is nil.
+	// Callers keep few jobs outstanding.
 	Go(worker Worker, work, done func())
 }

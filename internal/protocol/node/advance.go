@@ -36,8 +36,7 @@ func (n *Node) Advance() (next time.Time) {
 		next = earliest(n.tickedAt.Add(tick), n.lead(now))
 		next = earliest(next, n.Ingress.Advance(now, n.situation()))
 	}
-	n.writer.Advance(n.holdEntries)
-	next = earliest(next, n.writer.Due())
+	next = earliest(next, n.writer.Advance(n.holdEntries))
 	n.Reader.Publish(n.applied)
 	n.sendPulses(now)
 	return next

@@ -78,6 +78,8 @@ type Options struct {
 	BatchCacheBytes int
 	// SpreadRate is how many bytes a second relaying must spare the leader.
 	SpreadRate float64
+	// AheadBytes is the least that is appended to the log during a sync.
+	AheadBytes int
 	// Reads is the level that the validator says it reads. Tests lower it to play an older release.
 	Reads record.Level
 }
@@ -131,6 +133,7 @@ func Open(o Options) (*Node, error) {
 	o.TargetDelay = cmp.Or(o.TargetDelay, flow.DefaultTarget)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
 	o.ReplayBytes = cmp.Or(o.ReplayBytes, defaultReplayBytes)
+	o.AheadBytes = cmp.Or(o.AheadBytes, consensus.DefaultAheadBytes)
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
 	o.Reads = cmp.Or(o.Reads, record.NewestLevel)
 	if o.TimeOfDay == nil {
@@ -153,7 +156,7 @@ func Open(o Options) (*Node, error) {
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
 	n.Reader.TimeOfDay = n.shownTime
 	n.transfers = n.newTransfers()
-	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now)
+	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now, o.AheadBytes)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.Ingress = ingress.New(ingress.Options{

@@ -127,8 +127,9 @@ func (r *rig) turn() {
 	r.Advance()
 	for len(r.jobs) > 0 {
 		job := r.jobs[0]
-		r.jobs = r.jobs[1:]
-		job()
+		if r.jobs = r.jobs[1:]; job != nil {
+			job()
+		}
 	}
 }
 

@@ -12,7 +12,7 @@
 //     suspect, and stays so until the caller has taken a new identity.
 //
 // It has no goroutines, timers or randomness of its own. One goroutine, the
-// writer, calls Append, Sync, Announce, Rotate and Reset. Any goroutine may call
+// writer, calls Append, Sync, Rotate and Reset. Any goroutine may call
 // the rest at the same time; of those only Repair and Close wait for the writer.
 package logstore
 
@@ -129,6 +129,12 @@ type Log struct {
 
 	writing sync.Mutex
 	writer  writer
+	// Sync lends the writer to AppendDuringSync, while it waits for the disk.
+	lending sync.Mutex
+	lent    bool
+
+	announcing sync.Mutex
+	counter    numberFile
 
 	// trimming is held while segments are removed, and guards first.
 	trimming sync.Mutex
@@ -150,6 +156,7 @@ type Log struct {
 	// suspect is whether the folder holds a suspicion, and renewed whether a
 	// new State.Local has been synced since Open.
 	suspect, renewed bool
+	syncedCounter    uint64
 	// failure is why nothing more may be written.
 	failure error
 }

@@ -76,7 +76,8 @@ func inspect(fs disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 	}
 	l := &Log{
 		fs: fs, options: o,
-		writer:    writer{state: found.state, counter: numberFile{prefix: counterPrefix}},
+		writer:    writer{state: found.state},
+		counter:   numberFile{prefix: counterPrefix},
 		first:     numberFile{prefix: firstPrefix},
 		segments:  found.chain,
 		trimBelow: math.MaxUint64,
@@ -121,7 +122,7 @@ func (l *Log) mend(found *survey) error {
 	if l.options.Archive {
 		slices.Reverse(found.firsts) // so that the earliest start is the one to stay
 	}
-	if err := errors.Join(l.writer.counter.adopt(l.fs, found.counters), l.first.adopt(l.fs, found.firsts)); err != nil {
+	if err := errors.Join(l.counter.adopt(l.fs, found.counters), l.first.adopt(l.fs, found.firsts)); err != nil {
 		return err
 	}
 	if len(found.chain) == 0 {

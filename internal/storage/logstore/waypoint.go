@@ -31,14 +31,23 @@ type stride struct {
 	number   int64
 }
 
+func (l *Log) stride() stride {
+	return stride{l.writer.segment.sequence, l.writer.end / l.options.strideBytes()}
+}
+
+func (l *Log) waypointDue() bool {
+	current := l.stride()
+	return current != l.writer.waypointed && current.number > 0
+}
+
 // dueWaypoint returns the encoded frame that the next append should start with, if
 // any, and the stride that then needs no other.
 func (l *Log) dueWaypoint() (encoded []byte, served stride) {
 	w, strideBytes := &l.writer, l.options.strideBytes()
-	current := stride{w.segment.sequence, w.end / strideBytes}
-	if current == w.waypointed || current.number == 0 || w.synced != w.end {
+	if !l.waypointDue() || w.synced != w.end {
 		return nil, w.waypointed
 	}
+	current := l.stride()
 	l.mu.Lock()
 	c := w.segment.contents
 	l.mu.Unlock()

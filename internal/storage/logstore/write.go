@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -27,10 +28,8 @@ type writer struct {
 	// waypointed is the last stride that needs no more waypoints.
 	waypointed stride
 
-	state         State
-	localChanged  bool
-	syncedCounter uint64
-	counter       numberFile
+	state        State
+	localChanged bool
 
 	frames []frame
 	buffer []byte
@@ -43,6 +42,28 @@ type writer struct {
 func (l *Log) Append(entries []*raftpb.Entry, s State) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	return l.append(entries, s)
+}
+
+// AppendDuringSync is an Append for the next Sync, made while another waits for the disk,
+// so that the disk need not then wait for it. It reports false, and changes nothing, at any
+// other time, and for what can only follow a sync: an override, a new segment or a waypoint.
+func (l *Log) AppendDuringSync(entries []*raftpb.Entry, s State) bool {
+	l.lending.Lock()
+	defer l.lending.Unlock()
+	if !l.lent || l.writer.hasFooter || l.waypointDue() || len(entries) > 0 && entries[0].GetIndex() <= l.Last().Index {
+		return false
+	}
+	return l.append(entries, s) == nil // an Append will meet the same error
+}
+
+func (l *Log) lend(lent bool) {
+	l.lending.Lock()
+	defer l.lending.Unlock()
+	l.lent = lent
+}
+
+func (l *Log) append(entries []*raftpb.Entry, s State) error {
 	if err := l.writable(); err != nil {
 		return err
 	}
@@ -185,15 +206,25 @@ func (l *Log) Sync() error {
 			return err
 		}
 	}
-	return l.sync()
+	return l.syncWith(func() error {
+		file := l.writer.segment.file
+		l.lend(true)
+		err := file.Sync()
+		l.lend(false)
+		// A sync that undid a write meanwhile may have been the one to hear of a failure.
+		return cmp.Or(err, l.writable())
+	})
 }
 
-func (l *Log) sync() error {
+func (l *Log) sync() error { return l.syncWith(l.writer.segment.file.Sync) }
+
+func (l *Log) syncWith(syncFile func() error) error {
 	w := &l.writer
 	if w.synced == w.end {
 		return nil
 	}
-	if err := l.mustHold(w.segment.file.Sync()); err != nil {
+	end, counter, localChanged := w.end, w.state.Counter, w.localChanged
+	if err := l.mustHold(syncFile()); err != nil {
 		return err
 	}
 	if !w.published {
@@ -201,27 +232,29 @@ func (l *Log) sync() error {
 			return err
 		}
 	}
-	w.synced, w.syncedCounter = w.end, w.state.Counter
+	w.synced = end
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.trimBelow, l.renewed = math.MaxUint64, w.localChanged
+	l.trimBelow, l.renewed, l.syncedCounter = math.MaxUint64, localChanged, counter
 	return nil
 }
 
 // Announce keeps a copy of a synced counter in a file's name, with no sync.
 // Open takes a log whose counter is behind that name for a restored one.
 func (l *Log) Announce(counter uint64) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	if err := l.writable(); err != nil {
-		return err
+	l.announcing.Lock()
+	defer l.announcing.Unlock()
+	l.mu.Lock()
+	synced, failure := l.syncedCounter, l.failure
+	l.mu.Unlock()
+	if failure != nil {
+		return failure
 	}
-	w := &l.writer
-	if counter > w.syncedCounter {
-		return fmt.Errorf("announce counter %d: only %d is synced", counter, w.syncedCounter)
+	if counter > synced {
+		return fmt.Errorf("announce counter %d: only %d is synced", counter, synced)
 	}
 	// A name that lags is weaker evidence but never false, so it can wait for space.
-	return unlessFull(w.counter.set(l.fs, max(counter, w.counter.value)))
+	return unlessFull(l.counter.set(l.fs, max(counter, l.counter.value)))
 }
 
 // finish syncs, and then adds a frame to prove it. Without that frame the next

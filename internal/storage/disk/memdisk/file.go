@@ -3,10 +3,13 @@ package memdisk
 import (
 	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // blockBytes is the unit in which writes are lost. It is smaller than any real
@@ -59,12 +62,16 @@ func (n *inode) writeBack(s span) {
 	}
 }
 
-func (n *inode) sync() {
-	n.durable = resized(n.durable[:n.shortest], len(n.data))
+// sync covers the file up to a size. What lies beyond was appended while the sync ran.
+func (n *inode) sync(size int) {
+	size = min(max(size, n.shortest), len(n.data))
+	n.durable = resized(n.durable[:n.shortest], size)
 	for _, s := range n.dirty {
 		n.writeBack(s)
 	}
-	n.dirty, n.shortest = n.dirty[:0], len(n.data)
+	if n.dirty, n.shortest = n.dirty[:0], size; size < len(n.data) {
+		n.dirty = append(n.dirty, span{size / blockBytes, (len(n.data)-1)/blockBytes + 1})
+	}
 }
 
 // losePower keeps none, all or a random share of what is unsynced. The size is
@@ -192,7 +199,15 @@ func (h *handle) Allocate(size int64) error {
 	return err
 }
 
-func (h *handle) Sync() error {
+func (h *handle) Sync() error { return h.syncFirst(math.MaxInt) }
+
+// BeginSync is the Sync of a memdisk's file, in two steps. What is appended between them stays unsynced.
+func BeginSync(f disk.File) (finish func() error) {
+	size, _ := f.Size() // finish fails too
+	return func() error { return f.(*handle).syncFirst(int(size)) }
+}
+
+func (h *handle) syncFirst(size int) error {
 	h.disk.mu.Lock()
 	defer h.disk.mu.Unlock()
 	if err := h.beginChange(); err != nil {
@@ -202,7 +217,7 @@ func (h *handle) Sync() error {
 		h.file.dirty = nil
 		return syscall.EIO
 	}
-	h.file.sync()
+	h.file.sync(size)
 	return nil
 }
 

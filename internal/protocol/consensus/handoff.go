@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/storage/logstore"
+)
+
+const (
+	// A validator that is catching up still syncs, and so answers, regularly.
+	maxSyncBytes = 4 << 20
+	// To append less than DefaultAheadBytes takes no longer than to wake a worker for it.
+	DefaultAheadBytes = 64 << 10
+)
+
+// handoff holds the changes for the next sync, where the loop and both of the log's
+// workers can reach them. A disk that is the limit must never wait, so that sync's job is
+// queued while the last one runs, and takes its changes only as it starts. Most of their
+// bytes have by then been appended by the other worker. See journal/no-gap-between-syncs.md.
+type handoff struct {
+	log        *logstore.Log
+	now        func() time.Time
+	aheadBytes int
+
+	// appending is held by the worker that is moving changes into the log.
+	appending sync.Mutex
+
+	// mu is never held across any work on the disk.
+	mu sync.Mutex
+	// The first appended of the changes are in the log already.
+	changes             []*change
+	appended            int
+	bytes, bytesOffered int // in all, and when the last job for appendAhead was asked for
+	syncQueued          bool
+	spacing             Spacing
+}
+
+// add takes a change, unless the next sync is full.
+func (h *handoff) add(c *change) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.bytes >= maxSyncBytes {
+		return false
+	}
+	h.changes, h.bytes = append(h.changes, c), h.bytes+size(c.entries)
+	return true
+}
+
+// work is the jobs that the loop must start. syncAt is set for a sync that is being spaced from the last.
+type work struct {
+	sync, ahead bool
+	syncAt      time.Time
+}
+
+func (h *handoff) takeWork(syncing bool) (w work) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if w.ahead = syncing && h.bytes-h.bytesOffered >= h.aheadBytes; w.ahead {
+		h.bytesOffered = h.bytes
+	}
+	switch next := h.spacing.Next(); {
+	case h.syncQueued || len(h.changes) == 0:
+	case h.now().Before(next) && h.bytes < UnspacedBytes:
+		w.syncAt = next
+	default:
+		w.sync, h.syncQueued = true, true
+	}
+	return w
+}
+
+// unappended merges the changes that are not yet in the log. through is how many will then be.
+func (h *handoff) unappended() (entries []*raftpb.Entry, state logstore.State, through int, some bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, c := range h.changes[h.appended:] {
+		local := state.Local
+		if entries, state = extend(entries, c.entries), c.state; state.Local == nil {
+			state.Local = local
+		}
+	}
+	return entries, state, len(h.changes), h.appended < len(h.changes)
+}
+
+// appendAhead is the job of the worker that does not sync. What it cannot append is left to sync.
+func (h *handoff) appendAhead() {
+	if !h.appending.TryLock() {
+		return
+	}
+	defer h.appending.Unlock()
+	if entries, state, through, some := h.unappended(); some && h.log.AppendDuringSync(entries, state) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.appended = through
+	}
+}
+
+var errSyncFailed = errors.New("a sync failed, so the disk may not hold what was written")
+
+// sync makes the changes durable, and says how many they were.
+func (h *handoff) sync() (changes int, err error) {
+	if changes, err = h.appendRest(); err != nil {
+		return 0, err
+	}
+	if err := h.log.Sync(); err != nil {
+		return 0, fmt.Errorf("%w: %s", errSyncFailed, err.Error()) // not wrapped: even ENOSPC is final here
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.spacing.Finish(h.now())
+	return changes, nil
+}
+
+// appendRest removes the changes that the log then holds. After an error they all stay.
+func (h *handoff) appendRest() (changes int, err error) {
+	h.appending.Lock()
+	defer h.appending.Unlock()
+	entries, state, changes, some := h.unappended()
+	if some {
+		err = h.log.Append(entries, state)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.syncQueued = false; err != nil {
+		return 0, err
+	}
+	taken := 0
+	for _, c := range h.changes[:changes] {
+		taken += size(c.entries)
+	}
+	h.spacing.Start(h.now(), taken)
+	h.changes, h.appended, h.bytes, h.bytesOffered = slices.Delete(h.changes, 0, changes), 0, h.bytes-taken, 0
+	return changes, nil
+}
