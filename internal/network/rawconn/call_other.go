@@ -1,0 +1,19 @@
+//go:build !linux
+
+package rawconn
+
+import (
+	"errors"
+	"syscall"
+)
+
+// Only Linux lets a program make system calls by number.
+
+func read(fd uintptr, p []byte) (int, syscall.Errno) { return result(syscall.Read(int(fd), p)) }
+
+func write(fd uintptr, p []byte) (int, syscall.Errno) { return result(syscall.Write(int(fd), p)) }
+
+func result(n int, err error) (int, syscall.Errno) {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return max(n, 0), errno
+}
