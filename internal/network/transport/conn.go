@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/pki"
+	"github.com/weirlog/weir/internal/network/rawconn"
 )
 
 // deadAfter is how long the other host may acknowledge nothing before the
@@ -19,9 +19,6 @@ import (
 const deadAfter = 5 * time.Second
 
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
-
-// socketBytes is the most that one system call reads or writes.
-const socketBytes = 256 << 10
 
 // conn is one lane's TLS connection.
 type conn struct {
@@ -50,8 +47,8 @@ func (p *pending) keep() { p.settled.Do(func() {}) }
 
 // secure completes TLS, as tls.Client or tls.Server, and returns the peer's name.
 func (t *Transport[M]) secure(ctx context.Context, p *pending, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, string, error) {
-	capped := cappedConn{p.tcp, &t.faults}
-	s := &socket{Conn: capped, in: capped}
+	capped := cappedConn{rawconn.Wrap(p.tcp), &t.faults}
+	s := &socket{cappedConn: capped, in: capped}
 	c := &conn{tls: side(s, t.tls), socket: s, keep: p.keep}
 	if err := limitSilence(p.tcp, deadAfter); err != nil {
 		return nil, "", err
@@ -72,44 +69,6 @@ func (c *conn) Write(p []byte) (int, error) {
 		return n, err
 	}
 	return n, c.socket.flush()
-}
-
-// socket lies under TLS, which would make a system call for each 16 KiB record.
-// Its buffers come only once the connection is part of a link.
-type socket struct {
-	net.Conn
-	in io.Reader
-
-	mu  sync.Mutex    // TLS also writes from the reading goroutine, to send an alert
-	out *bufio.Writer // nil until buffer is called
-}
-
-// buffer must not be called during a Read.
-func (s *socket) buffer() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.in = bufio.NewReaderSize(s.Conn, socketBytes)
-	s.out = bufio.NewWriterSize(s.Conn, socketBytes)
-}
-
-func (s *socket) Read(p []byte) (int, error) { return s.in.Read(p) }
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.out == nil {
-		return s.Conn.Write(p)
-	}
-	return s.out.Write(p)
-}
-
-func (s *socket) flush() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.out == nil {
-		return nil
-	}
-	return s.out.Flush()
 }
 
 // isHangUp reports whether err only says that one end went away, as a port

@@ -1,13 +1,13 @@
 package transport
 
 import (
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/weirlog/weir/internal/network/rawconn"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
@@ -80,7 +80,7 @@ func newCap(bytesPerSecond float64) *rate.Limiter {
 
 // cappedConn is a socket under whatever cap the faults have at the moment.
 type cappedConn struct {
-	net.Conn
+	*rawconn.Conn
 	faults *atomic.Pointer[faults]
 }
 

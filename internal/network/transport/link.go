@@ -16,6 +16,9 @@ import (
 // better served by a new link than by old messages.
 const maxQueued = 1 << 15
 
+// smallMessageBytes is one record of TLS.
+const smallMessageBytes = 16 << 10
+
 // Why this end closed a link.
 var (
 	errDropped  = errors.New("dropped by this validator")
@@ -39,6 +42,12 @@ type outbox[M proto.Message] struct {
 	filled  chan struct{}
 	pending atomic.Int64 // in queue, or in the writer's hands
 	lost    atomic.Bool  // a fault discarded one, so no other may follow
+
+	// writing is held by whoever writes to the connection, and guards frames and clear.
+	writing sync.Mutex
+	frames  []byte
+	// clear is set while the link runs, and all that was written has reached the kernel.
+	clear bool
 
 	mu    sync.Mutex
 	queue []queued[M]
@@ -79,6 +88,32 @@ func (l *link[M]) send(lane wire.Lane, m M, due time.Time) {
 	}
 }
 
+// sendAtOnce writes a small message from the caller's goroutine, if that needs no
+// waiting. To wake the lane's writer would cost more than the write.
+func (l *link[M]) sendAtOnce(lane wire.Lane, m M) (sent bool) {
+	box, c := &l.lanes[lane], l.conns[lane]
+	if box.pending.Load() > 0 || box.lost.Load() || proto.Size(m) > smallMessageBytes || !box.writing.TryLock() {
+		return false
+	}
+	defer box.writing.Unlock()
+	if !box.clear {
+		return false
+	}
+	var err error
+	if box.frames, err = appendFrame(box.frames[:0], m); err == nil {
+		_, err = c.tls.Write(box.frames)
+	}
+	if err == nil {
+		box.clear, err = c.socket.flushSome()
+	}
+	if err != nil {
+		l.close(err)
+	} else if !box.clear {
+		signal(box.filled)
+	}
+	return true
+}
+
 // run carries messages until the link closes, and returns why it did.
 // Nothing is received after it returns.
 func (l *link[M]) run(newMessage func() M, receive func(wire.Lane, M)) error {
@@ -109,36 +144,46 @@ func (l *link[M]) readLoop(lane wire.Lane, newMessage func() M, receive func(wir
 func (l *link[M]) writeLoop(lane wire.Lane) error {
 	box := &l.lanes[lane]
 	var batch []queued[M]
-	var frames []byte
 	for {
+		box.mu.Lock()
+		batch, box.queue = box.queue, batch[:0]
+		box.mu.Unlock()
+		if err := l.write(lane, batch); err != nil {
+			return err
+		}
 		select {
 		case <-l.ctx.Done():
 			return l.ctx.Err()
 		case <-box.filled:
 		}
-		box.mu.Lock()
-		batch, box.queue = box.queue, batch[:0]
-		box.mu.Unlock()
-
-		for i, q := range batch {
-			if wait := q.wait(); wait > 0 && !sleep(l.ctx, wait) {
-				return l.ctx.Err()
-			}
-			var err error
-			if frames, err = appendFrame(frames, q.message); err != nil {
-				return err
-			}
-			batch[i] = queued[M]{}
-			box.pending.Add(-1)
-			if i+1 < len(batch) && len(frames) < socketBytes && batch[i+1].wait() <= 0 {
-				continue
-			}
-			if _, err := l.conns[lane].Write(frames); err != nil {
-				return err
-			}
-			frames = frames[:0]
-		}
 	}
+}
+
+func (l *link[M]) write(lane wire.Lane, batch []queued[M]) (err error) {
+	box, c := &l.lanes[lane], l.conns[lane]
+	box.writing.Lock()
+	defer box.writing.Unlock()
+	box.frames, box.clear = box.frames[:0], false
+	for i, q := range batch {
+		if wait := q.wait(); wait > 0 && !sleep(l.ctx, wait) {
+			return l.ctx.Err()
+		}
+		if box.frames, err = appendFrame(box.frames, q.message); err != nil {
+			return err
+		}
+		batch[i] = queued[M]{}
+		box.pending.Add(-1)
+		if i+1 < len(batch) && len(box.frames) < socketBytes && batch[i+1].wait() <= 0 {
+			continue
+		}
+		if _, err := c.Write(box.frames); err != nil {
+			return err
+		}
+		box.frames = box.frames[:0]
+	}
+	err = c.socket.flush() // what sendAtOnce has left
+	box.clear = err == nil
+	return err
 }
 
 // wait is how much longer a fault holds the message back.

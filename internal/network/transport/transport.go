@@ -106,7 +106,7 @@ func Listen[M proto.Message](o Options[M]) (*Transport[M], error) {
 	return t, nil
 }
 
-// Send queues m and never blocks. It is encoded later, so it must not change.
+// Send never blocks. m may be encoded later, so it must not change.
 // With no link it is dropped, and a full queue closes the link.
 func (t *Transport[M]) Send(peer string, lane wire.Lane, m M) {
 	l := t.link(peer)
@@ -118,7 +118,9 @@ func (t *Transport[M]) Send(peer string, lane wire.Lane, m M) {
 		l.discard(lane)
 		return
 	}
-	l.send(lane, m, f.due(peer))
+	if due := f.due(peer); !due.IsZero() || f.out != nil || !l.sendAtOnce(lane, m) {
+		l.send(lane, m, due)
+	}
 }
 
 // Drop closes the link to peer, if there is one. A new one soon follows.
