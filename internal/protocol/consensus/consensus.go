@@ -76,6 +76,9 @@ type Raft struct {
 	// candidates holds the end of the log with which each peer last asked for a vote.
 	candidates map[string]record.Mark
 
+	// toldCommit is the commit index in Raft's last append to each follower.
+	toldCommit map[uint64]uint64
+
 	election election
 	reads    reads
 }
@@ -85,7 +88,7 @@ func Start(o Options) (*Raft, error) {
 	w, now := o.Writer, o.Writer.now()
 	hard := w.State()
 	r := &Raft{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
-	r.candidates = map[string]record.Mark{}
+	r.candidates, r.toldCommit = map[string]record.Mark{}, map[uint64]uint64{}
 	r.storage = &storage{
 		log: w.log, host: w.host, now: w.now, conf: o.Conf,
 		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
@@ -315,11 +318,23 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	switch peer := r.Peers.WithID(m.GetTo()); {
 	case peer == nil || r.regretsVote(peer, m):
 	case m.GetType() == raftpb.MsgApp:
+		if r.onlyNewsOfCommit(m) {
+			return
+		}
 		m.Entries = readableAt(peer.Pulse.Reads(), m.Entries)
 		r.spread.Send(r.Writer.now(), peer.Name, m)
 	default:
 		r.Peers.Send(peer.Name, wire.Control, &wire.Message{Raft: m})
 	}
+}
+
+// onlyNewsOfCommit reports whether an append can be left out. Raft sends every follower
+// an empty one at each commit, and gets an answer. While more is to commit, the next entry
+// or commit brings the same news. An empty append with no news is a probe, and must go.
+func (r *Raft) onlyNewsOfCommit(m *raftpb.Message) bool {
+	news := m.GetCommit() > r.toldCommit[m.GetTo()]
+	r.toldCommit[m.GetTo()] = m.GetCommit()
+	return news && len(m.GetEntries()) == 0 && m.GetIndex() == r.last.Index && m.GetCommit() < r.last.Index
 }
 
 // UnappliedBytes is the size of the entries held in memory until they are
