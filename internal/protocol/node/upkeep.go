@@ -35,6 +35,7 @@ func (n *Node) keepUp(now time.Time) {
 	s.MayDropAside = s.Running && n.votes() && n.raft.CaughtUp()
 	if cluster := n.State.Cluster(); cluster != nil {
 		s.Stagger = n.stagger(cluster)
+		s.Turn = upkeep.TurnAt(n.options.TimeOfDay(), s.Stagger, len(cluster.Roster.Members), n.intactVoters(now)-cluster.Roster.Majority())
 	}
 	// Keeping the log for a peer behind the trim point lets it catch up in one transfer.
 	for _, p := range n.peers.Members(now) {

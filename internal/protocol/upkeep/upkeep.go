@@ -75,6 +75,7 @@ type Situation struct {
 	NeededByPeers uint64
 	// Stagger is this validator's place, from 0 to 1, in work that they take in turns.
 	Stagger float64
+	Turn    Turn
 }
 
 // outOfStep varies a period by up to a fifth, differently on each validator. They all see the same
@@ -101,6 +102,7 @@ type Upkeep struct {
 	index   *ids.Index // nil until there is a log
 
 	working   bool
+	turn      Turn
 	restUntil time.Time
 	rushedAt  time.Time
 	// appliedAt is the tick at which applied, the last entry's index, was first seen.
@@ -142,7 +144,7 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 	if u.index != nil && !u.index.Full() {
 		u.indexing.roomAt = now
 	}
-	if s.Rush {
+	if u.turn = s.Turn; s.Rush {
 		u.rushedAt = now
 	}
 	if u.applied != s.Applied.Index {
@@ -166,14 +168,16 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 
 // mayWork reports whether the budget allows any step but an inspection.
 func (u *Upkeep) mayWork(now time.Time, s *Situation) bool {
-	return u.index != nil && !s.Replacing && !now.Before(u.restUntil)
+	return u.index != nil && !s.Replacing && !now.Before(u.restUntil) && !u.waitsForTurn(now)
 }
 
 // calm reports whether the disk has time to spare.
 func (u *Upkeep) calm(now time.Time) bool { return now.Sub(u.rushedAt) >= calmAfter }
 
 func (u *Upkeep) rest(ended time.Time, worked time.Duration) {
-	u.restUntil = ended.Add(min(restRatio*worked, longestRest))
+	if u.turn == NoTurns { // or else the others' turns are its rest
+		u.restUntil = ended.Add(min(restRatio*worked, longestRest))
+	}
 }
 
 func (u *Upkeep) run(what string, work func() error, done func(ok bool)) {
