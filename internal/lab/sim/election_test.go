@@ -63,3 +63,32 @@ func TestAVoteIsJudgedAgainAsItLeaves(t *testing.T) {
 		}
 	})
 }
+
+// busyFor keeps entries flowing from the leader.
+func (w *world) busyFor(length time.Duration) {
+	for end := w.now + length; w.now < end; w.pass(5 * ms) {
+		w.submit(w.leader().process, w.newWrite(w.load.gateways[0]).attempt())
+	}
+}
+
+func TestASteadyLeaderIsSoonReplacedAndAnUnsteadyOneIsNot(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.busyFor(20 * time.Second)
+		term := leader.process.said.Term
+		w.inject(faultNamed("pause"), []*machine{leader}, w.now+time.Second)
+		if w.pass(280 * ms); followers[0].process.said.Term == term {
+			w.failf("no election has begun")
+		}
+		w.pass(2 * time.Second)
+
+		leader, term = w.leader(), w.leader().process.said.Term
+		for range 5 {
+			w.inject(faultNamed("pause"), []*machine{leader}, w.now+280*ms)
+			w.pass(400 * ms)
+			w.busyFor(2 * time.Second)
+		}
+		if now := w.leader().process.said.Term; now != term {
+			w.failf("short pauses raised the term from %d to %d", term, now)
+		}
+	})
+}

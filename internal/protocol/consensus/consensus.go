@@ -80,6 +80,7 @@ type Raft struct {
 	toldCommit map[uint64]uint64
 
 	election election
+	silences silences
 	reads    reads
 }
 
@@ -114,6 +115,7 @@ func Start(o Options) (*Raft, error) {
 	}
 	w.onDurable = r.onDurable
 	r.reads.life = binary.LittleEndian.AppendUint64(nil, r.Random.Uint64())
+	r.silences.note(now, r.Peers.Timeout()/silenceMargin)
 	r.election.turnsFrom = now.Add(r.Peers.Timeout() / 4) // a leader's heartbeat may be on its way
 	r.Barrier(time.Time{}, func(ok bool) { r.reads.caughtUp = ok })
 	return r, nil

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,6 +17,10 @@ const (
 	// logs, so that one campaign usually settles it.
 	settleTime = 5 * time.Millisecond
 	turnTime   = 40 * time.Millisecond
+
+	leastPatience   = 120 * time.Millisecond
+	silenceMargin   = 2
+	silenceHalfLife = 10 * time.Second
 
 	// A validator that has not caught up holds out for a longer log for this many timeouts.
 	holdOutTimeouts = 8
@@ -65,8 +70,9 @@ func (r *Raft) keepTime(now time.Time) {
 		}
 	case r.leader != raft.None:
 		leader := r.Peers.WithID(r.leader)
-		if leader == nil || leader.Pulse.ResignedTerm >= r.term || now.Sub(e.heardLeader) > timeout {
-			_ = r.node.ForgetLeader() // it cannot fail on a follower
+		if leader == nil || leader.Pulse.ResignedTerm >= r.term || now.Sub(e.heardLeader) > r.patience(now) {
+			r.silences.note(now, now.Sub(e.heardLeader)) // if that was a mistake, it is not made again
+			_ = r.node.ForgetLeader()                    // it cannot fail on a follower
 		}
 	case !now.Before(e.turnsFrom) && r.mayCampaign() && !now.Before(e.turnsFrom.Add(r.turn(now))):
 		_ = r.node.Campaign() // it cannot fail
@@ -147,8 +153,33 @@ func (r *Raft) countTimeInReach(now time.Time) {
 }
 
 func (r *Raft) hearLeader(now time.Time, m *raftpb.Message) {
-	if m.GetTerm() >= r.term {
-		r.election.heardLeader = now
+	if e := &r.election; m.GetTerm() >= r.term {
+		if r.leader != raft.None {
+			r.silences.note(now, now.Sub(e.heardLeader))
+		}
+		e.heardLeader = now
+	}
+}
+
+// patience is how long a leader may be silent. One that has long been heard every few
+// milliseconds is given up well before the timeout, which is for the worst of hosts and networks.
+func (r *Raft) patience(now time.Time) time.Duration {
+	return min(r.Peers.Timeout(), leastPatience+4*r.Peers.RoundTrip()+silenceMargin*r.silences.longest(now))
+}
+
+// silences remembers the longest gap between a leader's messages, and lets it fade.
+type silences struct {
+	length time.Duration
+	at     time.Time
+}
+
+func (s *silences) longest(now time.Time) time.Duration {
+	return time.Duration(float64(s.length) * math.Exp2(-now.Sub(s.at).Seconds()/silenceHalfLife.Seconds()))
+}
+
+func (s *silences) note(now time.Time, length time.Duration) {
+	if length > s.longest(now) {
+		s.length, s.at = length, now
 	}
 }
 

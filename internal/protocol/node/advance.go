@@ -9,7 +9,7 @@ import (
 const (
 	tick = 10 * time.Millisecond
 	// A longer gap between ticks is a pause of this process, not silence from others.
-	longestTick = 150 * time.Millisecond
+	longestTick = 75 * time.Millisecond
 )
 
 // Advance does all that is due, and returns when it must next be called.
