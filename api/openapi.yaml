@@ -583,6 +583,8 @@ components:
           properties:
             without_largest: {$ref: "#/components/schemas/OutboxTotals"}
             largest: {type: array, description: The ten gateways with the most writes waiting., items: {$ref: "#/components/schemas/GatewayOutbox"}}
+            silent_gateways: {type: integer, description: Those that had writes waiting and then stopped sending. The totals leave them out.}
+            silent: {type: array, description: The ten of those that had the most., items: {$ref: "#/components/schemas/GatewayOutbox"}}
     OutboxTotals:
       type: object
       properties:

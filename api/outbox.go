@@ -84,12 +84,17 @@ type OutboxStatus struct {
 	WithoutLargest OutboxTotals `json:"without_largest"`
 	// Largest are the gateways with the most writes waiting, in falling order.
 	Largest []GatewayOutbox `json:"largest,omitempty"`
+	// SilentGateways counts those that had writes waiting and then stopped sending, which
+	// the totals leave out. Silent are those of them that had most, in falling order.
+	SilentGateways int             `json:"silent_gateways,omitempty"`
+	Silent         []GatewayOutbox `json:"silent,omitempty"`
 }
 
 // OutboxTotals adds up the reports of gateways that have writes waiting.
 type OutboxTotals struct {
-	Waiting       int64   `json:"waiting"`
-	Gateways      int     `json:"gateways"`
+	Waiting  int64 `json:"waiting"`
+	Gateways int   `json:"gateways"`
+	// OldestSeconds includes the time since the report.
 	OldestSeconds float64 `json:"oldest_seconds"`
 	// GrowthPerSecond is the change in Waiting over the last few seconds.
 	GrowthPerSecond float64 `json:"growth_per_s"`

@@ -6,8 +6,11 @@
 groups:
   - name: weir-service
     rules:
+      # An outbox is no validator. Its job is known by its name, or by what it has answered in the last day.
       - alert: WeirNotTakingWrites
-        expr: max by (job) (weir_ready or 0 * up{job=~"weir.*"}) == 0
+        expr: |
+          max by (job) (weir_ready or (0 * up{job=~"weir.*", job!~".*outbox.*"}
+          unless on (job, instance) max_over_time(weir_outbox_problems[1d]))) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -95,7 +98,7 @@ groups:
   - name: weir-validators
     rules:
       - alert: WeirValidatorDown
-        expr: up{job=~"weir.*"} == 0
+        expr: up{job=~"weir.*", job!~".*outbox.*"} == 0 unless on (job, instance) max_over_time(weir_outbox_problems[1d])
         for: 2m
         labels: {severity: warning}
         annotations:

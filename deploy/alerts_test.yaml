@@ -27,6 +27,18 @@ tests:
             exp_annotations: {summary: "No validator of weir can take writes."}
       - {eval_time: 20m, alertname: WeirValidatorNotReady, exp_alerts: []}
 
+  - name: outboxes are not validators, up or down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="weir-outbox", instance="shop-1"}', values: 1x10}
+      - {series: 'up{job="weir-outbox", instance="shop-2"}', values: 0x10}
+      - {series: 'up{job="weir-tills", instance="shop-3"}', values: 1x2 0x8}
+      - {series: 'weir_outbox_problems{job="weir-tills", instance="shop-3"}', values: 0x2 stale}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WeirNotTakingWrites, exp_alerts: []}
+      - {eval_time: 10m, alertname: WeirNotTakingWrites, exp_alerts: []}
+      - {eval_time: 10m, alertname: WeirValidatorDown, exp_alerts: []}
+
   - name: nothing answers, so there are no Weir metrics at all
     interval: 1m
     input_series:

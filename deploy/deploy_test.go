@@ -5,6 +5,7 @@ package deploy
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"slices"
@@ -12,8 +13,11 @@ import (
 	"testing"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/outboxhttp"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
@@ -26,7 +30,7 @@ var (
 
 // A misspelt name raises no error in Prometheus: its alert just never fires.
 func TestEveryMetricNamedExists(t *testing.T) {
-	series := strings.Split(scrape(t, clustertest.Start(t, cluster.Options{}).URL(0)), "\n")
+	series := strings.Split(scrape(t, clustertest.Start(t, cluster.Options{}).URL(0))+outboxMetrics(t), "\n")
 	for _, file := range []string{"alerts.yaml", "dashboard.json", "../docs/monitoring.md"} {
 		selectors := selector.FindAllStringSubmatch(strings.ReplaceAll(read(t, file), `\"`, `"`), -1)
 		if len(selectors) == 0 {
@@ -34,10 +38,22 @@ func TestEveryMetricNamedExists(t *testing.T) {
 		}
 		for _, s := range selectors {
 			if !slices.ContainsFunc(series, func(line string) bool { return selects(s[1], s[2], line) }) {
-				t.Errorf("%s: a validator exports nothing like %s", file, s[0])
+				t.Errorf("%s: neither a validator nor an outbox exports anything like %s", file, s[0])
 			}
 		}
 	}
+}
+
+func outboxMetrics(t *testing.T) string {
+	noLog := httptest.NewServer(http.NotFoundHandler())
+	defer noLog.Close()
+	box, err := outbox.Open(outbox.Config{Dir: t.TempDir(), Key: client.Key{Gateway: "shop"}, Cluster: client.Config{Endpoints: []string{noLog.URL}}})
+	check(t, err)
+	defer box.Close()
+	request, answer := httptest.NewRequest(http.MethodGet, "/metrics", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer token")
+	outboxhttp.Handler(box, "token").ServeHTTP(answer, request)
+	return answer.Body.String()
 }
 
 func selects(name, matchers, line string) bool {

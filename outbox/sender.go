@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
 
@@ -95,6 +96,11 @@ func (s *sender) pass(ctx context.Context) error {
 	err := s.followEpoch(ctx)
 	if err == nil {
 		err = s.checkLineage(ctx)
+	}
+	if client.HasReason(err, api.RetiredKey) && s.store.summary().Waiting > 0 {
+		// Only a write tells the operators what waits here. An ordered one
+		// keeps to this epoch, in which nothing can commit under this key.
+		_ = s.gateway.TryWriteOrdered(ctx, &client.Entry{})
 	}
 	if err != nil {
 		if ctx.Err() == nil {

@@ -19,8 +19,19 @@ const (
 func printOutboxes(o *api.OutboxStatus, row func(label, text string)) {
 	if o.Waiting == 0 || len(o.Largest) == 0 {
 		row("Waiting", "no gateway reports any writes waiting")
-		return
+	} else {
+		printWaiting(o, row)
 	}
+	var silent []string
+	for _, g := range o.Silent[:min(len(o.Silent), largestNamed)] {
+		silent = append(silent, fmt.Sprintf("%s (%s, %v ago)", g.Name, Number(g.Waiting), wholeSeconds(g.ReportAgeSeconds)))
+	}
+	if len(silent) > 0 {
+		row("Silent", fmt.Sprintf("%s stopped sending with writes waiting: %s", Count(o.SilentGateways, "gateway"), strings.Join(silent, ", ")))
+	}
+}
+
+func printWaiting(o *api.OutboxStatus, row func(label, text string)) {
 	row("Waiting", describeTotals(o.OutboxTotals))
 	// Nobody can check a gateway's word, so a total that rests on one says so.
 	if others := o.WithoutLargest; 2*others.Waiting < o.Waiting && others.Waiting > 0 {

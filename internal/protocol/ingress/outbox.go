@@ -1,6 +1,10 @@
 package ingress
 
-import "github.com/weirlog/weir/api"
+import (
+	"math"
+
+	"github.com/weirlog/weir/api"
+)
 
 // outboxReport is a report that came with an accepted write.
 type outboxReport struct {
@@ -20,12 +24,17 @@ func (r *request) holdOutboxReport(c *candidate, outbox api.OutboxReport) {
 	r.outboxReports = append(r.outboxReports, outboxReport{int32(c.at), c.gateway.Number, outbox})
 }
 
-// passOutboxReports passes on the reports of the writes that are new in the log. A signature
-// does not cover the report, and whoever can read the log can send a record again, so
-// only a new write shows that the report is the gateway's own.
+// passOutboxReports passes on the reports of the writes that are new. A signature does not
+// cover the report, and whoever can read the log can send a record again, so only a new
+// write shows that the report is the gateway's own.
 func (in *Ingress) passOutboxReports(r *request) {
 	for _, held := range r.outboxReports {
-		if result := &r.results[held.at]; result.Outcome == api.Committed && !result.Duplicate {
+		result := &r.results[held.at]
+		// A gateway whose key is retired can send nothing else, and this write goes on waiting with the rest.
+		if result.Reason == api.RetiredKey {
+			held.Waiting = min(held.Waiting, math.MaxUint32-1) + 1
+		}
+		if result.Outcome == api.Committed && !result.Duplicate || result.Reason == api.RetiredKey {
 			in.OnOutboxReport(r.deadline.Add(-WriteTimeout), held.gateway, held.OutboxReport)
 		}
 	}

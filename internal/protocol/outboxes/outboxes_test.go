@@ -108,10 +108,16 @@ func TestASilentGatewayLeavesTheTotalsOnlyIfItCouldHaveSent(t *testing.T) {
 	r.run(10*time.Minute, Situation{})
 	r.run(time.Minute, rush)
 	r.wantWaiting(t, 500)
+	if oldest := r.tables[1].Status().OldestSeconds; oldest < 660 {
+		t.Errorf("eleven minutes after the report, the oldest has waited for %v s", oldest)
+	}
 	r.run(silentAfter+time.Second, calm)
 	r.wantWaiting(t, 0)
 	if got := r.tables[1].Gateway(r.now, 7, "7"); !got.Silent || got.Waiting != 500 || got.ReportAgeSeconds < 660 {
 		t.Errorf("its row is %+v", got)
+	}
+	if got := r.tables[1].Status(); got.SilentGateways != 1 || got.Silent[0].Name != "7" {
+		t.Errorf("the status does not name it: %+v", got)
 	}
 	if got := r.tables[1].Gateway(r.now, 8, "8"); got.Reported {
 		t.Errorf("a gateway that never reported has the row %+v", got)

@@ -51,6 +51,9 @@ type pass struct {
 	next    int
 	largest []entry // in falling order
 	rest    api.OutboxTotals
+	// silent is as largest, for the gateways that the totals leave out.
+	silent         []entry
+	silentGateways int
 }
 
 type entry struct {
@@ -81,7 +84,7 @@ func (r *row) describe(at time.Duration, name string) api.GatewayOutbox {
 	return api.GatewayOutbox{
 		Name: name, Reported: true, Waiting: int64(r.waiting), OldestSeconds: r.oldestSeconds(),
 		ReportAgeSeconds: float64((at - r.at).Milliseconds()) / 1000,
-		Silent:           r.waiting > 0 && !r.counted,
+		Silent:           r.waiting > 0 && r.silent,
 	}
 }
 
@@ -95,7 +98,7 @@ func (r *row) oldestSeconds() float64 {
 // Due reports whether it is time to call Summarize.
 func (t *Table) Due(now time.Time) bool { return !now.Before(t.summary.due) }
 
-// Summarize takes one step in adding up the gateways. It drops those that have emptied or gone silent.
+// Summarize takes one step in adding up the gateways. It drops those that have emptied.
 func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 	s, p, at := &t.summary, &t.summary.pass, now.Sub(t.origin)
 	if !situation.Taking || s.stoppedAt == 0 {
@@ -110,41 +113,55 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 		}
 		gateway, last := t.counted[p.next], len(t.counted)-1
 		r := t.row(gateway)
-		silent := at-max(r.at, s.pausedAt) > silentAfter || at-max(r.at, s.stoppedAt) > silentAfterPause
-		if r.counted = r.waiting > 0 && !silent; r.counted {
-			p.add(entry{gateway, *r})
+		r.silent = r.silent || at-max(r.at, s.pausedAt) > silentAfter || at-max(r.at, s.stoppedAt) > silentAfterPause
+		if r.counted = r.waiting > 0; r.counted {
+			p.add(at, entry{gateway, *r})
 			p.next++
 		} else {
 			t.counted[p.next], t.counted = t.counted[last], t.counted[:last]
 		}
 	}
-
-	status := api.OutboxStatus{OutboxTotals: p.rest, WithoutLargest: p.rest}
+	status := api.OutboxStatus{OutboxTotals: p.rest, WithoutLargest: p.rest, SilentGateways: p.silentGateways}
+	for _, e := range p.silent {
+		status.Silent = append(status.Silent, e.describe(at, name(e.gateway)))
+	}
 	for i, e := range p.largest {
 		status.Largest = append(status.Largest, e.describe(at, name(e.gateway)))
-		if e.addTo(&status.OutboxTotals); i > 0 {
-			e.addTo(&status.WithoutLargest)
+		if e.addTo(at, &status.OutboxTotals); i > 0 {
+			e.addTo(at, &status.WithoutLargest)
 		}
 	}
 	s.follow(at, &status)
 	s.status, s.pass, s.due = status, pass{}, now.Add(summarizeEvery)
 }
 
-func (p *pass) add(e entry) {
-	place := len(p.largest)
-	for place > 0 && e.waiting > p.largest[place-1].waiting {
-		place--
+func (p *pass) add(at time.Duration, e entry) {
+	if e.silent {
+		p.silentGateways++
+		p.silent, _ = rank(p.silent, e)
+		return
 	}
-	if p.largest = slices.Insert(p.largest, place, e); len(p.largest) > largestShown {
-		p.largest[largestShown].addTo(&p.rest)
-		p.largest = p.largest[:largestShown]
+	var others []entry
+	if p.largest, others = rank(p.largest, e); len(others) > 0 {
+		others[0].addTo(at, &p.rest)
 	}
 }
 
-func (r *row) addTo(totals *api.OutboxTotals) {
+// rank puts an entry among the largest, and returns the one that no longer fits, if any.
+func rank(largest []entry, e entry) (kept, others []entry) {
+	place := len(largest)
+	for place > 0 && e.waiting > largest[place-1].waiting {
+		place--
+	}
+	largest = slices.Insert(largest, place, e)
+	n := min(len(largest), largestShown)
+	return largest[:n], largest[n:]
+}
+
+func (r *row) addTo(at time.Duration, totals *api.OutboxTotals) {
 	totals.Waiting += int64(r.waiting)
 	totals.Gateways++
-	totals.OldestSeconds = max(totals.OldestSeconds, r.oldestSeconds())
+	totals.OldestSeconds = max(totals.OldestSeconds, r.oldestSeconds()+float64((at-r.at).Milliseconds())/1000)
 }
 
 // follow adds the totals to their trends, and fills in what those say.

@@ -26,6 +26,7 @@ type row struct {
 	at                time.Duration // since the table's origin; zero if there is none
 	waiting, oldestMS uint32
 	own               bool // this validator took it
+	silent            bool // the gateway has sent nothing for too long since
 	counted, queued   bool // the gateway is in Table.counted, or Table.unsent
 }
 
@@ -78,7 +79,7 @@ func (t *Table) update(at time.Time, gateway, waiting, oldestMS uint32) bool {
 	if at.Sub(t.origin) < r.at {
 		return false
 	}
-	r.at, r.waiting, r.oldestMS = at.Sub(t.origin), waiting, oldestMS
+	r.at, r.waiting, r.oldestMS, r.silent = at.Sub(t.origin), waiting, oldestMS, false
 	if waiting > 0 && !r.counted {
 		r.counted, t.counted = true, append(t.counted, gateway)
 	}

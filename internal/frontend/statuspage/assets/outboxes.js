@@ -34,6 +34,9 @@ export function showOutboxes(outboxes) {
   const largest = outboxes?.largest ?? [];
   let note = outboxes ? "No gateway reports any writes waiting." : "This validator's release does not count them.";
   if (largest.length > 0) note = [`At ${describeTotals(outboxes)}`, describeDominant(outboxes)].filter(Boolean).join(". ") + ".";
+  if (outboxes?.silent) {
+    note += ` ${many(outboxes.silent_gateways, "gateway")} stopped sending with writes waiting: ${outboxes.silent.map(({ name }) => name).join(", ")}.`;
+  }
   setText("waiting", outboxes ? count(outboxes.waiting) : "–");
   setText("waiting-note", note);
 
