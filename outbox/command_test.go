@@ -4,6 +4,7 @@ package outbox_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,8 +14,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
@@ -70,7 +73,7 @@ func TestIdleCallersLeaveTheOutboxItsFiles(t *testing.T) {
 		must(t, err)
 		defer idle.Close()
 	}
-	// These fill several memory tables, each of which needs new files.
+	// These fill several journals, each of which needs new files.
 	payload := strings.Repeat("x", api.MaxPayloadBytes)
 	for i := range 128 {
 		if status := m.call(http.MethodPut, fmt.Sprint("/v1/outbox/", i), payload, nil); status != http.StatusAccepted {
@@ -107,6 +110,49 @@ func TestAValidatorShowsUpAnOldCopyOfTheFolder(t *testing.T) {
 			if last := m.lastPosition(); last != 3 || m.call(http.MethodGet, "/readyz", "", nil) != http.StatusServiceUnavailable {
 				t.Errorf("the log ends at %d, or the outbox is ready", last)
 			}
+		})
+	}
+}
+
+func TestAnOutboxWhoseLogIsNotReadGoesOnSending(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	unread, stderr, err := os.Pipe()
+	must(t, err)
+	defer unread.Close()
+	defer stderr.Close()
+	must(t, stderr.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+	if _, err := stderr.Write(make([]byte, 1<<22)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the pipe did not fill: ", err)
+	}
+	m.running = m.weir("outbox", "--dir", m.dir, "--listen", m.listen)
+	m.running.Stderr = stderr
+	must(t, m.running.Start())
+	if m.status(); m.call(http.MethodPut, "/v1/outbox/a?wait=60s", "pay", nil) != http.StatusOK {
+		t.Error("the transfer did not commit")
+	}
+	must(t, m.running.Process.Signal(syscall.SIGTERM))
+	must(t, m.running.Wait())
+	m.running = nil
+}
+
+func TestATypoInTheGatewaysNameStrandsNothing(t *testing.T) {
+	t.Parallel()
+	for _, typo := range []string{"shpo", "neighbour"} {
+		t.Run(typo, func(t *testing.T) {
+			t.Parallel()
+			m := newMerchant(t, cluster.Options{Validators: 1})
+			must(t, m.AddGateways(t.Context(), []api.NewGateway{{Name: "neighbour", PublicKey: client.GenerateKey().PublicKey()}}))
+			m.start("--gateway", typo)
+			m.status()
+			for i := range 20 {
+				m.call(http.MethodPut, fmt.Sprint("/v1/outbox/", i), "pay", nil)
+			}
+			waitFor(t, "the problem", func() bool { return len(m.status().Problems) > 0 })
+			must(t, m.running.Process.Signal(syscall.SIGTERM))
+			must(t, m.running.Wait())
+			m.start()
+			waitFor(t, "the commits", func() bool { return m.status().Committed == 20 })
 		})
 	}
 }

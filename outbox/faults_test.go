@@ -167,8 +167,7 @@ func (l *ledger) history(cfg outbox.Config, n int) (box *outbox.Outbox, err erro
 func TestAFailureOfAnyFileOperationStopsTheOutboxAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	// A fault lasts, as a full disk does, or strikes once.
-	failFrom := func(t *testing.T, first, last int64, cause error) (operations int64) {
-		var count atomic.Int64
+	failFrom := func(t *testing.T, first, last int64, cause error, count *atomic.Int64) {
 		l, disk := newLedger(t), memdisk.New()
 		l.cfg = l.cfg.On(disk)
 		box, _ := l.history(around(l.cfg, func(_ string, operation func() error) error {
@@ -179,16 +178,15 @@ func TestAFailureOfAnyFileOperationStopsTheOutboxAndLosesNothing(t *testing.T) {
 		}), 24)
 		_ = l.close(box)
 		disk.PowerLoss(rand.New(rand.NewPCG(uint64(first), 0)))
-		if operations = count.Load(); l.audit() > 0 {
+		if l.audit() > 0 {
 			t.Error("a failed operation has cost a payload")
 		}
-		return operations
 	}
-	operations := failFrom(t, 0, 0, nil)
-	t.Logf("%d operations", operations)
-	for n := range operations {
-		t.Run(fmt.Sprint("from-", n+1), func(t *testing.T) { t.Parallel(); failFrom(t, n+1, 1<<62, syscall.ENOSPC) })
-		t.Run(fmt.Sprint("only-", n+1), func(t *testing.T) { t.Parallel(); failFrom(t, n+1, n+1, syscall.EIO) })
+	var operations atomic.Int64
+	failFrom(t, 0, 0, nil, &operations)
+	for n := range operations.Load() {
+		t.Run(fmt.Sprint("from-", n+1), func(t *testing.T) { t.Parallel(); failFrom(t, n+1, 1<<62, syscall.ENOSPC, new(atomic.Int64)) })
+		t.Run(fmt.Sprint("only-", n+1), func(t *testing.T) { t.Parallel(); failFrom(t, n+1, n+1, syscall.EIO, new(atomic.Int64)) })
 	}
 }
 

@@ -53,6 +53,7 @@ type facts struct {
 	// Epoch is the one that every stored position belongs to.
 	Epoch    uint64   `json:"epoch"`
 	Disorder Disorder `json:"disorder,omitzero"`
+	Binding  binding  `json:"binding"`
 	Lineage  lineage  `json:"lineage"`
 	Ages     ages     `json:"ages"`
 	Pruned   pruneCut `json:"pruned,omitzero"`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -83,7 +84,9 @@ func (s *sender) checkLineage(ctx context.Context) error {
 		return err
 	}
 	proof, err := s.findLater(ctx, &l, known+1)
-	if err != nil {
+	if client.HasReason(err, api.RetiredKey) || client.HasReason(err, api.BadSignature) {
+		return nil // nothing can commit under this key, and its writes tell the cluster what waits
+	} else if err != nil {
 		return err
 	}
 	return s.store.do(func(t *tx) {
@@ -112,6 +115,9 @@ func (s *sender) findLater(ctx context.Context, l *lineage, from uint64) (*api.R
 		case client.HasReason(err, api.UpgradeNeeded):
 			s.cfg.Log.Warn("the cluster cannot tell whether this folder is an old copy until it is upgraded")
 			return nil, nil
+		case err != nil && !l.Copied && s.blocksLookups(ctx, err):
+			s.cfg.Log.Warn("something keeps lookups from the cluster, so the outbox cannot check its folder or drop old payloads", "error", err)
+			return nil, nil
 		case err != nil:
 			return nil, err
 		case l.mayHaveGiven(record.ID):
@@ -120,4 +126,16 @@ func (s *sender) findLater(ctx context.Context, l *lineage, from uint64) (*api.R
 		from = record.Position + 1
 	}
 	return nil, nil
+}
+
+// blocksLookups reports that a lookup has not reached a validator, though other requests do.
+func (s *sender) blocksLookups(ctx context.Context, err error) bool {
+	if errors.As(err, new(*api.Error)) || errors.As(err, new(*client.EpochError)) || errors.Is(err, client.ErrUnreachable) {
+		return false
+	}
+	if _, err := s.client.Info(ctx); err != nil {
+		return false
+	}
+	_, err = s.gateway.Lookup(ctx, s.store.summary().LastID) // in case an outage has just ended
+	return err != nil && ctx.Err() == nil && !errors.As(err, new(*api.Error)) && !errors.As(err, new(*client.EpochError))
 }

@@ -1,8 +1,15 @@
 package outbox_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 )
@@ -72,4 +79,25 @@ func TestAMovedFolderGoesOnBesideAnotherOutboxOfItsGateway(t *testing.T) {
 	other.commit("b", "c")
 	s.restartOn(disk.Copy())
 	s.commit("d")
+}
+
+// lookupsBlocked is a log behind a proxy that passes no lookup.
+type lookupsBlocked struct{ client.Transport }
+
+func (lookupsBlocked) LookupOwn(context.Context, api.OwnLookup) (api.Record, uint64, error) {
+	return api.Record{}, 0, errors.New("403 Forbidden")
+}
+
+func TestAProxyThatPassesNoLookupHoldsOnlyACopy(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("a")
+	s.cfg.Cluster = client.Config{Transports: []client.Transport{lookupsBlocked{s.cfg.Cluster.Transports[0]}}, Timeout: 20 * time.Millisecond}
+	s.restartOn(disk)
+	s.commit("b")
+	must(t, s.Close())
+	s.restartOn(disk.Copy())
+	s.put("c")
+	waitFor(t, "the problem", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), "403") })
+	s.wantLog("a", "b")
 }

@@ -38,7 +38,7 @@ const (
 
 // Config says where an outbox is, and what it writes to.
 type Config struct {
-	// Dir is made if it is missing. From its first transfer, it belongs to one gateway and one log for good.
+	// Dir is made if it is missing. Once a transfer may have committed, it belongs to one gateway and one log for good.
 	Dir string
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
 	Cluster client.Config
@@ -134,26 +134,6 @@ func (o *Outbox) closeStore() error {
 		return err
 	}
 	return cmp.Or(err, o.folder.watched.Close())
-}
-
-// adopt checks that the folder is this gateway's and this log's. IDs are scoped to
-// both, so under another of either, a transfer in doubt could commit a second time.
-func (o *Outbox) adopt() (err error) {
-	stored, cluster, gateway := o.store.summary(), o.cfg.Cluster, o.cfg.Key.Gateway
-	if stored.LastID == (api.ID{}) { // it has never taken a transfer, so a wrong first start binds nobody
-		stored = &summary{}
-	}
-	if stored.Gateway != "" && stored.Gateway != gateway {
-		return fmt.Errorf("it belongs to gateway %q, but the key is for %q", stored.Gateway, gateway)
-	}
-	cluster.LogID, cluster.Epoch = cmp.Or(cluster.LogID, stored.LogID), stored.Epoch
-	if stored.LogID != (api.LogID{}) && stored.LogID != cluster.LogID {
-		return fmt.Errorf("it belongs to log %s, not to %s", stored.LogID, cluster.LogID)
-	}
-	if o.sender, err = newSender(o.store, cluster, &o.cfg); err != nil {
-		return err
-	}
-	return o.store.do(func(t *tx) { t.Gateway, t.LogID, t.Epoch = gateway, stored.LogID, stored.Epoch })
 }
 
 // Close stops sending and unlocks the folder. It returns the error with which the

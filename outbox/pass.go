@@ -202,7 +202,7 @@ func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 			c.row.exposure = claimed
 		}
 		t.replace(old, c.row)
-		claims = append(claims, c)
+		claims, t.Binding.Disowned = append(claims, c), false
 	}
 	return claims
 }

@@ -60,6 +60,9 @@ func (s *sender) run(ctx context.Context) {
 		go func() {
 			defer close(ended)
 			if err := s.pass(passCtx); err != nil {
+				if disowns(err) {
+					_ = s.store.do(func(t *tx) { t.Binding.Disowned = true }) // a store that fails says so through Done
+				}
 				sleep(passCtx, retryAfterError)
 			}
 		}()

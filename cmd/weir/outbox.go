@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -84,8 +83,10 @@ func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
 	if cfg.Key, err = o.signing.Key(&o.connection); err != nil {
 		return err
 	}
-	signal.Ignore(syscall.SIGPIPE) // the end of the log's reader must not end the outbox
-	cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	lines := queueStderr(cmd)
+	defer lines.Flush()
+	cfg.Log = slog.New(slog.NewTextHandler(lines, nil))
+	slog.SetDefault(cfg.Log)
 
 	tuneForOutbox()
 	box, err := outbox.Open(cfg)

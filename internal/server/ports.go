@@ -32,7 +32,7 @@ type clientPorts struct {
 }
 
 // openClientPorts calls stopped if a front end stops serving.
-func openClientPorts(cfg *config.Validator, room descriptors, core *validator, log *slog.Logger, stopped func()) (*clientPorts, error) {
+func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *validator, log *slog.Logger, stopped func()) (*clientPorts, error) {
 	var secure *tls.Config
 	var err error
 	if cfg.ClientTLS.Cert != "" {
@@ -42,7 +42,7 @@ func openClientPorts(cfg *config.Validator, room descriptors, core *validator, l
 	}
 	budget, measures := limits.New(cfg.Limits), metrics.New(core)
 	measures.Certificates = func() map[string]time.Time { return pki.Expiries(cfg) }
-	budget.CapConnections(room.clients, room.visitors)
+	budget.CapConnections(room.Clients, room.Visitors)
 	var served service.Service = core
 	if cfg.Drill {
 		served = drill{core}

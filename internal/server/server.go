@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -67,7 +68,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
-		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log, MaxHandshakes: room.visitors,
+		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log, MaxHandshakes: room.Visitors,
 		New: func() *wire.Message { return new(wire.Message) }, Deliver: l.deliver, Standing: l.standing,
 	})
 	if err != nil {
@@ -97,7 +98,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	return v.serve(ctx, cfg, room, log)
 }
 
-func (v *validator) serve(ctx context.Context, cfg *config.Validator, room descriptors, log *slog.Logger) error {
+func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limits.Descriptors, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go v.confirmTokens(ctx)

@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -36,8 +38,9 @@ const (
 )
 
 type handler struct {
-	box   *outbox.Outbox
-	token []byte
+	box    *outbox.Outbox
+	token  []byte
+	budget *limits.Budget
 	// routes holds the methods of each path. A ServeMux would clean a reference such
 	// as "a//b" into another transfer's.
 	routes map[string]map[string]route
@@ -51,8 +54,10 @@ type route struct {
 
 // Handler serves box to those who have the token. Loopback alone is no protection,
 // since every local user and every page in a browser can reach it.
-func Handler(box *outbox.Outbox, token string) http.Handler {
-	h := &handler{box: box, token: []byte(token)}
+func Handler(box *outbox.Outbox, token string) http.Handler { return newHandler(box, token) }
+
+func newHandler(box *outbox.Outbox, token string) *handler {
+	h := &handler{box: box, token: []byte(token), budget: limits.New(config.Limits{Connections: maxCallers, BufferedBytes: maxBufferedBytes})}
 	h.routes = map[string]map[string]route{
 		transferPrefix: {
 			http.MethodPut:    {serve: h.put, parameters: []string{"wait"}},
@@ -88,6 +93,9 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 		method = http.MethodGet
 	}
 	route, known := h.routes[path][method]
+	if turnedAway(w, r) && !route.open { // probes are answered, so that a full outbox does not look dead
+		return errCallers
+	}
 	if err := checkToken(r, h.token); err != nil && !route.open {
 		return err
 	}
@@ -138,11 +146,7 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return badField("Content-Encoding", "the body is stored as it is, so it cannot be sent as %q", encoding)
 	}
-	payload, err := readPayload(r.Body)
-	if err != nil {
-		return badField("payload", "the body did not arrive whole: %v", err)
-	}
-	transfer, err := h.box.Put(referenceOf(r), payload)
+	transfer, err := h.store(r)
 	if err == nil && wait > 0 && transfer.State == outbox.Waiting {
 		transfer, err = h.wait(r, wait)
 	}
@@ -159,14 +163,22 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 	return answer(w, http.StatusAccepted, transfer)
 }
 
-// readPayload returns just enough of a body that is too large for Put to refuse it.
-func readPayload(body io.Reader) ([]byte, error) {
-	payload, err := io.ReadAll(io.LimitReader(body, api.MaxPayloadBytes+1))
-	if len(payload) > api.MaxPayloadBytes {
+// store reads just enough of a body that is too large for Put to refuse it.
+func (h *handler) store(r *http.Request) (outbox.Transfer, error) {
+	lease := h.budget.Bytes.Lease()
+	defer lease.Release()
+	payload, err := io.ReadAll(leasedBody{io.LimitReader(r.Body, api.MaxPayloadBytes+1), &lease})
+	if len(payload) > api.MaxPayloadBytes || errors.Is(err, errBytes) {
 		// Many libraries send a whole body before they read. One that is cut off sees no answer, and so asks again.
-		_, _ = io.CopyN(io.Discard, body, maxDiscarded)
+		_, _ = io.CopyN(io.Discard, r.Body, maxDiscarded)
 	}
-	return payload, err
+	switch {
+	case errors.Is(err, errBytes):
+		return outbox.Transfer{}, err
+	case err != nil:
+		return outbox.Transfer{}, badField("payload", "the body did not arrive whole: %v", err)
+	}
+	return h.box.Put(referenceOf(r), payload)
 }
 
 func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) error {
@@ -297,7 +309,7 @@ func refuse(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case outbox.WasCancelled, outbox.AlreadySent:
 		status = http.StatusConflict
-	case outbox.Full, outbox.Forgot, outbox.Stopped:
+	case outbox.Full, outbox.Forgot, outbox.Stopped, api.OverCapacity:
 		status = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", "1")
 	}

@@ -12,10 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/outbox"
-	"github.com/weirlog/weir/outbox/internal/openfiles"
 )
 
 const (
@@ -28,16 +26,23 @@ const (
 func Serve(ctx context.Context, listener net.Listener, box *outbox.Outbox, token string) error {
 	ctx, stop := context.WithCancel(ctx) // which also ends the requests that wait
 	defer stop()
+	room, err := limits.ShareDescriptors()
+	if err != nil {
+		return err
+	}
+	h := newHandler(box, token)
+	h.budget.CapConnections(room.Clients, room.Visitors)
 	server := &http.Server{
-		Handler:           Handler(box, token),
+		Handler:           h,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withCaller,
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       MaxWait + 10*time.Second,
+		ReadTimeout:       limits.ReceiveTimeout, // which ends with the body, before any wait
+		IdleTimeout:       limits.IdleTimeout,
 		MaxHeaderBytes:    16 << 10,
 	}
 	failed := make(chan error, 1)
-	// The limit also bounds the requests in memory. Further callers wait to connect.
-	go func() { failed <- server.Serve(netutil.LimitListener(listener, openfiles.Callers())) }()
+	go func() { failed <- server.Serve(callers{h.budget.Listen(listener, room.Visitors)}) }()
 	select {
 	case err := <-failed:
 		return err

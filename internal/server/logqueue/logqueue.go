@@ -1,5 +1,5 @@
-// Package logqueue stands between a validator and its standard error, so that a
-// reader who stops reading costs lines of the log, and never stops the validator.
+// Package logqueue stands between a daemon and its standard error, so that a
+// reader who stops reading costs lines of the log, and never stops the daemon.
 package logqueue
 
 import (
