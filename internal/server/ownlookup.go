@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/signature"
 )
 
 var errLookupsBusy = &api.Error{
@@ -59,13 +60,17 @@ func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {
 	if key == nil {
 		return &api.Error{Reason: api.UnknownKey, Field: "key_version", Message: fmt.Sprintf("the gateway's newest key is version %d", g.Versions())}
 	}
-	info, genuine := v.Info(), false
-	signed := request.Signed(info.LogID)
-	fullness := v.runChecks(1, func(int) { genuine = api.Verify(info.Signatures, key, signed, request.Signature) })
+	info, fullness := v.Info(), 0.0
+	claim := signature.Claim{Key: key, Head: request.Signed(info.LogID), Signature: request.Signature}
+	if info.Signatures == api.Synthetic {
+		claim.Genuine = api.Verify(api.Synthetic, key, claim.Head, claim.Signature)
+	} else {
+		fullness = v.checks.Run([]*signature.Claim{&claim}, false)
+	}
 	switch {
 	case fullness >= 1:
 		return errLookupsBusy
-	case !genuine:
+	case !claim.Genuine:
 		return &api.Error{Reason: api.BadSignature, Field: "signature",
 			Message: "is not that of a lookup of this ID, by this gateway in this log, under that key version"}
 	case version <= g.Retired:

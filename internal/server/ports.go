@@ -60,10 +60,9 @@ func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *valid
 	if err != nil {
 		return nil, err
 	}
-	if secure != nil {
-		listener = tls.NewListener(listener, secure)
-	}
-	start(httpapi.New(served, httpapi.Options{Budget: budget, Metrics: measures, Page: statuspage.Files, AwaitTurn: core.door.Enter, Log: log}), listener)
+	start(httpapi.New(served, httpapi.Options{
+		Budget: budget, Metrics: measures, Page: statuspage.Files, TLS: secure, AwaitTurn: core.door.Enter, Cores: core.door, Log: log,
+	}), listener)
 	if cfg.Listen.GRPC == "" {
 		return ports, nil
 	}

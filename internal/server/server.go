@@ -60,7 +60,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	defer checks.Close()
-	door, err := cpu.NewDoor()
+	door, err := cpu.NewDoor(checks)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer l.stop()
 	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
-	v := &validator{loop: l, door: door, foundingToken: foundingToken, runChecks: checks.Run}
+	v := &validator{loop: l, door: door, foundingToken: foundingToken, checks: checks}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Host: l, Now: time.Now, Random: secureRandom(), Log: log,

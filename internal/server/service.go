@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/server/cpu"
 )
@@ -16,7 +17,7 @@ type validator struct {
 	foundingToken []byte
 	tokens        tokenList
 	ownLookups    lookupBudget
-	runChecks     func(count int, check func(i int)) (fullness float64)
+	checks        *cpu.Checks
 	setFaults     func(api.Faults) // nil outside a lab
 }
 
@@ -40,3 +41,6 @@ func (v *validator) Submit(writes []api.Write, results []api.Result, done func()
 func (v *validator) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
 	v.node.Ingress.SubmitOrdered(order, writes, results, done)
 }
+
+func (v *validator) SubmitGroup(requests []service.Request) { v.node.Ingress.SubmitGroup(requests) }
+func (v *validator) Registered(w *api.Write) bool           { return v.node.Ingress.Registered(w) }

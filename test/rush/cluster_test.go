@@ -20,6 +20,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -87,7 +88,7 @@ func (c *cluster) boot() {
 			State: &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
 			OnOutboxReport: c.reports.Take,
 			// Signatures are no part of the model.
-			RunChecks: func(int, func(int)) float64 { return 0 },
+			RunChecks: func([]*signature.Claim, bool) float64 { return 0 },
 			Wake:      func() { c.after(0, func() { c.advance(i) }) },
 			Send:      func(_ string, _ wire.Lane, m *wire.Message) { c.toLeader(i, func() { c.onMessage(name(i), m) }) },
 		})

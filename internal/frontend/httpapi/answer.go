@@ -40,7 +40,7 @@ func (s *Server) fail(ctx *fasthttp.RequestCtx, writes bool, err error) {
 		return
 	}
 	status := cause.Reason.HTTPStatus()
-	setStatus(ctx, status, cause.RetryAfterMS)
+	setStatus(&ctx.Response, status, cause.RetryAfterMS)
 	if status == http.StatusUnauthorized {
 		ctx.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
 	}
@@ -57,21 +57,25 @@ func (s *Server) apiError(err error) *api.Error {
 }
 
 // setStatus adds Retry-After to the statuses that invite a retry.
-func setStatus(ctx *fasthttp.RequestCtx, status int, retryAfterMS int64) {
-	ctx.SetStatusCode(status)
+func setStatus(response *fasthttp.Response, status int, retryAfterMS int64) {
+	response.SetStatusCode(status)
 	switch status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		setNumber(ctx, fasthttp.HeaderRetryAfter, uint64(max(1, (retryAfterMS+999)/1000)))
+		setNumber(response, fasthttp.HeaderRetryAfter, uint64(max(1, (retryAfterMS+999)/1000)))
 	}
 }
 
 func answerResult(ctx *fasthttp.RequestCtx, result *api.Result) {
-	if result.Outcome == api.Refused && proxySays(ctx, api.ProxyResent) {
+	setResult(&ctx.Response, proxyOf(&ctx.Request.Header), result)
+}
+
+func setResult(response *fasthttp.Response, via proxy, result *api.Result) {
+	if via.resent {
 		keepInDoubt(result)
 	}
-	setStatus(ctx, statusFor(ctx, result), result.RetryAfterMS)
-	ctx.SetContentType(typeJSON)
-	ctx.Response.SwapBody(append(appendResult(ctx.Response.SwapBody(nil)[:0], result), '\n'))
+	setStatus(response, statusFor(via, result), result.RetryAfterMS)
+	response.Header.SetContentType(typeJSON)
+	response.SwapBody(append(appendResult(response.SwapBody(nil)[:0], result), '\n'))
 }
 
 // answerJSON is for the routes that are not hot.

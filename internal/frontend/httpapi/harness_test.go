@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -61,7 +62,7 @@ func openWith(t testing.TB, l config.Limits, secure *tls.Config) *door {
 		Connections: cmp.Or(l.Connections, 1000), BufferedBytes: cmp.Or(l.BufferedBytes, 64<<20), Readers: cmp.Or(l.Readers, 1000),
 	})
 	d.Server = New(d.fake, Options{
-		Budget: budget, Metrics: metrics.New(d.fake),
+		Budget: budget, Metrics: metrics.New(d.fake), TLS: secure,
 		Page: fstest.MapFS{"index.html": {Data: []byte("<p>page")}, "app.js": {Data: []byte("export {}")}},
 		Log:  slog.New(slog.NewTextHandler(&d.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	})
@@ -71,7 +72,7 @@ func openWith(t testing.TB, l config.Limits, secure *tls.Config) *door {
 	d.url = "http://" + d.addr
 	roots := x509.NewCertPool()
 	if secure != nil {
-		listener, d.url = tls.NewListener(listener, secure), "https://"+d.addr
+		d.url = "https://" + d.addr
 		roots.AddCert(secure.Certificates[0].Leaf)
 	}
 	d.client = &http.Client{
@@ -173,4 +174,9 @@ func readAnswer(t testing.TB, c net.Conn) answer {
 	body, err := io.ReadAll(response.Body)
 	check(t, err)
 	return answer{response.StatusCode, response.Header, body}
+}
+
+// rawWrite is the text of a request for one write. Each header ends its own line.
+func rawWrite(body string, headers ...string) string {
+	return fmt.Sprintf("POST /v1/write HTTP/1.1\r\nHost: weir\r\n%sContent-Length: %d\r\n\r\n%s", strings.Join(headers, ""), len(body), body)
 }

@@ -8,15 +8,11 @@ import (
 
 // attachReport gives a request's outbox report to its first write. A bad report must
 // not cost a write, so the answer only mentions it.
-func attachReport(ctx *fasthttp.RequestCtx, writes []api.Write) {
-	text := ctx.Request.Header.Peek(api.HeaderOutbox)
-	if len(text) == 0 || len(writes) == 0 {
-		return
+func attachReport(h *fasthttp.RequestHeader, writes []api.Write) (problem string) {
+	if text := h.Peek(api.HeaderOutbox); len(text) > 0 && len(writes) > 0 {
+		writes[0].Outbox, problem = api.ParseOutboxHeader(text)
 	}
-	var problem string
-	if writes[0].Outbox, problem = api.ParseOutboxHeader(text); problem != "" {
-		ctx.Response.Header.Set(api.HeaderOutboxError, problem)
-	}
+	return problem
 }
 
 func (s *Server) outbox(ctx *fasthttp.RequestCtx) error {

@@ -21,11 +21,14 @@ func TestABadReportIsNamedAndCostsNoWrite(t *testing.T) {
 	d.exchanger(api.PathWrite, goodWrite, http.StatusOK, badReport)()
 	d.exchanger(api.PathWrites, `{"writes":[]}`, http.StatusOK, goodReport)()
 
-	var ctx fasthttp.RequestCtx
-	ctx.Request.Header.Set(api.HeaderOutbox, "waiting=-1")
+	var header fasthttp.RequestHeader
+	header.Set(api.HeaderOutbox, "waiting=-1")
 	writes := make([]api.Write, 1)
-	if attachReport(&ctx, writes); writes[0].Outbox.Given || len(ctx.Response.Header.Peek(api.HeaderOutboxError)) == 0 {
-		t.Errorf("the write has %+v, and the answer %s", writes[0].Outbox, &ctx.Response.Header)
+	if problem := attachReport(&header, writes); writes[0].Outbox.Given || problem == "" {
+		t.Errorf("the write has %+v, and the problem is %q", writes[0].Outbox, problem)
+	}
+	if a := readAnswer(t, d.dial(rawWrite(goodWrite, badReport))); a.header.Get(api.HeaderOutboxError) == "" {
+		t.Errorf("the answer has %v", a.header)
 	}
 }
 

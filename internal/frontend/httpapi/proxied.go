@@ -8,8 +8,12 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-func proxySays(ctx *fasthttp.RequestCtx, value string) bool {
-	return string(ctx.Request.Header.Peek(api.HeaderProxy)) == value
+// proxy is what the proxy in front has said of a request.
+type proxy struct{ resent, reroutes bool }
+
+func proxyOf(h *fasthttp.RequestHeader) proxy {
+	said := h.Peek(api.HeaderProxy)
+	return proxy{resent: string(said) == api.ProxyResent, reroutes: string(said) == api.ProxyReroutes}
 }
 
 // keepInDoubt stops a refusal from hiding an earlier attempt that only the proxy knows of.
@@ -21,9 +25,9 @@ func keepInDoubt(result *api.Result) {
 }
 
 // statusFor keeps a proxy from taking every validator out of its rotation for an election.
-func statusFor(ctx *fasthttp.RequestCtx, result *api.Result) int {
+func statusFor(via proxy, result *api.Result) int {
 	status := result.HTTPStatus()
-	if status == http.StatusServiceUnavailable && result.Scope == api.ScopeCluster && proxySays(ctx, api.ProxyReroutes) {
+	if status == http.StatusServiceUnavailable && result.Scope == api.ScopeCluster && via.reroutes {
 		return http.StatusTooManyRequests
 	}
 	return status

@@ -165,7 +165,7 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 // then closes reader.
 func (s *Server) answerStream(ctx *fasthttp.RequestCtx, contentType string, reader *feed.Reader, produce func(io.Writer) error) {
 	ctx.SetContentType(contentType)
-	ctx.SetBodyStream(&stream{running: s.running, conn: conn(ctx), reader: reader, produce: produce}, chunked)
+	ctx.SetBodyStream(&stream{running: s.running, conn: conn(ctx).Conn, reader: reader, produce: produce}, chunked)
 }
 
 // stream is a body that fasthttp has write itself, on the connection's own

@@ -5,7 +5,10 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
+	"errors"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -22,6 +25,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/frontend/sockets"
 )
 
 const (
@@ -36,14 +40,16 @@ const (
 	profilePrefix = "/debug/pprof/"
 )
 
-// Options is what a Server needs beside its service. Only Page and AwaitTurn may be nil.
+// Options is what a Server needs beside its service. Only Page, TLS, AwaitTurn and Cores may be nil.
 type Options struct {
 	Budget  *limits.Budget
 	Metrics *metrics.Metrics
 	// Page holds the files of the status page, with index.html at its root.
 	Page fs.FS
+	TLS  *tls.Config
 	// AwaitTurn returns when the cores have time for one more request with writes.
 	AwaitTurn func()
+	Cores     Cores
 	Log       *slog.Logger
 }
 
@@ -55,6 +61,8 @@ type Server struct {
 	routes map[string]*route
 	// prefixed serves the paths that routes does not list.
 	prefixed []*route
+	// rounds is nil where the system does not support it.
+	rounds *rounds
 
 	// running ends at Shutdown, and with it every read that waits.
 	running context.Context
@@ -73,7 +81,7 @@ type route struct {
 	probe bool
 }
 
-// New returns a Server for svc.
+// New returns a Server for svc, which the caller must shut down.
 func New(svc service.Service, o Options) *Server {
 	s := &Server{svc: svc, Options: o, routes: map[string]*route{}}
 	s.running, s.stop = context.WithCancel(context.Background())
@@ -111,6 +119,7 @@ func New(svc service.Service, o Options) *Server {
 	s.http = fasthttp.Server{
 		Handler:      s.serve,
 		ErrorHandler: s.unreadable,
+		ConnState:    s.onState,
 		Logger:       panicLog{o.Log},
 		// The listener enforces the limit. This only has to stay out of its way.
 		Concurrency:    2 * (int(o.Budget.Connections.Limit()) + surplusConnections),
@@ -126,13 +135,24 @@ func New(svc service.Service, o Options) *Server {
 		CloseOnShutdown:              true,
 		LazyRequestTime:              true,
 	}
+	var err error
+	if s.rounds, err = newRounds(s); err == nil {
+		go s.rounds.run(s.running)
+	} else if !errors.Is(err, errors.ErrUnsupported) {
+		o.Log.Warn("single writes will take more of the CPU, with a goroutine for each connection", "cause", err)
+	}
 	return s
 }
 
-// Serve answers the connections of l, which may be a TLS listener. It returns
-// nil once Shutdown has been called.
+// Serve answers the connections of l. It returns nil once Shutdown has been called.
 func (s *Server) Serve(l net.Listener) error {
-	limited := s.Budget.Listen(l, surplusConnections)
+	if s.rounds != nil {
+		l = sockets.Listen(l)
+	}
+	if s.TLS != nil {
+		l = tls.NewListener(l, s.TLS)
+	}
+	limited := clientListener{s.Budget.Listen(l, surplusConnections)}
 	// fasthttp forgets a Shutdown that comes before Serve.
 	defer context.AfterFunc(s.running, func() { limited.Close() })()
 	return s.http.Serve(limited)
@@ -142,7 +162,13 @@ func (s *Server) Serve(l net.Listener) error {
 // progress to be answered, or for ctx to end.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
-	return s.http.ShutdownWithContext(ctx)
+	if s.rounds != nil {
+		select { // first, since it may still pass requests to fasthttp
+		case <-s.rounds.finished:
+		case <-ctx.Done():
+		}
+	}
+	return cmp.Or(s.http.ShutdownWithContext(ctx), ctx.Err())
 }
 
 func (s *Server) serve(ctx *fasthttp.RequestCtx) {
@@ -152,6 +178,7 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		ctx.Response.Header.Set(fasthttp.HeaderCacheControl, "no-store")
 	}
 	r := s.find(ctx.Path())
+	conn(ctx).single = false
 	surplus := conn(ctx).Surplus()
 	if surplus {
 		ctx.SetConnectionClose()
@@ -189,8 +216,14 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 // It keeps that epoch for as long as it runs. To a client that means another log,
 // it would look like a recovery.
 func (s *Server) stateEpoch(ctx *fasthttp.RequestCtx) {
-	if epoch := s.svc.Info().Epoch; epoch != 0 && s.checkLog(ctx, false) == nil {
-		setNumber(ctx, api.HeaderEpoch, epoch)
+	if epoch := s.svc.Info().Epoch; s.checkLog(&ctx.Request.Header, false) == nil {
+		setEpoch(&ctx.Response, epoch)
+	}
+}
+
+func setEpoch(response *fasthttp.Response, epoch uint64) {
+	if epoch != 0 {
+		setNumber(response, api.HeaderEpoch, epoch)
 	}
 }
 
@@ -215,7 +248,7 @@ func (r *route) allows(ctx *fasthttp.RequestCtx) bool {
 // that. The other public routes are how a client finds out whom it has reached.
 func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 	if r.method == http.MethodPost || r.role != "" {
-		if cause := s.checkLog(ctx, r.writes); cause != nil {
+		if cause := s.checkLog(&ctx.Request.Header, r.writes); cause != nil {
 			return cause
 		}
 	}
@@ -225,19 +258,17 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 	return bearer.Authorize(s.svc, authorization(ctx), r.role)
 }
 
-func (s *Server) checkLog(ctx *fasthttp.RequestCtx, writes bool) *api.Error {
-	return service.CheckLog(s.svc, ctx.Request.Header.Peek(api.HeaderLog), writes)
+func (s *Server) checkLog(h *fasthttp.RequestHeader, writes bool) *api.Error {
+	return service.CheckLog(s.svc, h.Peek(api.HeaderLog), writes)
 }
 
 func authorization(ctx *fasthttp.RequestCtx) string {
 	return string(ctx.Request.Header.Peek(fasthttp.HeaderAuthorization))
 }
 
-func conn(ctx *fasthttp.RequestCtx) *limits.Conn { return ctx.Conn().(*limits.Conn) }
-
-func setNumber(ctx *fasthttp.RequestCtx, header string, n uint64) {
+func setNumber(response *fasthttp.Response, header string, n uint64) {
 	var digits [20]byte
-	ctx.Response.Header.SetBytesV(header, strconv.AppendUint(digits[:0], n, 10))
+	response.Header.SetBytesV(header, strconv.AppendUint(digits[:0], n, 10))
 }
 
 func infallible(handle fasthttp.RequestHandler) func(*fasthttp.RequestCtx) error {

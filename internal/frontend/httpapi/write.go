@@ -54,6 +54,8 @@ func (s *Server) write(ctx *fasthttp.RequestCtx) error {
 	}
 	<-x.answered
 	answerResult(ctx, &x.batch.Results[0])
+	conn(ctx).single = isPlainWrite(&ctx.Request.Header) && x.batch.Results[0].Outcome != api.Invalid &&
+		len(ctx.Response.Header.Peek(api.HeaderOutboxError)) == 0
 	return nil
 }
 
@@ -70,7 +72,7 @@ func (s *Server) writeBatch(ctx *fasthttp.RequestCtx) error {
 		x.release()
 		return nil
 	}
-	if proxySays(ctx, api.ProxyResent) {
+	if proxyOf(&ctx.Request.Header).resent {
 		for i := range x.batch.Results {
 			keepInDoubt(&x.batch.Results[i])
 		}
@@ -107,7 +109,9 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx, x *exchange, many bool) error 
 	if err := x.parser.run(parse, text, *decoded.bytes, x.batch); err != nil {
 		return err
 	}
-	attachReport(ctx, x.batch.Writes)
+	if problem := attachReport(&ctx.Request.Header, x.batch.Writes); problem != "" {
+		ctx.Response.Header.Set(api.HeaderOutboxError, problem)
+	}
 	x.batch.Submit(s.svc, &s.Metrics.Acks, x.signal)
 	return nil
 }

@@ -82,12 +82,17 @@ func limitUnsent(c net.Conn) {
 	withSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
 }
 
-// withSocket calls use with the descriptor under c, if c is an open TCP connection.
-func withSocket(c net.Conn, use func(fd int)) {
+// socketOf returns c without its TLS.
+func socketOf(c net.Conn) net.Conn {
 	if secured, ok := c.(*tls.Conn); ok {
-		c = secured.NetConn()
+		return secured.NetConn()
 	}
-	tcp, ok := c.(*net.TCPConn)
+	return c
+}
+
+// withSocket calls use with the descriptor under c, if c is an open socket.
+func withSocket(c net.Conn, use func(fd int)) {
+	tcp, ok := socketOf(c).(syscall.Conn)
 	if !ok {
 		return
 	}
@@ -110,6 +115,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	c.heard = c.heard || n > 0
 	return n, err
 }
+
+// Socket returns the connection that lies under any TLS.
+func (c *Conn) Socket() net.Conn { return socketOf(c.Conn) }
 
 // Heard reports whether the client has sent anything. Only the goroutine that
 // reads may ask.

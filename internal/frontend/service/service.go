@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 // Service is one validator, as its clients see it. Every method is safe for
@@ -27,6 +28,11 @@ type Service interface {
 	Submit(writes []api.Write, results []api.Result, done func())
 	// SubmitOrdered is Submit for an ordered request.
 	SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func())
+	// SubmitGroup is Submit for each of a few small requests, whose writes are all
+	// Registered. It never waits, so the caller must share the cores with other work.
+	SubmitGroup(requests []Request)
+	// Registered reports whether the validator already knows a write's gateway and key.
+	Registered(w *api.Write) bool
 
 	// Await returns once a read may go ahead. With minPosition zero that is when
 	// the validator has applied every write acknowledged before the call;
@@ -63,6 +69,9 @@ type Service interface {
 	// SetFaults reports api.NotFound unless the cluster was founded as a lab.
 	SetFaults(faults api.Faults) error
 }
+
+// Request is the arguments of one Submit.
+type Request = ingress.Request
 
 // Caller is who sent a command.
 type Caller struct {

@@ -88,6 +88,24 @@ func (b *Batch) Submit(svc service.Service, acks *metrics.Histogram, done func()
 	}
 }
 
+// Group is unordered batches, none of them empty, that go to the service together.
+type Group struct{ requests []service.Request }
+
+// Add is Batch.Submit, but holds the batch until the group's Submit.
+func (g *Group) Add(b *Batch, acks *metrics.Histogram, done func()) {
+	b.acks, b.started, b.done = acks, time.Now(), done
+	g.requests = append(g.requests, service.Request{Writes: b.Writes, Results: b.Results, Done: b.finishFunc})
+}
+
+// Submit empties the group.
+func (g *Group) Submit(svc service.Service) {
+	if len(g.requests) > 0 {
+		svc.SubmitGroup(g.requests)
+		clear(g.requests)
+		g.requests = g.requests[:0]
+	}
+}
+
 func (b *Batch) finish() {
 	for _, r := range b.rejected {
 		b.Results[r.index] = Failure(r.cause)

@@ -1,7 +1,6 @@
 package ingress
 
 import (
-	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -29,59 +28,21 @@ type candidate struct {
 	overShare bool
 }
 
-// scratch is the working memory of one Submit.
+// scratch is the working memory of one request.
 type scratch struct {
-	order      *api.Order // nil unless the request is ordered
-	candidates []candidate
-	starved    demand // within its share, but without credit
+	Request
+	// identified and screened count the candidates after those steps.
+	identified, screened int
+	waiting              bool       // for a receipt
+	order                *api.Order // nil unless the request is ordered
+	candidates           []candidate
+	starved              demand // within its share, but without credit
 }
 
 // ahead is the earlier writes of a request, which have passed but hold nothing yet.
 type ahead struct {
 	all record.Amount
 	own float64 // the charge of the present run of one gateway's writes
-}
-
-var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
-
-// Submit is service.Service's. Admission is tried twice: before the signature
-// check, so that a refusal is cheap, and after it, so that an unverified write
-// holds no credit and charges no gateway.
-func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func()) {
-	in.submit(nil, writes, results, done)
-}
-
-func (in *Ingress) submit(order *api.Order, writes []api.Write, results []api.Result, done func()) {
-	s := scratchPool.Get().(*scratch)
-	s.order = order
-	clear(results)
-	in.identify(s, writes, results)
-	identified := len(s.candidates)
-
-	in.mu.Lock()
-	in.screenOrder(s, results)
-	in.screen(s, results)
-	in.shed(s, results, identified)
-	s.keepPrefix(results)
-	waiting, genuine := false, in.checks.genuinePart()
-	if screened := len(s.candidates); screened > 0 {
-		in.mu.Unlock()
-		fullness := in.verify(s, results)
-		in.mu.Lock()
-		genuine = in.onVerified(s, results, screened, fullness)
-		s.keepPrefix(results)
-		waiting = in.accept(s, writes, results, done)
-	}
-	in.reportStarved(s.starved, genuine)
-	in.tally.countFailures(results)
-	in.mu.Unlock()
-
-	clear(s.candidates[:identified])
-	s.candidates, s.starved = s.candidates[:0], demand{}
-	scratchPool.Put(s)
-	if !waiting {
-		done()
-	}
 }
 
 // screen refuses the candidates that would not be admitted now.

@@ -41,6 +41,12 @@ func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result
 	}
 }
 
+// Registered is service.Service's.
+func (in *Ingress) Registered(w *api.Write) bool {
+	g := in.State.Gateways.ByName(w.Gateway)
+	return g != nil && g.Key(max(w.KeyVersion, 1)) != nil
+}
+
 func wellFormed(w *api.Write, result *api.Result) bool {
 	switch {
 	case !api.ValidName(w.Gateway):

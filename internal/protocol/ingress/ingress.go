@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -28,7 +29,7 @@ type Options struct {
 	// whether it is. Submit calls it before it says that a gateway or key is unknown.
 	Refresh func() bool
 	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
-	RunChecks func(count int, check func(i int)) (fullness float64)
+	RunChecks func(claims []*signature.Claim, hasTurn bool) (fullness float64)
 	// OnOutboxReport is called on the loop, with the time at which the report came.
 	OnOutboxReport func(at time.Time, gateway uint32, report api.OutboxReport)
 	// CoreWait is how long requests are waiting for a core before Submit. Nil means never.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/signature"
 )
 
 // signed returns a write for each size of payload.
@@ -59,7 +60,8 @@ func TestOnlyAPrefixOfAnOrderedRequestIsForwarded(t *testing.T) {
 
 func TestRoomThatGoesDuringTheChecksCutsAnOrderedRequest(t *testing.T) {
 	r := newRigWith(t, api.Ed25519, 100)
-	r.RunChecks = func(int, func(int)) float64 {
+	r.RunChecks = func(claims []*signature.Claim, _ bool) float64 {
+		signature.Check(claims)
 		r.grant.Ceiling.Bytes = 1000
 		r.give()
 		return 0

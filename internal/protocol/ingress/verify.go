@@ -2,11 +2,10 @@ package ingress
 
 import (
 	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/signature"
 )
 
 const (
@@ -16,32 +15,61 @@ const (
 	checksFade = 100 * time.Millisecond
 )
 
-var signedPool = sync.Pool{New: func() any { return new([]byte) }}
+// claims is the signatures of one call's candidates.
+type claims struct {
+	each     []signature.Claim
+	pointers []*signature.Claim
+	heads    []byte
+}
 
 // verify drops the candidates whose signatures are wrong, and reports how full
 // the queue of checks was. At 1 or more it has checked none. It runs without mu.
-func (in *Ingress) verify(s *scratch, results []api.Result) (fullness float64) {
+func (in *Ingress) verify(g *group, hasTurn bool) (fullness float64) {
 	cluster := in.State.Cluster()
 	log, scheme := api.LogID(cluster.LogId), api.Scheme(cluster.Signatures)
-	if scheme == api.Synthetic { // too cheap to be worth a turn
-		for i := range s.candidates {
-			s.candidates[i].verify(log, scheme, results)
+	for i := range g.requests {
+		for j := range g.requests[i].candidates {
+			c, from := &g.requests[i].candidates[j], len(g.heads)
+			claim := signature.Claim{Key: c.gateway.Key(c.record.KeyVersion), Body: c.record.Payload, Signature: c.record.Signature}
+			if scheme == api.Synthetic { // too cheap to be worth a turn
+				g.heads = api.AppendSigned(g.heads, log, c.gateway.Name, c.record.ID, claim.Body)
+				claim.Genuine, g.heads = api.Verify(scheme, claim.Key, g.heads, claim.Signature), g.heads[:0]
+			} else {
+				g.heads = api.AppendSigned(g.heads, log, c.gateway.Name, c.record.ID, nil)
+				claim.Head = g.heads[from:]
+			}
+			g.each = append(g.each, claim)
 		}
-	} else {
-		fullness = in.RunChecks(len(s.candidates), func(i int) { s.candidates[i].verify(log, scheme, results) })
 	}
-	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool { return results[c.at].Outcome == api.Invalid })
+	defer g.forgetClaims()
+	if scheme != api.Synthetic {
+		for i := range g.each {
+			g.pointers = append(g.pointers, &g.each[i])
+		}
+		if fullness = in.RunChecks(g.pointers, hasTurn); fullness >= 1 {
+			return fullness
+		}
+	}
+	verdicts := g.each
+	for i := range g.requests {
+		s := &g.requests[i]
+		kept := s.candidates[:0]
+		for j, c := range s.candidates {
+			if verdicts[j].Genuine {
+				kept = append(kept, c)
+			} else {
+				s.Results[c.at] = invalid(api.BadSignature, "signature",
+					"does not match this log's identity, the gateway, the ID and the payload under that key version")
+			}
+		}
+		s.candidates, verdicts = kept, verdicts[len(s.candidates):]
+	}
 	return fullness
 }
 
-func (c *candidate) verify(log api.LogID, scheme api.Scheme, results []api.Result) {
-	signed := signedPool.Get().(*[]byte)
-	defer signedPool.Put(signed)
-	*signed = api.AppendSigned((*signed)[:0], log, c.gateway.Name, c.record.ID, c.record.Payload)
-	if !api.Verify(scheme, c.gateway.Key(c.record.KeyVersion), *signed, c.record.Signature) {
-		results[c.at] = invalid(api.BadSignature, "signature",
-			"does not match this log's identity, the gateway, the ID and the payload under that key version")
-	}
+func (c *claims) forgetClaims() {
+	clear(c.each)
+	c.each, c.pointers, c.heads = c.each[:0], c.pointers[:0], c.heads[:0]
 }
 
 // onVerified takes the outcome of verify for so many screened writes, and refuses

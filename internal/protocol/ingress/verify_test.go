@@ -5,18 +5,17 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/signature"
 )
 
 // overrun sends writes to cores that can check one in four, and returns the report on them.
 func overrun(t *testing.T, forged func(n int) bool) *wire.Forward {
 	r, busy := newRigWith(t, api.Ed25519, 1000), false
-	r.RunChecks = func(count int, check func(int)) float64 {
+	r.RunChecks = func(claims []*signature.Claim, _ bool) float64 {
 		if busy {
 			return 1
 		}
-		for i := range count {
-			check(i)
-		}
+		signature.Check(claims)
 		return 0.9
 	}
 	for n := range 250 {

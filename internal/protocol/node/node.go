@@ -28,6 +28,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
+	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
@@ -61,7 +62,7 @@ type Options struct {
 	// Wake, Refresh, RunChecks and CoreWait are the ingress's.
 	Wake      func()
 	Refresh   func() bool
-	RunChecks func(count int, check func(i int)) (fullness float64)
+	RunChecks func(claims []*signature.Claim, hasTurn bool) (fullness float64)
 	CoreWait  func() time.Duration
 
 	// Zero means the default for each of these.

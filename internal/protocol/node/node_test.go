@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
@@ -92,10 +93,8 @@ func (r *rig) start(o Options) {
 	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
 	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
 	o.FoundingTokenSHA256 = make([]byte, sha256.Size)
-	o.RunChecks = func(count int, check func(int)) (fullness float64) {
-		for i := range count {
-			check(i)
-		}
+	o.RunChecks = func(claims []*signature.Claim, _ bool) (fullness float64) {
+		signature.Check(claims)
 		return 0
 	}
 	var err error

@@ -8,16 +8,20 @@ package cpu
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/weirlog/weir/internal/signature"
 )
 
+// Work is counted in passes. A pass checks up to signature.Together() signatures.
 const (
-	// checksPerMillisecond is about what one core does of Ed25519.
-	checksPerMillisecond = 16
+	// passesPerMillisecond is about what one core does.
+	passesPerMillisecond = 16
 	// waitingMilliseconds bounds each queue, as work for all the cores.
 	waitingMilliseconds = 40
-	// piece is the most checks that one turn covers.
+	// piece is the most passes that one turn covers.
 	piece = 8
 )
 
@@ -27,6 +31,12 @@ type Checks struct {
 	// Requests of one piece have their own queue, so that no number of batches
 	// shuts out a single write.
 	small, large queue
+	// unread is how many single writes wait for a caller that takes its own turns.
+	unread atomic.Int64
+
+	mu sync.Mutex
+	// open is the latest shared pass, until its turn comes.
+	open *sharedPass
 }
 
 type queue struct {
@@ -34,12 +44,22 @@ type queue struct {
 	waiting atomic.Int64
 }
 
+// sharedPass is the claims of callers who have too few to fill a pass.
+type sharedPass struct {
+	claims []*signature.Claim
+	done   sync.WaitGroup
+}
+
+func passes(claims int) int64 {
+	return int64((claims + signature.Together() - 1) / signature.Together())
+}
+
 // NewChecks returns Checks for all the process's cores.
 func NewChecks() (*Checks, error) {
 	cores := runtime.GOMAXPROCS(0)
-	c := &Checks{limit: cores * waitingMilliseconds * checksPerMillisecond}
+	c := &Checks{limit: cores * waitingMilliseconds * passesPerMillisecond}
 	// Rounds follow one another, so on many cores each must be longer.
-	round := checksPerMillisecond * max(1, cores/2)
+	round := passesPerMillisecond * max(1, cores/2)
 	var err error
 	if c.small.turns, err = newTurns(round); err != nil {
 		return nil, err
@@ -51,37 +71,68 @@ func NewChecks() (*Checks, error) {
 	return c, nil
 }
 
-// Run calls check for each number below count, on several cores if there are
-// many, and waits for them. It reports how full their queue was. At 1 or more
-// it calls none.
-func (c *Checks) Run(count int, check func(i int)) (fullness float64) {
-	q := &c.small
-	if count > piece {
+// Run checks the claims, on several cores if there are many, and waits for that. It reports
+// how full their queue was, and at 1 or more it checks none. A caller that has a turn of
+// its own does not wait, and its queue is the requests that it has yet to read.
+func (c *Checks) Run(claims []*signature.Claim, hasTurn bool) (fullness float64) {
+	if hasTurn {
+		if fullness = float64(passes(int(c.unread.Load()))) / float64(c.limit); fullness < 1 {
+			signature.Check(claims)
+		}
+		return fullness
+	}
+	q, work := &c.small, passes(len(claims))
+	if work > piece {
 		q = &c.large
 	}
-	ahead := q.waiting.Add(int64(count)) - int64(count)
-	switch fullness = float64(ahead) / float64(c.limit); {
+	switch fullness = float64(q.waiting.Add(work)-work) / float64(c.limit); {
 	case fullness >= 1:
-		q.waiting.Add(-int64(count))
-	case count <= piece:
-		q.run(0, count, check)
+		q.waiting.Add(-work)
+	case len(claims) < signature.Together():
+		c.share(claims)
+	case work <= piece:
+		q.run(claims)
 	default:
 		// All the pieces queue at once. One at a time, each would go to the back.
 		var pieces sync.WaitGroup
-		for from := 0; from < count; from += piece {
-			pieces.Go(func() { q.run(from, min(from+piece, count), check) })
+		for part := range slices.Chunk(claims, piece*signature.Together()) {
+			pieces.Go(func() { q.run(part) })
 		}
 		pieces.Wait()
 	}
 	return fullness
 }
 
-func (q *queue) run(from, to int, check func(i int)) {
-	q.turns.take(int64(to - from))
-	for i := from; i < to; i++ {
-		check(i)
+func (q *queue) run(claims []*signature.Claim) {
+	q.turns.take(passes(len(claims)))
+	signature.Check(claims)
+	q.waiting.Add(-passes(len(claims)))
+}
+
+// share joins a pass that is waiting for its turn, or else begins one.
+func (c *Checks) share(claims []*signature.Claim) {
+	c.mu.Lock()
+	if p := c.open; p != nil && len(p.claims)+len(claims) <= signature.Together() {
+		p.claims = append(p.claims, claims...)
+		c.mu.Unlock()
+		c.small.waiting.Add(-1)
+		p.done.Wait()
+		return
 	}
-	q.waiting.Add(int64(from - to))
+	p := &sharedPass{claims: slices.Clip(claims)}
+	p.done.Add(1)
+	c.open = p
+	c.mu.Unlock()
+
+	c.small.turns.take(1)
+	c.mu.Lock()
+	if c.open == p {
+		c.open = nil
+	}
+	c.mu.Unlock()
+	signature.Check(p.claims)
+	c.small.waiting.Add(-1)
+	p.done.Done()
 }
 
 // Close lets every check run without a turn.

@@ -13,7 +13,7 @@ import (
 func TestAPeersMessageOvertakesACrowdOfRequests(t *testing.T) {
 	const crowd = 5000
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	door, err := NewDoor()
+	door, err := NewDoor(open(t))
 	if err != nil {
 		t.Fatal(err)
 	}

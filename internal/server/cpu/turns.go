@@ -25,13 +25,13 @@ type turns struct {
 }
 
 func newTurns(round int) (*turns, error) {
-	out, in, err := os.Pipe()
+	polls, err := newPollWaiter()
 	if err != nil {
 		return nil, err
 	}
 	t := &turns{round: int64(round), free: semaphore.NewWeighted(int64(round)), low: make(chan struct{}, 1)}
 	t.dealing, t.close = context.WithCancel(context.Background())
-	go t.deal(out, in)
+	go t.deal(polls)
 	return t, nil
 }
 
@@ -46,9 +46,8 @@ func (t *turns) take(n int64) {
 	}
 }
 
-func (t *turns) deal(out, in *os.File) {
-	defer out.Close()
-	defer in.Close()
+func (t *turns) deal(polls *pollWaiter) {
+	defer polls.close()
 	defer t.close() // without rounds, work is merely unordered
 	for {
 		select {
@@ -56,17 +55,30 @@ func (t *turns) deal(out, in *os.File) {
 		case <-t.dealing.Done():
 			return
 		}
-		if awaitPoll(out, in) != nil {
+		if polls.await() != nil {
 			return
 		}
 		t.free.Release(t.taken.Swap(0))
 	}
 }
 
-// awaitPoll returns after the runtime's next poll of the network. It makes a
+// pollWaiter is the two ends of a pipe.
+type pollWaiter struct{ out, in *os.File }
+
+func newPollWaiter() (*pollWaiter, error) {
+	out, in, err := os.Pipe()
+	return &pollWaiter{out, in}, err
+}
+
+func (w *pollWaiter) close() {
+	w.out.Close()
+	w.in.Close()
+}
+
+// await returns after the runtime's next poll of the network. It makes the
 // pipe readable, but asks the runtime to say so.
-func awaitPoll(out, in *os.File) error {
-	raw, err := out.SyscallConn()
+func (w *pollWaiter) await() error {
+	raw, err := w.out.SyscallConn()
 	if err != nil {
 		return err
 	}
@@ -78,7 +90,7 @@ func awaitPoll(out, in *os.File) error {
 			_, failure = syscall.Read(int(fd), token[:])
 			return true
 		}
-		_, failure = in.Write(token[:])
+		_, failure = w.in.Write(token[:])
 		written = true
 		return failure != nil
 	})

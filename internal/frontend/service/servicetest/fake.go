@@ -42,6 +42,8 @@ type Fake struct {
 	OncePerID bool
 	// Date gives a new record its time.
 	Date func(position uint64) api.Time
+	// Grouped counts the requests that came by SubmitGroup.
+	Grouped atomic.Int64
 
 	// turn takes writes one at a time.
 	turn  sync.Mutex
@@ -265,3 +267,14 @@ func (f *Fake) Fetch(_ context.Context, request []byte) ([]byte, error) { return
 
 // SetFaults implements service.Service.
 func (f *Fake) SetFaults(api.Faults) error { return f.failure() }
+
+// SubmitGroup implements service.Service.
+func (f *Fake) SubmitGroup(requests []service.Request) {
+	f.Grouped.Add(int64(len(requests)))
+	for _, r := range requests {
+		f.Submit(r.Writes, r.Results, r.Done)
+	}
+}
+
+// Registered implements service.Service.
+func (*Fake) Registered(w *api.Write) bool { return api.ValidName(w.Gateway) }

@@ -1,0 +1,94 @@
+package httpapi
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/sockets"
+)
+
+// client is one connection. It starts with fasthttp, which gives it a goroutine. After a
+// plain single write it moves to the rounds, and it moves back for any other request.
+type client struct {
+	*limits.Conn
+	socket *sockets.Socket // nil if it cannot move
+	// unread is what the rounds read of a request that they left to fasthttp.
+	unread []byte
+	// single is whether its last request was one for the rounds, and idle whether that has been answered.
+	single, idle bool
+	// moving is set from when it tells fasthttp that it has ended until fasthttp has let go.
+	moving atomic.Bool
+
+	seat
+}
+
+func conn(ctx *fasthttp.RequestCtx) *client { return ctx.Conn().(*client) }
+
+type clientListener struct{ *limits.Listener }
+
+func (l clientListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &client{Conn: accepted.(*limits.Conn)}
+	c.socket, _ = c.Socket().(*sockets.Socket)
+	return c, nil
+}
+
+func (c *client) Read(p []byte) (int, error) {
+	if len(c.unread) > 0 {
+		n := copy(p, c.unread)
+		if c.unread = c.unread[n:]; len(c.unread) == 0 {
+			c.unread = nil
+		}
+		return n, nil
+	}
+	if c.idle && c.single && c.socket != nil { // so fasthttp holds none of its bytes, either way
+		c.moving.Store(true)
+		return 0, io.EOF
+	}
+	return c.Conn.Read(p)
+}
+
+func (c *client) Close() error {
+	if c.moving.Load() {
+		return nil
+	}
+	return c.Conn.Close()
+}
+
+// onState follows fasthttp's work on a connection, on that connection's goroutine.
+func (s *Server) onState(nc net.Conn, state fasthttp.ConnState) {
+	c := nc.(*client)
+	c.idle = state == fasthttp.StateIdle
+	if state == fasthttp.StateClosed && c.moving.Swap(false) {
+		s.toRounds(c)
+	}
+}
+
+func (s *Server) toRounds(c *client) {
+	c.single = false
+	if c.socket.Detach() != nil {
+		c.Close() // the process is out of descriptors, and an idle connection may end at any time
+		return
+	}
+	s.rounds.add(c)
+}
+
+// fromRounds takes back a connection that has a request for fasthttp, or has not read its answer.
+func (s *Server) fromRounds(c *client) {
+	switch {
+	case c.socket.Attach(time.Now().Add(limits.SendTimeout)) != nil:
+		c.Close()
+	case len(c.unread) == 0:
+		s.toRounds(c)
+	default:
+		_ = s.http.ServeConn(c) // the client has had any error, and the connection is closed
+	}
+}

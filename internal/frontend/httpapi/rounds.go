@@ -1,0 +1,268 @@
+package httpapi
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/sockets"
+)
+
+const (
+	// groupSize is how many requests one core takes in a round: about a millisecond's work.
+	groupSize = 48
+	// longestRun is how long rounds follow one another before the rest of the validator gets a turn.
+	longestRun = time.Millisecond
+	// sweepEvery is how often connections are checked for having been idle too long.
+	sweepEvery = 10 * time.Second
+)
+
+// Cores shares the cores between the rounds and the rest of a validator.
+type Cores interface {
+	// Yield returns once what else was ready has had the chance to run.
+	Yield()
+	// Behind is told at each round how many requests wait, and how long the first has waited.
+	Behind(requests int, wait time.Duration)
+}
+
+// rounds serves single writes on connections that have no goroutine. In each round it
+// sends the answers that are ready, then reads the requests that have come, and submits
+// them together. So they share a wake-up, a lock, a message to the leader and their
+// signature checks. Each connection has one request at a time, so the limit on
+// connections bounds every queue here.
+type rounds struct {
+	server *Server
+	set    *sockets.Set[*client]
+	// queue is the connections that have something to read, oldest first.
+	queue []*client
+	// desks is one for each core that a round has used.
+	desks    []*desk
+	cores    int
+	gather   gathering
+	finished chan struct{}
+
+	wake chan struct{}
+	mu   sync.Mutex
+	// added and answered wait for the next round.
+	added, answered []*client
+	closed          bool
+}
+
+// seat is the rounds' part of a client.
+type seat struct {
+	stage stage
+	// since is when it reached its stage.
+	since time.Time
+	pending
+}
+
+type stage int
+
+const (
+	resting   stage = iota
+	queued          // in the queue, or being read
+	submitted       // waiting for its result
+	leaving         // for fasthttp
+	ended
+)
+
+func newRounds(s *Server) (r *rounds, err error) {
+	r = &rounds{server: s, cores: runtime.GOMAXPROCS(0), wake: make(chan struct{}, 1), finished: make(chan struct{})}
+	if r.set, err = sockets.NewSet[*client](r.ring); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *rounds) ring() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+// add takes a connection whose socket is detached.
+func (r *rounds) add(c *client) {
+	if c.onResult == nil {
+		c.onResult = func() { r.hand(&r.answered, c) }
+	}
+	if !r.hand(&r.added, c) {
+		c.Close()
+	}
+}
+
+func (r *rounds) hand(to *[]*client, c *client) (taken bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return false
+	}
+	if *to = append(*to, c); len(*to) == 1 {
+		r.ring()
+	}
+	return true
+}
+
+// run returns once ctx has ended and every submitted write has been answered.
+func (r *rounds) run(ctx context.Context) {
+	defer close(r.finished)
+	defer r.set.Close()
+	defer context.AfterFunc(ctx, r.ring)()
+	var (
+		added, answered []*client
+		timer           = time.NewTimer(sweepEvery)
+		now             = time.Now()
+		rested, swept   = now, now
+		pollAt          time.Time
+	)
+	for {
+		r.mu.Lock()
+		added, r.added, answered, r.answered = r.added, added[:0], r.answered, answered[:0]
+		stopping := ctx.Err() != nil
+		r.closed = stopping && r.set.Len()+len(added) == 0
+		r.mu.Unlock()
+		if r.closed {
+			return
+		}
+		now = time.Now()
+		r.seat(added, now)
+		r.answer(answered, now)
+		clear(added)
+		clear(answered)
+		if len(r.queue) > 0 || !now.Before(pollAt) {
+			pollAt = now.Add(r.gather.pause(r.poll(now), now))
+			if r.read(now); len(r.queue) == 0 && pollAt.Equal(now) {
+				r.set.Arm()
+			}
+		}
+		if stopping || now.Sub(swept) >= sweepEvery {
+			swept = now
+			r.sweep(now, stopping)
+		}
+
+		switch {
+		case len(r.queue) == 0 && len(r.wake) == 0 && (!stopping || r.set.Len() > 0):
+			if timer.Reset(sweepEvery); pollAt.After(now) {
+				timer.Reset(time.Until(pollAt))
+			}
+			select {
+			case <-r.wake:
+			case <-timer.C:
+			}
+			rested = time.Now()
+		case time.Since(rested) >= longestRun && r.server.Cores != nil:
+			r.server.Cores.Yield()
+			rested = time.Now()
+		}
+		select {
+		case <-r.wake:
+		default:
+		}
+	}
+}
+
+func (r *rounds) seat(added []*client, now time.Time) {
+	for _, c := range added {
+		if r.set.Add(c.socket, c) != nil {
+			c.Close()
+			continue
+		}
+		if c.stage, c.since = resting, now; r.server.TLS != nil { // which may have read ahead
+			r.enqueue(c, now)
+		}
+	}
+}
+
+func (r *rounds) enqueue(c *client, now time.Time) {
+	c.stage, c.since = queued, now
+	r.queue = append(r.queue, c)
+}
+
+func (r *rounds) poll(now time.Time) (arrivals int) {
+	r.set.Poll(func(c *client) {
+		if c.stage == resting {
+			arrivals++
+			r.enqueue(c, now)
+		}
+	})
+	return arrivals
+}
+
+func (r *rounds) answer(answered []*client, now time.Time) {
+	for _, c := range answered {
+		r.gather.note(&c.batch.Results[0], now.Sub(c.since))
+	}
+	r.share(answered, (*desk).answer)
+	r.settle(answered, now)
+}
+
+func (r *rounds) read(now time.Time) {
+	if len(r.queue) == 0 {
+		return
+	}
+	taken := r.queue[:min(len(r.queue), groupSize*r.coresFor(len(r.queue)))]
+	if r.server.Cores != nil {
+		r.server.Cores.Behind(len(r.queue)-len(taken), now.Sub(taken[0].since))
+	}
+	r.share(taken, (*desk).submit)
+	r.settle(taken, now)
+	left := copy(r.queue, r.queue[len(taken):])
+	clear(r.queue[left:])
+	r.queue = r.queue[:left]
+}
+
+// coresFor uses another core only for a whole group, since waking one is costly.
+func (r *rounds) coresFor(clients int) int {
+	if clients < 2*groupSize {
+		return 1
+	}
+	return min(clients/groupSize, r.cores)
+}
+
+// share divides some work among the cores, and waits for it.
+func (r *rounds) share(clients []*client, work func(*desk, []*client)) {
+	cores := r.coresFor(len(clients))
+	for len(r.desks) < cores {
+		r.desks = append(r.desks, newDesk(r.server))
+	}
+	if cores == 1 {
+		work(r.desks[0], clients)
+		return
+	}
+	var others sync.WaitGroup
+	for i := 1; i < cores; i++ {
+		others.Go(func() { work(r.desks[i], clients[len(clients)*i/cores:len(clients)*(i+1)/cores]) })
+	}
+	work(r.desks[0], clients[:len(clients)/cores])
+	others.Wait()
+}
+
+// settle acts on the stages at which the desks have left some connections.
+func (r *rounds) settle(clients []*client, now time.Time) {
+	for _, c := range clients {
+		switch c.since = now; {
+		case c.stage == ended:
+			r.end(c)
+		case c.stage == leaving, c.stage == resting && c.socket.Blocked():
+			r.set.Remove(c.socket)
+			go r.server.fromRounds(c)
+		case c.stage == resting && c.socket.Readable():
+			r.enqueue(c, now)
+		}
+	}
+}
+
+func (r *rounds) sweep(now time.Time, stopping bool) {
+	for c := range r.set.All() {
+		if c.stage == resting && (stopping || now.Sub(c.since) >= limits.IdleTimeout) {
+			r.end(c)
+		}
+	}
+}
+
+func (r *rounds) end(c *client) {
+	r.set.Remove(c.socket)
+	c.Close()
+}

@@ -1,0 +1,235 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"reflect"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+)
+
+// caller is one connection of a client's.
+type caller struct {
+	net.Conn
+	t       testing.TB
+	answers *bufio.Reader
+}
+
+func (d *door) call() *caller {
+	c := d.dial("")
+	if d.TLS != nil {
+		secure := d.client.Transport.(*http.Transport).TLSClientConfig.Clone()
+		secure.ServerName = "127.0.0.1"
+		c = tls.Client(c, secure)
+	}
+	return &caller{c, d.t, bufio.NewReader(c)}
+}
+
+// callInRounds returns a connection that has had one write, and so has left fasthttp.
+func (d *door) callInRounds() *caller {
+	c := d.call()
+	c.send(rawWrite(goodWrite))
+	c.next()
+	return c
+}
+
+func (c *caller) send(parts ...string) {
+	for _, part := range parts {
+		if _, err := io.WriteString(c, part); err != nil {
+			c.t.Error(err)
+		}
+		runtime.Gosched()
+	}
+}
+
+// next returns the next final answer, or a status of zero at the connection's end.
+func (c *caller) next() answer {
+	response, err := http.ReadResponse(c.answers, nil)
+	if err != nil {
+		return answer{}
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusContinue {
+		return c.next()
+	}
+	body, _ := io.ReadAll(response.Body) // a short one fails its comparison
+	if response.Header.Get("Date") != "" {
+		response.Header.Set("Date", "now")
+	}
+	response.Header.Set("Closes", fmt.Sprint(response.Close))
+	return answer{response.StatusCode, response.Header, body}
+}
+
+func withAndWithoutTLS(t *testing.T, test func(t *testing.T, d *door)) {
+	t.Run("plain", func(t *testing.T) { test(t, open(t, config.Limits{})) })
+	t.Run("TLS", func(t *testing.T) { test(t, openSecured(t, config.Limits{})) })
+}
+
+func TestARequestGetsTheSameAnswerInTheRoundsAsOnANewConnection(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+		good := rawWrite(goodWrite)
+		changed := func(old, to string) string { return strings.Replace(good, old, to, 1) }
+		inRounds := map[string]bool{
+			good:                            true,
+			rawWrite(goodWrite, goodReport): true,
+			rawWrite(goodWrite, api.HeaderProxy+": "+api.ProxyResent+"\r\n"):            true,
+			rawWrite(goodWrite, api.HeaderProxy+": "+api.ProxyReroutes+"\r\n"):          true,
+			rawWrite(goodWrite, api.HeaderLog+": "+d.fake.Info().LogID.String()+"\r\n"): true,
+		}
+		for _, other := range []string{
+			rawWrite(goodWrite, badReport), rawWrite(goodWrite, api.HeaderLog+": "+api.LogID{9}.String()+"\r\n"),
+			rawWrite(goodWrite, "Connection: close\r\n"), rawWrite(goodWrite, "Expect: 100-continue\r\n"),
+			rawWrite(goodWrite, "Content-Length: 2\r\n"), rawWrite(goodWrite, "Transfer-Encoding: chunked\r\n"),
+			rawWrite(goodWrite, "Long: "+strings.Repeat("x", maxHeaderBytes)+"\r\n"), rawWrite(goodWrite, "bad header\r\n"),
+			rawWrite("\ufeff" + goodWrite), rawWrite(goodWrite + strings.Repeat(" ", maxPlainBody)), rawWrite(""), rawWrite("{}"), rawWrite("{"),
+			changed("HTTP/1.1", "HTTP/1.0"), changed("POST", "PUT"), changed("/write", "/writes"), changed("/write", "/write?x"),
+			changed("Host: weir\r\n", ""), changed("Host: ", "Host: a@"), "GET /healthz HTTP/1.1\r\nHost: weir\r\n\r\n",
+		} {
+			inRounds[other] = false
+		}
+		noLeader := api.Result{Outcome: api.Refused, Reason: api.NoLeader, Scope: api.ScopeCluster, RetryAfterMS: 1500}
+		for _, result := range []*api.Result{&committed, &refused, &noLeader} {
+			d.fake.Answer.Store(result)
+			for request, wantRounds := range inRounds {
+				fresh, moved := d.call(), d.callInRounds()
+				before := d.fake.Grouped.Load()
+				fresh.send(request)
+				moved.send(request)
+				if want, got := fresh.next(), moved.next(); want.status == 0 || !reflect.DeepEqual(got, want) {
+					t.Errorf("%.150q\n got %d %v %s\nwant %d %v %s", request, got.status, got.header, got.body, want.status, want.header, want.body)
+				}
+				if got := d.fake.Grouped.Load() > before; got != wantRounds {
+					t.Errorf("%.150q: served in the rounds is %t", request, got)
+				}
+				fresh.Close()
+				moved.Close()
+			}
+		}
+	})
+}
+
+func TestEachAnswerReachesItsOwnRequestHoweverRequestsAreCutOrMixed(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+		var (
+			callers sync.WaitGroup
+			told    sync.Map // payloads by position
+		)
+		for seed := range uint64(3 * groupSize) {
+			c := d.call()
+			callers.Go(func() {
+				defer c.Close()
+				random := rand.New(rand.NewPCG(seed, 2))
+				for turn := range 30 {
+					var text string
+					var payloads [][]byte // nil for a request that is no write
+					for i := range 1 + random.IntN(8)/6*random.IntN(4) {
+						w := servicetest.Writes(1, 0)[0]
+						if random.IntN(10) == 0 {
+							text += "GET /healthz HTTP/1.1\r\nHost: weir\r\n\r\n"
+							w.Payload = nil
+						} else {
+							w.Payload = bytes.Repeat(fmt.Appendln(nil, seed, turn, i), 1+random.IntN(1<<random.IntN(11)))
+							text += rawWrite(marshal(t, w))
+						}
+						payloads = append(payloads, w.Payload)
+					}
+					cut := min(random.IntN(4*len(text)), len(text))
+					c.send(text[:cut], text[cut:])
+					for _, payload := range payloads {
+						a := c.next()
+						if a.status != http.StatusOK {
+							t.Errorf("caller %d got %d %s", seed, a.status, a.body)
+							return
+						}
+						if payload != nil {
+							told.Store(decode[api.Result](t, a.body).Position, payload)
+						}
+					}
+				}
+			})
+		}
+		callers.Wait()
+		for _, r := range d.fake.Records() {
+			if payload, ok := told.Load(r.Position); !ok || !bytes.Equal(payload.([]byte), r.Payload) {
+				t.Fatalf("position %d holds %.30q, and was told to the sender of %.30q", r.Position, r.Payload, payload)
+			}
+		}
+		if d.fake.Grouped.Load() == 0 {
+			t.Error("no write went through the rounds")
+		}
+	})
+}
+
+func TestAClientThatReadsLateHoldsUpNobodyAndLosesNoAnswer(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+		long := refused
+		long.Message = strings.Repeat("x", 8<<10)
+		d.fake.Answer.Store(&long)
+		late, other := d.callInRounds(), d.callInRounds()
+		sent := 0
+		for ; sent < 300; sent++ { // far more than the sockets' buffers hold
+			late.send(rawWrite(goodWrite))
+			for range 2 {
+				if other.send(rawWrite(goodWrite)); other.next().status != refused.HTTPStatus() {
+					t.Fatal("the other client got no answer")
+				}
+			}
+		}
+		for i := range sent {
+			if a := late.next(); decode[api.Result](t, a.body) != long {
+				t.Fatalf("answer %d is %.100s", i, a.body)
+			}
+		}
+	})
+}
+
+func TestAConnectionInTheRoundsFreesItsPlaceWhenItEnds(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+		idle, waiting, halfClosed, cut := d.callInRounds(), d.callInRounds(), d.callInRounds(), d.callInRounds()
+		release := d.fake.Hold()
+		waiting.send(rawWrite(goodWrite))
+		halfClosed.send(rawWrite(goodWrite))
+		cut.send(rawWrite(goodWrite)[:100])
+		check(t, halfClosed.Conn.(interface{ CloseWrite() error }).CloseWrite())
+		servicetest.Eventually(t, "both writes to be taken", func() bool { return len(d.fake.Records()) == 6 })
+		for _, c := range []*caller{idle, waiting, cut} {
+			check(t, c.Close())
+		}
+		release()
+		if a := halfClosed.next(); a.status != http.StatusOK {
+			t.Errorf("a client that had finished sending got %d", a.status)
+		}
+		servicetest.Eventually(t, "their places to be freed", func() bool { return d.Budget.Connections.Used() == 0 })
+	})
+}
+
+func TestShutdownAnswersTheRoundsWritesAndClosesTheRest(t *testing.T) {
+	d := open(t, config.Limits{})
+	idle, waiting := d.callInRounds(), d.callInRounds()
+	release := d.fake.Hold()
+	waiting.send(rawWrite(goodWrite))
+	servicetest.Eventually(t, "the write to be taken", func() bool { return d.fake.Grouped.Load() == 1 })
+	stopped := make(chan error)
+	go func() { stopped <- d.Shutdown(context.Background()) }()
+	if a := idle.next(); a.status != 0 {
+		t.Errorf("an idle connection got %d", a.status)
+	}
+	release()
+	if a := waiting.next(); a.status != http.StatusOK || a.header.Get("Closes") != "true" {
+		t.Errorf("the write got %d %v", a.status, a.header)
+	}
+	check(t, <-stopped)
+}

@@ -1,0 +1,165 @@
+// Package sockets lets one goroutine serve many connections, at times of its own choosing.
+//
+// The runtime wakes a thread and a goroutine for every packet, which costs a validator
+// more than the request in it. A Socket can be taken away from the runtime and put in a
+// Set, which says what has arrived only when it is asked.
+package sockets
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrEmpty is from the Read of a detached Socket that has nothing to read. It is a
+// temporary net.Error, so a TLS connection carries on after it.
+var ErrEmpty error = syscall.EAGAIN
+
+// stream is a socket in the runtime's care.
+type stream interface {
+	io.ReadWriteCloser
+	syscall.Conn
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+// Socket is an ordinary net.Conn until it is detached. From then until it is attached
+// again, no call blocks, deadlines mean nothing, and one goroutine at a time may use it.
+type Socket struct {
+	local, remote net.Addr
+	attached      stream // nil while it is detached
+
+	fd int
+	// readable is false once a read has emptied the socket. hungUp keeps it true, since
+	// the end of the stream may have come with the last bytes.
+	readable, hungUp bool
+	// unsent is what a Write could not send while detached.
+	unsent []byte
+}
+
+type listener struct{ net.Listener }
+
+// Listen makes a TCP listener return Sockets.
+func Listen(l net.Listener) net.Listener { return listener{l} }
+
+func (l listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if tcp, ok := c.(*net.TCPConn); ok {
+		return &Socket{local: c.LocalAddr(), remote: c.RemoteAddr(), attached: tcp}, nil
+	}
+	return c, err
+}
+
+// Detach takes the socket from the runtime. No other call may be under way. After an
+// error, such as a lack of descriptors, it is still attached.
+func (s *Socket) Detach() error {
+	raw, err := s.attached.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// Only closing a descriptor makes the runtime let go of it.
+	var copyErr error
+	if err := raw.Control(func(fd uintptr) { s.fd, copyErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || copyErr != nil {
+		return errors.Join(err, copyErr)
+	}
+	s.attached.Close()
+	s.attached, s.readable, s.hungUp = nil, false, false
+	return nil
+}
+
+// Attach gives the socket back to the runtime, and sends what is unsent by a deadline.
+// It must not be in a Set.
+func (s *Socket) Attach(deadline time.Time) error {
+	unsent := s.unsent
+	s.attached, s.unsent = os.NewFile(uintptr(s.fd), "socket"), nil
+	// This also fails if the runtime could not take it.
+	if err := s.attached.SetWriteDeadline(deadline); err != nil || len(unsent) == 0 {
+		return err
+	}
+	_, err := s.attached.Write(unsent)
+	return err
+}
+
+// Readable reports whether a detached socket may have something to read.
+func (s *Socket) Readable() bool { return s.readable }
+
+// Blocked reports whether a detached socket holds bytes that only Attach can send.
+func (s *Socket) Blocked() bool { return len(s.unsent) > 0 }
+
+func (s *Socket) Read(p []byte) (int, error) {
+	if s.attached != nil {
+		return s.attached.Read(p)
+	}
+	if !s.readable {
+		return 0, ErrEmpty
+	}
+	n, err := receive(s.fd, p)
+	s.readable = err == nil && (n == len(p) || s.hungUp)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// maxUnsent is far more than one answer. A TLS peer can ask for writes without end.
+const maxUnsent = 16 << 10
+
+func (s *Socket) Write(p []byte) (n int, err error) {
+	if s.attached != nil {
+		return s.attached.Write(p)
+	}
+	if !s.Blocked() {
+		if n, err = send(s.fd, p); err != nil && !errors.Is(err, syscall.EAGAIN) {
+			return 0, err
+		}
+	}
+	if len(s.unsent)+len(p)-n > maxUnsent {
+		return n, io.ErrShortWrite
+	}
+	s.unsent = append(s.unsent, p[n:]...)
+	return len(p), nil
+}
+
+// Close closes the socket, which must not be in a Set.
+func (s *Socket) Close() error {
+	if s.attached != nil {
+		return s.attached.Close()
+	}
+	fd := s.fd
+	s.fd = -1
+	return syscall.Close(fd)
+}
+
+// SyscallConn fails while the socket is detached.
+func (s *Socket) SyscallConn() (syscall.RawConn, error) {
+	if s.attached == nil {
+		return nil, errors.ErrUnsupported
+	}
+	return s.attached.SyscallConn()
+}
+
+func (s *Socket) LocalAddr() net.Addr  { return s.local }
+func (s *Socket) RemoteAddr() net.Addr { return s.remote }
+
+func (s *Socket) SetDeadline(t time.Time) error {
+	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
+}
+
+func (s *Socket) SetReadDeadline(t time.Time) error {
+	if s.attached == nil {
+		return nil
+	}
+	return s.attached.SetReadDeadline(t)
+}
+
+func (s *Socket) SetWriteDeadline(t time.Time) error {
+	if s.attached == nil {
+		return nil
+	}
+	return s.attached.SetWriteDeadline(t)
+}

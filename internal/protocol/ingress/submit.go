@@ -1,0 +1,95 @@
+package ingress
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Request is the arguments of one Submit.
+type Request struct {
+	Writes  []api.Write
+	Results []api.Result
+	Done    func()
+}
+
+// group is requests that take each step together. They share nothing else.
+type group struct {
+	requests []scratch
+	claims
+}
+
+var groups = sync.Pool{New: func() any { return new(group) }}
+
+// Submit is service.Service's.
+func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func()) {
+	in.submit(nil, writes, results, done)
+}
+
+// SubmitGroup is service.Service's.
+func (in *Ingress) SubmitGroup(requests []Request) { in.admit(nil, requests, true) }
+
+func (in *Ingress) submit(order *api.Order, writes []api.Write, results []api.Result, done func()) {
+	in.admit(order, []Request{{writes, results, done}}, false)
+}
+
+// admit tries admission twice: before the signature check, so that a refusal is cheap,
+// and after it, so that an unverified write holds no credit and charges no gateway.
+func (in *Ingress) admit(order *api.Order, requests []Request, hasTurn bool) {
+	g := groups.Get().(*group)
+	g.requests = slices.Grow(g.requests[:0], len(requests))[:len(requests)]
+	for i, r := range requests {
+		s := &g.requests[i]
+		s.Request, s.order = r, order
+		clear(s.Results)
+		in.identify(s, s.Writes, s.Results)
+		s.identified = len(s.candidates)
+	}
+
+	in.mu.Lock()
+	screened, fullness := 0, 0.0
+	for i := range g.requests {
+		screened += in.beforeCheck(&g.requests[i])
+	}
+	if screened > 0 {
+		in.mu.Unlock()
+		fullness = in.verify(g, hasTurn)
+		in.mu.Lock()
+	}
+	for i := range g.requests {
+		in.afterCheck(&g.requests[i], fullness)
+	}
+	in.mu.Unlock()
+
+	for i := range g.requests {
+		s := &g.requests[i]
+		if !s.waiting {
+			s.Done()
+		}
+		clear(s.candidates[:s.identified])
+		*s = scratch{candidates: s.candidates[:0]}
+	}
+	groups.Put(g)
+}
+
+// beforeCheck returns how many of the request's writes are worth a signature check.
+func (in *Ingress) beforeCheck(s *scratch) int {
+	in.screenOrder(s, s.Results)
+	in.screen(s, s.Results)
+	in.shed(s, s.Results, s.identified)
+	s.keepPrefix(s.Results)
+	s.screened = len(s.candidates)
+	return s.screened
+}
+
+func (in *Ingress) afterCheck(s *scratch, fullness float64) {
+	genuine := in.checks.genuinePart()
+	if s.screened > 0 {
+		genuine = in.onVerified(s, s.Results, s.screened, fullness)
+		s.keepPrefix(s.Results)
+		s.waiting = in.accept(s, s.Writes, s.Results, s.Done)
+	}
+	in.reportStarved(s.starved, genuine)
+	in.tally.countFailures(s.Results)
+}
