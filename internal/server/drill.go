@@ -34,3 +34,9 @@ func (drill) Submit(_ []api.Write, results []api.Result, done func()) {
 func (d drill) SubmitOrdered(_ api.Order, writes []api.Write, results []api.Result, done func()) {
 	d.Submit(writes, results, done)
 }
+
+func (d drill) SubmitGroup(requests []service.Request) {
+	for _, r := range requests {
+		d.Submit(r.Writes, r.Results, r.Done)
+	}
+}
