@@ -55,6 +55,7 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 			slog.SetDefault(log)
 			go pki.WarnOfExpiry(cmd.Context(), log, cfg)
 			cpu.AddThreadForDisk()
+			aimCollector(validatorHeap)
 			return server.Run(cmd.Context(), cfg, log)
 		},
 	}

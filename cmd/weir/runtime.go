@@ -7,11 +7,13 @@ import (
 	"runtime/metrics"
 )
 
-// An outbox keeps little and makes much garbage. Left to its defaults, the collector either
-// runs dozens of times a second or counts the store's cache twice. See journal/outbox.md.
+// Left to its defaults, the collector lets the heap grow to twice what is live. That is too
+// often for an outbox, which keeps little and makes much garbage, and too seldom for a
+// validator, whose large buffers hold no pointers and cost a collection almost nothing.
+// See journal/outbox.md and journal/single-writes-in-rounds.md.
 const (
-	// outboxHeap is how large the heap may grow before it is collected, unless too much of it is live.
-	outboxHeap = 104 << 20
+	// These are how large the heap may grow before it is collected, unless too much of it is live.
+	outboxHeap, validatorHeap = 104 << 20, 144 << 20
 	// The heap may always grow by the first part of what is live, and never by more than the second.
 	leastGCPercent, mostGCPercent = 40, 400
 	// outboxCores is more than an outbox can use. Each further one only makes a collection's pause longer.
@@ -23,20 +25,17 @@ func tuneForOutbox() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > outboxCores {
 		runtime.GOMAXPROCS(outboxCores)
 	}
-	if os.Getenv("GOGC") == "" {
-		aimCollector(struct{}{})
-	}
+	aimCollector(outboxHeap)
 }
 
 // aimCollector runs again after each collection. A memory limit would be simpler, but
 // once thousands of callers held more than it, the collector would never rest.
-func aimCollector(struct{}) {
+func aimCollector(heap uint64) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(gcPercent(live[0].Value.Uint64()))
-	runtime.AddCleanup(new(*byte), aimCollector, struct{}{})
-}
-
-func gcPercent(live uint64) int {
-	return min(max(int(100*outboxHeap/max(live, 1))-100, leastGCPercent), mostGCPercent)
+	debug.SetGCPercent(min(max(int(100*heap/max(live[0].Value.Uint64(), 1))-100, leastGCPercent), mostGCPercent))
+	runtime.AddCleanup(new(*byte), aimCollector, heap)
 }
