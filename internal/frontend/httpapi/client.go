@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"sync/atomic"
@@ -8,16 +9,18 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/sockets"
 )
 
-// client is one connection. It starts with fasthttp, which gives it a goroutine. After a
-// plain single write it moves to the rounds, and it moves back for any other request.
+// client is one connection. It starts with fasthttp, which gives it a goroutine. It moves to
+// the rounds if it begins with a single write, or after a plain one, and it moves back for
+// any other request.
 type client struct {
 	*limits.Conn
 	socket *sockets.Socket // nil if it cannot move
-	// unread is what the rounds read of a request that they left to fasthttp.
+	// unread is what one side has read of a request, and left to the other.
 	unread []byte
 	// single is whether its last request was one for the rounds, and idle whether that has been answered.
 	single, idle bool
@@ -53,8 +56,18 @@ func (c *client) Read(p []byte) (int, error) {
 		c.moving.Store(true)
 		return 0, io.EOF
 	}
-	return c.Conn.Read(p)
+	first := !c.Heard()
+	n, err := c.Conn.Read(p)
+	if first && err == nil && c.socket != nil && !c.Surplus() && bytes.HasPrefix(p[:n], singleWrite) {
+		// In a rush connections come by the thousand, and each would hold its buffers until a commit.
+		c.unread = bytes.Clone(p[:n])
+		c.moving.Store(true)
+		return 0, io.EOF
+	}
+	return n, err
 }
+
+var singleWrite = []byte("POST " + api.PathWrite + " HTTP/1.1\r\n")
 
 func (c *client) Close() error {
 	if c.moving.Load() {
@@ -74,11 +87,14 @@ func (s *Server) onState(nc net.Conn, state fasthttp.ConnState) {
 
 func (s *Server) toRounds(c *client) {
 	c.single = false
-	if c.socket.Detach() != nil {
-		c.Close() // the process is out of descriptors, and an idle connection may end at any time
-		return
+	switch {
+	case c.socket.Detach() == nil:
+		s.rounds.add(c)
+	case len(c.unread) > 0: // the process is out of descriptors
+		_ = s.http.ServeConn(c)
+	default:
+		c.Close() // as an idle connection may at any time
 	}
-	s.rounds.add(c)
 }
 
 // fromRounds takes back a connection that has a request for fasthttp, or has not read its answer.

@@ -18,7 +18,7 @@ const maxPlainBody = 4 << 10
 
 // isPlainWrite reports whether a request is of the one kind that the rounds serve.
 func isPlainWrite(h *fasthttp.RequestHeader) bool {
-	return h.IsPost() && string(h.RequestURI()) == api.PathWrite && h.IsHTTP11() && !h.ConnectionClose() &&
+	return h.IsPost() && string(h.RequestURI()) == api.PathWrite && h.IsHTTP11() &&
 		h.ContentLength() > 0 && h.ContentLength() <= maxPlainBody && len(h.Peek(fasthttp.HeaderExpect)) == 0 &&
 		len(h.Host()) > 0 && bytes.IndexByte(h.Host(), '@') < 0
 }
@@ -28,7 +28,7 @@ type pending struct {
 	batch    *submit.Batch
 	proxy    proxy
 	onResult func()
-	// last is whether the stream ended after the request.
+	// last is whether the client will send nothing after the request.
 	last bool
 }
 
@@ -67,7 +67,7 @@ func (d *desk) submit(clients []*client) {
 		case len(text) == 0:
 			c.stage = ended
 		case err != nil && d.take(c, text):
-			c.stage, c.last = submitted, !errors.Is(err, sockets.ErrEmpty)
+			c.stage, c.last = submitted, d.header.ConnectionClose() || !errors.Is(err, sockets.ErrEmpty)
 		default:
 			c.stage, c.unread = leaving, bytes.Clone(text)
 		}
@@ -77,7 +77,7 @@ func (d *desk) submit(clients []*client) {
 
 // receive reads all that has arrived. Its error is nil only if there may be more.
 func (d *desk) receive(c *client) (text []byte, err error) {
-	text = d.text[len(d.text):]
+	text, c.unread = append(d.text[len(d.text):], c.unread...), nil
 	for err == nil && len(text) < maxHeaderBytes {
 		var n int
 		n, err = c.Conn.Read(text[len(text):maxHeaderBytes])
@@ -116,7 +116,7 @@ func (d *desk) answer(clients []*client) {
 		setEpoch(response, epoch)
 		c.batch.Release()
 		c.batch, c.stage = nil, resting
-		if stopping {
+		if stopping || c.last {
 			response.SetConnectionClose()
 		}
 		if d.send(c.Conn) != nil || stopping || c.last {

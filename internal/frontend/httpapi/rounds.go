@@ -37,6 +37,8 @@ type rounds struct {
 	set    *sockets.Set[*client]
 	// queue is the connections that have something to read, oldest first.
 	queue []*client
+	// seated is how many of them have come from fasthttp with a request since the last poll.
+	seated int
 	// desks is one for each core that a round has used.
 	desks    []*desk
 	cores    int
@@ -131,9 +133,13 @@ func (r *rounds) run(ctx context.Context) {
 		r.answer(answered, now)
 		clear(added)
 		clear(answered)
-		if len(r.queue) > 0 || !now.Before(pollAt) {
-			pollAt = now.Add(r.gather.pause(r.poll(now), now))
-			if r.read(now); len(r.queue) == 0 && pollAt.Equal(now) {
+		if !now.Before(pollAt) {
+			pause := r.gather.pause(r.poll(now), now)
+			switch r.read(now); {
+			case len(r.queue) > 0:
+			case pause > 0:
+				pollAt = now.Add(pause)
+			default:
 				r.set.Arm()
 			}
 		}
@@ -143,7 +149,7 @@ func (r *rounds) run(ctx context.Context) {
 		}
 
 		switch {
-		case len(r.queue) == 0 && len(r.wake) == 0 && (!stopping || r.set.Len() > 0):
+		case (len(r.queue) == 0 || pollAt.After(now)) && len(r.wake) == 0 && (!stopping || r.set.Len() > 0):
 			if timer.Reset(sweepEvery); pollAt.After(now) {
 				timer.Reset(time.Until(pollAt))
 			}
@@ -169,7 +175,8 @@ func (r *rounds) seat(added []*client, now time.Time) {
 			c.Close()
 			continue
 		}
-		if c.stage, c.since = resting, now; r.server.TLS != nil { // which may have read ahead
+		if c.stage, c.since = resting, now; len(c.unread) > 0 || r.server.TLS != nil { // TLS may have read ahead
+			r.seated += min(len(c.unread), 1)
 			r.enqueue(c, now)
 		}
 	}
@@ -181,6 +188,7 @@ func (r *rounds) enqueue(c *client, now time.Time) {
 }
 
 func (r *rounds) poll(now time.Time) (arrivals int) {
+	arrivals, r.seated = r.seated, 0
 	r.set.Poll(func(c *client) {
 		if c.stage == resting {
 			arrivals++

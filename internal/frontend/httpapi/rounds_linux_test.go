@@ -21,6 +21,8 @@ import (
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
+const healthCheck = "GET /healthz HTTP/1.1\r\nHost: weir\r\n\r\n"
+
 // caller is one connection of a client's.
 type caller struct {
 	net.Conn
@@ -78,25 +80,26 @@ func withAndWithoutTLS(t *testing.T, test func(t *testing.T, d *door)) {
 	t.Run("TLS", func(t *testing.T) { test(t, openSecured(t, config.Limits{})) })
 }
 
-func TestARequestGetsTheSameAnswerInTheRoundsAsOnANewConnection(t *testing.T) {
+func TestARequestGetsTheSameAnswerInTheRoundsAsFromFasthttp(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, d *door) {
 		good := rawWrite(goodWrite)
 		changed := func(old, to string) string { return strings.Replace(good, old, to, 1) }
 		inRounds := map[string]bool{
 			good:                            true,
 			rawWrite(goodWrite, goodReport): true,
+			rawWrite(goodWrite, "Connection: close\r\n"):                                true,
 			rawWrite(goodWrite, api.HeaderProxy+": "+api.ProxyResent+"\r\n"):            true,
 			rawWrite(goodWrite, api.HeaderProxy+": "+api.ProxyReroutes+"\r\n"):          true,
 			rawWrite(goodWrite, api.HeaderLog+": "+d.fake.Info().LogID.String()+"\r\n"): true,
 		}
 		for _, other := range []string{
 			rawWrite(goodWrite, badReport), rawWrite(goodWrite, api.HeaderLog+": "+api.LogID{9}.String()+"\r\n"),
-			rawWrite(goodWrite, "Connection: close\r\n"), rawWrite(goodWrite, "Expect: 100-continue\r\n"),
+			rawWrite(goodWrite, "Expect: 100-continue\r\n"),
 			rawWrite(goodWrite, "Content-Length: 2\r\n"), rawWrite(goodWrite, "Transfer-Encoding: chunked\r\n"),
 			rawWrite(goodWrite, "Long: "+strings.Repeat("x", maxHeaderBytes)+"\r\n"), rawWrite(goodWrite, "bad header\r\n"),
 			rawWrite("\ufeff" + goodWrite), rawWrite(goodWrite + strings.Repeat(" ", maxPlainBody)), rawWrite(""), rawWrite("{}"), rawWrite("{"),
 			changed("HTTP/1.1", "HTTP/1.0"), changed("POST", "PUT"), changed("/write", "/writes"), changed("/write", "/write?x"),
-			changed("Host: weir\r\n", ""), changed("Host: ", "Host: a@"), "GET /healthz HTTP/1.1\r\nHost: weir\r\n\r\n",
+			changed("Host: weir\r\n", ""), changed("Host: ", "Host: a@"), healthCheck,
 		} {
 			inRounds[other] = false
 		}
@@ -104,18 +107,23 @@ func TestARequestGetsTheSameAnswerInTheRoundsAsOnANewConnection(t *testing.T) {
 		for _, result := range []*api.Result{&committed, &refused, &noLeader} {
 			d.fake.Answer.Store(result)
 			for request, wantRounds := range inRounds {
-				fresh, moved := d.call(), d.callInRounds()
+				stays, fresh, moved := d.call(), d.call(), d.callInRounds()
+				stays.send(healthCheck)
+				stays.next()
 				before := d.fake.Grouped.Load()
-				fresh.send(request)
-				moved.send(request)
-				if want, got := fresh.next(), moved.next(); want.status == 0 || !reflect.DeepEqual(got, want) {
-					t.Errorf("%.150q\n got %d %v %s\nwant %d %v %s", request, got.status, got.header, got.body, want.status, want.header, want.body)
+				stays.send(request)
+				want := stays.next()
+				for _, c := range []*caller{fresh, moved} {
+					c.send(request)
+					if got := c.next(); want.status == 0 || !reflect.DeepEqual(got, want) {
+						t.Errorf("%.150q\n got %d %v %s\nwant %d %v %s", request, got.status, got.header, got.body, want.status, want.header, want.body)
+					}
+					c.Close()
 				}
-				if got := d.fake.Grouped.Load() > before; got != wantRounds {
-					t.Errorf("%.150q: served in the rounds is %t", request, got)
+				if got := d.fake.Grouped.Load() - before; got != map[bool]int64{true: 2}[wantRounds] {
+					t.Errorf("%.150q was served in the rounds %d times of three", request, got)
 				}
-				fresh.Close()
-				moved.Close()
+				stays.Close()
 			}
 		}
 	})
@@ -138,7 +146,7 @@ func TestEachAnswerReachesItsOwnRequestHoweverRequestsAreCutOrMixed(t *testing.T
 					for i := range 1 + random.IntN(8)/6*random.IntN(4) {
 						w := servicetest.Writes(1, 0)[0]
 						if random.IntN(10) == 0 {
-							text += "GET /healthz HTTP/1.1\r\nHost: weir\r\n\r\n"
+							text += healthCheck
 							w.Payload = nil
 						} else {
 							w.Payload = bytes.Repeat(fmt.Appendln(nil, seed, turn, i), 1+random.IntN(1<<random.IntN(11)))
@@ -221,7 +229,7 @@ func TestShutdownAnswersTheRoundsWritesAndClosesTheRest(t *testing.T) {
 	idle, waiting := d.callInRounds(), d.callInRounds()
 	release := d.fake.Hold()
 	waiting.send(rawWrite(goodWrite))
-	servicetest.Eventually(t, "the write to be taken", func() bool { return d.fake.Grouped.Load() == 1 })
+	servicetest.Eventually(t, "the write to be taken", func() bool { return len(d.fake.Records()) == 3 })
 	stopped := make(chan error)
 	go func() { stopped <- d.Shutdown(context.Background()) }()
 	if a := idle.next(); a.status != 0 {
