@@ -35,3 +35,5 @@ The vote alone stops a fixed minority of wrong clocks. The agreed time is for cl
 ## What is left
 
 A validator that fetches its log dates those files anew, so after most validators are replaced, records stay longer. The batches' commit times could correct that.
+
+Clocks that were all wrong at boot still trimmed fresh records, so age has since been [counted in running time](wrong-dates.md#age).

@@ -30,3 +30,5 @@ These were weighed on paper. Only the last was built.
 The validator gets the ticket, and then checks that the caller's connection is still open. If it is, the caller had not moved on when the ticket was issued, so this covers a paused validator without a clock.
 A request that a proxy holds and then delivers on an open connection has the same bytes as a change of mind. Refusing every exact repeat would break scripts that switch a weight or a bound back and forth.
 So a repeat is refused only where it would grant access or delete records. A first and only attempt that a proxy delays cannot be recognized at all.
+
+That left a hole: a delayed `add_validator` with no ticket listed a removed validator again. Each further command would have needed its own exception, so from release 0.3.0 a command with no ticket is only answered with one.

@@ -13,7 +13,7 @@ func (p *Peer) beat(clockMicros int64) *wire.Message {
 
 // BulkLag is the age of the newest beat that has been to a peer and back. It is the
 // round trip, what is queued on the bulk lane either way, and up to two gaps between
-// pulses. It is not known on a new link, or for a peer of release 0.1.0.
+// pulses. It is not known on a new link.
 func (t *Table) BulkLag(now time.Time, p *Peer) (lag time.Duration, known bool) {
 	if p == nil || p.lastBeat.GetEchoMicros() == 0 {
 		return 0, false

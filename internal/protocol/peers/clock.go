@@ -125,7 +125,7 @@ func closest(clocks []Span, count int) (best Span, ok bool) {
 func (t *Table) Clocks(now time.Time) (clocks []Span) {
 	for _, p := range t.Voters(now) {
 		if p.Pulse.UnixMicros == 0 || p.Pulse.EchoMicros == 0 {
-			continue // release 0.1.0 does not tell its time of day
+			continue // the link is new
 		}
 		said, echoed := time.UnixMicro(p.Pulse.UnixMicros), t.origin.Add(time.Duration(p.Pulse.EchoMicros)*time.Microsecond)
 		least := now.Sub(p.pulseAt)
