@@ -130,6 +130,11 @@ func pacingValidator(b *testing.B, log api.LogID, pace float64) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set(api.HeaderEpoch, "1")
+		if r.URL.Path == api.PathOwnLookup {
+			w.WriteHeader(http.StatusNotFound)
+			_ = json.NewEncoder(w).Encode(api.Errorf(api.NotFound, "it keeps no record"))
+			return
+		}
 		var batch api.Batch
 		if json.NewDecoder(r.Body).Decode(&batch) != nil {
 			_ = json.NewEncoder(w).Encode(api.Info{LogID: log, Epoch: 1, Signatures: api.Ed25519})

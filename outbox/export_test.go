@@ -47,3 +47,9 @@ func (c Config) WithClock(now func() time.Time) Config {
 	c.clock = now
 	return c
 }
+
+// InMemory counts the books and the references that the store holds in memory.
+func (o *Outbox) InMemory() (books, references int, err error) {
+	err = o.store.do(func(t *tx) { books, references = len(t.shelf.loaded), len(t.store.references.recent) })
+	return books, references, err
+}

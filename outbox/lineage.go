@@ -130,7 +130,7 @@ func (s *sender) findLater(ctx context.Context, l *lineage, from uint64) (*api.R
 
 // blocksLookups reports that a lookup has not reached a validator, though other requests do.
 func (s *sender) blocksLookups(ctx context.Context, err error) bool {
-	if errors.As(err, new(*api.Error)) || errors.As(err, new(*client.EpochError)) || errors.Is(err, client.ErrUnreachable) {
+	if errors.As(err, new(*api.Error)) || errors.As(err, new(*client.EpochError)) {
 		return false
 	}
 	if _, err := s.client.Info(ctx); err != nil {

@@ -2,7 +2,6 @@ package outbox_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -85,7 +84,7 @@ func TestAMovedFolderGoesOnBesideAnotherOutboxOfItsGateway(t *testing.T) {
 type lookupsBlocked struct{ client.Transport }
 
 func (lookupsBlocked) LookupOwn(context.Context, api.OwnLookup) (api.Record, uint64, error) {
-	return api.Record{}, 0, errors.New("403 Forbidden")
+	return api.Record{}, 0, fmt.Errorf("%w: 403 Forbidden", client.ErrUnreachable)
 }
 
 func TestAProxyThatPassesNoLookupHoldsOnlyACopy(t *testing.T) {

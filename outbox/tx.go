@@ -69,6 +69,7 @@ func (t *tx) add(r record) {
 		t.open(b)
 	}
 	if b == nil || b.page == nil {
+		t.evict()
 		b = &book{bookEntry: bookEntry{Number: number, First: r.id(), KeptFrom: noneKept}, page: &page{}}
 		t.shelf.books, t.shelf.loaded = append(t.shelf.books, b), append(t.shelf.loaded, b)
 	}

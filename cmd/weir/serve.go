@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/server"
 	"github.com/weirlog/weir/internal/server/cpu"
-	"github.com/weirlog/weir/internal/server/logqueue"
 )
 
 func newServeCommand() *cobra.Command {
@@ -37,14 +34,9 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 			if err != nil {
 				return err
 			}
-			var log *slog.Logger
-			lines := logqueue.New(cmd.ErrOrStderr(), func(lost int64) {
-				log.Warn("dropped lines of this log, because standard error was not being read", "lines", lost)
-			})
+			lines := queueStderr(cmd)
 			defer lines.Flush()
-			cmd.Root().SetErr(lines.Flushing())
-			signal.Ignore(syscall.SIGPIPE) // the end of the log's reader must not end every validator
-			log, err = newLogger(lines, format, cfg)
+			log, err := newLogger(lines, format, cfg)
 			if err := cmp.Or(err, pki.Check(cfg)); err != nil {
 				return cli.Usage(err)
 			}
