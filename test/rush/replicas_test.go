@@ -185,3 +185,5 @@ func byteLimit(machines []machine) float64 {
 }
 
 var unlimited = math.Inf(1)
+
+func (r *replicas) syncGap() time.Duration { return r.disks[0].spacing.Gap() }

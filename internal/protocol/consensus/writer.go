@@ -99,6 +99,13 @@ func (w *Writer) Delay() time.Duration {
 	return max(w.lastDelay, min(w.Stalled(), w.now().Sub(w.startedAt)))
 }
 
+// Gap is how far apart the syncs are being kept, for a throttled disk.
+func (w *Writer) Gap() time.Duration {
+	w.handoff.mu.Lock()
+	defer w.handoff.mu.Unlock()
+	return w.handoff.spacing.Gap()
+}
+
 // SetLocal has local saved with the next change, whatever that is.
 func (w *Writer) SetLocal(local []byte) { w.local = local }
 

@@ -12,6 +12,7 @@ type capacity struct {
 	target float64
 	trip   float64 // in which a majority can answer
 	fixed  float64 // what a sync takes however little it holds
+	gap    float64 // between syncs, on a throttled disk
 	rate   float64 // bytes a second, at the wait that is worth having
 	slack  bool
 	// beforeSlack is the rate when slack began.
@@ -28,10 +29,10 @@ type capacity struct {
 
 // wait is the mean delay at the disks beyond which more would add little goodput.
 // A longer wait spreads each sync's fixed cost over more bytes, so slow syncs are
-// worth a longer one.
+// worth a longer one. A gap between syncs looks like such a cost, but leaves the disk free.
 func (c *capacity) wait() float64 {
 	// The slowest syncs get no more than they need, since gateways stop waiting at last.
-	return max(waitOfTarget*c.target, min(syncsOfWait*(c.fixed-hostNoise), slowSyncWait+2*c.fixed))
+	return max(waitOfTarget*c.target, 2*c.fixed, min(syncsOfWait*(c.fixed-c.gap-hostNoise), slowSyncWait+2*c.fixed))
 }
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }

@@ -165,6 +165,8 @@ type Situation struct {
 	Claims []*Claim
 	// RoundTrip is the time in which a majority can answer.
 	RoundTrip time.Duration
+	// SyncGap is how far apart the validators keep their syncs.
+	SyncGap time.Duration
 	// Oldest is how long the oldest uncommitted entry has waited.
 	Oldest time.Duration
 	// Stopped is set while no credit is given at all, and Slack while a validator needs room to catch up.
@@ -174,6 +176,7 @@ type Situation struct {
 // Advance takes the situation, and a step if one is due. It reports whether it took one.
 func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	c.claims, c.capacity.slack, c.capacity.trip = s.Claims, s.Slack, s.RoundTrip.Seconds()
+	c.capacity.gap = s.SyncGap.Seconds()
 	if now.Sub(c.steppedAt) < stepEvery {
 		return false
 	}

@@ -44,7 +44,7 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 			return span.Earliest, agreed
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.Ingress.RecentGrant(now),
-		FirstDelay: firstDelay, Distances: n.peers,
+		FirstDelay: firstDelay, Distances: n.peers, SyncGap: n.writer.Gap,
 	})
 }
 

@@ -55,6 +55,7 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 	}
 	stepped := c.Advance(now, flow.Situation{
 		Claims: c.claims, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
+		SyncGap: s.SyncGap(),
 	})
 	stopChanged := c.stop != string(situation.Stop)
 	c.stop = string(situation.Stop)

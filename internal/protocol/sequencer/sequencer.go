@@ -45,6 +45,8 @@ type Options struct {
 	// first entry took to commit.
 	Target, FirstDelay time.Duration
 	Distances          Distances
+	// SyncGap is how far apart the leader keeps its syncs. Its followers' disks are taken to be like its own.
+	SyncGap func() time.Duration
 	// Inherited is the last grant of an earlier leader, if there was one lately.
 	Inherited *wire.Grant
 }
