@@ -38,8 +38,9 @@ type CommandResult struct {
 	Message string `json:"message"`
 	// KeyVersion is the new key's version, after a rotation.
 	KeyVersion uint32 `json:"key_version,omitempty"`
-	// Deletes answers PreviewRetention.
+	// Deletes and Forgets answer PreviewRetention. Forgets counts the IDs of records that are already trimmed.
 	Deletes uint64 `json:"deletes,omitempty"`
+	Forgets uint64 `json:"forgets,omitempty"`
 }
 
 // Found creates the log. It goes to the validator whose name sorts first,
@@ -124,18 +125,25 @@ type Retention struct {
 	// OnlyBackedUp stops every trim at the last backup. Until it is set, it is nil
 	// in a log with no backup, and true from the first.
 	OnlyBackedUp *bool `json:"only_backed_up,omitempty"`
+	// RememberIDSeconds is how long an ID is remembered after its record is trimmed, or Forever.
+	// It is nil while any validator runs release 0.2.0.
+	RememberIDSeconds *int64 `json:"remember_id_seconds,omitempty"`
 }
+
+// Forever is the RememberIDSeconds of a log that forgets no ID.
+const Forever = -1
 
 // RetentionChange changes a Retention. A nil field stays as it is, and zero removes a limit.
 type RetentionChange struct {
-	MaxBytes     *int64 `json:"max_bytes,omitempty"`
-	MaxSeconds   *int64 `json:"max_seconds,omitempty"`
-	OnlyBackedUp *bool  `json:"only_backed_up,omitempty"`
+	MaxBytes          *int64 `json:"max_bytes,omitempty"`
+	MaxSeconds        *int64 `json:"max_seconds,omitempty"`
+	OnlyBackedUp      *bool  `json:"only_backed_up,omitempty"`
+	RememberIDSeconds *int64 `json:"remember_id_seconds,omitempty"`
 }
 
 // Change returns the change that sets both of r's limits.
 func (r Retention) Change() *RetentionChange {
-	return &RetentionChange{MaxBytes: &r.MaxBytes, MaxSeconds: &r.MaxSeconds, OnlyBackedUp: r.OnlyBackedUp}
+	return &RetentionChange{MaxBytes: &r.MaxBytes, MaxSeconds: &r.MaxSeconds, OnlyBackedUp: r.OnlyBackedUp, RememberIDSeconds: r.RememberIDSeconds}
 }
 
 // Gateway is a registered gateway.

@@ -731,6 +731,7 @@ components:
         message: {type: string}
         key_version: {$ref: "#/components/schemas/Uint32"}
         deletes: {$ref: "#/components/schemas/Count", description: The most records that a previewed retention would delete at once.}
+        forgets: {$ref: "#/components/schemas/Count", description: "The most IDs, of records that are already trimmed, that it would forget at once."}
     Named: {type: object, properties: {name: {type: string}}}
     Through: {type: object, required: [position], properties: {position: {$ref: "#/components/schemas/Count"}}}
     Bound: {type: object, properties: {max_backlog: *integer, max_backlog_bytes: *integer}}
@@ -739,7 +740,15 @@ components:
         A limit of zero deletes nothing, and the status leaves it out. A field that a command leaves out stays as it is.
         Until only_backed_up is set, it is absent in a log with no backup, and true from the first backup.
       type: object
-      properties: {max_bytes: *integer, max_seconds: *integer, only_backed_up: {type: boolean}}
+      properties:
+        max_bytes: *integer
+        max_seconds: *integer
+        only_backed_up: {type: boolean}
+        remember_id_seconds:
+          type: integer
+          format: int64
+          minimum: -1
+          description: How long an ID is remembered after its record is trimmed, or -1 for ever. If a command leaves it out, it stays as it is.
     GatewayPage:
       type: object
       required: [gateways]

@@ -6,7 +6,7 @@ import (
 	"github.com/google/uuid"
 )
 
-// ID names a write among those of its gateway, for the life of the log.
+// ID names a write among those of its gateway, for the life of the log. It never commits twice.
 type ID = uuid.UUID
 
 // LogID is the random identity that a log gets when it is founded.

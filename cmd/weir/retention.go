@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newRetentionCommand() *cobra.Command {
@@ -14,17 +16,19 @@ func newRetentionCommand() *cobra.Command {
 		a            admin
 		wanted       api.Retention
 		onlyBackedUp bool
+		remember     cli.AgeOrForever
 		confirm      cli.Confirmation
 	)
 	cmd := a.with(&cobra.Command{
 		Use:   "retention",
 		Short: "Show or change how much of the log is kept",
 		Long: `Show or change when old records are trimmed. By default none ever is. A limit that you
-do not name stays as it is, and 0 removes one. IDs are remembered after any trim.
-Once the log has a backup, no trim passes its end. A change that would delete records
-at once says how many, and asks.`,
+do not name stays as it is, and 0 removes one. Once the log has a backup, no trim
+passes its end. A new log forgets IDs with their records, and a retry then gets too_old.
+A change that would delete records or IDs at once says how many, and asks.`,
 		Example: `  weir retention
   weir retention --max-bytes 2TB --max-age 30d --only-backed-up
+  weir retention --remember-ids 90d
   weir retention --max-bytes 0 --max-age 0`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -42,6 +46,13 @@ at once says how many, and asks.`,
 			if changed("only-backed-up") {
 				change.OnlyBackedUp, overview.Retention.OnlyBackedUp = &onlyBackedUp, &onlyBackedUp
 			}
+			if changed("remember-ids") {
+				if overview.Retention.RememberIDSeconds == nil { // a validator of release 0.2.0 would call it an unknown field
+					return state.ErrCannotForget
+				}
+				change.RememberIDSeconds = new(int64(remember.Age))
+				overview.Retention.RememberIDSeconds = change.RememberIDSeconds
+			}
 			if change != (api.RetentionChange{}) {
 				if err := a.confirmRetention(cmd, &confirm, &change); err != nil {
 					return err
@@ -57,17 +68,25 @@ at once says how many, and asks.`,
 	flags.Var((*cli.Size)(&wanted.MaxBytes), "max-bytes", "trim the oldest records beyond this size, such as 500GiB")
 	flags.Var((*cli.Age)(&wanted.MaxSeconds), "max-age", "trim records older than this, such as 36h or 30d")
 	flags.BoolVar(&onlyBackedUp, "only-backed-up", false, "wait even for the first backup; with =false, never wait for one")
+	flags.Var(&remember, "remember-ids", "remember IDs for this long after their records are trimmed, such as 90d, 0 or forever")
 	confirm.Flags(flags)
 	return cmd
 }
 
-// confirmRetention asks before a retention that would delete records at once.
+// confirmRetention asks before a retention that would delete records or IDs at once.
 func (a *admin) confirmRetention(cmd *cobra.Command, confirm *cli.Confirmation, change *api.RetentionChange) error {
 	preview, err := a.send(cmd, api.Command{PreviewRetention: change})
-	if err != nil || preview.Deletes == 0 {
+	var warnings []string
+	if preview.Deletes > 0 {
+		warnings = append(warnings, cli.DeletionWarning(preview.Deletes))
+	}
+	if preview.Forgets > 0 {
+		warnings = append(warnings, cli.ForgettingWarning(preview.Forgets))
+	}
+	if err != nil || warnings == nil {
 		return err
 	}
-	warning := cli.DeletionWarning(preview.Deletes)
+	warning := strings.Join(warnings, "\n")
 	if confirm.Given() {
 		fmt.Fprintln(cmd.ErrOrStderr(), warning)
 	}

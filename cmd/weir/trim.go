@@ -17,7 +17,7 @@ func newTrimCommand() *cobra.Command {
 		Use:   "trim --through POSITION",
 		Short: "Delete old records from every validator",
 		Long: `Delete the records up to a position from every validator, for good. The cut is rounded
-down to a batch. Their IDs are still remembered, so a late retry is not written again.`,
+down to a batch. A late retry of one is never written again, but may get too_old.`,
 		Example: `  weir trim --through 1000000 --yes`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -38,7 +38,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 			return nil, err
 		}
 	}
-	if err := cmp.Or(state.CheckKeys(command, v.Info().Signatures), state.CheckLeftOut(command, s.Cluster())); err != nil {
+	if err := cmp.Or(state.CheckKeys(command, v.Info().Signatures), state.CheckLeftOut(command, s.Cluster()), state.CheckRemember(command, s.Level())); err != nil {
 		return nil, err
 	}
 	var trim *wire.Mark

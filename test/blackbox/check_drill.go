@@ -196,16 +196,20 @@ func checkReaderStops(d *drill, v *verdict) {
 }
 
 func checkRestoredIDs(d *drill, v *verdict) {
-	trimmed := 0
+	trimmed, forgotten := 0, 0
 	for _, r := range d.Resends {
-		if a := r.Answer; a.final() {
+		switch a := r.Answer; {
+		case a.Reason == tooOld:
+			forgotten++
+			v.expect(r.Position <= a.Position && a.Position < d.First, func() string { return fmt.Sprintf("%+v", r) })
+		case a.final():
 			v.expect(a.Outcome == committed && a.Duplicate && a.Position == r.Position, func() string { return fmt.Sprintf("%+v", r) })
 			if r.Position < d.First {
 				trimmed++
 			}
 		}
 	}
-	v.figures = append(v.figures, fmt.Sprintf("%d were of trimmed records", trimmed))
+	v.figures = append(v.figures, fmt.Sprintf("%d were of trimmed records, and %d more were too old", trimmed, forgotten))
 }
 
 func checkRemoved(d *drill, v *verdict) {

@@ -26,7 +26,12 @@ const (
 	reqFollowing
 	reqOtherEpoch
 	reqOut
+	reqDated
+	reqTooOld
 )
+
+// These are UUIDv7s of the first millisecond.
+const earlierID, laterID = "00000000-0001-7000-8000-000000000000", "00000000-0001-7001-8000-000000000000"
 
 const (
 	readDefault = iota
@@ -88,6 +93,9 @@ func soundHistory() *history {
 			reqFollowing:  inOrder(order{Sequence: "s", Offset: 1}, sent(answered(9101, 9110, 200), classOrdered, "j", 112, result{Outcome: committed, Position: 7})),
 			reqOtherEpoch: inOrder(order{Epoch: 2}, sent(answered(9200, 9201, 200), classOrdered, "k", 113, result{Outcome: refused, Reason: "wrong_epoch", RetryAfterMS: 50})),
 			reqOut:        sent(answered(3500, 3501, 503), classLight, "l", 114, result{Outcome: refused, Reason: "no_leader", RetryAfterMS: 50, Scope: "validator"}),
+
+			reqDated:  sent(answered(50, 60, 504), classMischief, laterID, 116, result{Outcome: unknown, Reason: "leader_lost"}),
+			reqTooOld: sent(answered(9950, 9960, 410), classMischief, earlierID, 117, result{Outcome: invalid, Reason: tooOld, Position: 1}),
 		},
 		Reads: []read{
 			readDefault:   {call: answered(600, 610, 200), Kind: readPage, From: 1, Entries: slices.Clone(log[:3]), Next: 4, Last: 3},
@@ -172,6 +180,7 @@ var planted = map[string]func(*history){
 	"a resend gets its first position":        func(h *history) { h.answer(reqResent).Duplicate = false },
 	"a reused ID is a conflict":               func(h *history) { h.answer(reqConflict).result = h.answer(reqResent).result },
 	"IDs outlive a trim":                      func(h *history) { h.answer(reqResent).result = result{Outcome: committed, Position: 6} },
+	"too_old is true and final":               func(h *history) { h.alsoHolds(117) },
 	"only retention trims":                    func(h *history) { h.Header.Initial.Retention.Bytes = 0 },
 	"the log holds only what was sent":        func(h *history) { h.alsoHolds(105) },
 	"a refused attempt never commits":         func(h *history) { h.alsoHolds(104) },
@@ -213,6 +222,9 @@ var alsoPlanted = []struct {
 }{
 	{"a gateway's key finds its own writes", "a forger is served", func(h *history) { h.Lookups[1].Forged = true }},
 	{"a gateway's key finds its own writes", "the right key is rejected", func(h *history) { h.Lookups[2].Forged = false }},
+	{"too_old is true and final", "the record is still kept", func(h *history) { h.answer(reqTooOld).Position = 2 }},
+	{"too_old is true and final", "a random ID", func(h *history) { h.answer(reqTooOld).ID = randomID().String() }},
+	{"too_old is true and final", "no later ID was sent", func(h *history) { h.answer(reqDated).ID = "m" }},
 	{"ordered writes keep their order", "the earlier write is nowhere", func(h *history) { h.answer(reqFollowing).After = 113 }},
 	{"an ordered request commits a prefix", "a hole in one request", func(h *history) {
 		h.Requests[reqOrdered].Attempts = slices.Insert(h.Requests[reqOrdered].Attempts, 0, *h.answer(reqStalled))
@@ -254,6 +266,7 @@ func TestSoundHistoryPasses(t *testing.T) {
 	untrimmed.Samples[1].Status.First = 1
 	untrimmed.Reads[readFinal].Entries = slices.Insert(untrimmed.Reads[readFinal].Entries, 0, untrimmed.Lookups[0].Found)
 	untrimmed.Searches = untrimmed.Searches[:searchTrimmed]
+	untrimmed.Requests = untrimmed.Requests[:reqTooOld]
 	judge(untrimmed, "untrimmed", verdicts)
 	if report(t.Output(), verdicts, plan{}) != 0 {
 		t.Error("a sound history did not pass")

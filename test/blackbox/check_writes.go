@@ -118,7 +118,7 @@ func rightRepeat(t try, s sighting) bool {
 // checkRepeats judges the chosen attempts whose IDs were known to be in the log before they were sent.
 func checkRepeats(f *facts, v *verdict, chosen func(try, sighting) bool) {
 	for _, t := range f.tries {
-		if s, ok := f.knownBefore(t.key, t.req.Start); ok && t.Flaw == "" && t.final() && chosen(t, s) {
+		if s, ok := f.knownBefore(t.key, t.req.Start); ok && t.Flaw == "" && t.final() && t.Reason != tooOld && chosen(t, s) {
 			v.expect(rightRepeat(t, s), func() string { return fmt.Sprintf("%v, but its ID was at %d", t, s.Position) })
 		}
 	}
@@ -172,7 +172,7 @@ func checkRefusals(f *facts, v *verdict) {
 // checkValidity counts as evidence only flawed writes and invalid answers.
 func checkValidity(f *facts, v *verdict) {
 	for _, t := range f.tries {
-		if t.Flaw != "" && t.final() || t.Outcome == invalid && t.Reason != "conflict" {
+		if t.Flaw != "" && t.final() || t.Outcome == invalid && t.Reason != "conflict" && t.Reason != tooOld {
 			v.expect(t.Outcome == invalid && t.Reason == t.Flaw, func() string { return fmt.Sprintf("%v, and its flaw was %q", t, t.Flaw) })
 		}
 	}
@@ -185,7 +185,7 @@ var documented = map[outcome]map[string]int{
 	unknown:   {"leader_lost": 504, "timed_out": 504},
 	invalid: {
 		"malformed": 400, "unknown_gateway": 401, "unknown_key": 401, "retired_key": 401, "bad_signature": 401,
-		"conflict": 409, "too_large": 413,
+		"conflict": 409, tooOld: 410, "too_large": 413,
 	},
 }
 

@@ -28,12 +28,16 @@ const (
 // settings vary with the seed, so that any four in a row cover every pairing.
 type settings struct {
 	bound     int
-	retention bool // by size, so that the run trims
-	maxAge    bool // a retention by age instead, under which only a wrong clock could trim
+	retention bool   // by size, so that the run trims
+	remember  string // how long IDs outlive their records
+	maxAge    bool   // a retention by age instead, under which only a wrong clock could trim
 }
 
 func settingsFor(seed uint64) settings {
-	s := settings{bound: 9000, retention: seed%2 == 1, maxAge: seed%4 == 2}
+	s := settings{bound: 9000, retention: seed%2 == 1, maxAge: seed%4 == 2, remember: "0"}
+	if seed%4 == 3 {
+		s.remember = "5s"
+	}
 	if seed%4 < 2 {
 		s.bound = 900
 	}
@@ -116,7 +120,7 @@ func (h *host) setUp(ctx context.Context, s settings) error {
 	}
 	switch {
 	case s.retention:
-		return h.run(ctx, "retention", "--max-bytes", "6MiB")
+		return h.run(ctx, "retention", "--max-bytes", "6MiB", "--remember-ids", s.remember)
 	case s.maxAge:
 		return h.run(ctx, "retention", "--max-age", "1h")
 	}

@@ -43,6 +43,15 @@ func (r *recorder) makeMischief(c *crew) {
 			send(w, spoil(g, old), w, r.altered(w), old, g.sign(g.newID(), nil))
 		})
 	}
+	// A clock that is far ahead must not make its gateway's other IDs too old. One that is behind may get that answer.
+	play(200*time.Millisecond, func(g *gateway, _ write) {
+		w := g.sign(datedID(time.Now().Add([]time.Duration{-time.Hour, 365 * day}[rand.IntN(2)])), randomBytes(32))
+		if r.send(r.anyNode(), classMischief, w)[0].Outcome == committed {
+			r.keep(w)
+		} else {
+			send(w) // an answer of too_old is final
+		}
+	})
 	// Another gateway's ID is free for this one.
 	play(500*time.Millisecond, func(g *gateway, _ write) {
 		if other, ok := r.anyKept(); ok {

@@ -43,6 +43,7 @@ var promises = []promise{
 	{"a resend gets its first position", checkResends},
 	{"a reused ID is a conflict", checkConflicts},
 	{"IDs outlive a trim", checkTrimmedIDs},
+	{"too_old is true and final", checkTooOld},
 	{"only retention trims", checkTrims},
 	{"the log holds only what was sent", checkProvenance},
 	{"a refused attempt never commits", checkRefusals},

@@ -32,9 +32,11 @@ func randomID() uuid {
 	return u
 }
 
-func timeOrderedID() uuid {
+func timeOrderedID() uuid { return datedID(time.Now()) }
+
+func datedID(at time.Time) uuid {
 	u := randomID()
-	copy(u[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))[2:])
+	copy(u[:6], binary.BigEndian.AppendUint64(nil, uint64(at.UnixMilli()))[2:])
 	u[6] = u[6]&0x0f | 0x70
 	return u
 }

@@ -24,6 +24,7 @@ func TestWriteSamples(t *testing.T) {
 	writeFolders(t, c, set)
 	writeGatewayFiles(t, c, set)
 	writeWaypoints(t, set)
+	writeHorizon(t, set)
 }
 
 // writeFolders saves a data folder and a backup, and leaves the validator stopped.

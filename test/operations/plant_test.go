@@ -82,7 +82,7 @@ func (s *site) spoilSignature(path string, position uint64) {
 // damageSealedIDs flips a bit in the oldest run of sealed IDs.
 func (s *site) damageSealedIDs(path string) {
 	s.t.Helper()
-	s.must(flipBit(s.files(path, "ids-sealed-*")[0], 100))
+	s.must(flipBit(s.files(path, "ids-tombstone-*")[0], 100))
 }
 
 // files lists at least one file.

@@ -83,7 +83,7 @@ func TestDamagedSealedIDsAreRepairedBeforeAnyoneAsks(t *testing.T) {
 	s.write(1500)
 	s.trim(1200, 0, 1, 2)
 	// No write or lookup follows, and no restart, so only the scrub reads the file.
-	oldest := s.files(s.DataDir(2), "ids-sealed-*")[0]
+	oldest := s.files(s.DataDir(2), "ids-tombstone-*")[0]
 	s.must(flipBit(oldest, 100))
 	damaged, err := os.ReadFile(oldest)
 	s.must(err)
@@ -206,7 +206,7 @@ func TestASalvageOfAPrunedBackupThatHasLostIDs(t *testing.T) {
 	s.write(1000)
 	s.trim(600, 0)
 	first := s.backUp(dir).First
-	s.must(os.Remove(s.files(dir, "ids-sealed-*")[0]))
+	s.must(os.Remove(s.files(dir, "ids-tombstone-*")[0]))
 	configPath := s.wiped()
 	s.refused("--salvage", "restore", dir, "--config", configPath)
 	if output := s.weir("restore", dir, "--config", configPath, "--salvage"); !strings.Contains(output, fmt.Sprintf("positions 1 to %d,", first-1)) {

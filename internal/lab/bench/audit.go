@@ -50,7 +50,7 @@ func (r *run) audit(ctx context.Context, faults *faults) {
 // readToEnd reports whether the readers have seen all that the log holds.
 func (r *run) readToEnd(ctx context.Context) bool {
 	seen := r.log.Next() - 1
-	last, err := r.site.validators.lastPosition(ctx)
+	first, last, err := r.site.validators.positions(ctx)
 	if err != nil {
 		r.violations.Add(check.Unreadable, "%v", err)
 		return false
@@ -59,6 +59,7 @@ func (r *run) readToEnd(ctx context.Context) bool {
 		r.violations.Add(check.LostWrite, "readers saw the log reach %d, and now it ends at %d", seen, last)
 		return false
 	}
+	r.readBacks.ledger.Retained(first)
 	r.readers.expect(last)
 	if !awaitProgress(ctx, r.log.Next, func() bool { return r.log.Next() > last }) {
 		r.violations.Add(check.Unreadable, "the log ends at %d, but no reader gets past %d", last, r.log.Next()-1)

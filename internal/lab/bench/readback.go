@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -68,7 +69,9 @@ func (b *readBacks) lookUp(ctx context.Context, receipt *load.Receipt) {
 	}
 	var record api.Record
 	err := b.site.validators.at(turn).get(ctx, api.PathLookup+"?gateway="+receipt.Gateway+"&id="+receipt.ID.String(), &record)
-	switch {
+	switch failure, _ := errors.AsType[*api.Error](err); {
+	case reasonOf(err) == api.TooOld:
+		b.ledger.TooOld(&receipt.Attempt, failure.FirstPosition-1)
 	case err == nil:
 		b.ledger.ReadBack(&receipt.Attempt, &record)
 	case reasonOf(err) == api.NotFound:

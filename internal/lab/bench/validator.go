@@ -118,8 +118,13 @@ func (f *fleet) close() {
 
 // lastPosition makes a linearizable read at whichever validator can.
 func (f *fleet) lastPosition(ctx context.Context) (uint64, error) {
+	_, last, err := f.positions(ctx)
+	return last, err
+}
+
+// positions returns the oldest that the log holds, and the newest.
+func (f *fleet) positions(ctx context.Context) (first, last uint64, err error) {
 	var page api.Page
-	var err error
 	turn := 0
 	await(ctx, patience, func() bool {
 		err = f.at(turn).get(ctx, api.PathRecords+"?limit=1", &page)
@@ -127,7 +132,7 @@ func (f *fleet) lastPosition(ctx context.Context) (uint64, error) {
 		return err == nil || cluster.IsFinal(err)
 	})
 	if err != nil {
-		return 0, fmt.Errorf("no validator would read the log's end: %w", err)
+		return 0, 0, fmt.Errorf("no validator would read the log's end: %w", err)
 	}
-	return page.Last, nil
+	return page.Next - uint64(len(page.Records)), page.Last, nil
 }

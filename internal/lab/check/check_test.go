@@ -79,6 +79,10 @@ func again(position uint64) api.Result {
 	return api.Result{Outcome: api.Committed, Position: position, Duplicate: true}
 }
 
+func tooOld(through uint64) api.Result {
+	return api.Result{Outcome: api.Invalid, Reason: api.TooOld, Position: through}
+}
+
 var (
 	refused = api.Result{Outcome: api.Refused}
 	unknown = api.Result{Outcome: api.Unknown}
@@ -108,6 +112,22 @@ func TestHistories(t *testing.T) {
 			w.answer(w.sendAs(Conflict, 0, 1), api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: 1})
 		}, nil},
 
+		{"too old behind the trim point", func(w *world) {
+			w.commit(0)
+			w.answer(w.sendAs(Resend, 0, 1), tooOld(1))
+			w.answer(w.send(1), unknown)
+			w.answer(retried(w.send(1)), tooOld(1))
+			w.ledger.Retained(2)
+		}, nil},
+
+		{"too old while it is kept", func(w *world) { w.commit(0); w.answer(w.sendAs(Resend, 0, 1), tooOld(1)); w.ledger.Retained(1) }, []Kind{BadTooOld}},
+		{"too old for its own position", func(w *world) { w.commit(0); w.answer(w.sendAs(Resend, 0, 1), tooOld(0)) }, []Kind{BadTooOld}},
+		{"too old, and then committed", func(w *world) {
+			w.answer(w.send(0), unknown)
+			w.answer(retried(w.send(0)), tooOld(0))
+			w.read(0, 1)
+		}, []Kind{BadTooOld}},
+		{"the newest is too old", func(w *world) { w.answer(w.send(0), tooOld(0)) }, []Kind{BadTooOld}},
 		{"lost", func(w *world) { w.answer(w.send(0), at(1)) }, []Kind{LostWrite}},
 		{"twice", func(w *world) { w.commit(0); w.read(0, 2) }, []Kind{Duplicate}},
 		{"gap", func(w *world) { w.commit(0); w.commit(2) }, []Kind{Gap}},

@@ -90,7 +90,9 @@ type stripe struct {
 	// waiting holds the log's claim for a write with the flag inLog, and
 	// otherwise the gateway's.
 	waiting map[Key]claim
-	_       [48]byte // keeps each lock on its own cache line
+	// tooOld holds the last position that a write may have, if it got that answer and no other.
+	tooOld map[Key]uint64
+	_      [40]byte // keeps each lock on its own cache line
 }
 
 const stripes = 256
@@ -103,13 +105,18 @@ type Ledger struct {
 	violations *Violations
 	histories  []history
 	stripes    [stripes]stripe
+	// forgotten is the highest position that a too_old has named.
+	forgotten struct {
+		sync.Mutex
+		through uint64
+	}
 }
 
 // NewLedger returns a ledger for gateways with indexes below count.
 func NewLedger(count int, names Names, violations *Violations) *Ledger {
 	l := &Ledger{names: names, violations: violations, histories: make([]history, count)}
 	for i := range l.stripes {
-		l.stripes[i].waiting = map[Key]claim{}
+		l.stripes[i].waiting, l.stripes[i].tooOld = map[Key]claim{}, map[Key]uint64{}
 	}
 	return l
 }
@@ -141,6 +148,10 @@ func (l *Ledger) Sending(a *Attempt) {
 // Answered takes the outcome of an attempt. No answer is the outcome Unknown.
 func (l *Ledger) Answered(a *Attempt, r *api.Result) {
 	committed, invalid := r.Outcome == api.Committed, r.Outcome == api.Invalid
+	if r.Reason == api.TooOld && a.Purpose != Forged {
+		l.TooOld(a, r.Position)
+		invalid = false
+	}
 	switch a.Purpose {
 	case Honest:
 		l.answered(a, r)
@@ -177,7 +188,9 @@ func (l *Ledger) answered(a *Attempt, r *api.Result) {
 		f |= doubted
 		l.claimed(s, a.Key, f, claim{digest: a.Digest})
 	default:
-		if r.Outcome == api.Invalid {
+		if r.Reason == api.TooOld {
+			l.leftBehind(s, h, a.Key, r.Position)
+		} else if r.Outcome == api.Invalid {
 			l.report(WronglyInvalid, a.Key, "was valid, but got %s: %s", r.Reason, r.Message)
 		}
 		if f == inLog {
@@ -207,6 +220,9 @@ func (l *Ledger) Logged(key Key, position, digest uint64) {
 	if key.Seq >= h.sent {
 		l.report(NeverSent, key, "is at %d, but was never sent", found.position)
 		return
+	}
+	if through, told := s.tooOld[key]; told && found.position > through {
+		l.report(BadTooOld, key, "was too old for any position after %d, but is at %d", through, found.position)
 	}
 	f := h.get(key.Seq)
 	switch {

@@ -26,6 +26,7 @@ const (
 	OutOfOrder       Kind = "out_of_order"
 	ReadersDisagree  Kind = "readers_disagree"
 	BadReadBack      Kind = "bad_read_back"
+	BadTooOld        Kind = "bad_too_old"
 	Unreadable       Kind = "unreadable"
 	OverBound        Kind = "over_bound"
 	NotDrained       Kind = "not_drained"

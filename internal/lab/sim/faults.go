@@ -100,7 +100,7 @@ var faults = []fault{
 
 	{"key change", administer((*world).changeKeys)},
 	{"new bound", administer(func(w *world) { w.sendOnce(&api.Command{SetBound: new(drawBound(w.random, w.plan.validators))}, nil) })},
-	{"new retention", administer(func(w *world) { w.sendOnce(&api.Command{SetRetention: drawRetention(w.random).Change()}, nil) })},
+	{"new retention", administer((*world).changeRetention)},
 	{"late command", (*world).stallCommand},
 	{"trim", administer((*world).trim)},
 	{"move leader", administer(func(w *world) {

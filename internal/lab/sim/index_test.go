@@ -44,7 +44,7 @@ func TestPeersThatCannotYetTrimMendSealedIDs(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		victim := w.trimAlone(leader, followers)
 		victim.kill()
-		victim.garble("ids-sealed-")
+		victim.garble("ids-tombstone-")
 		victim.start()
 		w.write(victim, 1)
 	})
@@ -57,7 +57,7 @@ func TestIDsThatNoPeerCanGiveHoldUpNoRepair(t *testing.T) {
 		w.inject(faultNamed("hung disk"), without(w.machines, victim), never)
 		victim.kill()
 		for _, m := range w.machines {
-			m.garble("ids-sealed-")
+			m.garble("ids-tombstone-")
 		}
 		victim.flipRecord(w.ledger.at[45].winner)
 		victim.start()

@@ -33,6 +33,8 @@ type write struct {
 	winner   *content
 	// receipted is set once an attempt has been told that it was the one to commit.
 	receipted bool
+	// tooOld, once that has been answered, is the last position that it may have.
+	tooOld *uint64
 }
 
 // content is a payload sent under an ID.
@@ -137,6 +139,9 @@ func (l *ledger) place(of *write, position uint64, witness string) {
 	}
 	if of.position != 0 && of.position != position {
 		l.w.failf("%s puts ID %s at position %d, and it is at %d already", witness, of.id, position, of.position)
+	}
+	if of.tooOld != nil && position > *of.tooOld {
+		l.w.failf("%s puts ID %s at position %d, though it was too old for any after %d", witness, of.id, position, *of.tooOld)
 	}
 	of.position, l.at[position], l.last = position, of, max(l.last, position)
 }
@@ -261,6 +266,11 @@ func (l *ledger) recordsOf(e *raftpb.Entry) record.Records {
 
 func (l *ledger) onCluster() {
 	cluster := l.state.Cluster()
+	if horizon, trim := cluster.GetHorizon().GetPosition(), cluster.Trim.GetPosition(); horizon > trim {
+		l.w.failf("the horizon is at %d, and the trim point at %d", horizon, trim)
+	} else if horizon > 0 && horizon < trim {
+		l.w.reach("horizon behind the trim point")
+	}
 	if !cluster.Regrowing { // no write commits meanwhile
 		l.quorum = min(l.quorum, cluster.Roster.Majority())
 	}
@@ -301,7 +311,11 @@ func (l *ledger) read(p *process, from uint64, limit int) (next uint64) {
 // whether it could tell.
 func (l *ledger) lookUp(p *process, of *write) bool {
 	r, ok, err := p.node.Reader.Lookup(of.gateway.name, of.id)
-	switch {
+	switch failure, _ := errors.AsType[*api.Error](err); {
+	case failure != nil && failure.Reason == api.TooOld:
+		l.w.reach("lookup behind the horizon")
+		l.checkTooOld(p, of, failure.FirstPosition-1)
+		return true
 	case err != nil:
 		l.checkReadError(p, err)
 	case !ok:

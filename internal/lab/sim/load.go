@@ -20,8 +20,10 @@ type gateway struct {
 	keys []key
 	// randomIDs makes every write need a lookup in the ID index.
 	randomIDs bool
-	sequence  uint64
-	line      line
+	// Of the others, one has a clock that goes wrong in spells, and one an outbox that is a year behind.
+	badClock, behind bool
+	sequence         uint64
+	line             line
 }
 
 type key struct {
@@ -61,7 +63,7 @@ func (w *world) newGateways() (registration []api.NewGateway) {
 	w.load.waiting = map[*process]int{}
 	for i := range gatewayCount {
 		signer, public := w.newKey()
-		g := &gateway{name: fmt.Sprintf("g%d", i+1), keys: []key{{1, signer}}, randomIDs: i%2 == 1}
+		g := &gateway{name: fmt.Sprintf("g%d", i+1), keys: []key{{1, signer}}, randomIDs: i%2 == 1, badClock: i == 2, behind: i == 4}
 		w.load.gateways = append(w.load.gateways, g)
 		registration = append(registration, api.NewGateway{Name: g.name, PublicKey: public})
 	}
@@ -73,8 +75,10 @@ func (w *world) newWrite(g *gateway) *content {
 	g.sequence++
 	if g.randomIDs {
 		binary.BigEndian.PutUint64(fresh.id[:], w.random.Uint64())
+		binary.BigEndian.PutUint64(fresh.id[8:], g.sequence)
+	} else {
+		fresh.id = w.timedID(g)
 	}
-	binary.BigEndian.PutUint64(fresh.id[8:], g.sequence)
 	return w.ledger.newContent(fresh, w.random.IntN(2*w.plan.payloadBytes))
 }
 
@@ -221,6 +225,8 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 	case r.Reason == api.Conflict:
 		l.place(a.write, r.Position, witness)
 		a.lost = true
+	case r.Reason == api.TooOld:
+		l.onTooOld(p, a.write, r.Position)
 	case r.Reason == api.RetiredKey:
 		truthful = !a.committedBefore
 		l.onceAt(l.highestApplied, func() {

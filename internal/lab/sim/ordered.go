@@ -75,7 +75,7 @@ func (w *world) submitOrdered(l *line, order api.Order, group []*content) {
 		}
 		switch {
 		case failed < 0 || l.order.Sequence != order.Sequence:
-		case results[failed].Reason == api.Conflict: // what follows it must never commit
+		case results[failed].Reason == api.Conflict, results[failed].Reason == api.TooOld: // what follows it must never commit
 			*l = line{}
 		default:
 			l.order.Sequence = api.ID{}

@@ -231,7 +231,7 @@ func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end recor
 			delete(l.at, c.position)
 			*c.write = write{gateway: c.gateway, id: c.id}
 		}
-		c.accepted, c.lost = nil, c.lost && c.position != 0
+		c.accepted, c.lost, c.tooOld = nil, c.lost && c.position != 0, nil
 	}
 	if l.lastBatch.Index > common.Index {
 		l.lastBatch = l.batchAt(f, common.Position)

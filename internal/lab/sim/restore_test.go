@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -205,13 +206,17 @@ func (w *world) restore(from *memdisk.Disk, m *machine) (*memdisk.Disk, *datafol
 // stillKnown keeps the copies that know today's members and keys. The operator and
 // the gateways would have to unlearn what they were told since any other.
 func (w *world) stillKnown(copies []*memdisk.Disk) []*memdisk.Disk {
-	now := w.ledger.state.Snapshot().Checkpoint
+	now := w.ledger.state.Snapshot()
+	sameKeys := func(a, b *state.Page) bool {
+		x, y := a.Encode(), b.Encode()
+		return cmp.Or(x.LimitsOnlySince, x.Version) == cmp.Or(y.LimitsOnlySince, y.Version)
+	}
 	return slices.DeleteFunc(slices.Clone(copies), func(d *memdisk.Disk) bool {
 		held, err := state.Load(d)
 		if err != nil {
 			w.failf("reading a backup's state: %v", err)
 		}
-		return held.Checkpoint.Cluster.Roster.Index != now.Cluster.Roster.Index || !slices.Equal(held.Checkpoint.PageVersions, now.PageVersions)
+		return held.Checkpoint.Cluster.Roster.Index != now.Checkpoint.Cluster.Roster.Index || !slices.EqualFunc(held.Pages, now.Pages, sameKeys)
 	})
 }
 

@@ -35,6 +35,7 @@ const (
 	Receipt_NOT_CHECKED  Receipt_Verdict = 5 // the leader cannot check the ID or the key just now
 	Receipt_LOOKUPS_BUSY Receipt_Verdict = 6 // the ID needs a lookup, and too many are waiting
 	Receipt_OUT_OF_ORDER Receipt_Verdict = 7 // a write before it in its sequence has not gone through
+	Receipt_TOO_OLD      Receipt_Verdict = 8 // the position is the last that it may have
 )
 
 // Enum value maps for Receipt_Verdict.
@@ -48,6 +49,7 @@ var (
 		5: "NOT_CHECKED",
 		6: "LOOKUPS_BUSY",
 		7: "OUT_OF_ORDER",
+		8: "TOO_OLD",
 	}
 	Receipt_Verdict_value = map[string]int32{
 		"COMMITTED":    0,
@@ -58,6 +60,7 @@ var (
 		"NOT_CHECKED":  5,
 		"LOOKUPS_BUSY": 6,
 		"OUT_OF_ORDER": 7,
+		"TOO_OLD":      8,
 	}
 )
 
@@ -453,8 +456,9 @@ type Pulse struct {
 	LastIndex       uint64                 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm        uint64                 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied         *Mark                  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
-	Base            *Mark                  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"` // its log holds the entries after this
-	Trim            *Mark                  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"` // the newest committed trim that it knows
+	Base            *Mark                  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`        // its log holds the entries after this
+	Trim            *Mark                  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`        // the newest committed trim that it knows
+	Horizon         uint64                 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise, the position through which IDs may be forgotten
 	SyncDelayMicros int64                  `protobuf:"varint,21,opt,name=sync_delay_micros,json=syncDelayMicros,proto3" json:"sync_delay_micros,omitempty"`
 	ShortOfSpace    bool                   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	MembersUnsaved  bool                   `protobuf:"varint,26,opt,name=members_unsaved,json=membersUnsaved,proto3" json:"members_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
@@ -649,6 +653,13 @@ func (x *Pulse) GetTrim() *Mark {
 		return x.Trim
 	}
 	return nil
+}
+
+func (x *Pulse) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
 }
 
 func (x *Pulse) GetSyncDelayMicros() int64 {
@@ -1766,6 +1777,7 @@ type CommandAnswer struct {
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	KeyVersion    uint32                 `protobuf:"varint,4,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
 	Deletes       uint64                 `protobuf:"varint,40,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	Forgets       uint64                 `protobuf:"varint,41,opt,name=forgets,proto3" json:"forgets,omitempty"`
 	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"` // with the reason ticket_needed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1836,6 +1848,13 @@ func (x *CommandAnswer) GetDeletes() uint64 {
 	return 0
 }
 
+func (x *CommandAnswer) GetForgets() uint64 {
+	if x != nil {
+		return x.Forgets
+	}
+	return 0
+}
+
 func (x *CommandAnswer) GetTicket() string {
 	if x != nil {
 		return x.Ticket
@@ -1877,7 +1896,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
-	"echoMicros\"\xa2\a\n" +
+	"echoMicros\"\xbc\a\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1903,7 +1922,8 @@ const file_peer_proto_rawDesc = "" +
 	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12)\n" +
 	"\aapplied\x18\x12 \x01(\v2\x0f.weir.wire.MarkR\aapplied\x12#\n" +
 	"\x04base\x18\x13 \x01(\v2\x0f.weir.wire.MarkR\x04base\x12#\n" +
-	"\x04trim\x18\x14 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12*\n" +
+	"\x04trim\x18\x14 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12\x18\n" +
+	"\ahorizon\x18> \x01(\x04R\ahorizon\x12*\n" +
 	"\x11sync_delay_micros\x18\x15 \x01(\x03R\x0fsyncDelayMicros\x12$\n" +
 	"\x0eshort_of_space\x18\x16 \x01(\bR\fshortOfSpace\x12'\n" +
 	"\x0fmembers_unsaved\x18\x1a \x01(\bR\x0emembersUnsaved\x12!\n" +
@@ -1970,12 +1990,12 @@ const file_peer_proto_rawDesc = "" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
-	"\x05slack\x18\x0f \x01(\bR\x05slack\"\x97\x02\n" +
+	"\x05slack\x18\x0f \x01(\bR\x05slack\"\xa4\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
 	"\averdict\x18\x03 \x01(\x0e2\x1a.weir.wire.Receipt.VerdictR\averdict\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\x8d\x01\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\x9a\x01\n" +
 	"\aVerdict\x12\r\n" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tDUPLICATE\x10\x01\x12\f\n" +
@@ -1984,7 +2004,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fNOT_PROPOSED\x10\x04\x12\x0f\n" +
 	"\vNOT_CHECKED\x10\x05\x12\x10\n" +
 	"\fLOOKUPS_BUSY\x10\x06\x12\x10\n" +
-	"\fOUT_OF_ORDER\x10\a\"M\n" +
+	"\fOUT_OF_ORDER\x10\a\x12\v\n" +
+	"\aTOO_OLD\x10\b\"M\n" +
 	"\n" +
 	"ThinAppend\x12'\n" +
 	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
@@ -2019,14 +2040,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x03ids\x18\b \x01(\fR\x03ids\"X\n" +
 	"\x0eCommandRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"\xae\x01\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.weir.wire.CommandR\acommand\"\xc8\x01\n" +
 	"\rCommandAnswer\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x18\n" +
-	"\adeletes\x18( \x01(\x04R\adeletes\x12\x16\n" +
+	"\adeletes\x18( \x01(\x04R\adeletes\x12\x18\n" +
+	"\aforgets\x18) \x01(\x04R\aforgets\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\tR\x06ticketB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
 
 var (

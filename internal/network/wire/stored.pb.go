@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{16, 0}
+	return file_stored_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Mark is a record.Mark.
@@ -537,18 +537,24 @@ type Cluster struct {
 	Roster     *Roster                `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	Conf       *raftpb.ConfState      `protobuf:"bytes,7,opt,name=conf,proto3" json:"conf,omitempty"`
 	// Set by a forced recovery, until the voters are a majority of the roster again.
-	Regrowing           bool           `protobuf:"varint,8,opt,name=regrowing,proto3" json:"regrowing,omitempty"`
-	Tokens              []*Token       `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	MaxBacklog          int64          `protobuf:"varint,10,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
-	MaxBacklogBytes     int64          `protobuf:"varint,11,opt,name=max_backlog_bytes,json=maxBacklogBytes,proto3" json:"max_backlog_bytes,omitempty"`
-	RetainBytes         int64          `protobuf:"varint,12,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
-	RetainSeconds       int64          `protobuf:"varint,13,opt,name=retain_seconds,json=retainSeconds,proto3" json:"retain_seconds,omitempty"`
-	RetainUntilBackedUp bool           `protobuf:"varint,14,opt,name=retain_until_backed_up,json=retainUntilBackedUp,proto3" json:"retain_until_backed_up,omitempty"`
-	TrimPastBackup      bool           `protobuf:"varint,60,opt,name=trim_past_backup,json=trimPastBackup,proto3" json:"trim_past_backup,omitempty"` // the operator has turned off the wait that a backup begins
-	BackedUp            uint64         `protobuf:"varint,15,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
-	Trim                *Mark          `protobuf:"bytes,16,opt,name=trim,proto3" json:"trim,omitempty"`
-	PastCommands        []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"` // the latest that had tickets, oldest first
-	RaisedLevel         uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`   // see Cluster.Level
+	Regrowing           bool     `protobuf:"varint,8,opt,name=regrowing,proto3" json:"regrowing,omitempty"`
+	Tokens              []*Token `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	MaxBacklog          int64    `protobuf:"varint,10,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
+	MaxBacklogBytes     int64    `protobuf:"varint,11,opt,name=max_backlog_bytes,json=maxBacklogBytes,proto3" json:"max_backlog_bytes,omitempty"`
+	RetainBytes         int64    `protobuf:"varint,12,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
+	RetainSeconds       int64    `protobuf:"varint,13,opt,name=retain_seconds,json=retainSeconds,proto3" json:"retain_seconds,omitempty"`
+	RetainUntilBackedUp bool     `protobuf:"varint,14,opt,name=retain_until_backed_up,json=retainUntilBackedUp,proto3" json:"retain_until_backed_up,omitempty"`
+	TrimPastBackup      bool     `protobuf:"varint,60,opt,name=trim_past_backup,json=trimPastBackup,proto3" json:"trim_past_backup,omitempty"` // the operator has turned off the wait that a backup begins
+	BackedUp            uint64   `protobuf:"varint,15,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	Trim                *Mark    `protobuf:"bytes,16,opt,name=trim,proto3" json:"trim,omitempty"`
+	// From level 3 on. An ID may be forgotten remember_seconds after its record's trim,
+	// which those through the horizon have been, and those in remembered wait for.
+	ForgetsIds      bool           `protobuf:"varint,70,opt,name=forgets_ids,json=forgetsIds,proto3" json:"forgets_ids,omitempty"`
+	RememberSeconds int64          `protobuf:"varint,71,opt,name=remember_seconds,json=rememberSeconds,proto3" json:"remember_seconds,omitempty"`
+	Horizon         *PastTrim      `protobuf:"bytes,72,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Remembered      []*PastTrim    `protobuf:"bytes,73,rep,name=remembered,proto3" json:"remembered,omitempty"`
+	PastCommands    []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"` // the latest that had tickets, oldest first
+	RaisedLevel     uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`   // see Cluster.Level
 	// Oldest first. Only a forced recovery changes them, so a release that does
 	// not know the field carries it along unread.
 	Recoveries []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
@@ -710,6 +716,34 @@ func (x *Cluster) GetTrim() *Mark {
 	return nil
 }
 
+func (x *Cluster) GetForgetsIds() bool {
+	if x != nil {
+		return x.ForgetsIds
+	}
+	return false
+}
+
+func (x *Cluster) GetRememberSeconds() int64 {
+	if x != nil {
+		return x.RememberSeconds
+	}
+	return 0
+}
+
+func (x *Cluster) GetHorizon() *PastTrim {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
+func (x *Cluster) GetRemembered() []*PastTrim {
+	if x != nil {
+		return x.Remembered
+	}
+	return nil
+}
+
 func (x *Cluster) GetPastCommands() []*PastCommand {
 	if x != nil {
 		return x.PastCommands
@@ -813,6 +847,120 @@ func (x *DateStep) GetTo() int64 {
 	return 0
 }
 
+// PastTrim is a position that the log has been trimmed through.
+type PastTrim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	UnixMilli     int64                  `protobuf:"varint,2,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`    // the date of the last batch at that time
+	AgeSeconds    int64                  `protobuf:"varint,3,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"` // at least
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastTrim) Reset() {
+	*x = PastTrim{}
+	mi := &file_stored_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastTrim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastTrim) ProtoMessage() {}
+
+func (x *PastTrim) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastTrim.ProtoReflect.Descriptor instead.
+func (*PastTrim) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PastTrim) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *PastTrim) GetUnixMilli() int64 {
+	if x != nil {
+		return x.UnixMilli
+	}
+	return 0
+}
+
+func (x *PastTrim) GetAgeSeconds() int64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+// IDLimit says that a gateway's UUIDv7s are too old if they are no higher.
+type IDLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Limit         []byte                 `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IDLimit) Reset() {
+	*x = IDLimit{}
+	mi := &file_stored_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDLimit) ProtoMessage() {}
+
+func (x *IDLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDLimit.ProtoReflect.Descriptor instead.
+func (*IDLimit) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *IDLimit) GetGateway() uint32 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *IDLimit) GetLimit() []byte {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
 // Backup is the one that retention follows. It is empty if the log has had a
 // backup, but the next to report may take its place.
 type Backup struct {
@@ -825,7 +973,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +985,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +998,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{8}
+	return file_stored_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Backup) GetId() []byte {
@@ -879,7 +1027,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1039,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1052,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{9}
+	return file_stored_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -942,7 +1090,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1102,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1115,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{10}
+	return file_stored_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -1007,16 +1155,17 @@ func (x *Checkpoint) GetDateUnixMilli() int64 {
 
 // GatewayPage is a run of gateways, in the order of their numbers.
 type GatewayPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // the index of the entry that last changed it
-	Gateways      []*GatewayPage_Gateway `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // the index of the entry that last changed it
+	Gateways        []*GatewayPage_Gateway `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	LimitsOnlySince uint64                 `protobuf:"varint,3,opt,name=limits_only_since,json=limitsOnlySince,proto3" json:"limits_only_since,omitempty"` // unless zero, a version from which it differs only in id_limit
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1177,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1190,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -1058,20 +1207,30 @@ func (x *GatewayPage) GetGateways() []*GatewayPage_Gateway {
 	return nil
 }
 
+func (x *GatewayPage) GetLimitsOnlySince() uint64 {
+	if x != nil {
+		return x.LimitsOnlySince
+	}
+	return 0
+}
+
 // Command is an entry that changes the replicated state.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Json          []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"` // an api.Command
-	Trim          *Mark                  `protobuf:"bytes,2,opt,name=trim,proto3" json:"trim,omitempty"`
-	Guard         *Guard                 `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
-	RaiseLevel    uint32                 `protobuf:"varint,15,opt,name=raise_level,json=raiseLevel,proto3" json:"raise_level,omitempty"` // to this record.Level
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Json       []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"` // an api.Command
+	Trim       *Mark                  `protobuf:"bytes,2,opt,name=trim,proto3" json:"trim,omitempty"`
+	Guard      *Guard                 `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
+	RaiseLevel uint32                 `protobuf:"varint,15,opt,name=raise_level,json=raiseLevel,proto3" json:"raise_level,omitempty"` // to this record.Level
+	// From level 3 on.
+	AgeIdsSeconds int64      `protobuf:"varint,16,opt,name=age_ids_seconds,json=ageIdsSeconds,proto3" json:"age_ids_seconds,omitempty"`
+	IdLimits      []*IDLimit `protobuf:"bytes,17,rep,name=id_limits,json=idLimits,proto3" json:"id_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1242,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1255,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{12}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetJson() []byte {
@@ -1127,6 +1286,20 @@ func (x *Command) GetRaiseLevel() uint32 {
 	return 0
 }
 
+func (x *Command) GetAgeIdsSeconds() int64 {
+	if x != nil {
+		return x.AgeIdsSeconds
+	}
+	return 0
+}
+
+func (x *Command) GetIdLimits() []*IDLimit {
+	if x != nil {
+		return x.IdLimits
+	}
+	return nil
+}
+
 // Guard keeps an operator's command from running twice, late or for a removed token.
 type Guard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1140,7 +1313,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1325,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1338,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -1208,7 +1381,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1393,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1406,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -1272,7 +1445,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1457,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1470,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15}
+	return file_stored_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -1355,7 +1528,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1540,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1553,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{16}
+	return file_stored_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -1417,13 +1590,14 @@ type GatewayPage_Gateway struct {
 	Weight        float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	Keys          []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"` // 32 bytes each, oldest first
 	Retired       uint32                 `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	IdLimit       []byte                 `protobuf:"bytes,5,opt,name=id_limit,json=idLimit,proto3" json:"id_limit,omitempty"` // from level 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1609,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1622,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11, 0}
+	return file_stored_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -1477,6 +1651,13 @@ func (x *GatewayPage_Gateway) GetRetired() uint32 {
 		return x.Retired
 	}
 	return 0
+}
+
+func (x *GatewayPage_Gateway) GetIdLimit() []byte {
+	if x != nil {
+		return x.IdLimit
+	}
+	return nil
 }
 
 var File_stored_proto protoreflect.FileDescriptor
@@ -1518,7 +1699,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe5\x06\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x95\b\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1540,7 +1721,14 @@ const file_stored_proto_rawDesc = "" +
 	"\x16retain_until_backed_up\x18\x0e \x01(\bR\x13retainUntilBackedUp\x12(\n" +
 	"\x10trim_past_backup\x18< \x01(\bR\x0etrimPastBackup\x12\x1b\n" +
 	"\tbacked_up\x18\x0f \x01(\x04R\bbackedUp\x12#\n" +
-	"\x04trim\x18\x10 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12;\n" +
+	"\x04trim\x18\x10 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12\x1f\n" +
+	"\vforgets_ids\x18F \x01(\bR\n" +
+	"forgetsIds\x12)\n" +
+	"\x10remember_seconds\x18G \x01(\x03R\x0frememberSeconds\x12-\n" +
+	"\ahorizon\x18H \x01(\v2\x13.weir.wire.PastTrimR\ahorizon\x123\n" +
+	"\n" +
+	"remembered\x18I \x03(\v2\x13.weir.wire.PastTrimR\n" +
+	"remembered\x12;\n" +
 	"\rpast_commands\x182 \x03(\v2\x16.weir.wire.PastCommandR\fpastCommands\x12!\n" +
 	"\fraised_level\x18( \x01(\rR\vraisedLevel\x123\n" +
 	"\n" +
@@ -1553,7 +1741,16 @@ const file_stored_proto_rawDesc = "" +
 	"\bDateStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x03R\x02to\"0\n" +
+	"\x02to\x18\x03 \x01(\x03R\x02to\"f\n" +
+	"\bPastTrim\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"unix_milli\x18\x02 \x01(\x03R\tunixMilli\x12\x1f\n" +
+	"\vage_seconds\x18\x03 \x01(\x03R\n" +
+	"ageSeconds\"9\n" +
+	"\aIDLimit\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\rR\agateway\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\fR\x05limit\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"b\n" +
@@ -1568,21 +1765,25 @@ const file_stored_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12,\n" +
 	"\acluster\x18\x03 \x01(\v2\x12.weir.wire.ClusterR\acluster\x12#\n" +
 	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
-	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\"\xc8\x01\n" +
+	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\"\x8f\x02\n" +
 	"\vGatewayPage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
-	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x1ac\n" +
+	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x12*\n" +
+	"\x11limits_only_since\x18\x03 \x01(\x04R\x0flimitsOnlySince\x1a~\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\rR\aretired\"\x8b\x01\n" +
+	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
+	"\bid_limit\x18\x05 \x01(\fR\aidLimit\"\xe4\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
 	"\x05guard\x18\x0e \x01(\v2\x10.weir.wire.GuardR\x05guard\x12\x1f\n" +
 	"\vraise_level\x18\x0f \x01(\rR\n" +
-	"raiseLevel\"\x85\x01\n" +
+	"raiseLevel\x12&\n" +
+	"\x0fage_ids_seconds\x18\x10 \x01(\x03R\rageIdsSeconds\x12/\n" +
+	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\"\x85\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -1627,7 +1828,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -1638,41 +1839,46 @@ var file_stored_proto_goTypes = []any{
 	(*Token)(nil),               // 6: weir.wire.Token
 	(*Cluster)(nil),             // 7: weir.wire.Cluster
 	(*DateStep)(nil),            // 8: weir.wire.DateStep
-	(*Backup)(nil),              // 9: weir.wire.Backup
-	(*Recovery)(nil),            // 10: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 11: weir.wire.Checkpoint
-	(*GatewayPage)(nil),         // 12: weir.wire.GatewayPage
-	(*Command)(nil),             // 13: weir.wire.Command
-	(*Guard)(nil),               // 14: weir.wire.Guard
-	(*Ticket)(nil),              // 15: weir.wire.Ticket
-	(*PastCommand)(nil),         // 16: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 17: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 18: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 19: raftpb.ConfState
+	(*PastTrim)(nil),            // 9: weir.wire.PastTrim
+	(*IDLimit)(nil),             // 10: weir.wire.IDLimit
+	(*Backup)(nil),              // 11: weir.wire.Backup
+	(*Recovery)(nil),            // 12: weir.wire.Recovery
+	(*Checkpoint)(nil),          // 13: weir.wire.Checkpoint
+	(*GatewayPage)(nil),         // 14: weir.wire.GatewayPage
+	(*Command)(nil),             // 15: weir.wire.Command
+	(*Guard)(nil),               // 16: weir.wire.Guard
+	(*Ticket)(nil),              // 17: weir.wire.Ticket
+	(*PastCommand)(nil),         // 18: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 19: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 20: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 21: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.notes:type_name -> weir.wire.Note
 	4,  // 1: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 2: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	19, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	21, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 4: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 5: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
-	16, // 6: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	10, // 7: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	9,  // 8: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
-	8,  // 9: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
-	7,  // 10: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	18, // 11: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 12: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	14, // 13: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	15, // 14: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	15, // 15: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 16: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 6: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
+	9,  // 7: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
+	18, // 8: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	12, // 9: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	11, // 10: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	8,  // 11: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	7,  // 12: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	20, // 13: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 14: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	16, // 15: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	10, // 16: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	17, // 17: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	17, // 18: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 19: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -1686,7 +1892,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,3 +9,8 @@ func (c *Confirmation) Given() bool { return c.yes }
 func DeletionWarning(records uint64) string {
 	return fmt.Sprintf("This deletes up to %s at once, from every validator and for good.", Count(records, "record"))
 }
+
+// ForgettingWarning says how many IDs a command would forget.
+func ForgettingWarning(ids uint64) string {
+	return fmt.Sprintf("This forgets the IDs of up to %s at once, on every validator and for good. A retry of one will get too_old.", Count(ids, "trimmed record"))
+}

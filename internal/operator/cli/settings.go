@@ -34,5 +34,14 @@ func DescribeRetention(r api.Retention, first uint64) string {
 	default:
 		text += "; trims do not wait for a backup"
 	}
+	switch remember := r.RememberIDSeconds; {
+	case len(limits) == 0 && first <= 1 && (remember == nil || *remember == 0):
+	case remember == nil || *remember == api.Forever:
+		text += "; IDs are remembered for ever"
+	case *remember == 0:
+		text += "; IDs are forgotten with their records"
+	default:
+		text += "; IDs are remembered for " + new(Age(*remember)).String() + " after their records"
+	}
 	return text
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/weirlog/weir/api"
 )
 
 const day = 24 * time.Hour
@@ -63,3 +65,16 @@ func (a *Age) String() string {
 
 // Type names the value in the help.
 func (*Age) Type() string { return "age" }
+
+// AgeOrForever is an Age that may also be api.Forever.
+type AgeOrForever struct{ Age }
+
+// Set reads what Age does, or "forever".
+func (a *AgeOrForever) Set(text string) error {
+	if text == "forever" {
+		a.Age = api.Forever
+	} else if err := a.Age.Set(text); err != nil {
+		return fmt.Errorf("%w, or 0, or forever", err)
+	}
+	return nil
+}

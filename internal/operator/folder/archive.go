@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -85,28 +86,44 @@ func (a *Archive) Lookup(ctx context.Context, gateway string, id api.ID) (api.Re
 	if found.Trimmed && a.LostStart() != nil {
 		return api.Record{}, fmt.Errorf("%w: the write is at position %d, but %w", ErrDamaged, found.Position, a.LostStart())
 	}
+	// The newest IDs are in no index until a validator starts on a restored folder.
+	from, absent := max(a.index.Covered()+1, a.records.First()), api.Errorf(api.NotFound,
+		"the backup, which ends at position %d, holds no write with this gateway and ID", a.Log.Last().Position)
+	if failure, is := errors.AsType[*api.Error](err); is && failure.Reason == api.TooOld {
+		// A write most likely committed soon after the time in its ID.
+		likely := api.Filter{Gateway: gateway, Since: time.Unix(id.Time().UnixTime()).Add(-time.Minute)}
+		if from = a.records.First(); from > 1 {
+			absent = api.Errorf(api.TooOld, "the backup holds no write with this gateway and ID; it may be in an older one, before position %d", from)
+		}
+		found, ok, err = a.search(ctx, from, likely, id)
+	}
+	if !ok && err == nil {
+		found, ok, err = a.search(ctx, from, api.Filter{Gateway: gateway}, id)
+	}
 	if ok || err != nil {
 		return found, a.explain(err)
 	}
-	// The newest IDs are in no index until a validator starts on a restored folder.
-	for from := max(a.index.Covered()+1, a.records.First()); ctx.Err() == nil; {
-		page, err := a.Read(from, api.MaxPageRecords, api.Filter{Gateway: gateway})
-		if err != nil {
-			return api.Record{}, err
+	if err = a.checkSealed(); err == nil && absent.Reason == api.TooOld {
+		err = a.LostStart()
+	}
+	if err != nil {
+		return api.Record{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return api.Record{}, absent
+}
+
+// search reads from a position to the end, for a record that passes a filter and has an ID.
+func (a *Archive) search(ctx context.Context, from uint64, filter api.Filter, id api.ID) (found api.Record, ok bool, err error) {
+	for ctx.Err() == nil {
+		page, err := a.Read(from, api.MaxPageRecords, filter)
+		if at := slices.IndexFunc(page.Records, func(r api.Record) bool { return r.ID == id }); at >= 0 {
+			return page.Records[at], true, nil
 		}
-		for _, r := range page.Records {
-			if r.ID == id {
-				return r, nil
-			}
-		}
-		if from = page.Next; from > page.Last {
-			if err := a.checkSealed(); err != nil {
-				return api.Record{}, fmt.Errorf("%w: %w", ErrDamaged, err)
-			}
-			return api.Record{}, api.Errorf(api.NotFound, "the backup, which ends at position %d, holds no write with this gateway and ID", page.Last)
+		if from = page.Next; err != nil || from > page.Last {
+			return api.Record{}, false, err
 		}
 	}
-	return api.Record{}, ctx.Err()
+	return api.Record{}, false, ctx.Err()
 }
 
 // explain replaces the advice to ask another validator, and lets no loss pass for a trim.

@@ -66,6 +66,9 @@ func (f *Folder) FillIDs(ctx context.Context, source Source, cluster *wire.Clust
 	if err := f.openIndex(cluster); err != nil {
 		return err
 	}
+	// While the folder has a record, it keeps any whole ID that it has for it.
+	horizon := cluster.GetHorizon()
+	f.index.SetPlan(ids.Plan{Horizon: min(horizon.GetPosition(), f.Log.Base().Position), HorizonMilli: horizon.GetUnixMilli()})
 	for {
 		through := max(f.Log.Base().Position, min(source.SealedThrough(), last))
 		request := f.index.Want(through)
@@ -120,7 +123,10 @@ func (f *Folder) reporter(doing string, progress *Progress) func([]*raftpb.Entry
 }
 
 // asSource gives a folder's contents to another.
-type asSource struct{ *Folder }
+type asSource struct {
+	*Folder
+	start uint64 // the other takes the records after this position
+}
 
 func (s asSource) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.Log.Entries(from, math.MaxUint64, readBytes)
@@ -138,4 +144,5 @@ func (s asSource) IDs(ctx context.Context, request []byte) ([]byte, error) {
 	return reply, ctx.Err()
 }
 
-func (s asSource) SealedThrough() uint64 { return s.index.Sealed() }
+// SealedThrough keeps back the tombstones of records that the other folder is to hold.
+func (s asSource) SealedThrough() uint64 { return s.index.SealedAfter(s.start) }

@@ -85,7 +85,8 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 		return nil, what, err
 	}
 	if c := r.Cluster; o.AllHistory {
-		c.Trim, c.RetainBytes, c.RetainSeconds = nil, 0, 0
+		c.RetainBytes, c.RetainSeconds = 0, 0
+		state.MoveTrimBack(c, nil, what.start.Position)
 	}
 	return r, what, o.checkListed(r.old.Roster)
 }
@@ -95,12 +96,13 @@ func (f *Folder) planWhole(ctx context.Context, r *Recovery, allHistory bool, _ 
 	if err := cmp.Or(f.lacksStart(allHistory), f.Broken(), f.checkSealed()); err != nil {
 		return what, current, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	what, r.KeptThrough = restoring{asSource{f}, f.Log.Base()}, r.End.Position
+	what, r.KeptThrough = restoring{start: f.Log.Base()}, r.End.Position
 	if !allHistory {
 		if what.start, err = f.dispensable(); err != nil {
 			return what, current, err
 		}
 	}
+	what.Source = asSource{f, what.start.Position}
 	current, err = f.stateAt(ctx, what, r.End)
 	return what, current, err
 }

@@ -86,14 +86,14 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, allHistory bool, 
 	// But for its last, the entries of a loss end at other positions than they did.
 	cluster := current.Checkpoint.Cluster
 	if loss, lost := s.lossAt(cluster.Trim.GetIndex()); lost && cluster.Trim.Index != loss.Through.Index {
-		cluster.Trim = wire.MarkOf(loss.After)
+		state.MoveTrimBack(cluster, wire.MarkOf(loss.After), loss.After.Position)
 	}
 	return restoring{s, s.start}, current, nil
 }
 
 // findLosses reads the backup from start on.
 func (f *Folder) findLosses(ctx context.Context, scavenger *logstore.Scavenger, start record.Mark, progress *Progress) (*salvage, error) {
-	s := &salvage{asSource: asSource{f}, scavenger: scavenger, standIns: newStandIns(f.cluster()), start: start, end: start}
+	s := &salvage{asSource: asSource{Folder: f}, scavenger: scavenger, standIns: newStandIns(f.cluster()), start: start, end: start}
 	if sealed := f.index.Sealed(); sealed < start.Position {
 		// A validator needs an ID for every position, and can index only what is in its log.
 		entries := min((start.Position-sealed)/standInsPerEntry+1, start.Index-min(sealed, 1))

@@ -175,6 +175,7 @@ func (v *verifier) checkLookup(position uint64, r *record.Record) {
 	switch match, err := v.index.Find(r.Key, r.Payload); {
 	case err != nil:
 		v.notef("position %d cannot be found by its ID: %v", position, err)
+	case match.Forgotten >= position: // the cluster has trimmed it
 	case match.Position != position:
 		v.notef("position %d has an ID that the index puts at position %d", position, match.Position)
 	case !match.SamePayload:

@@ -36,6 +36,10 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, pace fl
 		result := invalid(api.Conflict, "id", "this gateway has committed another payload under the same ID")
 		result.Position = position
 		return result
+	case wire.Receipt_TOO_OLD:
+		result := invalid(api.TooOld, "id", "the log has forgotten this gateway's IDs of that age, so the write may have committed long ago and be in the backup; if not, it never will")
+		result.Position = position
+		return result
 	case wire.Receipt_RETIRED_KEY:
 		return invalid(api.RetiredKey, "key_version", "this key has been retired or revoked")
 	case wire.Receipt_NOT_PROPOSED:

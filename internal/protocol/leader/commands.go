@@ -124,7 +124,7 @@ func (l *Leader) answer(c command, result api.CommandResult, err error) {
 }
 
 func answerTo(request uint64, result api.CommandResult, err error) *wire.Message {
-	answer := &wire.CommandAnswer{Request: request, Message: result.Message, KeyVersion: result.KeyVersion, Deletes: result.Deletes}
+	answer := &wire.CommandAnswer{Request: request, Message: result.Message, KeyVersion: result.KeyVersion, Deletes: result.Deletes, Forgets: result.Forgets}
 	if failure, ok := errors.AsType[*api.Error](err); ok {
 		answer.Reason, answer.Message, answer.Ticket = string(failure.Reason), failure.Message, failure.Ticket
 	} else if err != nil {

@@ -53,7 +53,7 @@ func (f *Forwarder) OnAnswer(answer *wire.CommandAnswer) {
 		case sent.request != answer.Request:
 			return false
 		case answer.Reason == "":
-			sent.done(api.CommandResult{Message: answer.Message, KeyVersion: answer.KeyVersion, Deletes: answer.Deletes}, nil)
+			sent.done(api.CommandResult{Message: answer.Message, KeyVersion: answer.KeyVersion, Deletes: answer.Deletes, Forgets: answer.Forgets}, nil)
 		default:
 			sent.done(api.CommandResult{}, &api.Error{Reason: api.Reason(answer.Reason), Message: answer.Message, Ticket: answer.Ticket})
 		}

@@ -77,6 +77,7 @@ type Leader struct {
 	memberChange uint64 // the index of the latest proposed
 	levelChange  uint64 // likewise
 	trimAskedAt  time.Time
+	idsAgedAt    time.Time
 }
 
 type opener struct {
@@ -86,7 +87,7 @@ type opener struct {
 
 // New begins the term that Raft has just won.
 func New(now time.Time, o Options) *Leader {
-	return &Leader{options: o, term: o.Raft.Term(), began: now}
+	return &Leader{options: o, term: o.Raft.Term(), began: now, idsAgedAt: now}
 }
 
 // Term is the term that it leads.
@@ -162,6 +163,7 @@ func (l *Leader) decide(v *View) {
 	} else if v.Sequencing {
 		l.changeMembers(v)
 		l.raiseLevel(v)
+		l.ageIDs(v)
 		l.trim(v)
 	}
 }

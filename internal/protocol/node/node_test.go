@@ -173,7 +173,8 @@ func TestATrimIsTakenOnlyFromAHolderOfThisLog(t *testing.T) {
 		r.OnLinkUp("b")
 		r.OnMessage("b", wire.Bulk, &wire.Message{})
 		r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: logID, Epoch: 1, Trim: &wire.Mark{Index: 99}}})
-		return r.trimPoint().Index
+		trim, _ := r.trimPoint()
+		return trim.Index
 	}
 	if index := hear(nil); index != 0 {
 		t.Fatalf("a peer with no log moved the trim point to %d", index)

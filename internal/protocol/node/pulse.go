@@ -54,12 +54,13 @@ func (n *Node) wasRemoved(peer string) bool {
 
 func (n *Node) pulse() *wire.Pulse {
 	last := n.log.Last()
+	trim, horizon := n.trimPoint()
 	pulse := &wire.Pulse{
 		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
 		CanLead: n.votes() && n.stopping.IsZero(), Unfit: !n.running() || n.candidacy.Unfit,
 		ReadsLevel: uint32(n.options.Reads),
 		Links:      uint32(n.progress.links),
-		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(n.trimPoint()),
+		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(trim), Horizon: horizon,
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
 		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.expiry.vote,
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),

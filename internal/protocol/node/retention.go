@@ -96,7 +96,9 @@ func (n *Node) previewRetention(r *api.RetentionChange) api.CommandResult {
 	present := trimPoint(draft)
 	state.SetRetention(draft, r)
 	deletes := max(trimPoint(draft), present) - present
-	return api.CommandResult{Deletes: deletes, Message: fmt.Sprintf("records that this retention would delete at once: %d", deletes)}
+	state.MoveHorizon(draft, n.State.Date())
+	forgets := draft.Horizon.GetPosition() - n.State.Cluster().Horizon.GetPosition()
+	return api.CommandResult{Deletes: deletes, Forgets: forgets, Message: fmt.Sprintf("records that this retention would delete at once: %d", deletes)}
 }
 
 // TrimMark returns where a trim through a position ends, rounded down to
@@ -123,15 +125,15 @@ func (n *Node) TrimMark(position uint64) (*wire.Mark, error) {
 	return wire.MarkOf(mark), nil
 }
 
-// trimPoint is the newest committed trim that any peer has told of. A validator
-// whose disk is too full to take the entry still learns of it this way.
+// trimPoint is the newest committed trim, and horizon for IDs, that any peer has told of.
+// A validator whose disk is too full to take the entry still learns of it this way.
 // A peer with no log is not believed: it may have heard of another log's trim.
-func (n *Node) trimPoint() record.Mark {
-	trim := n.State.Cluster().GetTrim().Value()
+func (n *Node) trimPoint() (trim record.Mark, horizon uint64) {
+	trim, horizon = n.State.Cluster().GetTrim().Value(), n.State.Cluster().GetHorizon().GetPosition()
 	for _, p := range n.peers.Linked() {
 		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index {
-			trim = p.Pulse.Trim.Value()
+			trim, horizon = p.Pulse.Trim.Value(), max(horizon, p.Pulse.Horizon)
 		}
 	}
-	return trim
+	return trim, horizon
 }

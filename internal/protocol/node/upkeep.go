@@ -30,8 +30,9 @@ func (n *Node) keepUp(now time.Time) {
 		Rush: n.Ingress.Limiting(), Replaying: n.recovery.reading, Replacing: n.recovery.held, Running: n.running(),
 		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(),
-		Applied: n.applied, TrimPoint: n.trimPoint(), NeededByPeers: n.applied.Index,
+		Applied: n.applied, NeededByPeers: n.applied.Index,
 	}
+	s.TrimPoint, s.Horizon = n.trimPoint()
 	s.MayDropAside = s.Running && n.votes() && n.raft.CaughtUp()
 	if cluster := n.State.Cluster(); cluster != nil {
 		s.Stagger = n.stagger(cluster)

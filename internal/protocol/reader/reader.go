@@ -101,6 +101,17 @@ func (s source) Scan(from, through uint64, visit func(uint64, *record.Record)) e
 	})
 }
 
+func (s source) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
+	return s.batches.Walk(from, through, func(batch *record.Batch) (uint64, error) {
+		for position := max(from, batch.First); position < batch.First+uint64(batch.Count); position++ {
+			if visit(position, &batch.Heads[position-batch.First], batch.Date.UnixMilli); position == through {
+				return position, nil
+			}
+		}
+		return batches.GoOn, nil
+	})
+}
+
 // Lookup finds a write among those applied here. Only the caller knows whether
 // its absence means anything.
 func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, err error) {
@@ -111,6 +122,11 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 	match, err := index.Find(record.Key{Gateway: g.Number, ID: id}, nil)
 	if err != nil {
 		return api.Record{}, false, r.explain(err)
+	}
+	if match.Forgotten != 0 {
+		failure := api.Errorf(api.TooOld, "the log has forgotten this gateway's IDs of that age; if the write committed, it was before position %d, and may be in the backup", match.Forgotten+1)
+		failure.FirstPosition = match.Forgotten + 1
+		return api.Record{}, false, failure
 	}
 	if match.Position == 0 {
 		return api.Record{}, false, nil

@@ -11,7 +11,7 @@ import (
 func (s *Sequencer) check(w *write) {
 	switch first := s.pending.add(w); {
 	case first == nil:
-		if s.Index.IsNew(w.key) {
+		if s.Index.IsNew(w.key) && !s.underLimit(w.key) {
 			s.gather(w)
 		} else {
 			s.lookUp(w)

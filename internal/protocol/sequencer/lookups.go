@@ -172,6 +172,9 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 		w.verdict = wire.Receipt_NOT_CHECKED
 	case result.match.Position != 0:
 		w.repeats(result.match.Position, result.match.SamePayload)
+	case result.match.Forgotten != 0 || s.underLimit(w.key):
+		s.doubt(w, result.match)
+		return
 	default:
 		s.gather(w)
 		return

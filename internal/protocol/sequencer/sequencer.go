@@ -65,6 +65,7 @@ type Sequencer struct {
 	pending   pendingSet
 	waiting   map[record.Key][]*write
 	lookups   lookups
+	tooOld    tooOld
 	chains    chains
 	returning returning
 	gathered  []*write // for the next entry
@@ -116,6 +117,7 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	s.onApplied(situation.Applied)
 	s.closeSilent(now, situation.Timeout)
 	s.advanceLookups(now)
+	s.advanceTooOld(situation.Applied)
 	s.advanceChains(now)
 	s.advanceReturning(now)
 	next = s.propose(now)

@@ -55,6 +55,14 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if stored.RaiseLevel != 0 {
 		return Applied{}, s.raiseLevel(record.Level(stored.RaiseLevel))
 	}
+	if stored.AgeIdsSeconds != 0 {
+		s.ageIDs(stored.AgeIdsSeconds)
+		return Applied{}, nil
+	}
+	if len(stored.IdLimits) > 0 {
+		s.raiseIDLimits(stored.IdLimits)
+		return Applied{}, nil
+	}
 	return s.applyCommand(e.GetTerm(), &stored)
 }
 
@@ -162,6 +170,7 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 		return done("the bound is %d writes and %d bytes", draft.MaxBacklog, draft.MaxBacklogBytes)
 	case c.SetRetention != nil:
 		SetRetention(draft, c.SetRetention)
+		MoveHorizon(draft, s.Date())
 		return done("retention is set")
 	case c.ReportBackup != nil && c.ReportBackup.Folder == "": // see Decode
 		return setBackedUp(draft, c.ReportBackup.Position)

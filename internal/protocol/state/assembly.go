@@ -41,7 +41,12 @@ func (a *Assembly) OnPage(number int, encoded *wire.GatewayPage) error {
 	if err != nil {
 		return err
 	}
-	if a.pages[number] = page; page.Version != a.checkpoint.PageVersions[number] {
+	// Late retries can raise limits faster than pages arrive. A limit does no harm by coming early.
+	wanted := a.checkpoint.PageVersions[number]
+	if page.limitsOnlySince != 0 && page.limitsOnlySince <= wanted {
+		page.Version = min(page.Version, wanted)
+	}
+	if a.pages[number] = page; page.Version != wanted {
 		a.checkpoint = nil // the source has moved on; most pages will fit its next
 	}
 	return nil

@@ -55,7 +55,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	// The state may be ahead of the log. Nothing in it may name an index that
 	// the new epoch will give to another entry.
 	if cluster.Trim.GetIndex() >= f.Index {
-		cluster.Trim = nil
+		MoveTrimBack(cluster, nil, 0)
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
 	forced.Checkpoint.DateUnixMilli = cutDates(cluster, s.Checkpoint.DateUnixMilli, f.KeptThrough)

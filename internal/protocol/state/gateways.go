@@ -19,6 +19,8 @@ type Gateway struct {
 	Number  uint32
 	Retired uint32 // key versions up to this one sign no new writes
 	Weight  float64
+	// IDLimit, unless empty, is the highest UUIDv7 that may have been answered too_old.
+	IDLimit string
 	keys    []byte
 }
 
@@ -41,16 +43,18 @@ func (g *Gateway) Public() api.Gateway {
 
 // Page is a run of gateways. It never changes once its entry has been applied.
 type Page struct {
-	Version  uint64 // the index of that entry
-	gateways []Gateway
+	Version uint64 // the index of that entry
+	// limitsOnlySince, unless zero, is a version from which it differs only in IDLimits.
+	limitsOnlySince uint64
+	gateways        []Gateway
 }
 
 // Encode converts the page for sending or storing.
 func (p *Page) Encode() *wire.GatewayPage {
-	encoded := &wire.GatewayPage{Version: p.Version}
+	encoded := &wire.GatewayPage{Version: p.Version, LimitsOnlySince: p.limitsOnlySince}
 	for _, g := range p.gateways {
 		encoded.Gateways = append(encoded.Gateways,
-			&wire.GatewayPage_Gateway{Name: g.Name, Weight: g.Weight, Keys: g.keys, Retired: g.Retired})
+			&wire.GatewayPage_Gateway{Name: g.Name, Weight: g.Weight, Keys: g.keys, Retired: g.Retired, IdLimit: []byte(g.IDLimit)})
 	}
 	return encoded
 }
@@ -60,11 +64,11 @@ func DecodePage(number int, encoded *wire.GatewayPage) (*Page, error) {
 	if count := len(encoded.GetGateways()); count == 0 || count > pageGateways {
 		return nil, fmt.Errorf("gateway page %d holds %d gateways", number, count)
 	}
-	page := &Page{Version: encoded.Version, gateways: make([]Gateway, len(encoded.Gateways))}
+	page := &Page{Version: encoded.Version, limitsOnlySince: encoded.LimitsOnlySince, gateways: make([]Gateway, len(encoded.Gateways))}
 	for i, g := range encoded.Gateways {
 		page.gateways[i] = Gateway{
 			Name: g.Name, Number: uint32(number*pageGateways + i + 1),
-			Retired: g.Retired, Weight: g.Weight, keys: g.Keys,
+			Retired: g.Retired, Weight: g.Weight, IDLimit: string(g.IdLimit), keys: g.Keys,
 		}
 	}
 	return page, nil

@@ -43,6 +43,7 @@ func Found(f Founding) (Snapshot, error) {
 		MaxBacklog:      cmp.Or(f.Bound.MaxBacklog, api.DefaultMaxBacklog),
 		MaxBacklogBytes: cmp.Or(f.Bound.MaxBacklogBytes, api.DefaultMaxBacklogBytes),
 	}
+	cluster.ForgetsIds = cluster.Level() >= record.Level3
 	for _, m := range cluster.Roster.Members {
 		cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 	}

@@ -28,6 +28,9 @@ func Retention(c *wire.Cluster) api.Retention {
 	if waits := waitsForBackup(c); waits || c.GetTrimPastBackup() {
 		r.OnlyBackedUp = &waits
 	}
+	if c.Level() >= record.Level3 {
+		r.RememberIDSeconds = new(RememberSeconds(c))
+	}
 	return r
 }
 
@@ -37,6 +40,9 @@ func SetRetention(draft *wire.Cluster, r *api.RetentionChange) {
 		draft.RetainBytes, draft.RetainSeconds = 0, 0
 	}
 	draft.RetainBytes, draft.RetainSeconds = valueOr(r.MaxBytes, draft.RetainBytes), valueOr(r.MaxSeconds, draft.RetainSeconds)
+	if r.RememberIDSeconds != nil {
+		setRemember(draft, *r.RememberIDSeconds)
+	}
 	switch {
 	case draft.Level() < record.Level2:
 		draft.RetainUntilBackedUp = valueOr(r.OnlyBackedUp, false)
@@ -54,6 +60,7 @@ func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
 	before := draft.Trim.GetPosition()
 	if through.Index > draft.Trim.GetIndex() {
 		draft.Trim = through
+		MoveHorizon(draft, s.Date())
 		s.cluster.Store(draft)
 	}
 	return done("records deleted: %d; the log starts at position %d", draft.Trim.GetPosition()-before, draft.Trim.GetPosition()+1)

@@ -39,6 +39,8 @@ func Validate(c *api.Command) error {
 		return malformed("set_retention", "must not be negative")
 	case isNegative(c.PreviewRetention):
 		return malformed("preview_retention", "must not be negative")
+	case belowForever(c.SetRetention), belowForever(c.PreviewRetention):
+		return malformed(Kind(c)+".remember_id_seconds", "must be zero or more, or -1 to remember IDs for ever")
 	case c.ReportBackup != nil && (c.ReportBackup.Folder == "" || len(c.ReportBackup.Folder) > maxFolderBytes):
 		return malformed("report_backup.folder", "must be 1 to %d bytes", maxFolderBytes)
 	case c.Found != nil && c.Found.Signatures != "" && c.Found.Signatures != api.Ed25519 && c.Found.Signatures != api.Synthetic:
@@ -51,6 +53,10 @@ func Validate(c *api.Command) error {
 
 func isNegative(r *api.RetentionChange) bool {
 	return r != nil && min(valueOr(r.MaxBytes, 0), valueOr(r.MaxSeconds, 0)) < 0
+}
+
+func belowForever(r *api.RetentionChange) bool {
+	return r != nil && valueOr(r.RememberIDSeconds, 0) < api.Forever
 }
 
 // Kind is the name, in JSON, of a valid command's one field.

@@ -35,9 +35,9 @@ type indexing struct {
 	steppedAt           time.Time
 	runs                int
 
-	// outgrown is set once this rush has left more unsealed than may wait in memory,
-	// and overtaken once the trim point has passed the sealed IDs in it.
-	outgrown, overtaken bool
+	// trimmedAt is when the trim point was first seen at the index trimPoint.
+	trimPoint uint64
+	trimmedAt time.Time
 
 	roomAt time.Time
 }

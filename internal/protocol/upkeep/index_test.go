@@ -7,43 +7,34 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const (
-	rushLoad = 430
-	// flushedBytes is somewhat more than what a flush writes for a record.
-	flushedBytes = 8
-)
+const rushLoad = 430
 
 func (r *rig) checkIDs() {
 	r.t.Helper()
 	for position := uint64(1); position <= r.situation.Applied.Position; position += 997 {
 		match, err := r.index.Find(keyAt(position), make([]byte, payloadBytes))
-		if r.must(err); match.Position != position {
+		if r.must(err); match.Position != position && (match.Forgotten < position || match.Forgotten > r.situation.Horizon) {
 			r.t.Fatalf("the ID at position %d is found at %d", position, match.Position)
 		}
 	}
 }
 
-func TestARushShorterThanTheRetentionSealsNothing(t *testing.T) {
-	const retained = 64 << 20
-	r := newRig(t, fastDisk, retained)
-	r.options.ReplayBytes = 16 * segmentBytes
-	r.writesPerTick = normalLoad
-	r.run(13 * time.Second)
-
-	r.writesPerTick, r.situation.Rush = rushLoad, true
-	before, base := r.situation.Applied.Position, r.log.Base()
-	c := r.run(2 * time.Second)
-	if records := int(r.situation.Applied.Position - before); c.logRead > 0 || c.indexWritten > records*flushedBytes {
-		t.Errorf("for %d records, upkeep cost %+v", records, c)
+func TestForgettingCostsARushNextToNothing(t *testing.T) {
+	const retained = 24 << 20
+	rush := func(retainBytes int64) (*rig, cost) {
+		r := newRig(t, referenceDisk, retainBytes)
+		r.forgetIDs()
+		r.options.ReplayBytes, r.level = 16*segmentBytes, record.Level2
+		r.writesPerTick, r.situation.Rush = rushLoad, true
+		return r, r.run(16 * time.Second)
 	}
-	if base.Index == 0 || r.log.Base() == base || r.log.Bytes() > retained+4*segmentBytes {
-		t.Errorf("the log's base went from %v to %v, and it has %d bytes", base, r.log.Base(), r.log.Bytes())
+	_, untrimmed := rush(0)
+	r, c := rush(retained)
+	if records := int(r.situation.Applied.Position); c.logRead > 0 || c.indexWritten > untrimmed.indexWritten+records {
+		t.Errorf("for %d records, upkeep cost %+v, and %+v with no retention", records, c, untrimmed)
 	}
-
-	r.writesPerTick, r.situation.Rush = normalLoad, false
-	r.run(10 * time.Second)
-	if unsealed := r.situation.Applied.Position - r.index.Sealed(); unsealed > 2*span {
-		t.Errorf("after the rush, %d records are still not sealed", unsealed)
+	if r.log.Base().Index == 0 || r.log.Bytes() > retained+4*segmentBytes {
+		t.Errorf("the log starts after %v, and has %d bytes", r.log.Base(), r.log.Bytes())
 	}
 	r.checkIDs()
 }
@@ -79,23 +70,11 @@ func TestARushLongerThanTheRetentionReadsNothingBackAndWritesEvenly(t *testing.T
 	}
 }
 
-func TestAShortRushLeavesNothingToReadBack(t *testing.T) {
-	r := newRig(t, referenceDisk, longRetentionBytes)
-	r.options.ReplayBytes = 16 * segmentBytes
-	r.writesPerTick, r.situation.Rush = rushLoad, true
-	r.run(4 * time.Second)
-	sealed := r.index.Sealed()
-	r.writesPerTick, r.situation.Rush, r.situation.Behind = 0, false, true // which stops the scrub
-	if c := r.run(3 * time.Second); sealed > 0 || c.logRead > 0 || r.index.Sealed()+span/4 < r.index.Covered() {
-		t.Errorf("%d records were sealed in the rush; afterwards upkeep cost %+v, and sealed through %d", sealed, c, r.index.Sealed())
-	}
-}
-
 func TestALongRetentionSealsNothingInALongRush(t *testing.T) {
 	r := newRig(t, referenceDisk, longRetentionBytes)
 	r.options.ReplayBytes = 16 * segmentBytes
 	r.writesPerTick, r.situation.Rush = rushLoad, true
-	if c := r.run(8 * time.Second); c.logRead > 0 || r.index.Sealed() > 0 || r.index.Gathered() > heldSpans*span {
+	if c := r.run(8 * time.Second); c.logRead > 0 || r.index.Sealed() > 0 || r.index.Gathered() > 0 {
 		t.Errorf("upkeep cost %+v, sealed through %d and holds %d entries", c, r.index.Sealed(), r.index.Gathered())
 	}
 }

@@ -15,7 +15,8 @@ const (
 
 // inspections is the job that removes what the disk need no longer hold.
 type inspections struct {
-	endedAt time.Time
+	endedAt  time.Time
+	logBytes int64
 	// damagedAt is when the log was first found to hold entries that await repair, or zero if it holds none.
 	damagedAt time.Time
 	// asideDropped is set once the files that the log store set aside are gone.
@@ -58,7 +59,7 @@ func (u *Upkeep) inspect(now time.Time, s *Situation) {
 		}
 		return errors.Join(err, u.options.Reserve.Refill())
 	}, func(ok bool) {
-		i.endedAt = u.options.Now()
+		i.endedAt, i.logBytes = u.options.Now(), log.Bytes()
 		if i.damagedAt = cmp.Or(i.damagedAt, i.endedAt); len(log.Damaged()) == 0 {
 			i.damagedAt = time.Time{}
 		}

@@ -120,7 +120,7 @@ func newRig(t *testing.T, bytesPerSecond float64, retainBytes int64) *rig {
 	r.situation = Situation{Running: true, SyncDelay: 2 * syncDelay}
 	snapshot, err := state.Found(state.Founding{Members: []*wire.Member{{Name: "a", Voter: 1}}})
 	r.must(err)
-	snapshot.Checkpoint.Cluster.RetainBytes = retainBytes
+	snapshot.Checkpoint.Cluster.RetainBytes, snapshot.Checkpoint.Cluster.ForgetsIds = retainBytes, false
 	s := &state.State{}
 	s.Restore(snapshot)
 	reserved, err := reserve.Open(r, 0)
@@ -186,7 +186,7 @@ func (r *rig) commit() {
 	}
 	draft, err := record.Pack(r.level, records, record.Quick)
 	r.must(err)
-	data := draft.Place(first, record.Date{})
+	data := draft.Place(first, record.Date{UnixMilli: r.now.UnixMilli(), Known: true})
 	s.Applied.Index, s.Applied.Term = s.Applied.Index+1, 1
 	e := &raftpb.Entry{Index: new(s.Applied.Index), Term: new(s.Applied.Term), Data: data}
 	r.must(r.log.Append([]*raftpb.Entry{e}, logstore.State{Term: 1, Commit: s.Applied.Index}))
@@ -202,13 +202,21 @@ func (r *rig) commit() {
 	s.NeededByPeers = s.Applied.Index
 	limits := Limits{MaxBytes: r.retainBytes, Needed: s.Applied.Position}
 	if through := limits.TrimPoint(r.log.Segments(), s.Applied); through.Index > s.TrimPoint.Index {
-		s.TrimPoint = through
+		cluster := r.options.State.Cluster()
+		s.TrimPoint, cluster.Trim = through, wire.MarkOf(through)
+		state.MoveHorizon(cluster, r.options.State.Date())
+		s.Horizon = cluster.Horizon.GetPosition()
 	}
 }
 
+// forgetIDs comes before the first write.
+func (r *rig) forgetIDs() { r.options.State.Cluster().ForgetsIds = true }
+
+// keyAt is a UUIDv7 of one of a hundred gateways, from shortly before the rig began.
 func keyAt(position uint64) record.Key {
-	key := record.Key{Gateway: 1}
-	binary.BigEndian.PutUint64(key.ID[:], position)
+	key := record.Key{Gateway: 1 + uint32(position%100)}
+	binary.BigEndian.PutUint64(key.ID[:], (uint64(noon.Add(-time.Hour).UnixMilli())+position>>12)<<16|7<<12|position&0xfff)
+	key.ID[8] = 0x80
 	return key
 }
 

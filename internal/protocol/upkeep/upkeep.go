@@ -71,6 +71,8 @@ type Situation struct {
 	SyncDelay time.Duration
 
 	Applied, TrimPoint record.Mark
+	// Horizon is the position through which IDs may be forgotten.
+	Horizon uint64
 	// NeededByPeers is the index after which some reachable peer still needs the log.
 	NeededByPeers uint64
 	// Stagger is this validator's place, from 0 to 1, in work that they take in turns.

@@ -1,107 +1,110 @@
 package ids
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
 )
 
 // maxGatheredSpans bounds the entries that wait in memory for the disk, at 32 bytes each.
-const maxGatheredSpans = 4
+const maxGatheredSpans = 2
 
-// ahead seals records long before their trim. It collects each one just after it
-// is added, while it is still in memory: to read it back later costs the disk ten
-// times as much as to write its entry. The entries can then wait for the disk.
+// ahead makes primary runs long before their records are trimmed. It collects each record
+// just after it is added, while it is still in memory, since reading it back would cost
+// the disk as much as writing it did.
 //
-// When it has been off for a while, it goes on from the newest record. The gap is
-// sealed from the log in spare time, and the later runs wait until that is done.
+// When it has been off for a while, it goes on from the newest record. The gap is read
+// from the log in spare time, or when a trim reaches it.
 type ahead struct {
 	gathering *job
 	// gathered holds the runs that are yet to be written, in order. Only the first may have begun.
 	gathered []*job
-	// waiting holds finished runs, in order, under names that Open deletes.
-	waiting []waitingRun
+	// waiting holds finished runs, in order, until those before them are in use. A
+	// tombstone waits for the horizon too.
+	waiting []shape
 }
 
-type waitingRun struct {
-	*run
-	temp string
+// waitingName outlasts a restart only for a tombstone. A sealed run waits only briefly.
+func (s shape) waitingName() string {
+	if s.kind == tombstone {
+		return s.nameWith(waitingPrefix)
+	}
+	return s.nameWith(waitingPrefix) + tempSuffix
 }
 
-// SealAhead has Work seal records that Seal has not asked for, in runs of about so
-// many, or stops that if it is zero. With hold set, the runs stay in memory until
-// Seal asks for them. The log must hold all that the index covers.
-func (x *Index) SealAhead(runWrites uint64, hold bool) {
-	x.aheadWrites.Store(runWrites)
-	x.aheadHolds.Store(hold)
-}
-
-func (x *Index) gathersAhead() bool { return x.aheadWrites.Load() > 0 }
-
-func (x *Index) writesAhead() bool { return x.gathersAhead() && !x.aheadHolds.Load() }
-
-// Gathered is how many sealed entries wait in memory for the disk.
+// Gathered is how many entries wait in memory for the disk.
 func (x *Index) Gathered() uint64 { return x.aheadStatus.Load().unwritten }
 
-// unwritten counts the entries of the gathered runs that are not yet encoded.
 func (a *ahead) unwritten() (entries uint64) {
 	for _, j := range a.gathered {
-		if entries += j.count(); j.writer != nil {
+		if entries += j.size; j.writer != nil {
 			entries -= j.writer.entries
 		}
 	}
 	return entries
 }
 
-// endFirst takes the first gathered run off the queue.
-func (a *ahead) endFirst() { a.gathered = slices.Delete(a.gathered, 0, 1) }
-
-// held is from the first position that is being sealed ahead to the last.
-func (a *ahead) held() (e extent, any bool) {
-	var parts []extent
-	if n := len(a.waiting); n > 0 {
-		parts = append(parts, a.waiting[0].extent, a.waiting[n-1].extent)
+// runs yields all that it has made or begun, in order.
+func (a *ahead) runs(yield func(shape) bool) {
+	for _, s := range a.waiting {
+		if !yield(s) {
+			return
+		}
 	}
-	if n := len(a.gathered); n > 0 {
-		parts = append(parts, a.gathered[0].extent, a.gathered[n-1].extent)
+	for _, j := range append(slices.Clip(a.gathered), a.gathering) {
+		if j != nil && !yield(j.shape) {
+			return
+		}
 	}
-	if a.gathering != nil {
-		parts = append(parts, a.gathering.extent)
-	}
-	if len(parts) == 0 {
-		return extent{}, false
-	}
-	return extent{parts[0].first, parts[len(parts)-1].last}, true
 }
 
-// gatherAhead collects the newest records. With wanted set, a trim waits for them.
-func (x *Index) gatherAhead(maxBytes int, wanted bool) (err error) {
-	a, covered, on := &x.worker.ahead, x.Covered(), x.gathersAhead()
+// survey returns the run that holds the position after one, if any does, the first gap
+// between the runs from there on, which may be empty, and the end of the last.
+func (a *ahead) survey(after uint64) (front shape, gap extent, end uint64) {
+	gap, end = extent{1, 0}, after
+	for s := range a.runs {
+		if s.holds(after + 1) {
+			front = s
+		}
+		if s.first > end+1 && gap.empty() {
+			gap = extent{end + 1, s.first - 1}
+		}
+		end = max(end, s.last)
+	}
+	return front, gap, end
+}
+
+// usable reports whether a primary run may follow the sealed ones now.
+func (x *Index) usable(s shape, v *view) bool {
+	return s.holds(v.sealed+1) && (s.kind == sealed || s.last <= x.plan.Load().Horizon)
+}
+
+// gatherAhead collects the newest records. With trimWaits set, some are wanted at once.
+func (x *Index) gatherAhead(maxBytes int, trimWaits bool) (err error) {
+	a, v, covered, plan := &x.worker.ahead, x.view.Load(), x.Covered(), x.plan.Load()
 	fresh := func(position uint64) bool { return position+x.span/4 > covered }
-	if a.gathering == nil && on && x.hasRoomAhead(a.unwritten()) {
-		held, _ := a.held()
-		first := max(held.last, x.view.Load().sealed) + 1
+	if a.gathering == nil && plan.RunBytes > 0 && x.hasRoomAhead(a.unwritten()) {
+		_, _, last := a.survey(v.sealed)
 		if j := x.worker.scanning; j != nil && j.repairs == nil {
-			first = max(first, j.last+1)
+			last = max(last, j.last)
 		}
-		if !fresh(first) {
-			first = covered + 1
+		if !fresh(last + 1) {
+			last = covered
 		}
-		more := min(max(x.aheadWrites.Load(), x.span/mergeRatio), x.span)
-		a.gathering = x.newScanJob(sealed, extent{first, min(first+more, x.boundary(first))})
-		a.gathering.temp = "ahead-" + strconv.FormatUint(first, 10)
+		a.gathering = x.newAheadJob(extent{last + 1, x.boundary(last + 1)})
 	}
 	j := a.gathering
 	switch {
-	case j == nil || !on && !wanted:
+	case j == nil:
 		return nil
-	case wanted:
-		j.last = min(j.last, covered)
-	case !fresh(j.next) && j.next == j.first:
+	case j.next == j.first && (!fresh(j.next) || plan.RunBytes == 0 || j.kind != plan.kindAhead()):
 		a.gathering = nil
 		return nil
-	case !fresh(j.next):
+	case !fresh(j.next) || plan.RunBytes == 0 || j.kind != plan.kindAhead():
 		j.last = j.next - 1
+	case trimWaits && x.usable(j.shape, v):
+		j.last = min(j.last, covered)
 	}
 	if _, err = j.gather(maxBytes); err != nil {
 		a.gathering = nil
@@ -111,90 +114,130 @@ func (x *Index) gatherAhead(maxBytes int, wanted bool) (err error) {
 	return err
 }
 
+// newAheadJob may end before e does.
+func (x *Index) newAheadJob(e extent) *job {
+	plan := x.plan.Load()
+	// Each run costs syncs of its own, so they grow while any wait for the disk.
+	j := x.newScanJob(shape{plan.kindAhead(), e}, plan.RunBytes*(1+len(x.worker.ahead.gathered)))
+	j.temp = "ahead-" + strconv.FormatUint(e.first, 10)
+	return j
+}
+
 func (x *Index) hasRoomAhead(unwritten uint64) bool { return unwritten < maxGatheredSpans*x.span }
 
-func (x *Index) writeAhead(b Budget) (Spent, error) {
+func (x *Index) writeAhead(b Budget) (spent Spent, err error) {
 	a := &x.worker.ahead
-	j := a.gathered[0]
-	if j.writer == nil && x.fitToSpace(j.extent) != j.extent {
-		a.endFirst()
-		return Spent{}, nil
+	if j := a.gathered[0]; j.writer == nil && x.fitToSpace(j.extent) != j.extent {
+		a.gathered[0] = nil
+	} else {
+		spent, err = x.advance(&a.gathered[0], b)
 	}
-	spent, err := x.stepJob(j, b)
-	if err == nil && j.writer != nil && j.writer.done() {
-		if err = j.writer.file.Close(); err == nil {
-			a.waiting = append(a.waiting, waitingRun{j.writer.run, j.writer.temp})
-			a.endFirst()
-		}
-	}
-	if err != nil {
-		abandon(&j)
-		a.endFirst()
+	if a.gathered[0] == nil {
+		a.gathered = slices.Delete(a.gathered, 0, 1)
 	}
 	return spent, err
 }
 
-// installWaiting puts the first waiting run to use, which must follow the sealed ones.
-func (x *Index) installWaiting() error {
-	a := &x.worker.ahead
-	r := a.waiting[0]
-	a.waiting = a.waiting[1:]
-	if err := x.publish(r.temp, r.name); err != nil {
-		return errors.Join(err, x.fs.Remove(r.temp))
+func (a *ahead) addWaiting(s shape) {
+	at, found := slices.BinarySearchFunc(a.waiting, s, func(a, b shape) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.kind, b.kind))
+	})
+	if !found {
+		a.waiting = slices.Insert(a.waiting, at, s)
 	}
-	x.install(r.run)
-	return nil
 }
 
-// dropAheadThrough gives up what starts at or before a position.
-func (x *Index) dropAheadThrough(position uint64) {
+// installUsable takes several runs in one step, since a trim may pass several.
+func (x *Index) installUsable() (installed bool, err error) {
+	for range mergeRatio {
+		v := x.view.Load()
+		at := slices.IndexFunc(x.worker.ahead.waiting, func(s shape) bool { return x.usable(s, v) })
+		if at < 0 || err != nil {
+			break
+		}
+		installed, err = true, x.installWaiting(at)
+	}
+	return installed, err
+}
+
+// installWaiting puts a waiting run to use. One that is damaged or misdated is made again from the log.
+func (x *Index) installWaiting(at int) error {
 	a := &x.worker.ahead
-	if a.gathering != nil && a.gathering.first <= position {
+	s := a.waiting[at]
+	a.waiting = slices.Delete(a.waiting, at, at+1)
+	r, err := x.readRunNamed(s, s.waitingName())
+	if err == nil && !x.misdated(r) {
+		r.name = s.fileName()
+		if err = x.publish(s.waitingName(), r.name); err == nil {
+			x.install(r)
+			return nil
+		}
+	}
+	if x.removeWaiting(s); errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+func (x *Index) removeWaiting(s shape) {
+	_ = x.fs.Remove(s.waitingName()) // or it is found after the next Open
+}
+
+// dropAhead gives up the runs that are of no more use.
+func (x *Index) dropAhead(useless func(shape) bool) {
+	a := &x.worker.ahead
+	if a.gathering != nil && useless(a.gathering.shape) {
 		a.gathering = nil
 	}
-	for len(a.gathered) > 0 && a.gathered[0].first <= position {
-		abandon(&a.gathered[0])
-		a.endFirst()
-	}
-	a.waiting = slices.DeleteFunc(a.waiting, func(r waitingRun) bool {
-		if r.first <= position {
-			_ = x.fs.Remove(r.temp) // or the next Open will
+	a.gathered = slices.DeleteFunc(a.gathered, func(j *job) bool {
+		if useless(j.shape) {
+			abandon(&j)
 		}
-		return r.first <= position
+		return j == nil
+	})
+	a.waiting = slices.DeleteFunc(a.waiting, func(s shape) bool {
+		drop := useless(s)
+		if drop {
+			x.removeWaiting(s)
+		}
+		return drop
 	})
 }
 
 // aheadStatus is what Urgency needs to know of ahead, without the worker's lock.
 type aheadStatus struct {
-	// first is the first position held, or zero, and next the first not yet collected.
-	first, next uint64
+	front shape // the run that follows the sealed ones, if there is one
+	// next is the first position not yet collected.
+	next uint64
 	// unwritten counts the gathered entries that wait for the disk.
 	unwritten uint64
-	// ready is set if a run can be written or installed.
-	ready bool
+	// ready is set if a run can be written or installed, or must be given up.
+	ready, hasGap bool
 }
 
 func (x *Index) publishAhead() {
-	a := &x.worker.ahead
-	held, _ := a.held()
-	status := &aheadStatus{first: held.first, next: max(held.last, x.view.Load().sealed) + 1, unwritten: a.unwritten()}
-	status.ready = len(a.gathered) > 0 || len(a.waiting) > 0 && held.first == x.view.Load().sealed+1
+	a, v := &x.worker.ahead, x.view.Load()
+	front, gap, end := a.survey(v.sealed)
+	status := &aheadStatus{front: front, next: end + 1, unwritten: a.unwritten(), hasGap: !gap.empty()}
+	status.ready = len(a.gathered) > 0 || len(a.waiting) > 0 && x.usable(a.waiting[0], v)
 	if j := a.gathering; j != nil {
 		status.next = j.next
 	}
 	x.aheadStatus.Store(status)
 }
 
-// aheadUrgency is how much sealing ahead needs Work to be called.
-func (x *Index) aheadUrgency(v *view) Urgency {
+// aheadUrgency is how much the work ahead needs Work to be called.
+func (x *Index) aheadUrgency() Urgency {
 	const stepsInASpan = 1024
-	switch status := x.aheadStatus.Load(); {
-	case !x.gathersAhead():
-		return Idle
-	case status.ready && x.writesAhead(),
-		x.Covered() >= status.next+x.span/stepsInASpan && x.hasRoomAhead(status.unwritten):
+	switch status, plan := x.aheadStatus.Load(), x.plan.Load(); {
+	case status.ready:
 		return Due
-	case status.first > v.sealed+1 && x.writesAhead():
+	case plan.RunBytes == 0:
+		return Idle
+	case x.Covered() >= status.next && x.hasRoomAhead(status.unwritten) &&
+		(x.Covered() >= status.next+x.span/stepsInASpan || status.next <= plan.Horizon):
+		return Due
+	case status.hasGap:
 		return Spare
 	}
 	return Idle

@@ -127,7 +127,7 @@ func timeFinds(b *testing.B, x *Index, log *traffic, e extent) time.Duration {
 	start := time.Now()
 	for i := range uint64(finds) {
 		position := e.first + mix(i)%e.count()
-		if match, err := x.Find(log.key(position), log.payload[:]); err != nil || match != (Match{position, true}) {
+		if match, err := x.Find(log.key(position), log.payload[:]); err != nil || match != (Match{Position: position, SamePayload: true}) {
 			b.Fatalf("the key at %d gave %v, %v", position, match, err)
 		}
 	}

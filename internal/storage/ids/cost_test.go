@@ -139,7 +139,7 @@ func TestFullSizedRuns(t *testing.T) {
 			t.Errorf("%.2f bytes a key when sealed through %d", got, c.seal)
 		}
 		for position := uint64(1); position <= DefaultSpan; position += 499 {
-			if match, err := x.Find(log.key(position), log.payload[:]); err != nil || match != (Match{position, true}) {
+			if match, err := x.Find(log.key(position), log.payload[:]); err != nil || match != (Match{Position: position, SamePayload: true}) {
 				t.Fatalf("the key at %d gave %v, %v", position, match, err)
 			}
 		}

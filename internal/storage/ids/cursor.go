@@ -30,7 +30,7 @@ func (c *cursor) entry() *entry { return &c.leaf.previous }
 // inPiece reports whether the entry is in the part of the run that is in use.
 func (c *cursor) inPiece() bool {
 	k, place := c.piece.run.kind, c.entry().place
-	return k.place(c.piece.first) <= place && place <= k.place(c.piece.last)
+	return k.place(c.piece.first) <= place && place <= k.place(c.piece.last) || c.entry().isLimit()
 }
 
 func (c *cursor) release() {
@@ -116,4 +116,15 @@ func (c *cursor) seek(key sortKey) bool {
 		}
 	}
 	return false
+}
+
+// limit seeks a gateway's limit in a tombstone. It is zero if there is none, or on an error.
+func (c *cursor) limit(gateway uint32) limit {
+	c.ahead = nil
+	for ok := c.seek(limitKey(gateway)); ok && c.entry().gateway == gateway; ok = c.next() {
+		if c.entry().isLimit() { // or else it is the ID of all ones
+			return c.entry().limit
+		}
+	}
+	return limit{}
 }

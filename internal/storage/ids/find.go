@@ -8,14 +8,19 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // Match is what the index knows of a key.
 type Match struct {
-	// Position is 0 if the key was never added.
+	// Position is 0 if the key was never added, or has been forgotten.
 	Position    uint64
 	SamePayload bool
+	// Forgotten is zero unless the key may have been. It is then the last position that
+	// the key may have had, and Limit is one that the key is under.
+	Forgotten uint64
+	Limit     api.ID
 }
 
 // Find looks a key up, reading runs and the log as needed. It knows every Add
@@ -30,7 +35,7 @@ func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
 func (x *Index) FindSigned(r *record.Record) (Match, error) {
 	l := lookup{Index: x, key: r.Key, probe: x.probeFor(r.Key), payload: r.Payload, signature: r.Signature}
 	for {
-		l.view, l.failures = x.view.Load(), nil
+		l.view, l.failures, l.doubt = x.view.Load(), nil, Match{}
 		match := l.search()
 		if l.failures == nil {
 			return match, nil
@@ -65,6 +70,7 @@ type lookup struct {
 	payload   []byte
 	signature []byte // nil if there is none to go by
 	failures  []error
+	doubt     Match // the answer if the key is not found
 }
 
 func (l *lookup) search() Match {
@@ -97,7 +103,7 @@ func (l *lookup) search() Match {
 			}
 		}
 	}
-	return Match{}
+	return l.doubt
 }
 
 var pagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
@@ -109,13 +115,13 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	defer c.release()
 
 	key := l.probe.sortKey
-	if p.run.kind != sealed {
+	if !p.run.kind.primary() {
 		key = sortKey{high: l.probe.hash}
 	}
-	for ok := c.seek(key); ok && c.entry().sortKey == key; ok = c.next() {
+	for ok := c.seek(key); ok && c.entry().sortKey == key && !c.entry().isLimit(); ok = c.next() {
 		e := c.entry()
-		if p.run.kind == sealed {
-			return Match{e.place, e.digest == l.digest(key, l.payload)}
+		if p.run.kind.primary() {
+			return Match{Position: e.place, SamePayload: e.digest == l.digest(key, l.payload)}
 		}
 		if !c.inPiece() {
 			continue
@@ -123,6 +129,11 @@ func (l *lookup) inPiece(p piece) (match Match) {
 		at := p.run.kind.positions(e.place)
 		if match = l.inLog(extent{max(at.first, p.first), min(at.last, p.last)}); match.Position != 0 {
 			return match
+		}
+	}
+	if c.err == nil && p.run.kind == tombstone && watermarked(key.gateway, l.probe.cell) {
+		if limit := c.limit(key.gateway); limit.holds(key) && p.last > l.doubt.Forgotten {
+			l.doubt = Match{Forgotten: p.last, Limit: limit.id()}
 		}
 	}
 	if c.err != nil {
@@ -134,13 +145,13 @@ func (l *lookup) inPiece(p piece) (match Match) {
 
 func (l *lookup) inLog(e extent) Match {
 	if e.count() == 1 && l.signature != nil && l.log.HoldsSignature(e.first, l.signature) {
-		return Match{e.first, true}
+		return Match{Position: e.first, SamePayload: true}
 	}
 	var match Match
 	key, payload := l.key, l.payload
 	err := l.scan(e, func(position uint64, r *record.Record) {
 		if r.Key == key && match.Position == 0 {
-			match = Match{position, bytes.Equal(r.Payload, payload)}
+			match = Match{Position: position, SamePayload: bytes.Equal(r.Payload, payload)}
 		}
 	})
 	if err != nil {
@@ -154,15 +165,40 @@ var errIncompleteScan = errors.New("the log did not give every record")
 // scan visits exactly the records of e, or fails: one that was skipped in
 // silence would make its ID new again.
 func (x *Index) scan(e extent, visit func(position uint64, r *record.Record)) error {
-	next := e.first
-	err := x.log.Scan(e.first, e.last, func(position uint64, r *record.Record) {
-		if position == next && position <= e.last {
+	s := strictScan{e, e.first}
+	return s.end(x.log.Scan(e.first, e.last, func(position uint64, r *record.Record) {
+		if s.takes(position) {
 			visit(position, r)
-			next++
 		}
-	})
-	if err != nil || next <= e.last {
-		return fmt.Errorf("read positions %d to %d for the ID index: %w", e.first, e.last, cmp.Or(err, errIncompleteScan))
+	}))
+}
+
+// scanHeads is scan without the payloads.
+func (x *Index) scanHeads(e extent, visit func(position uint64, h *record.Head, unixMilli int64)) error {
+	s := strictScan{e, e.first}
+	return s.end(x.log.ScanHeads(e.first, e.last, func(position uint64, h *record.Head, unixMilli int64) {
+		if s.takes(position) {
+			visit(position, h, unixMilli)
+		}
+	}))
+}
+
+type strictScan struct {
+	extent
+	next uint64
+}
+
+func (s *strictScan) takes(position uint64) bool {
+	if position != s.next || position > s.last {
+		return false
+	}
+	s.next++
+	return true
+}
+
+func (s *strictScan) end(err error) error {
+	if err != nil || s.next <= s.last {
+		return fmt.Errorf("read positions %d to %d for the ID index: %w", s.first, s.last, cmp.Or(err, errIncompleteScan))
 	}
 	return nil
 }

@@ -17,7 +17,10 @@ const (
 	sealedPrefix = filePrefix + "sealed"
 	coarsePrefix = filePrefix + "derived"
 	// Release 0.1.0 passes over these names when it opens a folder, but removes them with its own.
-	derivedPrefix  = coarsePrefix + "-exact"
+	derivedPrefix   = coarsePrefix + "-exact"
+	tombstonePrefix = filePrefix + "tombstone"
+	// A run that was made ahead of its trim is derived data until it is put to use.
+	waitingPrefix  = coarsePrefix + "-ahead"
 	incomingPrefix = filePrefix + "incoming"
 	tempSuffix     = ".tmp"
 )
@@ -26,7 +29,7 @@ func (e extent) nameWith(prefix string) string {
 	return fmt.Sprintf("%s-%016d-%016d", prefix, e.first, e.last)
 }
 
-var prefixes = map[kind]string{sealed: sealedPrefix, derived: derivedPrefix, coarse: coarsePrefix}
+var prefixes = map[kind]string{sealed: sealedPrefix, tombstone: tombstonePrefix, derived: derivedPrefix, coarse: coarsePrefix}
 
 func (s shape) fileName() string { return s.nameWith(prefixes[s.kind]) }
 
@@ -96,10 +99,17 @@ func (x *Index) readFolder() (*view, error) {
 	}
 	for _, s := range unreadable {
 		// Primary data, even unreadable, is kept until something has replaced it.
-		if s.kind != sealed || v.chain.seals(s.extent) {
+		if !s.kind.primary() || v.chain.seals(s.extent) {
 			v.garbage = append(v.garbage, s.fileName())
 		}
 	}
+	// A forced recovery goes by the chain to see whether the index is ahead of the log.
+	x.worker.ahead.waiting = slices.DeleteFunc(x.worker.ahead.waiting, func(s shape) bool {
+		if s.last > v.chain.end() {
+			v.garbage = append(v.garbage, s.waitingName())
+		}
+		return s.last > v.chain.end()
+	})
 	if len(runs) == 0 {
 		return v, nil
 	}
@@ -107,8 +117,11 @@ func (x *Index) readFolder() (*view, error) {
 	return v, x.fs.SyncDir()
 }
 
-// noteUnfinished keeps one interrupted transfer to resume, and discards the rest.
+// noteUnfinished keeps the waiting tombstones and one interrupted transfer, and discards the rest.
 func (x *Index) noteUnfinished(v *view, name string) {
+	if s, ok := parseName(name, waitingPrefix, tombstone); ok {
+		x.worker.ahead.addWaiting(s)
+	}
 	s, incoming := parseName(name, incomingPrefix, sealed)
 	if incoming && x.worker.interrupted == nil {
 		x.worker.interrupted = &s
@@ -120,11 +133,11 @@ func (x *Index) noteUnfinished(v *view, name string) {
 // seals reports that intact primary data holds all of e.
 func (c chain) seals(e extent) bool {
 	c = c.overlapping(e)
-	return c.end() >= e.last && c[len(c)-1].run.kind == sealed && !c.damaged()
+	return c.end() >= e.last && c[len(c)-1].run.kind.primary() && !c.damaged()
 }
 
-// chainOf prefers sealed runs, then those that reach furthest. A gap before a
-// sealed run is missing data. Derived runs after a gap are left out.
+// chainOf prefers primary runs, then those that reach furthest. A gap before a
+// primary run is missing data. Derived runs after a gap are left out.
 func chainOf(runs []*run) chain {
 	slices.SortFunc(runs, func(a, b *run) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
@@ -132,7 +145,7 @@ func chainOf(runs []*run) chain {
 	var c chain
 	for _, primary := range []bool{true, false} {
 		for _, r := range runs {
-			if (r.kind == sealed) != primary || r.last <= c.end() || !primary && r.first > c.end()+1 {
+			if r.kind.primary() != primary || r.last <= c.end() || !primary && r.first > c.end()+1 {
 				continue
 			}
 			if gap := (extent{c.end() + 1, r.first - 1}); gap.first <= gap.last {

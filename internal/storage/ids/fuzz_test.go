@@ -15,8 +15,8 @@ func untagged(message []byte) []byte { return message[:len(message)-tagBytes] }
 func FuzzServe(f *testing.F) {
 	h := newHistory().grow(seeded(1), 500)
 	peer := sealedNode(f, h, Options{Span: 200}, Spare)
-	f.Add(untagged(peer.encodeRequest(request{extent: extent{1, 500}})))
-	f.Add(untagged(peer.encodeRequest(request{extent{150, 450}, entry{sortKey: sortKeyOf(h.key(200)), place: 200}})))
+	f.Add(untagged(peer.encodeRequest(request{shape: shape{sealed, extent{1, 500}}})))
+	f.Add(untagged(peer.encodeRequest(request{shape{sealed, extent{150, 450}}, 0, entry{sortKey: sortKeyOf(h.key(200)), place: 200}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := peer.Serve(peer.tagged(slices.Clone(data)))
 		if err != nil {
@@ -34,7 +34,7 @@ func FuzzServe(f *testing.F) {
 
 func FuzzAccept(f *testing.F) {
 	peer := sealedNode(f, newHistory().grow(seeded(1), 5), Options{Span: 64}, Spare)
-	reply, err := peer.Serve(peer.encodeRequest(request{extent: extent{1, 5}}))
+	reply, err := peer.Serve(peer.encodeRequest(request{shape: shape{sealed, extent{1, 5}}}))
 	must(f, err)
 	f.Add(untagged(reply))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -61,7 +61,7 @@ func FuzzRun(f *testing.F) {
 		data = slices.Clone(data)
 		for i := range len(data) / pageBytes {
 			p := page(data[i*pageBytes:][:pageBytes])
-			binary.LittleEndian.PutUint32(p, n.checksum(p, s, uint32(i)))
+			binary.LittleEndian.PutUint32(p, n.checksum(p, &run{shape: s}, uint32(i)))
 		}
 		n.replace(s.fileName(), withFooterChecksum(data))
 		x, err := Open(n.disk, n, n.options)

@@ -29,11 +29,17 @@ type group struct {
 	// capacity is how many keys the filter has room for; 0 in a bare group.
 	capacity uint64
 	filter   filter
+	// unfiltered is the watermarks of the keys that had been forgotten when the filter was made.
+	unfiltered watermarks
 }
 
 func (g *group) mayHold(p probe) bool {
 	return g.cover.holds(p.cell) &&
-		(!g.loaded || g.watermarks.mayHold(p.gateway, p.cell) && (g.filter == nil || g.filter.mayHold(p.hash)))
+		(!g.loaded || g.watermarks.mayHold(p.gateway, p.cell) && g.filterMayHold(p))
+}
+
+func (g *group) filterMayHold(p probe) bool {
+	return g.filter == nil || g.filter.mayHold(p.hash) || watermarked(p.gateway, p.cell) && g.unfiltered.mayHold(p.gateway, p.cell)
 }
 
 // joined is a bare group for g and the next one.
@@ -58,7 +64,7 @@ func (gs groups) end() uint64 {
 }
 
 // absorb adds a frozen table that starts no later than just after the end.
-func (gs groups) absorb(t *table, span uint64) groups {
+func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 	end := gs.end()
 	if t.last <= end {
 		return gs
@@ -67,10 +73,13 @@ func (gs groups) absorb(t *table, span uint64) groups {
 	g := &group{extent: extent{end + 1, t.last}, summary: t.summary, loaded: true}
 	if n := len(gs) - 1; n >= 0 && gs[n].filter != nil && t.last-gs[n].first < gs[n].capacity {
 		g = gs[n].joined(g)
-		g.capacity, g.filter = gs[n].capacity, slices.Clone(gs[n].filter)
+		g.capacity, g.filter, g.unfiltered = gs[n].capacity, slices.Clone(gs[n].filter), gs[n].unfiltered
 		gs = gs[:n]
 	} else {
 		g.capacity = min(end/span+1, filteredSpans) * span // small while the log is
+		if forgotten > 0 && !t.cover.holdsUntimed() {      // so that little of it outlasts its keys
+			g.capacity = min((end-min(forgotten, end))/span/4+1, filteredSpans) * span
+		}
 		g.filter = newFilter(g.capacity)
 	}
 	t.addTo(g.filter)
@@ -92,6 +101,20 @@ func (gs groups) reachJoining(firstJoinable int, c chain, span uint64) groups {
 		}
 		g.capacity = g.count()
 		gs = append(gs, g)
+	}
+	return gs.fit(span)
+}
+
+// forget drops the filters of forgotten keys, so that memory follows the retention. It
+// stops at random IDs, which have nothing else to spare them a read.
+func (gs groups) forget(c chain, span uint64) groups {
+	gs = slices.Clone(gs)
+	for i, forgotten := 0, c.forgotten(); i < len(gs) && gs[i].last <= forgotten; i++ {
+		if g := gs[i]; g.capacity > 0 && g.cover.holdsUntimed() {
+			break
+		} else if g.capacity > 0 {
+			gs[i] = &group{extent: g.extent, summary: g.summary, loaded: g.loaded}
+		}
 	}
 	return gs.fit(span)
 }

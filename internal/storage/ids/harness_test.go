@@ -35,7 +35,12 @@ type history struct {
 	mu        sync.RWMutex
 	keys      []record.Key
 	positions map[record.Key]uint64
+	// horizon is the position through which IDs may be forgotten.
+	horizon uint64
 }
+
+// dateAt is when a position committed.
+func dateAt(position uint64) int64 { return int64(epochMillis + position*100) }
 
 func newHistory() *history { return &history{positions: map[record.Key]uint64{}} }
 
@@ -99,6 +104,18 @@ func (n *node) Scan(from, through uint64, visit func(uint64, *record.Record)) er
 		visit(position, &record.Record{Key: n.history.key(position), Payload: payloadAt(position)})
 	}
 	return nil
+}
+
+func (n *node) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
+	return n.Scan(from, through, func(position uint64, r *record.Record) {
+		visit(position, &record.Head{Key: r.Key, PayloadBytes: uint32(len(r.Payload))}, dateAt(position))
+	})
+}
+
+// learnHorizon also sets the rest of the plan.
+func (n *node) learnHorizon(p Plan) {
+	p.Horizon, p.HorizonMilli = n.history.horizon, dateAt(n.history.horizon)
+	n.SetPlan(p)
 }
 
 func (n *node) HoldsSignature(uint64, []byte) bool { return false }
@@ -169,7 +186,14 @@ func (n *node) check(key record.Key, want uint64) error {
 		n.t.Fatalf("the key at %d is said to be new", want)
 	}
 	match, err := n.Find(key, payloadAt(want))
-	if err == nil && match != (Match{want, want != 0}) {
+	if match.Forgotten != 0 {
+		if match.Position != 0 || match.Forgotten < want || match.Forgotten > n.history.horizon || !UnderLimit(key, string(match.Limit[:])) ||
+			datedAfter(binary.BigEndian.Uint64(match.Limit[:]), dateAt(n.history.horizon)) {
+			n.t.Fatalf("found %+v for the key at %d, with the horizon at %d", match, want, n.history.horizon)
+		}
+		return nil
+	}
+	if err == nil && match != (Match{Position: want, SamePayload: want != 0}) {
 		n.t.Fatalf("found %+v, want position %d", match, want)
 	}
 	if other, err := n.Find(key, []byte("another payload")); err == nil && other != (Match{Position: want}) {
@@ -233,7 +257,7 @@ func must(t testing.TB, err error) {
 // mixedKey draws from every sort of ID that gateways might choose.
 func mixedKey(rng *rand.Rand, position uint64) record.Key {
 	key := record.Key{Gateway: 1 + rng.Uint32N(20)}
-	now := epochMillis + position*100
+	now := uint64(dateAt(position))
 	switch rng.IntN(12) {
 	case 0:
 		key.ID = randomID(rng.Uint64(), rng.Uint64())

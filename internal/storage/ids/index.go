@@ -1,11 +1,10 @@
-// Package ids remembers every (gateway, ID) that the log has ever held, in
-// bounded memory.
+// Package ids tells, in bounded memory, whether the log has ever held a (gateway, ID).
 //
 // New keys go into a table in memory. It is written out in parts as derived
 // runs, about five bytes a key, which only say where in the log to look. Before
-// the log trims, its records are sealed into runs that hold whole keys; those
-// are primary data. Runs are immutable files that each cover a range of
-// positions, so the folder needs no manifest. Groups summarise the runs in
+// the log trims, its records go into primary runs: sealed ones, which hold whole
+// keys, or tombstones, which only bound them. Runs are immutable files that each cover
+// a range of positions, so the folder needs no manifest. Groups summarise the runs in
 // memory, so that a new key is nearly always known to be new without a read.
 //
 // The package starts no goroutines and reads no clock: the caller drives all
@@ -15,7 +14,6 @@ package ids
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +38,8 @@ var ErrDamaged = errors.New("the ID index is damaged")
 type Source interface {
 	// Scan visits the records at from..through in order, or fails.
 	Scan(from, through uint64, visit func(position uint64, r *record.Record)) error
+	// ScanHeads is Scan without the payloads, and with the date of each record's batch.
+	ScanHeads(from, through uint64, visit func(position uint64, h *record.Head, unixMilli int64)) error
 	// HoldsSignature reports that the record at a position has this signature. It
 	// reads far less than Scan and checks nothing, so false proves nothing.
 	HoldsSignature(position uint64, signature []byte) bool
@@ -83,8 +83,7 @@ type Index struct {
 	spare       atomic.Pointer[table] // empty, for the next span
 	added       atomic.Uint64         // the last position put in a table
 	target      atomic.Uint64         // the highest position that Seal asked for
-	aheadWrites atomic.Uint64         // as SealAhead last set it
-	aheadHolds  atomic.Bool           // likewise
+	plan        atomic.Pointer[Plan]
 	aheadStatus atomic.Pointer[aheadStatus]
 	// vainReads counts the runs that Find has read for nothing since the last merge or load.
 	vainReads atomic.Uint64
@@ -109,6 +108,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 		return nil, fmt.Errorf("the ID index's stagger is %v, but must be from 0 to 1", o.Stagger)
 	}
 	x := &Index{log: log, span: uint64(o.Span), shift: uint64(o.Stagger * float64(o.Span))}
+	x.plan.Store(&Plan{})
 	x.tops = newTops(x.span)
 	x.fs, x.secret = fs, newSecret(o.Key)
 	v, err := x.readFolder()
@@ -122,7 +122,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	x.update(func(v *view) {
 		// No group may lie across the end of what the saved tops cover.
 		v.groups = groups{}.reach(v.chain.within(extent{1, x.saved.through}), x.span)
-		v.groups = v.groups.reachApart(v.chain, x.span)
+		v.groups = v.groups.reachApart(v.chain, x.span).forget(v.chain, x.span)
 	})
 	x.publishAhead()
 	return x, nil
@@ -209,6 +209,17 @@ func (x *Index) Seal(through uint64) {
 // to be damaged. Finding damage lowers it until the repair.
 func (x *Index) Sealed() uint64 { return x.view.Load().intact }
 
+// SealedAfter is how far whole IDs follow a position, up to Sealed, before any tombstone.
+func (x *Index) SealedAfter(position uint64) uint64 {
+	v := x.view.Load()
+	for _, p := range v.chain.within(extent{position + 1, v.intact}) {
+		if p.run.kind == tombstone {
+			return p.first - 1
+		}
+	}
+	return v.intact
+}
+
 // Damaged reports that some primary data is damaged or missing.
 func (x *Index) Damaged() bool {
 	v := x.view.Load()
@@ -224,7 +235,7 @@ func (x *Index) Stats() Stats {
 	return Stats{
 		Bytes:        v.chain.bytes(),
 		BytesWritten: x.written.Load(),
-		BytesOwed:    sealed.estimate(toSeal-v.sealed) + derived.estimate(toFlush),
+		BytesOwed:    sealed.estimate(toSeal-min(max(v.sealed, x.plan.Load().Horizon), toSeal)) + derived.estimate(toFlush),
 		Runs:         len(v.chain.runs()),
 	}
 }
@@ -233,6 +244,8 @@ func (x *Index) Stats() Stats {
 func (x *Index) Close() error {
 	x.working.Lock()
 	defer x.working.Unlock()
-	x.dropAheadThrough(math.MaxUint64)
+	a := &x.worker.ahead
+	a.waiting = slices.DeleteFunc(a.waiting, func(s shape) bool { return s.kind == tombstone }) // their files stay
+	x.dropAhead(func(shape) bool { return true })
 	return x.worker.close()
 }

@@ -224,6 +224,8 @@ type skippingLog struct{}
 
 func (skippingLog) HoldsSignature(uint64, []byte) bool { return false }
 
+func (skippingLog) ScanHeads(_, _ uint64, _ func(uint64, *record.Head, int64)) error { return nil }
+
 func (skippingLog) Scan(_, _ uint64, _ func(uint64, *record.Record)) error { return nil }
 
 func TestSkippedRecordsAreAnError(t *testing.T) {
@@ -257,7 +259,7 @@ func TestFindWhileEverythingMoves(t *testing.T) {
 			for rng := seeded(seed); !stop.Load(); {
 				covered := n.Covered()
 				p := covered - rng.Uint64N(covered)>>rng.IntN(8)
-				if match, err := n.Find(n.history.key(p), payloadAt(p)); err != nil || match != (Match{p, true}) {
+				if match, err := n.Find(n.history.key(p), payloadAt(p)); err != nil || match != (Match{Position: p, SamePayload: true}) {
 					t.Errorf("the key at %d gave %v, %v", p, match, err)
 					return
 				}

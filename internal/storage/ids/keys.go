@@ -82,6 +82,7 @@ type entry struct {
 	place uint64
 	// digest is of the payload, in sealed runs only.
 	digest uint64
+	limit  limit // only at limitPlace
 }
 
 func (e entry) compare(other entry) int {

@@ -17,7 +17,12 @@ const (
 	coarse kind = 'd'
 	// sealed holds the whole key, the position and a digest of the payload.
 	sealed kind = 's'
+	// tombstone holds a limit for each gateway, and is a sealed run of the keys that no limit stands for.
+	tombstone kind = 't'
 )
+
+// primary reports that a run of this kind needs no records, and cannot be made again without them.
+func (k kind) primary() bool { return k == sealed || k == tombstone }
 
 // place is how a run of this kind records a position.
 func (k kind) place(position uint64) uint64 {
@@ -37,7 +42,7 @@ func (k kind) positions(place uint64) extent {
 
 // estimate is the usual size of a run of time-ordered IDs.
 func (k kind) estimate(writes uint64) int64 {
-	if k == sealed {
+	if k.primary() {
 		return int64(writes * 23)
 	}
 	return int64(writes * 5)
@@ -55,6 +60,7 @@ type shape struct {
 //	sealed:  uvarint(offset<<1 | 1 if the gateway differs) | uvarint(gateway step), if so
 //	         | step in the ID's first half: a varint if so, else a uvarint
 //	         | the ID's second half (8) | digest (8)
+//	tombstone: the same, with twice the offset, or else 1 for a limit, which has no digest
 //	derived: in bits, low first: step in hash, Rice-coded | offset
 //
 // An offset is a place less the run's first place. The first derived entry
@@ -88,7 +94,7 @@ type leafWriter struct {
 // add reports false, having changed nothing, if e does not fit.
 func (w *leafWriter) add(e entry) bool {
 	var fits bool
-	if w.kind == sealed {
+	if w.kind.primary() {
 		fits = w.addSealed(e)
 	} else {
 		fits = w.addDerived(e)
@@ -101,7 +107,12 @@ func (w *leafWriter) add(e entry) bool {
 }
 
 func (w *leafWriter) addSealed(e entry) bool {
-	data, offset, step := w.data, (e.place-w.firstPlace)<<1, e.high-w.previous.high
+	data, offset, step := w.data, (e.place-w.firstPlace)<<1, e.highest().high-w.previous.highest().high
+	if e.isLimit() {
+		offset = 1 << 1
+	} else if w.kind == tombstone {
+		offset <<= 1
+	}
 	if e.gateway == w.previous.gateway {
 		data = binary.AppendUvarint(data, offset)
 		data = binary.AppendUvarint(data, step)
@@ -110,8 +121,9 @@ func (w *leafWriter) addSealed(e entry) bool {
 		data = binary.AppendUvarint(data, uint64(e.gateway-w.previous.gateway))
 		data = binary.AppendVarint(data, int64(step))
 	}
-	data = binary.LittleEndian.AppendUint64(data, e.low)
-	data = binary.LittleEndian.AppendUint64(data, e.digest)
+	if data = binary.LittleEndian.AppendUint64(data, e.highest().low); !e.isLimit() {
+		data = binary.LittleEndian.AppendUint64(data, e.digest)
+	}
 	if len(data) > w.limit {
 		return false
 	}
@@ -150,7 +162,7 @@ type leafReader struct {
 
 func (s shape) leafReader(data []byte, count int) leafReader {
 	r := leafReader{leafCodec: s.codec(), decoder: decoder{data: data}, left: count}
-	if s.kind != sealed {
+	if !s.kind.primary() {
 		r.previous.high = r.uint64()
 	}
 	return r
@@ -162,7 +174,7 @@ func (r *leafReader) next() bool {
 		return false
 	}
 	r.left--
-	if r.kind == sealed {
+	if r.kind.primary() {
 		r.nextSealed()
 	} else {
 		r.nextDerived()
@@ -173,7 +185,7 @@ func (r *leafReader) next() bool {
 func (r *leafReader) nextSealed() {
 	e := &r.previous
 	head := r.uvarint()
-	e.place = r.firstPlace + head>>1
+	e.high, e.place = e.highest().high, r.firstPlace+head>>1
 	if head&1 == 0 {
 		e.high += r.uvarint()
 	} else {
@@ -182,7 +194,13 @@ func (r *leafReader) nextSealed() {
 		e.gateway += uint32(step)
 		e.high += uint64(r.varint())
 	}
-	e.low, e.digest = r.uint64(), r.uint64()
+	if r.kind == tombstone {
+		if e.place = r.firstPlace + head>>2; head&2 != 0 {
+			*e = limitEntry(e.gateway, limit{e.high, r.uint64()})
+			return
+		}
+	}
+	e.low, e.digest, e.limit = r.uint64(), r.uint64(), limit{}
 }
 
 func (r *leafReader) nextDerived() {

@@ -63,6 +63,9 @@ func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
 			l.next = p.last + 1
 			return spent, nil
 		}
+		if p.run.kind == tombstone {
+			g.unfiltered = g.unfiltered.raisedTo(watermarks)
+		}
 		l.cursor = s.newCursor(p, loadPages)
 	}
 	c := l.cursor
@@ -75,7 +78,7 @@ func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
 		}
 		switch e := c.entry(); {
 		case e.place < k.place(g.first) || e.place > k.place(g.last):
-		case k != sealed:
+		case !k.primary():
 			g.filter.add(e.high)
 		default:
 			g.filter.add(s.hash(e.sortKey))

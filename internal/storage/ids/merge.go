@@ -12,6 +12,8 @@ const (
 	harmfulRuns = 2048
 	// vainReadBytes is how many bytes of merging are worth one read in vain.
 	vainReadBytes = 32
+	// smallMergeBytes is the size of a merge of tombstones that need not wait for spare time.
+	smallMergeBytes = 8 << 20
 	// readAheadPages is shared by the runs of one merge.
 	readAheadPages = 256
 )
@@ -19,12 +21,15 @@ const (
 // nextMerge picks neighbours of one kind that are small for some level and
 // together fill it, the lowest level first.
 func (c chain) nextMerge(span uint64) chain {
+	if tombstones := c.nextTombstoneMerge(span); tombstones != nil {
+		return tombstones
+	}
 	for level, size := 0, span; level < mergeLevels; level, size = level+1, size*mergeRatio {
 		start := 0
 		for i, p := range c {
 			// Stretches cannot be split, so a coarse run that is partly sealed stays out.
 			partial := p.run.kind == coarse && p.extent != p.run.extent
-			if 2*p.count() >= size || partial || p.run.damaged.Load() {
+			if 2*p.count() >= size || partial || p.run.kind == tombstone || p.run.damaged.Load() {
 				start = i + 1
 				continue
 			}
@@ -46,6 +51,9 @@ func (x *Index) mergeDue(v *view) bool {
 	if v.toMerge == nil {
 		return false
 	}
+	if v.smallTombstonesWait() {
+		return true
+	}
 	small := 0
 	for _, p := range v.chain {
 		if p.count() < 2*mergeRatio*x.span {
@@ -53,6 +61,10 @@ func (x *Index) mergeDue(v *view) bool {
 		}
 	}
 	return small > harmfulRuns || int64(x.vainReads.Load())*vainReadBytes > v.toMerge.bytes()
+}
+
+func (v *view) smallTombstonesWait() bool {
+	return v.toMerge != nil && v.toMerge[0].run.kind == tombstone && v.toMerge.bytes() <= smallMergeBytes
 }
 
 // A stream yields entries in order. One that is not wanted has only been passed

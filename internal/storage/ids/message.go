@@ -6,20 +6,23 @@ import (
 	"fmt"
 )
 
-// A transfer moves sealed entries, not files, so peers whose runs have
-// different shapes can take over from each other at any point.
+// A transfer moves entries, not files, so peers whose sealed runs have different shapes can
+// take over from each other at any point. Peers may differ in which keys a tombstone
+// keeps, so that comes whole from one file, which its salt names.
 //
 //	request: version | uvarints: 0, first, last | mark | tag (8)
 //	reply:   version | uvarints: 1, first, last | mark | the mark reached
 //	         | uvarints: 1 if that is the end, count | entries | tag (8)
 //	mark:    key (20) | uvarint(position)
 //
+// For a tombstone, the types are 2 and 3, and the salt (8) follows the first mark.
 // The tag is a keyed hash, which turns away corruption and other logs.
 const (
-	messageVersion = 1
-	typeRequest    = 0
-	typeReply      = 1
-	tagBytes       = 8
+	messageVersion  = 1
+	typeRequest     = 0
+	typeReply       = 1
+	typeOfTombstone = 2
+	tagBytes        = 8
 	// replyEntryBytes leaves room for the rest of a reply within 1 MiB.
 	replyEntryBytes = 1<<20 - 256
 )
@@ -27,9 +30,10 @@ const (
 var errBadMessage = errors.New("a transfer message of the ID index is malformed, or from another log")
 
 // request asks for the entries of a range that sort after a mark. With a zero
-// mark, the peer may shorten the range.
+// mark, the peer may shorten the range, and chooses the kind.
 type request struct {
-	extent
+	shape
+	salt  uint64
 	after entry
 }
 
@@ -51,7 +55,12 @@ func (d *decoder) mark() entry { return entry{sortKey: d.sortKey(), place: d.uva
 
 func (q request) header(messageType byte) []byte {
 	data := binary.AppendUvarint([]byte{messageVersion, messageType}, q.first)
-	return appendMark(binary.AppendUvarint(data, q.last), q.after)
+	data = appendMark(binary.AppendUvarint(data, q.last), q.after)
+	if q.kind == tombstone {
+		data[1] |= typeOfTombstone
+		data = binary.LittleEndian.AppendUint64(data, q.salt)
+	}
+	return data
 }
 
 func (s *secret) tagged(data []byte) []byte {
@@ -80,8 +89,11 @@ func (s *secret) decodeHeader(message []byte, messageType uint64) (request, deco
 	}
 	d := decoder{data: message[1:end]}
 	stated := d.uvarint()
-	q := request{extent{d.uvarint(), d.uvarint()}, d.mark()}
-	if d.failed || stated != messageType || !(shape{sealed, q.extent}).valid() {
+	q := request{shape: shape{sealed, extent{d.uvarint(), d.uvarint()}}, after: d.mark()}
+	if stated&typeOfTombstone != 0 {
+		q.kind, q.salt = tombstone, d.uint64()
+	}
+	if d.failed || stated&^typeOfTombstone != messageType || !q.valid() {
 		return request{}, decoder{}, errBadMessage
 	}
 	return q, d, nil
@@ -97,7 +109,7 @@ func (s *secret) decodeReply(message []byte) (reply, error) {
 	previous, entries := r.after, r.reader()
 	for entries.next() {
 		e := entries.previous
-		if e.compare(previous) <= 0 || e.place < r.first || e.place > r.last {
+		if e.compare(previous) <= 0 || !r.holds(e.place) && (r.kind != tombstone || !e.isLimit()) {
 			return reply{}, errBadMessage
 		}
 		previous = e
@@ -108,4 +120,4 @@ func (s *secret) decodeReply(message []byte) (reply, error) {
 	return r, nil
 }
 
-func (r reply) reader() leafReader { return shape{sealed, r.extent}.leafReader(r.entries, r.count) }
+func (r reply) reader() leafReader { return r.leafReader(r.entries, r.count) }

@@ -66,9 +66,14 @@ func (m *model) act() {
 			m.apply()
 		}
 	case n < 62:
-		m.SealAhead(m.rng.Uint64N(3)*m.rng.Uint64N(m.span+1), m.rng.IntN(3) == 0)
+		m.replan()
 	case n < 65:
-		m.Seal(m.rng.Uint64N(m.history.last() + 1))
+		through := m.rng.Uint64N(m.history.last() + 1)
+		if m.options.Key[0]%3 != 0 && m.rng.IntN(4) > 0 { // some seeds remember for ever
+			m.history.horizon = max(m.history.horizon, through)
+			m.replan()
+		}
+		m.Seal(through)
 	case n < 70:
 		m.trimTo(min(m.Sealed(), m.target.Load()))
 	case n < 71: // it fell behind, and the leader's log starts further on
@@ -86,8 +91,15 @@ func (m *model) act() {
 	}
 }
 
+func (m *model) replan() {
+	m.learnHorizon(Plan{RunBytes: m.rng.IntN(4) * m.rng.IntN(40*m.options.Span+1), Tombstones: m.rng.IntN(4) > 0, Patient: m.rng.IntN(2) == 0})
+}
+
 func (m *model) peer() *node {
 	p := m.peers[m.rng.IntN(len(m.peers))]
+	if m.rng.IntN(2) == 0 {
+		p.learnHorizon(Plan{})
+	}
 	p.sealAndTrim(m.base)
 	if m.rng.IntN(4) == 0 {
 		p.settle(Idle)
@@ -170,9 +182,7 @@ func (m *model) sample() {
 
 func (m *model) recover() {
 	m.failing = false
-	if m.base > m.Sealed() {
-		m.SealAhead(0, false)
-	}
+	m.learnHorizon(Plan{})
 	m.disk.SetCapacity(memdisk.Unlimited)
 	// The first round may lose a job whose unfinished file was damaged, and
 	// such a file is only found out by the next Verify.
@@ -195,7 +205,7 @@ func (m *model) recover() {
 		m.open()
 		m.settle(Idle)
 	}
-	if left := m.files(derivedPrefix); len(left) > 0 {
+	if left := append(m.files(derivedPrefix), m.files(waitingPrefix)...); len(left) > 0 {
 		m.t.Fatalf("everything is sealed, but these remain: %v", left)
 	}
 }

@@ -18,12 +18,14 @@ import (
 //	file:    pages | watermarks | footer | trailer
 //	page:    checksum (4) | level (2) | count (2) | entries or links | zeros
 //	link:    first key of a page on the level below (20) | its number (4)
-//	footer:  owner (8) | uvarints: kind, first, last, pages, watermark bytes, watermark
+//	footer:  owner (8) | for a tombstone: salt (8), highest limit (8)
+//	         | uvarints: kind, first, last, pages, watermark bytes, watermark
 //	         checksum, intervals, each interval's two ends | the top level's links
 //	trailer: footer bytes (4) | version (4) | checksum of all since the watermarks (4)
 //
 // Level 0 holds the entries. Pages depend only on the keys in the run's range,
-// so two files of one name can be mixed, by a copy, without harm.
+// so two files of one name can be mixed, by a copy, without harm. A tombstone's do
+// not, so each has a random salt in its pages' checksums.
 const (
 	formatVersion    = 1
 	pageBytes        = 4096
@@ -53,6 +55,7 @@ type store struct {
 type run struct {
 	shape
 	name              string // empty for a run that is missing
+	salt, highest     uint64 // only of a tombstone: highest is the first half of its highest limit
 	size              int64
 	pages             uint32
 	watermarkBytes    uint32
@@ -63,7 +66,7 @@ type run struct {
 }
 
 func (s shape) valid() bool {
-	return s.first >= 1 && s.first <= s.last && s.last <= maxPosition && s.count() <= maxRunWrites
+	return s.first >= 1 && s.first <= s.last && s.last <= maxPosition && (s.kind == tombstone || s.count() <= maxRunWrites)
 }
 
 func missingRun(e extent) *run {
@@ -128,18 +131,18 @@ func (p page) count() int   { return int(binary.LittleEndian.Uint16(p[6:])) }
 func (p page) body() []byte { return p[pageHeaderBytes:] }
 
 // checksum also covers where the page belongs, to catch one that is misplaced.
-func (s *store) checksum(p page, of shape, number uint32) uint32 {
+func (s *store) checksum(p page, of *run, number uint32) uint32 {
 	var home [29]byte
 	binary.LittleEndian.PutUint64(home[0:], s.owner)
 	binary.LittleEndian.PutUint64(home[8:], of.first)
 	binary.LittleEndian.PutUint64(home[16:], of.last)
 	binary.LittleEndian.PutUint32(home[24:], number)
 	home[28] = byte(of.kind)
-	return crc32.Update(uint32(sipKey{}.sum(home[:])), castagnoli, p[4:])
+	return crc32.Update(uint32(sipKey{of.salt}.sum(home[:])), castagnoli, p[4:])
 }
 
 func (s *store) checkPage(p page, r *run, number uint32) error {
-	if binary.LittleEndian.Uint32(p) != s.checksum(p, r.shape, number) ||
+	if binary.LittleEndian.Uint32(p) != s.checksum(p, r, number) ||
 		p.count() == 0 || p.level() > 0 && p.count() > linksPerPage {
 		return &damageError{r, fmt.Sprintf("has a bad page at byte %d", int64(number)*pageBytes)}
 	}
@@ -167,6 +170,9 @@ func (s *store) readWatermarks(r *run) (watermarks, error) {
 func (s *store) appendFooter(data []byte, r *run) []byte {
 	start := len(data)
 	data = binary.LittleEndian.AppendUint64(data, s.owner)
+	if r.kind == tombstone {
+		data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, r.salt), r.highest)
+	}
 	fields := []uint64{
 		uint64(r.kind), r.first, r.last,
 		uint64(r.pages), uint64(r.watermarkBytes), uint64(r.watermarkChecksum), uint64(len(r.cover)),
@@ -184,8 +190,10 @@ func (s *store) appendFooter(data []byte, r *run) []byte {
 }
 
 // readRun reads the footer of the file for a shape.
-func (s *store) readRun(of shape) (*run, error) {
-	r := &run{shape: of, name: of.fileName()}
+func (s *store) readRun(of shape) (*run, error) { return s.readRunNamed(of, of.fileName()) }
+
+func (s *store) readRunNamed(of shape, name string) (*run, error) {
+	r := &run{shape: of, name: name}
 	file, err := s.open(r)
 	if err != nil {
 		return nil, err
@@ -232,6 +240,9 @@ func (s *store) readTail(r *run, file disk.File) (tail []byte, err error) {
 }
 
 func (r *run) decodeFooter(d *decoder) bool {
+	if r.kind == tombstone {
+		r.salt, r.highest = d.uint64(), d.uint64()
+	}
 	stated := shape{kind(d.uvarint()), extent{d.uvarint(), d.uvarint()}}
 	r.pages, r.watermarkBytes, r.watermarkChecksum = uint32(d.uvarint()), uint32(d.uvarint()), uint32(d.uvarint())
 	for n := d.uvarint(); n > 0 && !d.failed; n-- {

@@ -59,6 +59,8 @@ func (c cover) holds(at cell) bool {
 	return i < len(c) && c[i].low <= at
 }
 
+func (c cover) holdsUntimed() bool { return c.search(untimed) < len(c) }
+
 // with adds a cell, in place.
 func (c cover) with(at cell) cover {
 	i := c.search(at)
@@ -178,5 +180,13 @@ type summary struct {
 
 func (s *summary) note(gateway uint32, at cell) {
 	s.cover = s.cover.with(at)
+	s.watermarks = s.watermarks.with(gateway, at)
+}
+
+// noteAllThrough notes every timed cell up to one.
+func (s *summary) noteAllThrough(gateway uint32, at cell) {
+	if len(s.cover) == 0 || s.cover[0].low > 0 || s.cover[0].high < at {
+		s.cover = s.cover.union(cover{{0, at}}, runIntervals)
+	}
 	s.watermarks = s.watermarks.with(gateway, at)
 }

@@ -77,6 +77,15 @@ func (t *traffic) key(position uint64) record.Key {
 
 func (t *traffic) HoldsSignature(uint64, []byte) bool { return false }
 
+func (t *traffic) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
+	h := record.Head{PayloadBytes: uint32(len(t.payload))}
+	for position := from; position <= through; position++ {
+		h.Key = t.key(position)
+		visit(position, &h, int64(epochMillis+position/writesPerMilli))
+	}
+	return nil
+}
+
 func (t *traffic) Scan(from, through uint64, visit func(uint64, *record.Record)) error {
 	r := record.Record{Payload: t.payload[:]}
 	for position := from; position <= through; position++ {

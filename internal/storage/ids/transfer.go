@@ -10,10 +10,11 @@ import (
 // transferSpans is the most that one run of a transfer holds: the largest merge.
 const transferSpans = 2 * mergeRatio * mergeRatio
 
-// incoming is a sealed run that is being received.
+// incoming is a primary run that is being received.
 type incoming struct {
 	*writer
-	reached entry // every entry up to here has come
+	source  uint64 // the salt of the peer's tombstone
+	reached entry  // every entry up to here has come
 }
 
 // missing is the first range, up to a position, that lacks intact primary data.
@@ -46,10 +47,13 @@ func (x *Index) Want(through uint64) []byte {
 		w.incoming, w.interrupted = x.resume(*s), nil
 	}
 	if in := w.incoming; in != nil && in.run.first == e.first && in.run.last <= through {
-		return x.encodeRequest(request{in.run.extent, in.reached})
+		return x.encodeRequest(request{in.run.shape, in.source, in.reached})
+	}
+	if e.first <= x.plan.Load().Horizon { // a tombstone may cover any number of positions
+		return x.encodeRequest(request{shape: shape{tombstone, e}})
 	}
 	e.last = min(e.last, e.first+transferSpans*x.span-1)
-	return x.encodeRequest(request{extent: e})
+	return x.encodeRequest(request{shape: shape{sealed, e}})
 }
 
 // resume passes the intact pages of an interrupted transfer through a new
@@ -77,7 +81,7 @@ func (x *Index) resume(s shape) *incoming {
 		return nil
 	}
 	w.pending = tail
-	return &incoming{w, w.last}
+	return &incoming{writer: w, reached: w.last}
 }
 
 // Serve answers a peer's request with at most 1 MiB.
@@ -103,16 +107,17 @@ func (x *Index) Serve(message []byte) ([]byte, error) {
 }
 
 func (x *Index) answer(v *view, q request) (reply, error) {
-	if q.after == (entry{}) && q.first <= v.sealed {
+	if pieces := v.chain.overlapping(q.extent); q.first <= v.sealed && !q.continuesIn(pieces) {
 		// Following this index's own runs lets it read each of them once.
-		q.last = min(q.last, v.chain.overlapping(q.extent)[0].last)
+		p := pieces[0]
+		q = request{shape: shape{p.run.kind, extent{q.first, min(q.last, p.last)}}, salt: p.run.salt}
 	}
 	if q.last > v.sealed {
 		return reply{}, fmt.Errorf("the ID index is sealed only through position %d, not %d", v.sealed, q.last)
 	}
 	r := reply{request: q, reached: q.after}
 	entries := x.newMerger(v.chain.within(q.extent), q.after.sortKey)
-	out := leafWriter{leafCodec: shape{sealed, q.extent}.codec(), limit: replyEntryBytes}
+	out := leafWriter{leafCodec: q.codec(), limit: replyEntryBytes}
 	for passed := 0; ; passed++ {
 		e, wanted, ok := entries.next()
 		if !ok {
@@ -137,6 +142,13 @@ func (x *Index) answer(v *view, q request) (reply, error) {
 	return r, entries.err()
 }
 
+// continuesIn reports whether a transfer has begun, and some pieces hold the rest of it.
+func (q request) continuesIn(pieces chain) bool {
+	return q.after != entry{} && !slices.ContainsFunc(pieces, func(p piece) bool {
+		return p.run.kind.primary() && (p.run.kind != q.kind || p.run.salt != q.salt)
+	})
+}
+
 // Accept stores a peer's reply to the latest Want, and ignores one that is out
 // of date. Sealed and Covered may then have moved ahead.
 func (x *Index) Accept(message []byte) error {
@@ -157,7 +169,7 @@ func (x *Index) receive(r reply) error {
 		return nil
 	}
 	in := x.worker.incoming
-	if in == nil || in.run.extent != r.extent {
+	if in == nil || in.run.shape != r.shape || in.source != r.salt {
 		if r.after != (entry{}) {
 			return nil
 		}
@@ -165,11 +177,15 @@ func (x *Index) receive(r reply) error {
 		if err := x.tidy(); err != nil { // the new file may have the same name
 			return err
 		}
-		w, err := x.createWriter(shape{sealed, r.extent}, r.nameWith(incomingPrefix))
+		name := r.nameWith(incomingPrefix)
+		if r.kind == tombstone { // after a restart its source would not be known
+			name += tempSuffix
+		}
+		w, err := x.createWriter(r.shape, name)
 		if err != nil {
 			return err
 		}
-		in = &incoming{writer: w}
+		in = &incoming{writer: w, source: r.salt}
 		x.worker.incoming = in
 	}
 	if r.after.compare(in.reached) != 0 {
@@ -190,7 +206,7 @@ func (in *incoming) take(r reply) error {
 	for entries := r.reader(); entries.next(); {
 		in.add(entries.previous)
 	}
-	if in.entries > r.extent.count() || r.done && in.entries < r.extent.count() {
+	if r.done && in.entries == 0 || r.kind == sealed && (in.entries > r.extent.count() || r.done && in.entries < r.extent.count()) {
 		return fmt.Errorf("got %d entries for %d positions", in.entries, r.extent.count())
 	}
 	in.reached = r.reached
@@ -202,7 +218,7 @@ func (in *incoming) take(r reply) error {
 	}
 	switch {
 	case r.done:
-		return in.commit()
+		return in.commit(in.run.name)
 	case r.after == entry{}:
 		return in.store.fs.SyncDir() // so that the file is there to resume
 	}

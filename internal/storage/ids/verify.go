@@ -17,7 +17,7 @@ func (x *Index) Verify() error {
 	names, err := x.fs.List()
 	for _, name := range names {
 		// Open leaves out a run whose footer is bad; say so unless it was replaced.
-		if s, ok := parseName(name, sealedPrefix, sealed); ok && !c.hasFile(name) && !c.seals(s.extent) {
+		if s, ok := parseRunName(name); ok && s.kind.primary() && !c.hasFile(name) && !c.seals(s.extent) {
 			_, err := x.readRun(s)
 			failures = append(failures, err)
 		}
@@ -49,12 +49,13 @@ func (s *store) verifyRun(r *run) error {
 		if e.compare(previous) < 0 || !c.inPiece() {
 			return &damageError{r, "has an entry out of place"}
 		}
-		if at := cellOf(e.sortKey); r.kind == sealed && (!r.cover.holds(at) || !watermarks.mayHold(e.gateway, at)) {
+		at := cellOf(e.highest())
+		if r.kind.primary() && (!r.cover.holds(at) || !watermarks.mayHold(e.gateway, at)) {
 			return &damageError{r, "has an entry that its summary leaves out"}
 		}
 		previous = e
 	}
-	if c.err == nil && count != r.count() {
+	if c.err == nil && count != r.count() && r.kind != tombstone {
 		return &damageError{r, "has the wrong number of entries"}
 	}
 	return c.err

@@ -10,6 +10,10 @@ type extent struct{ first, last uint64 }
 
 func (e extent) count() uint64 { return e.last - e.first + 1 }
 
+func (e extent) empty() bool { return e.first > e.last }
+
+func (e extent) holds(position uint64) bool { return e.first <= position && position <= e.last }
+
 // A piece is the part of a run that is in use. Later runs, from sealing or
 // repair, may have taken over the rest.
 type piece struct {
@@ -18,7 +22,7 @@ type piece struct {
 }
 
 // chain is pieces that cover the positions from 1 on, with no gaps: first the
-// sealed ones, then the derived. It is replaced and not changed.
+// primary ones, then the derived. It is replaced and not changed.
 type chain []piece
 
 func (c chain) end() uint64 {
@@ -71,6 +75,16 @@ func (c chain) bytes() (total int64) {
 	return total
 }
 
+// forgotten is the end of the last tombstone.
+func (c chain) forgotten() uint64 {
+	for _, p := range slices.Backward(c) {
+		if p.run.kind == tombstone {
+			return p.last
+		}
+	}
+	return 0
+}
+
 func (c chain) hasFile(name string) bool {
 	return slices.ContainsFunc(c, func(p piece) bool { return p.run.name == name })
 }
@@ -96,11 +110,12 @@ type view struct {
 	cramped bool
 
 	// The rest follows from the above.
-	sealed  uint64 // the end of the sealed pieces
-	intact  uint64 // the end of the sealed pieces before any damage
-	broken  piece  // a damaged piece to rebuild from the log, if run is set
-	toLoad  *group
-	toMerge chain
+	sealed       uint64 // the end of the primary pieces
+	intact       uint64 // the end of the primary pieces before any damage
+	oldestSealed piece  // of those that are intact, if run is set
+	broken       piece  // a damaged piece to rebuild from the log, if run is set
+	toLoad       *group
+	toMerge      chain
 }
 
 // update publishes a changed copy of the view.
@@ -109,16 +124,19 @@ func (x *Index) update(change func(*view)) {
 	defer x.updating.Unlock()
 	v := *x.view.Load()
 	change(&v)
-	v.sealed, v.intact, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, nil, nil
+	v.sealed, v.intact, v.oldestSealed, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, piece{}, nil, nil
 	for _, p := range v.chain {
 		damaged := p.run.damaged.Load()
-		if p.run.kind == sealed {
+		if p.run.kind == sealed && !damaged && v.oldestSealed.run == nil {
+			v.oldestSealed = p
+		}
+		if p.run.kind.primary() {
 			if !damaged && v.intact == v.sealed {
 				v.intact = p.last
 			}
 			v.sealed = p.last
 		}
-		if damaged && v.broken.run == nil && (p.run.kind != sealed || p.first > v.trimmed) {
+		if damaged && v.broken.run == nil && (!p.run.kind.primary() || p.first > v.trimmed) {
 			v.broken = p
 		}
 	}
@@ -138,7 +156,7 @@ func (x *Index) update(change func(*view)) {
 func (x *Index) install(r *run) {
 	before := x.view.Load()
 	p := piece{r.extent, r}
-	if r.kind != sealed {
+	if !r.kind.primary() {
 		p.first = max(p.first, before.sealed+1)
 	}
 	after := before.chain
@@ -155,6 +173,9 @@ func (x *Index) install(r *run) {
 	if r.last > x.added.Load() {
 		groups = groups.reach(after, x.span) // it came from a peer, not through a table
 	}
+	if r.kind == tombstone {
+		groups = groups.forget(after, x.span)
+	}
 	x.update(func(v *view) { v.chain, v.groups, v.garbage, v.cramped = after, groups, garbage, false })
 }
 
@@ -163,6 +184,6 @@ func (x *Index) retire(before *view) {
 	if before.frozen == 1 || before.tables[1].last > before.chain.end() { // or the next one's replace them at once
 		x.saveTops(&before.tables[0].tops, before.groups)
 	}
-	groups := before.groups.absorb(before.tables[0], x.span)
+	groups := before.groups.absorb(before.tables[0], before.chain.forgotten(), x.span)
 	x.update(func(v *view) { v.tables, v.frozen, v.groups = slices.Clone(v.tables[1:]), v.frozen-1, groups })
 }

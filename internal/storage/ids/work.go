@@ -13,7 +13,7 @@ type Urgency int
 const (
 	// Idle means that there is nothing to do.
 	Idle Urgency = iota
-	// Spare work, which is merging, most loading of filters and sealing a gap that no trim
+	// Spare work, which is merging, forgetting sealed IDs, most loading of filters and sealing a gap that no trim
 	// has reached, can wait until the disk has room.
 	Spare
 	// Due work is flushing, sealing, repair, preparing the next table, and loading filters after Open.
@@ -49,11 +49,16 @@ func (w *worker) close() error {
 	return in.file.Close() // the file stays, so that the transfer can resume
 }
 
-// toSeal is the range that the next sealed run should hold. It goes on to the
-// end of the span, if that has been added, to make fewer and larger runs.
-func (x *Index) toSeal(v *view) (e extent, due bool) {
-	e = extent{v.sealed + 1, min(x.boundary(v.sealed+1), x.Covered())}
-	return e, e.first <= min(e.last, x.target.Load())
+// toSeal is the next primary run, if it had to be read from the log. It goes on to the end
+// of the span, if that has been added and the horizon allows, to make fewer and larger runs.
+func (x *Index) toSeal(v *view) (s shape, due bool) {
+	plan, front := x.plan.Load(), x.aheadStatus.Load().front
+	s = shape{sealed, extent{v.sealed + 1, min(x.boundary(v.sealed+1), x.Covered())}}
+	if s.first <= plan.Horizon {
+		s.kind, s.last = tombstone, min(s.last, plan.Horizon)
+	}
+	waits := plan.Patient && plan.Tombstones && front.holds(s.first) && !x.usable(front, v)
+	return s, !waits && s.first <= min(s.last, x.target.Load())
 }
 
 // Urgency says how much the index needs Work to be called.
@@ -64,15 +69,15 @@ func (x *Index) Urgency() Urgency {
 	switch {
 	case v.frozen >= maxFrozen,
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
-		min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
+		sealDue && min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
 	case flushDue, sealDue, v.broken.run != nil, x.loadDue(v), len(v.garbage) > 0, x.mergeDue(v), x.wantsSpare(v),
-		x.aheadUrgency(v) == Due:
+		x.aheadUrgency() == Due:
 		return Due
-	case v.toMerge != nil, v.toLoad != nil:
+	case v.toMerge != nil, v.toLoad != nil, x.toForget(v) != nil:
 		return Spare
 	}
-	return x.aheadUrgency(v)
+	return x.aheadUrgency()
 }
 
 // Budget bounds one step.
@@ -104,10 +109,9 @@ func (x *Index) Step(b Budget) (Spent, error) {
 	x.prepareTable()
 	x.abandonOvertaken()
 	b.Read, b.ReadNew = max(b.Read, 1), max(b.ReadNew, 1)
-	v := x.view.Load()
-	_, sealDue := x.toSeal(v)
-	j := x.worker.ahead.gathering
-	gatherErr := x.gatherAhead(b.ReadNew, sealDue && j != nil && j.first == v.sealed+1)
+	_, sealDue := x.toSeal(x.view.Load())
+	gatherErr := x.gatherAhead(b.ReadNew, sealDue)
+	x.publishAhead()
 	spent, err := x.step(b)
 	x.noteDamage(err)
 	// Tidying comes after the step too, since a full disk needs it most.
@@ -122,24 +126,25 @@ func (x *Index) step(b Budget) (Spent, error) {
 	if len(v.garbage) > 0 || v.frozen > 0 && v.tables[0].last <= v.chain.end() {
 		return Spent{}, nil // tidy first: a new job could reuse a name that is to be removed
 	}
-	if waiting := w.ahead.waiting; len(waiting) > 0 && waiting[0].first == v.sealed+1 {
-		return Spent{}, x.installWaiting()
+	if installed, err := x.installUsable(); installed {
+		return Spent{}, err
 	}
-	_, sealDue := x.toSeal(v)
-	sealsAhead, scanDue := x.writesAhead(), sealDue || v.broken.run != nil
-	x.planScan(v, sealDue || sealsAhead && b.Spare)
+	scanDue := x.planScan(v, b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.
 	if last, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < last || w.scanFailed) {
 		w.flushing = v.newFlushJob()
 	}
-	switch ahead := w.ahead.gathered; {
+	switch {
 	case w.flushing != nil:
 		return x.advance(&w.flushing, b)
 	case x.loadDue(v):
 		return Spent{}, x.load(v, stepEntries)
 	case w.scanning != nil && w.scanning.entries != nil && scanDue && x.hasRoomAhead(w.ahead.unwritten()+x.span):
 		return x.advanceScan(b)
-	case len(ahead) > 0 && (sealsAhead || sealDue && ahead[0].first == v.sealed+1):
+	case v.smallTombstonesWait() && !scanDue && x.hasRoomAhead(w.ahead.unwritten()+x.span) && (w.merging == nil || w.merging.kind == tombstone):
+		// This goes before the runs that would add to it.
+		return x.advanceMerge(v.toMerge, b)
+	case len(w.ahead.gathered) > 0:
 		// Short of room, this goes before any scan, or it would stop and leave the next gap.
 		return x.writeAheadBesideScan(b, scanDue || b.Spare)
 	case w.scanning != nil && scanDue:
@@ -147,39 +152,55 @@ func (x *Index) step(b Budget) (Spent, error) {
 	case v.toLoad != nil && b.Spare:
 		// Nothing waits for this, so it is paced as if it wrote what it reads.
 		return Spent{Written: b.Write}, x.load(v, b.Write/int(v.chain.overlapping(v.toLoad.extent)[0].run.kind.estimate(1))+1)
-	case w.scanning != nil && sealsAhead && b.Spare:
+	case w.scanning != nil && b.Spare:
 		return x.advanceScan(b)
-	case v.toMerge != nil && b.Spare, x.mergeDue(v):
-		return x.advanceMerge(v, b)
+	case x.mergeDue(v):
+		return x.advanceMerge(v.toMerge, b)
+	case x.toForget(v) != nil && b.Spare:
+		return x.advanceMerge(x.toForget(v), b)
+	case v.toMerge != nil && b.Spare:
+		return x.advanceMerge(v.toMerge, b)
 	}
 	return Spent{}, nil
 }
 
-// planScan starts a repair if one is needed, or else the next sealed run if that is wanted.
-func (x *Index) planScan(v *view, seal bool) {
+// planScan starts a repair if one is needed, or else the primary run that a trim waits for,
+// or else one of a gap. It reports whether the scan is due, and not just spare work.
+func (x *Index) planScan(v *view, spare bool) (due bool) {
 	w := &x.worker
-	if w.scanning != nil && (v.broken.run == nil || w.scanning.repairs != nil) {
-		return
-	}
 	if v.broken.run != nil {
+		if w.scanning == nil || w.scanning.repairs == nil {
+			abandon(&w.scanning)
+			s := shape{v.broken.run.kind, extent{v.broken.first, min(v.broken.last, x.boundary(v.broken.first))}}
+			if s.kind == coarse {
+				s.kind = derived
+			}
+			w.scanning = x.newScanJob(s, 0)
+			w.scanning.repairs = v.broken.run
+		}
+		return true
+	}
+	s, due := x.toSeal(v)
+	front, gap, _ := w.ahead.survey(v.sealed)
+	due = due && !x.usable(front, v)
+	if j := w.scanning; j != nil && due && j.first != s.first {
 		abandon(&w.scanning)
-		k := v.broken.run.kind
-		if k == coarse {
-			k = derived
+	}
+	switch {
+	case w.scanning != nil:
+	case due:
+		if gap.first == s.first && !gap.empty() {
+			s.last = min(s.last, gap.last)
 		}
-		w.scanning = x.newScanJob(k, extent{v.broken.first, min(v.broken.last, x.boundary(v.broken.first))})
-		w.scanning.repairs = v.broken.run
-		return
-	}
-	e, _ := x.toSeal(v)
-	if held, any := w.ahead.held(); any {
-		e.last = min(e.last, held.first-1)
-	}
-	if seal && e.first <= e.last {
-		if e = x.fitToSpace(e); e.first <= e.last {
-			w.scanning = x.newScanJob(sealed, e)
+		if s.extent = x.fitToSpace(s.extent); !s.empty() {
+			w.scanning = x.newScanJob(s, 0)
+		}
+	case spare && x.plan.Load().RunBytes > 0 && !gap.empty():
+		if gap.last = min(gap.last, x.boundary(gap.first)); x.fitToSpace(gap) == gap {
+			w.scanning = x.newAheadJob(gap)
 		}
 	}
+	return due
 }
 
 func (x *Index) advanceScan(b Budget) (Spent, error) {
@@ -200,18 +221,20 @@ func (x *Index) writeAheadBesideScan(b Budget, scan bool) (Spent, error) {
 	return spent, err
 }
 
-func (x *Index) advanceMerge(v *view, b Budget) (Spent, error) {
+// advanceMerge goes on with the merge that is under way, or else begins one of sources.
+func (x *Index) advanceMerge(sources chain, b Budget) (Spent, error) {
 	w := &x.worker
 	if w.merging == nil {
 		free, err := x.fs.Free()
 		if err != nil {
 			return Spent{}, err
 		}
-		if free < 2*v.toMerge.bytes() { // a merge must not be what fills the disk
+		shrinks := len(sources) == 1 && !sources[0].run.cover.holdsUntimed()
+		if free < 2*sources.bytes() && !shrinks { // a merge must not be what fills the disk
 			x.update(func(v *view) { v.cramped = true })
 			return Spent{}, nil
 		}
-		if w.merging, err = x.newMergeJob(v.toMerge); err != nil {
+		if w.merging, err = x.newMergeJob(sources); err != nil {
 			return Spent{}, err
 		}
 	}
@@ -235,7 +258,10 @@ func (x *Index) fitToSpace(e extent) extent {
 // abandonOvertaken ends the jobs that another job or a transfer has made useless.
 func (x *Index) abandonOvertaken() {
 	w, v := &x.worker, x.view.Load()
-	x.dropAheadThrough(v.sealed)
+	plan := x.plan.Load()
+	x.dropAhead(func(s shape) bool {
+		return s.last <= v.sealed || s.kind == tombstone && s.last > plan.Horizon && plan.RunBytes > 0 && !plan.Tombstones
+	})
 	if j := w.flushing; j != nil && j.last <= v.chain.end() {
 		abandon(&w.flushing)
 	}
@@ -245,7 +271,7 @@ func (x *Index) abandonOvertaken() {
 			abandon(&w.scanning)
 		}
 	}
-	if j := w.merging; j != nil && (j.sources.damaged() || !slices.Equal(j.sources, v.chain.overlapping(j.extent))) {
+	if j := w.merging; j != nil && (j.sources.damaged() || !slices.Equal(j.sources, v.chain.within(j.extent))) {
 		abandon(&w.merging)
 	}
 }

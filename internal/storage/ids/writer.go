@@ -3,6 +3,7 @@ package ids
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/rand/v2"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 )
@@ -27,9 +28,12 @@ type writer struct {
 }
 
 func (s *store) newWriter(of shape, temp string, file disk.File) *writer {
+	r := &run{shape: of, name: of.fileName()}
+	if of.kind == tombstone {
+		r.salt = rand.Uint64()
+	}
 	return &writer{
-		store: s, temp: temp, file: file,
-		run:  &run{shape: of, name: of.fileName()},
+		store: s, temp: temp, file: file, run: r,
 		leaf: leafWriter{leafCodec: of.codec(), limit: pageBytes - pageHeaderBytes},
 	}
 }
@@ -42,7 +46,7 @@ func (s *store) createWriter(of shape, temp string) (*writer, error) {
 	return s.newWriter(of, temp, file), nil
 }
 
-// add takes the next entry. Sealed entries also make the run's summary; for a
+// add takes the next entry. Primary entries also make the run's summary; for a
 // derived run the caller sets it.
 func (w *writer) add(e entry) {
 	if !w.leaf.add(e) {
@@ -52,7 +56,10 @@ func (w *writer) add(e entry) {
 	if w.leaf.count == 1 {
 		w.leafKey = e.sortKey
 	}
-	if w.run.kind == sealed {
+	if e.isLimit() {
+		w.run.highest = max(w.run.highest, e.limit.high)
+		w.noteAllThrough(e.gateway, cellOf(e.highest()))
+	} else if w.run.kind.primary() {
 		w.note(e.gateway, cellOf(e.sortKey))
 	}
 	w.last = e
@@ -70,7 +77,7 @@ func (w *writer) addPage(level, count int, body []byte, first sortKey) {
 	binary.LittleEndian.PutUint16(p[4:], uint16(level))
 	binary.LittleEndian.PutUint16(p[6:], uint16(count))
 	copy(p.body(), body)
-	binary.LittleEndian.PutUint32(p, w.store.checksum(p, w.run.shape, w.run.pages))
+	binary.LittleEndian.PutUint32(p, w.store.checksum(p, w.run, w.run.pages))
 
 	if level == len(w.links) {
 		w.links = append(w.links, nil)
@@ -126,12 +133,12 @@ func (w *writer) advance(n int) {
 
 func (w *writer) done() bool { return w.ended && len(w.pending) == 0 }
 
-// commit durably gives a finished file its name.
-func (w *writer) commit() error {
+// commit durably gives a finished file a name.
+func (w *writer) commit(name string) error {
 	if err := w.file.Close(); err != nil {
 		return err
 	}
-	return w.store.publish(w.temp, w.run.name)
+	return w.store.publish(w.temp, name)
 }
 
 func (s *store) publish(temp, name string) error {

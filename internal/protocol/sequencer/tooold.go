@@ -1,0 +1,77 @@
+package sequencer
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Validators forget IDs at different moments, so the next leader might still know that a
+// write is new which this one doubts. To be final, too_old is therefore given only under
+// a limit that the log holds for the gateway, and that every later leader will heed.
+
+// tooOld is the writes that wait for the log to raise their gateways' limits.
+type tooOld struct {
+	waiting []doubted
+	// raisedAt is the index of the last command that was proposed for them.
+	raisedAt uint64
+}
+
+type doubted struct {
+	*write
+	limit api.ID
+}
+
+func (s *Sequencer) underLimit(key record.Key) bool {
+	g := s.State.Gateways.OnLoop(key.Gateway)
+	return g != nil && ids.UnderLimit(key, g.IDLimit)
+}
+
+// doubt takes a write that was not found, and may be one that was forgotten. It keeps
+// its ID in the pending set, so that no other attempt commits meanwhile.
+func (s *Sequencer) doubt(w *write, match ids.Match) {
+	w.position = match.Forgotten
+	s.tooOld.waiting = append(s.tooOld.waiting, doubted{w, match.Limit})
+}
+
+func (s *Sequencer) advanceTooOld(applied uint64) {
+	t := &s.tooOld
+	if len(t.waiting) == 0 {
+		return
+	}
+	t.waiting = slices.DeleteFunc(t.waiting, func(d doubted) bool {
+		if !s.underLimit(d.key) {
+			return false
+		}
+		d.verdict = wire.Receipt_TOO_OLD
+		d.settle()
+		s.release(d.write)
+		return true
+	})
+	if len(t.waiting) == 0 || t.raisedAt > applied {
+		return
+	}
+	const mostInOneCommand = 8 << 10
+	command := &wire.Command{}
+	for _, d := range t.waiting[:min(len(t.waiting), mostInOneCommand)] {
+		command.IdLimits = append(command.IdLimits, &wire.IDLimit{Gateway: d.key.Gateway, Limit: d.limit[:]})
+	}
+	data, err := proto.Marshal(command)
+	if err == nil {
+		var ok bool
+		if t.raisedAt, ok = s.Propose(record.CommandData(data)); ok {
+			return
+		}
+	}
+	for _, d := range t.waiting {
+		d.verdict, d.position = wire.Receipt_NOT_PROPOSED, 0
+		d.settle()
+		s.release(d.write)
+	}
+	t.waiting = nil
+}

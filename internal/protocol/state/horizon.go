@@ -1,0 +1,104 @@
+package state
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// The horizon is the position through which validators may forget IDs. It never passes
+// the trim point. It moves with that, or follows it after a time, or stays for ever.
+
+const (
+	// The horizon follows in about so many steps, which bounds Cluster.Remembered.
+	horizonSteps = 16
+	// A leader's fall loses the time that it has not yet told the log of.
+	longestUntold = 10 * time.Minute
+)
+
+// RememberSeconds is how long an ID is remembered after its record is trimmed, or api.Forever.
+func RememberSeconds(c *wire.Cluster) int64 {
+	if !c.GetForgetsIds() {
+		return api.Forever
+	}
+	return c.RememberSeconds
+}
+
+// ErrCannotForget answers a command that sets RememberIDSeconds before record.Level3.
+var ErrCannotForget = api.Errorf(api.Rejected, "IDs are remembered for ever until every validator runs release 0.3.0")
+
+// CheckRemember refuses a setting that some validator could not apply.
+func CheckRemember(c *api.Command, level record.Level) error {
+	if r := cmp.Or(c.SetRetention, c.PreviewRetention); r != nil && r.RememberIDSeconds != nil && level < record.Level3 {
+		return ErrCannotForget
+	}
+	return nil
+}
+
+func setRemember(draft *wire.Cluster, seconds int64) {
+	if draft.ForgetsIds, draft.RememberSeconds = seconds != api.Forever, max(seconds, 0); seconds <= 0 {
+		draft.Remembered = nil
+	}
+}
+
+// MoveHorizon takes the horizon of a draft as far as its setting allows, given the date of the last batch.
+func MoveHorizon(draft *wire.Cluster, date record.Date) {
+	if trim := draft.Trim.GetPosition(); RememberSeconds(draft) == 0 && trim > draft.Horizon.GetPosition() {
+		draft.Horizon = &wire.PastTrim{Position: trim, UnixMilli: date.UnixMilli}
+	}
+	for len(draft.Remembered) > 0 && draft.Remembered[0].AgeSeconds >= draft.RememberSeconds {
+		draft.Horizon, draft.Remembered = draft.Remembered[0], draft.Remembered[1:]
+	}
+}
+
+// AgeIDsEvery is how often the leader must tell the log that time has passed, or zero if it need not.
+func AgeIDsEvery(c *wire.Cluster) time.Duration {
+	if RememberSeconds(c) <= 0 || c.Trim.GetPosition() <= c.Horizon.GetPosition() {
+		return 0
+	}
+	return time.Duration(min(max(c.RememberSeconds/horizonSteps, 1), int64(longestUntold.Seconds()))) * time.Second
+}
+
+// ageIDs takes seconds that a leader has counted by its monotonic clock, so no time of day is involved.
+func (s *State) ageIDs(seconds int64) {
+	if AgeIDsEvery(s.Cluster()) == 0 {
+		return
+	}
+	draft := s.draft()
+	for _, past := range draft.Remembered {
+		past.AgeSeconds += seconds
+	}
+	trim, n := draft.Trim.Position, len(draft.Remembered)
+	if n == 0 || draft.Remembered[n-1].Position < trim && draft.Remembered[n-1].AgeSeconds >= draft.RememberSeconds/horizonSteps {
+		draft.Remembered = append(draft.Remembered, &wire.PastTrim{Position: trim, UnixMilli: s.Date().UnixMilli})
+	}
+	MoveHorizon(draft, s.Date())
+	s.cluster.Store(draft)
+}
+
+// MoveTrimBack is for a recovery, which may leave the log with records that had been trimmed.
+// The folder must hold those after the position kept, with their IDs.
+func MoveTrimBack(draft *wire.Cluster, trim *wire.Mark, kept uint64) {
+	if draft.Trim, draft.Remembered = trim, nil; draft.Horizon.GetPosition() > kept {
+		draft.Horizon.Position = kept
+	}
+}
+
+// raiseIDLimits takes the limits that a leader is about to answer too_old by. A page that was
+// fetched may have higher ones already, and must get a new version all the same.
+func (s *State) raiseIDLimits(limits []*wire.IDLimit) {
+	for _, raised := range limits {
+		g := s.Gateways.OnLoop(raised.Gateway)
+		if g == nil {
+			continue
+		}
+		changed, number := *g, uint64((g.Number-1)/pageGateways)
+		changed.IDLimit = max(g.IDLimit, string(raised.Limit))
+		before := s.Gateways.Page(number)
+		s.Gateways.put(s.index, changed)
+		s.Gateways.Page(number).limitsOnlySince = cmp.Or(before.limitsOnlySince, before.Version)
+	}
+}

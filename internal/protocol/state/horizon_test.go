@@ -1,0 +1,89 @@
+package state
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+func mustApply(t *testing.T, s *State, stored *wire.Command) {
+	t.Helper()
+	data, err := proto.Marshal(stored)
+	if err == nil {
+		_, err = s.Apply(&raftpb.Entry{Index: new(s.Index() + 1), Data: record.CommandData(data)})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func trimThrough(position uint64) *wire.Command {
+	return &wire.Command{Trim: &wire.Mark{Index: position, Position: position}}
+}
+
+func TestAnUpgradedLogRemembersIDsForEver(t *testing.T) {
+	snapshot, err := Found(Founding{Level: record.Level2, Members: []*wire.Member{{Name: "a", Voter: 1}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &State{}
+	s.Restore(snapshot)
+	mustApply(t, s, &wire.Command{RaiseLevel: uint32(record.Level3)})
+	mustRun(t, s, api.Command{SetRetention: api.Retention{MaxBytes: 1}.Change()})
+	mustApply(t, s, trimThrough(5))
+	if c := s.Cluster(); c.Horizon != nil || *Retention(c).RememberIDSeconds != api.Forever {
+		t.Fatalf("the horizon is at %v", c.Horizon)
+	}
+}
+
+func TestTheHorizonFollowsTheTrimsAfterTheirTime(t *testing.T) {
+	const remember = 1600
+	s := founded(t)
+	mustRun(t, s, api.Command{SetRetention: &api.RetentionChange{RememberIDSeconds: new(int64(remember))}})
+	for second := uint64(10); second < 3*remember; second += 10 {
+		mustApply(t, s, trimThrough(second))
+		mustApply(t, s, &wire.Command{AgeIdsSeconds: 10})
+		c := s.Cluster()
+		if lag := second - c.Horizon.GetPosition(); lag < min(second, remember) || lag > remember*9/8 || len(c.Remembered) > horizonSteps+1 {
+			t.Fatalf("after %d s the horizon is at %v, and %d trims wait", second, c.Horizon, len(c.Remembered))
+		}
+	}
+}
+
+func TestAStateIsFetchedWhileLimitsKeepRising(t *testing.T) {
+	s := founded(t)
+	mustRun(t, s, add("shop"))
+	var a Assembly
+	var raises []*wire.Command
+	raise := func() {
+		raises = append(raises, &wire.Command{IdLimits: []*wire.IDLimit{{Gateway: 1, Limit: []byte{byte(len(raises))}}}})
+		mustApply(t, s, raises[len(raises)-1])
+	}
+	raise()
+	a.OnCheckpoint(s.Snapshot().Checkpoint, nil)
+	raise()
+	raise()
+	if err := a.OnPage(0, s.Gateways.Page(0).Encode()); err != nil || a.Next() != nil {
+		t.Fatalf("the page was not taken: %v", err)
+	}
+	joiner := &State{}
+	joiner.Restore(a.Take())
+	for _, c := range raises[1:] {
+		mustApply(t, joiner, c)
+	}
+	if got, want := joiner.Gateways.Page(0).Encode(), s.Gateways.Page(0).Encode(); !proto.Equal(got, want) {
+		t.Fatalf("the joiner has %v, want %v", got, want)
+	}
+
+	a.OnCheckpoint(s.Snapshot().Checkpoint, nil)
+	mustRun(t, s, api.Command{RevokeGateway: &api.Named{Name: "shop"}})
+	raise()
+	if err := a.OnPage(0, s.Gateways.Page(0).Encode()); err != nil || a.Next() == nil {
+		t.Fatalf("a page with later keys was taken: %v", err)
+	}
+}

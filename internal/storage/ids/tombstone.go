@@ -1,0 +1,176 @@
+package ids
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// A tombstone is the run that is left of IDs that have been forgotten. For each gateway
+// it holds a limit, which is the highest UUIDv7 forgotten. Any ID
+// that a limit should not stand for is kept whole, as in a sealed run.
+//
+// Safety needs only that every key is kept or under its gateway's limit. Dates decide
+// which, so that a limit is never so high that the gateway's new IDs fall under it.
+
+const (
+	// clockSlackMillis is how far an ID may be dated ahead of its commit, and be forgotten.
+	clockSlackMillis = 10_000
+	// strayMillis is how long past its date a tombstone still keeps an ID that was further ahead.
+	strayMillis = 24 * 60 * 60 * 1000
+
+	// limitPlace marks the entry that holds a limit. It follows its gateway's keys.
+	limitPlace = math.MaxUint64
+)
+
+// A limit is an ID in two halves. The zero value is none.
+type limit struct{ high, low uint64 }
+
+func (l limit) holds(k sortKey) bool { return k.high < l.high || k.high == l.high && k.low <= l.low }
+
+func (l limit) raisedTo(k sortKey) limit {
+	if l.holds(k) {
+		return l
+	}
+	return limit{k.high, k.low}
+}
+
+func (l limit) id() (id api.ID) {
+	binary.BigEndian.PutUint64(id[:], l.high)
+	binary.BigEndian.PutUint64(id[8:], l.low)
+	return id
+}
+
+func limitKey(gateway uint32) sortKey { return sortKey{math.MaxUint64, math.MaxUint64, gateway} }
+
+func limitEntry(gateway uint32, l limit) entry {
+	return entry{sortKey: limitKey(gateway), place: limitPlace, limit: l}
+}
+
+func (e *entry) isLimit() bool { return e.place == limitPlace }
+
+// highest is the entry's key, or that of its limit.
+func (e *entry) highest() sortKey {
+	if e.isLimit() {
+		return sortKey{e.limit.high, e.limit.low, e.gateway}
+	}
+	return e.sortKey
+}
+
+// UnderLimit reports whether a key may be one that was forgotten, given the bytes of its gateway's limit, if any.
+func UnderLimit(key record.Key, limit string) bool {
+	return string(key.ID[:]) <= limit && cellOf(sortKeyOf(key)) < untimed
+}
+
+// forgettable reports whether a limit may stand for a key that had committed by a date.
+func forgettable(k sortKey, unixMilli int64) bool {
+	return watermarked(k.gateway, cellOf(k)) && !datedAfter(k.high, unixMilli)
+}
+
+func datedAfter(firstHalf uint64, unixMilli int64) bool {
+	return int64(firstHalf>>16) > unixMilli+clockSlackMillis
+}
+
+// misdated reports that a tombstone was made while the validators' clocks were further ahead than they are now.
+func (x *Index) misdated(r *run) bool { return datedAfter(r.highest, x.plan.Load().HorizonMilli) }
+
+// tombstoneCollector needs the payloads only of the records that it keeps.
+type tombstoneCollector struct {
+	kept   sealedCollector
+	limits []limit // by gateway
+}
+
+func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
+	var keep []uint64
+	plan := x.plan.Load()
+	err = x.scanHeads(e, func(position uint64, h *record.Head, unixMilli int64) {
+		read += h.Size()
+		if position <= plan.Horizon { // the clocks may have been set back since the batch was dated
+			unixMilli = min(unixMilli, plan.HorizonMilli)
+		}
+		k := sortKeyOf(h.Key)
+		if !forgettable(k, unixMilli) {
+			keep = append(keep, position)
+			return
+		}
+		if lacking := int(k.gateway) + 1 - len(c.limits); lacking > 0 {
+			c.limits = append(c.limits, make([]limit, lacking)...)
+		}
+		c.limits[k.gateway] = c.limits[k.gateway].raisedTo(k)
+	})
+	if err != nil || len(keep) == 0 {
+		return read, err
+	}
+	return read, x.scan(extent{keep[0], keep[len(keep)-1]}, func(position uint64, r *record.Record) {
+		if position == keep[0] {
+			c.kept.add(&x.secret, position, r)
+			keep = keep[1:]
+		}
+	})
+}
+
+func (c *tombstoneCollector) finish(j *job) {
+	for gateway, l := range c.limits {
+		if l != (limit{}) {
+			c.kept.entries = append(c.kept.entries, packedEntry{l.high, l.low, 0, uint32(gateway), limitOffset})
+		}
+	}
+	c.kept.finish(j)
+}
+
+// forgetter makes a tombstone's entries from those of sealed runs or of other tombstones.
+type forgetter struct {
+	stream
+	unixMilli int64
+	pending   entry // the limit of the gateway that is passing, if it has one so far
+	held      entry // the next gateway's first, if holding
+	holding   bool
+}
+
+func (f *forgetter) next() (e entry, wanted, ok bool) {
+	if e, wanted, ok = f.held, true, true; !f.holding {
+		e, wanted, ok = f.stream.next()
+	}
+	f.holding = false
+	switch {
+	case f.pending.isLimit() && (!ok || wanted && e.gateway != f.pending.gateway):
+		f.held, f.holding = e, ok
+		e, f.pending = f.pending, entry{}
+		return e, true, true
+	case wanted && (e.isLimit() || forgettable(e.sortKey, f.unixMilli)):
+		f.pending = limitEntry(e.gateway, f.pending.limit.raisedTo(e.highest()))
+		return e, false, true
+	}
+	return e, wanted, ok
+}
+
+// toForget is the oldest sealed piece that the horizon has passed, if there is one. A part
+// of one costs as much to read as the whole, so only a small one is taken in parts.
+func (x *Index) toForget(v *view) chain {
+	p, plan := v.oldestSealed, x.plan.Load()
+	if p.run == nil || v.cramped || p.first > plan.Horizon || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
+		return nil
+	}
+	p.last = min(p.last, plan.Horizon)
+	return chain{p}
+}
+
+// nextTombstoneMerge goes by size, since a tombstone of any number of positions may be tiny.
+func (c chain) nextTombstoneMerge(span uint64) chain {
+	const leastRuns, leastGrowth = 8, 4
+	largest := sealed.estimate(mergeRatio * mergeRatio * span / 2)
+	for start := range c {
+		var total, most int64
+		for i, p := range c[start:min(start+maxMergeRuns, len(c))] {
+			if p.run.kind != tombstone || p.run.damaged.Load() || p.run.size > max(largest, smallMergeBytes) {
+				break
+			}
+			if total, most = total+p.run.size, max(most, p.run.size); i+1 >= leastRuns && total >= leastGrowth*most {
+				return c[start : start+i+1]
+			}
+		}
+	}
+	return nil
+}
