@@ -23,7 +23,21 @@ We repeated the suites on quiet machines of 2, 4 and 8 cores and on a loaded one
 - For the shares, three other changes were tried on real processes. In the first window, where the unchanged code gave 1.66 to 1.79, a doubled cap on debt gave 1.57 to 1.87, and no admission over the share gave 1.53 to 1.60 and cost about 7% of the commits. Undoing the rule for light gateways gave 1.72 to 1.74.
 - The power-cut failure was seen once, and late restarts did not provoke it again, with or without the change. The change rests on that run's status and on traces of slow recoveries.
 
-## What is left
+## The last two
 
-- The shared-proxies test can lose over 1% of the light writes on two cores, or when five clusters share eight.
-- On the slower of two machines with two cores, the flood test still saw an election in two runs of nine.
+The shared-proxies test and the tenfold floods went on failing on two cores. We traced both on separate virtual machines of two cores, at `62ed64f` or just after it.
+
+**Shared proxies** failed in 3 runs of 30 on one machine. We then played its scenario 84 times on six machines, with a record of the host's idle time. Every other run began with ten quiet seconds. There are two causes.
+
+| Failure | Runs | Cause |
+| --- | --- | --- |
+| Refusals under capacity | 12 of 42, and 3 of 42 after a quiet start | They come in the first three seconds after 35,000 gateways are registered. In the worst runs the window starts at 25 to 45 KB, where 50 to 70 KB is usual |
+| The merchants lose over 1% | 8 of the 35 runs with at most 5% of the cores idle in the flood, and 1 of the other 49 | Nine validators, three proxies and the load use up both cores |
+
+We had guessed that the cores explained both. The first lies with flow control's window.
+
+**The floods** passed 20 runs of 20 on one machine, so we added up to four busy loops. Then writes timed out at their gateways, and some runs had an election. We had guessed at missed heartbeats, but the only reason in any log was a handover because "its disk is stalled". Our next guess was the host's real disk, which takes 180 MB a second in the flood's first part. That was wrong too: beside four busy loops, 3 runs of 24 had an election with the data on disk, and 3 of 24 with it in memory, and no run waited over 0.35 s for I/O. What remains is that a leader whose log writer gets no core looks like one whose disk has stalled. Handing over is then right, and the test was measuring the host.
+
+These runs showed two more ways in which the host could fail the floods, once each: live memory grew, and a validator still got credit after a second of refusals.
+
+The limits of both tests now bind in the benchmarks. See [three tiers of test](test-tiers.md).

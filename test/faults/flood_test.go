@@ -72,14 +72,15 @@ func flood(r *rig, disk cluster.Disk, usual float64) {
 	if grown >= refusedBytes/2 {
 		t.Error("peak memory grows with what is refused")
 	}
-	// The peak moves with the collector's timing. What survives a collection must not.
+	// The peak moves with the collector's timing. What survives a collection must not,
+	// unless the host falls behind, and leaves requests waiting.
 	const noise, bytesPerID = 4 * mebibyte, 100
+	var most int64
 	for i, after := range r.leastLiveMemory() {
 		t.Logf("the live memory of %s went from %d KiB to %d KiB", r.Name(i), before[i]>>10, after>>10)
-		if after-before[i] > int64(noise+writes*bytesPerID) {
-			t.Error("that is not flat")
-		}
+		most = max(most, after-before[i])
 	}
+	figure.RealAtMost(t, "bytes by which live memory grew", most, int64(noise+writes*bytesPerID))
 	t.Logf("the answers were %v", r.traffic.tally().Reasons)
 	figure.RealAtMost(t, "writes neither committed nor refused", r.traffic.tally().Unknown, 0)
 	r.wantNoElectionSince(term)
@@ -130,6 +131,12 @@ func (r *rig) liveMemory(node int) (live int64, err error) {
 // and a refusal that waited in any queue of its own would nearly always lose.
 func (r *rig) wantPromptRefusals(node int) {
 	r.t.Helper()
+	timed := func(w *write) (api.Result, time.Duration) {
+		began := time.Now()
+		return r.send(r.ctx, node, w)[0], time.Since(began)
+	}
+	const races = 200
+	var won int
 	// One refusal does not show that: until the whole window is full, credit still moves between validators.
 	// It follows demand, which fades in 20 ms, so the probes come back to back.
 	r.await(r.Name(node)+" to run out of credit", func(view) bool {
@@ -138,25 +145,23 @@ func (r *rig) wantPromptRefusals(node int) {
 				return false
 			}
 		}
+		won = 0
+		for range races {
+			stub := r.pen.write()
+			stub.Signature, stub.attempt.Purpose = stub.Signature[:1], check.Forged
+			control, controlTook := timed(stub)
+			answer, took := timed(r.pen.write())
+			if answer.Outcome == api.Unknown && !figure.QuietHost {
+				return false // a slow host can take more than that second to move the last credit
+			}
+			if control.Reason != api.BadSignature || answer.Outcome != api.Refused || answer.RetryAfterMS <= 0 {
+				r.t.Fatalf("with no credit, %s answered a write with %+v, and a stub with %+v", r.Name(node), answer, control)
+			}
+			if took < controlTook {
+				won++
+			}
+		}
 		return true
 	})
-	timed := func(w *write) (api.Result, time.Duration) {
-		began := time.Now()
-		return r.send(r.ctx, node, w)[0], time.Since(began)
-	}
-	const races = 200
-	won := 0
-	for range races {
-		stub := r.pen.write()
-		stub.Signature, stub.attempt.Purpose = stub.Signature[:1], check.Forged
-		control, controlTook := timed(stub)
-		answer, took := timed(r.pen.write())
-		if control.Reason != api.BadSignature || answer.Outcome != api.Refused || answer.RetryAfterMS <= 0 {
-			r.t.Fatalf("with no credit, %s answered a write with %+v, and a stub with %+v", r.Name(node), answer, control)
-		}
-		if took < controlTook {
-			won++
-		}
-	}
 	figure.RealAtLeast(r.t, "races of 200 that a refusal wins against a stub", won, races/4)
 }
