@@ -5,6 +5,8 @@ The targets for a shipped outbox were 20,000 transfers a second, 10 million held
 
 ## The store
 
+This section and the next two describe the store of release 0.2.0, which [has been replaced](outbox-store.md).
+
 The load is awkward in one way: references are the merchant's, so they may be random, and each new one must be looked up and inserted. The release is built without cgo, which rules out the C build of SQLite.
 A small program (`outbox/stores` at `59f6ca8`, since removed) gave each store synced transactions of 128 transfers, with random references and 250-byte payloads, for one run of 6 s on a quiet 32-core machine.
 

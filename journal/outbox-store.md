@@ -1,0 +1,56 @@
+# The outbox's store
+
+**Problem.** The outbox holds money that exists nowhere else, and its store hid its failures. A flipped bit in Pebble's manifest made it delete intact tables, one in its log dropped accepted transfers, and one in a table stranded all that lay behind it. A full disk hung it, and a lack of inodes panicked its host. Each earlier mend (a witness file, a watched file system, a scheduler for merges) had covered one more case. [The format](../docs/format-outbox.md) describes what replaced it.
+
+## The test came first
+
+`outbox/faults_test.go` runs a short history with restarts and cancellations. It fails each file operation in turn, once or from then on. It also deletes, halves and zeroes each file, and flips a bit at many places in each. Afterwards the merchant repeats every transfer, and the log must hold each exactly once.
+
+| Store | An operation fails from then on | An operation fails once | A file is spoilt after a kill |
+| --- | --- | --- | --- |
+| Pebble, as in 0.2.0 | 47 panics and 11 hangs in 330 | 36 panics in 330 | 82 of 148 strand transfers |
+| Pebble behind a guard (`63371fe`) | 11 panics, and 30 could not start again, in 330 | 13 panics, and 29 could not start again, in 330 | 82 of 148 strand transfers |
+| Our own | no failure in 1,079 | no failure in 1,079 | no failure in 1,355 |
+
+For Pebble these are the first 330 operations, each in a process of its own. The new store was given tiny books and journals, so that its history has checkpoints and an index, and so more files.
+
+The guard was a first attempt of 40 lines, which stopped at the first background error and parked goroutines that would panic. A wrapper that never returned an error to Pebble could probably have cleared the first two columns, at the price of leaking the store. No guard helps the third column. One bad block takes some fifty unrelated keys with it, and older versions of those keys may show through, so a cancelled transfer could come back. A bad manifest takes everything.
+
+## What was built
+
+The work is nearly sequential: transfers are put, sent, expired and pruned in the order of their IDs. So rows lie in books of 4,096 that are rewritten whole, and payloads stay in the journal that first took them. Nothing is merged, and there are no tombstones, so expiry gives space back by removing a file. Only references are random. Their index is made from the books, and where it is damaged a lookup reads the books.
+
+Rows are stored twice and payloads once. A lost row would let a reference be paid twice, and nobody could name it. A lost payload has a name, and the merchant can put it again. Twice the payloads would have added half to the disk.
+
+Two copies also settle what a witness could not. After a power cut, one copy of a log cannot tell a flipped bit in its last frame from an unfinished write.
+
+| Transfers taken a second, median (range) of three alternating runs on 32 cores | Pebble, `62ed64f` | Our own |
+| --- | --- | --- |
+| 256 callers | 43,834 (40,634 to 44,475) | 50,124 (50,034 to 51,949) |
+| 256 callers, `--ordered` | 42,642 (42,501 to 42,866) | 46,171 (45,094 to 47,302) |
+| 32 callers | 17,406 (17,214 to 17,459) | 13,787 (13,690 to 14,313) |
+
+Few callers wait for the sync, and lose a fifth. The likely cause is that two growing files cost more to sync than Pebble's one recycled file, but that was not measured apart. A waiting transfer takes 529 bytes of disk, where it took 427. The store is also about 2,000 lines longer, and Pebble stays in the binary to convert old folders.
+
+## An old copy
+
+| Way to find one | Verdict |
+| --- | --- |
+| A file's birth time | Kept, to stop a copy from cancelling. Alone it cannot tell a move from an old copy, and it misses a disk's snapshot. |
+| IDs that a copy can predict, and so look up | Not built. The copy would give those same IDs to other transfers. |
+| Each gateway's newest ID in replicated state | Not built. It costs every commit, and a second writer would hide the ID. |
+| A search of the log for a later ID with the folder's tag | Kept. The ID index's watermarks nearly always show that there is none, with no read. |
+
+A new, empty folder is not held back although the log has IDs from an earlier one, because two outboxes may share a gateway's name.
+
+## Wrong clocks
+
+Expiry compared each commit's date with the clock, in the order of positions. One date in the future stopped it, and a clock in the future would have expired everything. Now it notes a position 32 times in each `--keep`. That position is old once the outbox has run for so long, or once both its clock and the log's dates have moved that far. Running time alone would never expire an outbox that runs for a minute a day.
+
+Pruning goes by the order of acceptance, and believes no date that lies in the future or before an earlier transfer's. It can still take early the very first transfers of a folder, if they were accepted under a slow clock that was put right before they were noted.
+
+## What went wrong
+
+- The first version kept a last frame whose payloads were torn in both copies, so as to name them. The merchant's repeat was then told `waiting`, and the transfer later became `lost`. The crash test lost 2 of 5,089 that way. An empty frame now follows each sync, so only a frame with nothing behind it is taken for unfinished.
+- Books left memory only when another was read, so ten million transfers took 1.6 GB. No small test showed it, and one now counts the books.
+- One run in some thousands of the failing operations stranded everything, with no fault in the store. The client showed the log's identity a moment before its epoch, and the outbox stored epoch 0.
