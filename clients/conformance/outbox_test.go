@@ -39,7 +39,7 @@ func TestAReportReachesEveryValidator(t *testing.T) {
 				must(t, gateway.Write(t.Context(), &client.Entry{}))
 				status, err := watcher.Status(t.Context())
 				must(t, err)
-				if o := status.Outboxes; o.Waiting == waiting && o.OldestSeconds == 60 && o.Largest[0].Name == gatewayName {
+				if o := status.Outboxes; o.Waiting == waiting && o.OldestSeconds >= 60 && o.Largest[0].OldestSeconds == 60 && o.Largest[0].Name == gatewayName {
 					break
 				} else if time.Now().After(deadline) {
 					t.Fatalf("%s counts %+v, want %d", url, o, waiting)
