@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/weirlog/weir/internal/storage/disk/blocking"
 )
 
 // Sync leaves out the modification time, which nothing reads.
-func (f osFile) Sync() error { return withDescriptor(f.File, "fdatasync", unix.Fdatasync) }
+func (f osFile) Sync() error { return withDescriptor(f.File, "fdatasync", blocking.Fdatasync) }
 
 func (f osFile) Allocate(size int64) error {
 	return withDescriptor(f.File, "fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })

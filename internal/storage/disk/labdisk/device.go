@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/weirlog/weir/internal/storage/disk/blocking"
 )
 
 const (
@@ -136,8 +136,8 @@ func later(a, b time.Time) time.Time {
 // sleep blocks in the kernel, as a real sync does. time.Sleep can overshoot by a
 // millisecond. A signal may end it early, so the caller checks the clock.
 func (d *device) sleep(wanted time.Duration) {
-	start, timeout := time.Now(), unix.NsecToTimeval(wanted.Nanoseconds())
-	_, _ = unix.Select(0, nil, nil, nil, &timeout)
+	start := time.Now()
+	blocking.Sleep(wanted)
 	if time.Since(start)-wanted > d.headStart {
 		d.headStart = min(d.headStart+headStartStep, maxHeadStart)
 	} else {
