@@ -9,11 +9,16 @@ import (
 	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
-const pulseEvery = 50 * time.Millisecond
+const (
+	pulseEvery = 50 * time.Millisecond
+	// Two followers of one leader need little of each other, so they send only one pulse in so many.
+	followersPulsePart = 3
+)
 
 // pulseSummary is what peers should hear of at once when it changes.
 type pulseSummary struct {
-	at time.Time
+	at     time.Time
+	rounds int // since the last news
 	urgent
 }
 
@@ -31,9 +36,14 @@ func (n *Node) sendPulses(now time.Time) {
 	if news == n.said.urgent && now.Sub(n.said.at) < pulseEvery {
 		return
 	}
-	n.said = pulseSummary{now, news}
+	if n.said.at, n.said.rounds = now, n.said.rounds+1; news != n.said.urgent {
+		n.said.urgent, n.said.rounds = news, 0
+	}
 	for _, p := range n.peers.Linked() {
-		n.sendPulse(now, p)
+		bothFollow := news.phase == api.PhaseFollower && news.leader != 0 && p.Trusted() && p.In(api.PhaseFollower)
+		if !bothFollow || n.said.rounds%followersPulsePart == 0 {
+			n.sendPulse(now, p)
+		}
 	}
 }
 
