@@ -73,7 +73,7 @@ func (c *cluster) boot() {
 	c.leader = ingress.Leader{Name: "a", Term: 1}
 	c.sequencer = sequencer.New(c.time(), sequencer.Options{
 		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget,
-		FirstDelay: c.emptyDelay(), Distances: c.replicas, SyncGap: c.replicas.syncGap,
+		FirstDelay: c.emptyDelay(), Distances: c.replicas, SyncGap: c.syncGap,
 		Go:        func(_ host.Worker, work, done func()) { work(); done() },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send: func(peer string, _ wire.Lane, m *wire.Message) {
@@ -88,9 +88,14 @@ func (c *cluster) boot() {
 			State: &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
 			OnOutboxReport: c.reports.Take,
 			// Signatures are no part of the model.
-			RunChecks: func([]*signature.Claim, bool) float64 { return 0 },
-			Wake:      func() { c.after(0, func() { c.advance(i) }) },
-			Send:      func(_ string, _ wire.Lane, m *wire.Message) { c.toLeader(i, func() { c.onMessage(name(i), m) }) },
+			RunChecks: func(claims []*signature.Claim, _ bool) float64 {
+				for _, claim := range claims {
+					claim.Genuine = true
+				}
+				return 0
+			},
+			Wake: func() { c.after(0, func() { c.advance(i) }) },
+			Send: func(_ string, _ wire.Lane, m *wire.Message) { c.toLeader(i, func() { c.onMessage(name(i), m) }) },
 		})
 	}
 }
