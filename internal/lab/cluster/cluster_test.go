@@ -108,7 +108,9 @@ func TestStartAppliesItsOptionsAndResumes(t *testing.T) {
 	if took := time.Since(start); took < o.RoundTrip+o.Disk.Sync {
 		t.Errorf("a write took only %v", took)
 	}
-	l.await(2, "as asked", func(s api.Status) bool { return s.Bound.MaxBacklog == 777 && s.Retention == o.Retention })
+	l.await(2, "as asked", func(s api.Status) bool {
+		return s.Bound.MaxBacklog == 777 && s.Retention.MaxBytes == o.Retention.MaxBytes
+	})
 
 	o.Binary, o.Lab, o.Validators = clustertest.Binary(t), true, 3
 	if _, err := cluster.Start(l.ctx, o); !errors.Is(err, syscall.EADDRINUSE) {

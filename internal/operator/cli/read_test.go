@@ -69,6 +69,7 @@ func TestAReaderIsStoppedByARecoveryOrRewinds(t *testing.T) {
 
 func TestALookupNamesAMistypedGatewayAndATrimmedPayload(t *testing.T) {
 	u := newOperator(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 64 << 10})
+	u.ok("retention", "--remember-ids", "forever")
 	u.ok("write", "--id", someID, "pay")
 	u.fails(cli.ExitRejected, "unknown_gateway", "read", "--gateway", "shpo", "--id", someID)
 
