@@ -82,6 +82,9 @@ func (m *merchant) startDoomed(ordered bool, seed uint64) (cut func()) {
 		m.running = nil
 		must(m.t, power.Close())
 		must(m.t, cmd.Wait())
+		store := filepath.Join(m.dir, "store")
+		must(m.t, os.RemoveAll(store))
+		must(m.t, os.Rename(store+spared, store))
 	}
 }
 

@@ -40,13 +40,16 @@ func TestMain(m *testing.M) {
 }
 
 // doomed is an outbox whose power is cut when its standard input ends. It works on a
-// copy of its folder in memory, and leaves in the real one only what the cut spares.
+// copy of its folder in memory, and leaves what the cut spares beside the real one,
+// which it may be about to lock.
 type doomed struct {
 	Dir, Listen, Token, KeyFile string
 	Endpoints                   []string
 	Ordered                     bool
 	Seed                        uint64
 }
+
+const spared = ".spared"
 
 func (d *doomed) run() error {
 	memory, path := memdisk.New(), filepath.Join(d.Dir, "store")
@@ -71,7 +74,7 @@ func (d *doomed) run() error {
 	}
 	power.Lock()
 	memory.PowerLoss(rand.New(rand.NewPCG(d.Seed, 0)))
-	return errors.Join(os.RemoveAll(path), withFolder(path, func(folder disk.FS) error { return copyFiles(memory, folder) }))
+	return withFolder(path+spared, func(folder disk.FS) error { return copyFiles(memory, folder) })
 }
 
 func withFolder(path string, use func(disk.FS) error) error {
