@@ -13,7 +13,7 @@ import (
 func (w *world) timedID(g *gateway) (id api.ID) {
 	at := w.trueTime()
 	switch phase := g.sequence / 8 % 8; {
-	case g.behind && phase == 0:
+	case g.behind && phase == 0 && !w.plan.allDated:
 		binary.BigEndian.PutUint64(id[8:], g.sequence) // a counter, which has no time
 		return id
 	case g.behind:

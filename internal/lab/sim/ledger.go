@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +15,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -316,6 +318,8 @@ func (l *ledger) lookUp(p *process, of *write) bool {
 		l.w.reach("lookup behind the horizon")
 		l.checkTooOld(p, of, failure.FirstPosition-1)
 		return true
+	case failure != nil && strings.Contains(failure.Message, ids.ErrRebuilding.Error()):
+		l.w.reach("lookup of an ID that was only in memory")
 	case err != nil:
 		l.checkReadError(p, err)
 	case !ok:

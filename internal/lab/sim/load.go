@@ -63,7 +63,7 @@ func (w *world) newGateways() (registration []api.NewGateway) {
 	w.load.waiting = map[*process]int{}
 	for i := range gatewayCount {
 		signer, public := w.newKey()
-		g := &gateway{name: fmt.Sprintf("g%d", i+1), keys: []key{{1, signer}}, randomIDs: i%2 == 1, badClock: i == 2, behind: i == 4}
+		g := &gateway{name: fmt.Sprintf("g%d", i+1), keys: []key{{1, signer}}, randomIDs: i%2 == 1 && !w.plan.allDated, badClock: i == 2, behind: i == 4}
 		w.load.gateways = append(w.load.gateways, g)
 		registration = append(registration, api.NewGateway{Name: g.name, PublicKey: public})
 	}

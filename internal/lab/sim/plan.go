@@ -32,7 +32,9 @@ type plan struct {
 	bytesPerSecond int
 
 	payloadBytes int
-	requestGap   time.Duration // the mean, in a rush
+	// allDated gives every write a UUIDv7, which lets the index hold its runs in memory.
+	allDated   bool
+	requestGap time.Duration // the mean, in a rush
 
 	foundingFaults int
 	storm          time.Duration
@@ -78,6 +80,7 @@ func drawPlan(random *rand.Rand) plan {
 			}
 		}
 	}
+	p.allDated = random.IntN(3) == 0
 	return p
 }
 

@@ -33,6 +33,7 @@ var mustReach = []string{
 	"ordered request that followed another", "out_of_order", "upgrade_needed",
 	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed", "append during a sync",
 	"too_old", "too_old for a write that had not committed", "lookup behind the horizon", "horizon behind the trim point",
+	"lookup of an ID that was only in memory",
 	"late command answered as before", "late command refused", "twin kept out", "twin let in", "new twin of an old release",
 	"trim by age beside a wrong clock", "dates went back", "trimmed the log",
 	"log with both formats", "compressed batch", "dated batch",

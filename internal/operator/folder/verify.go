@@ -16,6 +16,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -173,6 +174,7 @@ func (v *verifier) checkSignature(scratch []byte, position uint64, r *record.Rec
 func (v *verifier) checkLookup(position uint64, r *record.Record) {
 	v.lookups.Add(1)
 	switch match, err := v.index.Find(r.Key, r.Payload); {
+	case errors.Is(err, ids.ErrRebuilding): // it was indexed only in memory
 	case err != nil:
 		v.notef("position %d cannot be found by its ID: %v", position, err)
 	case match.Forgotten >= position: // the cluster has trimmed it

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -153,6 +154,7 @@ func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 	l.lookupTime = max(l.lookupTime+(took-l.lookupTime)/(2*host.LookupWorkers), time.Microsecond)
 	for _, result := range job.results {
 		switch {
+		case errors.Is(result.err, ids.ErrRebuilding): // another leader would do no better
 		case result.err == nil:
 			l.failingSince, l.failedAt = time.Time{}, time.Time{}
 		case now.Sub(l.failedAt) > failureGap:
@@ -168,6 +170,8 @@ func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 
 func (s *Sequencer) onLookup(w *write, result lookupResult) {
 	switch {
+	case errors.Is(result.err, ids.ErrRebuilding):
+		w.verdict = wire.Receipt_LOOKUPS_BUSY
 	case result.err != nil:
 		w.verdict = wire.Receipt_NOT_CHECKED
 	case result.match.Position != 0:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -33,6 +34,7 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 	}
 	plan := ids.Plan{
 		Horizon: min(s.Horizon, s.Applied.Position), HorizonMilli: cluster.GetHorizon().GetUnixMilli(),
+		Hold:       rush && cluster.Level() >= record.Level3, // release 0.2.0 would leave outlines behind in a recovery
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
 	}

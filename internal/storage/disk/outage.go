@@ -1,6 +1,9 @@
 package disk
 
-import "errors"
+import (
+	"errors"
+	"io"
+)
 
 // ErrOutage reports a disk that reads nothing, as when its storage is out of reach.
 // That says nothing of the files, and may strike every validator at once, so it
@@ -12,7 +15,7 @@ const outageProbes = 8
 
 // ReadAt is f.ReadAt for callers that take an unreadable file for damaged. It fails
 // so only if it does again, after the disk has been seen to work.
-func ReadAt(fs FS, f File, p []byte, offset int64) (int, error) {
+func ReadAt(fs FS, f io.ReaderAt, p []byte, offset int64) (int, error) {
 	if n, err := f.ReadAt(p, offset); !IsUnreadable(err) {
 		return n, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -169,4 +170,50 @@ func benchmarkLoop(b *testing.B, ids idPattern) {
 	}
 	b.ReportMetric(float64(doubts)/float64(position), "finds/op")
 	must(b, x.Close())
+}
+
+// replayed is a log whose keys are made ahead, so that a benchmark times the index alone.
+type replayed struct {
+	*traffic
+	heads []record.Head // of the last two spans
+}
+
+func (r replayed) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
+	for position := from; position <= through; position++ {
+		visit(position, &r.heads[position%uint64(len(r.heads))], int64(epochMillis+position/writesPerMilli))
+	}
+	return nil
+}
+
+// BenchmarkFollower is all that a follower's index does for a record, in a rush with 1 GiB of retention.
+func BenchmarkFollower(b *testing.B) {
+	const batch, retained, recordBytes = 256, 4 * DefaultSpan, 250
+	log := replayed{newTraffic(35_000, outboxes), make([]record.Head, 2*DefaultSpan)}
+	x, err := Open(memdisk.New(), log, Options{})
+	must(b, err)
+	var position uint64
+	for b.Loop() {
+		if position%DefaultSpan == 0 {
+			b.StopTimer()
+			for p := position + 1; p <= position+DefaultSpan; p++ {
+				log.heads[p%(2*DefaultSpan)] = record.Head{Key: log.key(p), PayloadBytes: 160}
+			}
+			b.StartTimer()
+		}
+		position++
+		x.Add(position, log.heads[position%(2*DefaultSpan)].Key)
+		if position%batch == 0 {
+			x.BoundReplay(batch*recordBytes, 16<<20)
+		}
+		if position%(32*batch) == 0 {
+			horizon := max(position, retained) - retained
+			x.SetPlan(Plan{Horizon: horizon, HorizonMilli: int64(epochMillis + position/writesPerMilli), RunBytes: 128 << 20, Tombstones: true, Patient: true, Hold: true})
+			for x.Seal(horizon); x.Urgency() >= Due; {
+				_, err := x.Work(192<<10, false)
+				must(b, err)
+			}
+		}
+	}
+	b.ReportMetric(float64(x.Stats().BytesWritten)/float64(position), "written/op")
+	b.ReportMetric(float64(x.view.Load().memory)/(1<<20), "held-MiB")
 }

@@ -4,15 +4,13 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"sort"
-
-	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // cursor reads the entries of a piece's run in order, those outside the piece too.
 type cursor struct {
 	store *store
 	piece piece
-	file  disk.File // open from a read until release
+	file  runFile // open from a read until release
 
 	buffer []byte // room for the pages of one read
 	ahead  []byte // pages read but not yet used

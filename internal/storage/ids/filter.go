@@ -9,9 +9,11 @@ type filter []filterBlock
 
 type filterBlock [8]uint64
 
+const filterBlockBytes = 64
+
 func filterBytes(keys uint64) uint64 { return keys * filterBitsPerKey / 8 }
 
-func newFilter(keys uint64) filter { return make(filter, filterBytes(keys)/64+1) }
+func newFilter(keys uint64) filter { return make(filter, filterBytes(keys)/filterBlockBytes+1) }
 
 // locate keeps blocks in the order of hashes, so that adding a run is sequential.
 func (f filter) locate(hash uint64) (block *filterBlock, bits uint64) {

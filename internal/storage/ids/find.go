@@ -35,8 +35,13 @@ func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
 func (x *Index) FindSigned(r *record.Record) (Match, error) {
 	l := lookup{Index: x, key: r.Key, probe: x.probeFor(r.Key), payload: r.Payload, signature: r.Signature}
 	for {
-		l.view, l.failures, l.doubt = x.view.Load(), nil, Match{}
+		l.view, l.failures, l.doubt, l.lacking = x.view.Load(), nil, Match{}, nil
 		match := l.search()
+		if match.Position == 0 && l.lacking != nil {
+			if l.failures = append(l.failures, ErrRebuilding); !l.lacking.wanted.Swap(true) {
+				x.update(func(*view) {})
+			}
+		}
 		if l.failures == nil {
 			return match, nil
 		}
@@ -71,6 +76,7 @@ type lookup struct {
 	signature []byte // nil if there is none to go by
 	failures  []error
 	doubt     Match // the answer if the key is not found
+	lacking   *run  // the oldest outline that may hold the key
 }
 
 func (l *lookup) search() Match {
@@ -109,6 +115,10 @@ func (l *lookup) search() Match {
 var pagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
 
 func (l *lookup) inPiece(p piece) (match Match) {
+	if p.run.lacksEntries() {
+		l.inOutline(p)
+		return Match{}
+	}
 	buffer := pagePool.Get().(*[pageBytes]byte)
 	defer pagePool.Put(buffer)
 	c := cursor{store: &l.store, piece: p, buffer: buffer[:]}
@@ -139,7 +149,9 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	if c.err != nil {
 		l.failures = append(l.failures, c.err)
 	}
-	l.vainReads.Add(1)
+	if !p.run.held() {
+		l.vainReads.Add(1)
+	}
 	return Match{}
 }
 

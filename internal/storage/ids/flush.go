@@ -27,7 +27,7 @@ func (x *Index) BoundReplay(bytes, limit int) {
 	}
 	t.uncutBytes = 0
 	t.settle()
-	c := &cut{t, t.last, summary{slices.Clone(t.cover), slices.Clone(t.watermarks)}}
+	c := &cut{t, t.last, summary{slices.Clone(t.cover), slices.Clone(t.watermarks), t.unbounded}}
 	x.update(func(v *view) { v.cut = c })
 }
 
@@ -57,6 +57,7 @@ func (v *view) newFlushJob() *job {
 	}
 	for _, t := range tables {
 		j.last, j.cover, j.watermarks = t.last, j.cover.union(t.cover, runIntervals), j.watermarks.raisedTo(t.watermarks)
+		j.unbounded = j.unbounded || t.unbounded
 	}
 	j.entries = entriesOf(j.extent, tables...)
 	return j

@@ -18,6 +18,7 @@ const (
 	coarsePrefix = filePrefix + "derived"
 	// Release 0.1.0 passes over these names when it opens a folder, but removes them with its own.
 	derivedPrefix   = coarsePrefix + "-exact"
+	outlinePrefix   = coarsePrefix + "-outline"
 	tombstonePrefix = filePrefix + "tombstone"
 	// A run that was made ahead of its trim is derived data until it is put to use.
 	waitingPrefix  = coarsePrefix + "-ahead"
@@ -29,7 +30,7 @@ func (e extent) nameWith(prefix string) string {
 	return fmt.Sprintf("%s-%016d-%016d", prefix, e.first, e.last)
 }
 
-var prefixes = map[kind]string{sealed: sealedPrefix, tombstone: tombstonePrefix, derived: derivedPrefix, coarse: coarsePrefix}
+var prefixes = map[kind]string{sealed: sealedPrefix, tombstone: tombstonePrefix, derived: derivedPrefix, outline: outlinePrefix, coarse: coarsePrefix}
 
 func (s shape) fileName() string { return s.nameWith(prefixes[s.kind]) }
 
@@ -140,7 +141,7 @@ func (c chain) seals(e extent) bool {
 // primary run is missing data. Derived runs after a gap are left out.
 func chainOf(runs []*run) chain {
 	slices.SortFunc(runs, func(a, b *run) int {
-		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(a.kind, b.kind))
 	})
 	var c chain
 	for _, primary := range []bool{true, false} {

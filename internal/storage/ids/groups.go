@@ -29,7 +29,7 @@ type group struct {
 	// capacity is how many keys the filter has room for; 0 in a bare group.
 	capacity uint64
 	filter   filter
-	// unfiltered is the watermarks of the keys that had been forgotten when the filter was made.
+	// unfiltered is the watermarks of the keys that were not at hand when the filter was made.
 	unfiltered watermarks
 }
 

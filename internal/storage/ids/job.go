@@ -82,7 +82,7 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 		entries = min(b.Read/int(sealed.estimate(1))+1, entries)
 		spent.Read = b.Read
 	}
-	for n := 0; n < entries && !w.ended && len(w.pending) < b.Write; n++ {
+	for n := 0; n < entries && !w.ended && (len(w.pending) < b.Write || j.kind == outline); n++ {
 		switch e, wanted, ok := j.entries.next(); {
 		case wanted:
 			w.add(e)
@@ -94,11 +94,13 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 			w.end()
 		}
 	}
-	spent.Written, err = w.flush(b.Write)
+	if w.ended || j.kind != outline {
+		spent.Written, err = w.flush(b.Write)
+	}
 	return spent, err
 }
 
-// newMergeJob makes one run of several, or a tombstone of a single sealed piece.
+// newMergeJob makes one run of several, a derived run of held ones, or a tombstone of a single sealed piece.
 func (x *Index) newMergeJob(sources chain) (*job, error) {
 	j := &job{
 		shape: shape{sources[0].run.kind, extent{sources[0].first, sources.end()}},
@@ -106,6 +108,8 @@ func (x *Index) newMergeJob(sources chain) (*job, error) {
 	}
 	if date := x.plan.Load().HorizonMilli; j.kind == tombstone {
 		j.entries = &forgetter{stream: j.entries, unixMilli: date - strayMillis}
+	} else if j.kind == outline {
+		j.kind = derived
 	} else if len(sources) == 1 {
 		j.kind, j.entries = tombstone, &forgetter{stream: j.entries, unixMilli: date}
 	}

@@ -15,6 +15,8 @@ const (
 	// coarse is the derived run of release 0.1.0, which holds a hash and a stretch
 	// of positions. Such runs are read and merged, but no new keys go into them.
 	coarse kind = 'd'
+	// outline is a derived run whose entries are only in memory, if anywhere. See outline.go.
+	outline kind = 'o'
 	// sealed holds the whole key, the position and a digest of the payload.
 	sealed kind = 's'
 	// tombstone holds a limit for each gateway, and is a sealed run of the keys that no limit stands for.

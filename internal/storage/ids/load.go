@@ -59,12 +59,12 @@ func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
 		}
 		g.cover, g.watermarks = g.cover.union(p.run.cover, groupIntervals), g.watermarks.raisedTo(watermarks)
 		spent = len(watermarks) + 1
-		if g.filter == nil {
-			l.next = p.last + 1
-			return spent, nil
-		}
-		if p.run.kind == tombstone {
+		if g.filter != nil && (p.run.kind == tombstone || p.run.lacksEntries()) {
 			g.unfiltered = g.unfiltered.raisedTo(watermarks)
+		}
+		if g.filter == nil || p.run.lacksEntries() {
+			l.next, l.cursor = p.last+1, nil
+			return spent, nil
 		}
 		l.cursor = s.newCursor(p, loadPages)
 	}

@@ -29,7 +29,7 @@ func (c chain) nextMerge(span uint64) chain {
 		for i, p := range c {
 			// Stretches cannot be split, so a coarse run that is partly sealed stays out.
 			partial := p.run.kind == coarse && p.extent != p.run.extent
-			if 2*p.count() >= size || partial || p.run.kind == tombstone || p.run.damaged.Load() {
+			if 2*p.count() >= size || partial || p.run.kind == tombstone || p.run.kind == outline || p.run.damaged.Load() {
 				start = i + 1
 				continue
 			}

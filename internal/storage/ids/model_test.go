@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -51,7 +52,14 @@ func newModel(t *testing.T, seed uint64) *model {
 func (m *model) act() {
 	switch n := m.rng.IntN(100); {
 	case n < 25:
-		m.history.grow(m.rng, 1+m.rng.IntN(min(m.options.Span, 100)))
+		writes := 1 + m.rng.IntN(min(m.options.Span, 100))
+		if m.options.Key[0]%2 == 0 {
+			m.history.grow(m.rng, writes)
+		} else { // only runs of UUIDv7s are held
+			for range writes {
+				m.history.commitNow(1+m.rng.Uint32N(20), 20_000-m.rng.Int64N(100_000))
+			}
+		}
 		m.apply()
 		if n < 8 {
 			m.BoundReplay(1<<30, 1)
@@ -92,7 +100,7 @@ func (m *model) act() {
 }
 
 func (m *model) replan() {
-	m.learnHorizon(Plan{RunBytes: m.rng.IntN(4) * m.rng.IntN(40*m.options.Span+1), Tombstones: m.rng.IntN(4) > 0, Patient: m.rng.IntN(2) == 0})
+	m.learnHorizon(Plan{RunBytes: m.rng.IntN(4) * m.rng.IntN(40*m.options.Span+1), Tombstones: m.rng.IntN(4) > 0, Patient: m.rng.IntN(2) == 0, Hold: m.rng.IntN(3) > 0})
 }
 
 func (m *model) peer() *node {
@@ -124,6 +132,7 @@ func (m *model) crash() {
 	}
 	m.disk.PowerLoss(m.rng)
 	m.open()
+	m.replan()
 	if !m.hurt && m.Sealed() < promised {
 		m.t.Fatalf("sealed through %d before the power went, but %d after", promised, m.Sealed())
 	}
@@ -174,7 +183,7 @@ func (m *model) sample() {
 		if want > m.Covered() {
 			continue
 		}
-		if err := m.check(key, want); err != nil && !m.hurt && !m.failing && m.base <= m.Sealed() {
+		if err := m.check(key, want); err != nil && !errors.Is(err, ErrRebuilding) && !m.hurt && !m.failing && m.base <= m.Sealed() {
 			m.t.Fatalf("an index with nothing wrong cannot answer: %v", err)
 		}
 	}

@@ -15,6 +15,8 @@ type Plan struct {
 	// Patient says that the horizon will soon move on. So a run that reaches past it is
 	// waited for, and Sealed may stay that far short of what Seal has asked for.
 	Patient bool
+	// Hold keeps derived runs in memory, as far as there is room.
+	Hold bool
 }
 
 func (p *Plan) kindAhead() kind {

@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -63,6 +64,12 @@ type run struct {
 	cover             cover
 	root              []byte // links
 	damaged           atomic.Bool
+
+	// These are of an outline. memory is the whole run, unless that was lost in a restart.
+	// A lookup then keeps the watermarks here, and sets wanted if they do not rule its key out.
+	memory     []byte
+	watermarks atomic.Pointer[watermarks]
+	wanted     atomic.Bool
 }
 
 func (s shape) valid() bool {
@@ -105,7 +112,15 @@ func (r *run) readError(err error) error {
 	return fmt.Errorf("read %s: %w", r.name, err)
 }
 
-func (s *store) open(r *run) (disk.File, error) {
+// open gives a run's pages, wherever they are.
+func (s *store) open(r *run) (runFile, error) {
+	if r.held() {
+		return memoryFile{bytes.NewReader(r.memory)}, nil
+	}
+	return s.openFile(r)
+}
+
+func (s *store) openFile(r *run) (disk.File, error) {
 	if r.name == "" {
 		return nil, r.readError(fs.ErrNotExist)
 	}
@@ -116,7 +131,7 @@ func (s *store) open(r *run) (disk.File, error) {
 	return file, nil
 }
 
-func (s *store) readAt(r *run, file disk.File, buffer []byte, offset int64) error {
+func (s *store) readAt(r *run, file io.ReaderAt, buffer []byte, offset int64) error {
 	if n, err := disk.ReadAt(s.fs, file, buffer, offset); n < len(buffer) {
 		return r.readError(err)
 	}
@@ -194,7 +209,7 @@ func (s *store) readRun(of shape) (*run, error) { return s.readRunNamed(of, of.f
 
 func (s *store) readRunNamed(of shape, name string) (*run, error) {
 	r := &run{shape: of, name: name}
-	file, err := s.open(r)
+	file, err := s.openFile(r)
 	if err != nil {
 		return nil, err
 	}
@@ -250,5 +265,5 @@ func (r *run) decodeFooter(d *decoder) bool {
 	}
 	r.root = append(r.root, d.data...)
 	return !d.failed && stated == r.shape && r.watermarkBytes <= maxWatermarkBytes &&
-		len(r.root) > 0 && len(r.root)%linkBytes == 0
+		(len(r.root) == 0) == (r.kind == outline) && len(r.root)%linkBytes == 0
 }

@@ -176,9 +176,12 @@ func decodeWatermarks(data []byte) (f watermarks, ok bool) {
 type summary struct {
 	cover      cover
 	watermarks watermarks
+	// unbounded is set if some key is under no watermark. It is not stored.
+	unbounded bool
 }
 
 func (s *summary) note(gateway uint32, at cell) {
+	s.unbounded = s.unbounded || !watermarked(gateway, at)
 	s.cover = s.cover.with(at)
 	s.watermarks = s.watermarks.with(gateway, at)
 }

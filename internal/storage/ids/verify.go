@@ -40,6 +40,9 @@ func (s *store) verifyRun(r *run) error {
 	if err != nil {
 		return err
 	}
+	if r.lacksEntries() {
+		return nil
+	}
 	c := s.newCursor(piece{r.extent, r}, readAheadPages)
 	defer c.release()
 	var previous entry

@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -113,9 +114,12 @@ type view struct {
 	sealed       uint64 // the end of the primary pieces
 	intact       uint64 // the end of the primary pieces before any damage
 	oldestSealed piece  // of those that are intact, if run is set
-	broken       piece  // a damaged piece to rebuild from the log, if run is set
+	broken       piece  // a damaged or wanted piece to rebuild from the log, if run is set
 	toLoad       *group
 	toMerge      chain
+	toWrite      chain // held runs
+	toRebuild    piece // the newest that lacks its entries, if run is set
+	memory       int64 // of the held runs and the filters
 }
 
 // update publishes a changed copy of the view.
@@ -125,7 +129,12 @@ func (x *Index) update(change func(*view)) {
 	v := *x.view.Load()
 	change(&v)
 	v.sealed, v.intact, v.oldestSealed, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, piece{}, nil, nil
+	v.toWrite, v.toRebuild, v.memory = nil, piece{}, 0
+	var wanted piece
 	for _, p := range v.chain {
+		if v.memory += int64(len(p.run.memory)); p.run.lacksEntries() {
+			v.toRebuild = p
+		}
 		damaged := p.run.damaged.Load()
 		if p.run.kind == sealed && !damaged && v.oldestSealed.run == nil {
 			v.oldestSealed = p
@@ -136,17 +145,22 @@ func (x *Index) update(change func(*view)) {
 			}
 			v.sealed = p.last
 		}
+		if p.run.wanted.Load() {
+			wanted = p // the newest will be of use for longest
+		}
 		if damaged && v.broken.run == nil && (!p.run.kind.primary() || p.first > v.trimmed) {
 			v.broken = p
 		}
 	}
+	v.broken = cmp.Or(v.broken, wanted)
 	for _, g := range v.groups {
+		v.memory += int64(len(g.filter)) * filterBlockBytes
 		if !g.loaded && !v.chain.overlapping(g.extent).damaged() {
 			v.toLoad = g // the newest is the most useful
 		}
 	}
 	if !v.cramped {
-		v.toMerge = v.chain.nextMerge(x.span)
+		v.toMerge, v.toWrite = v.chain.nextMerge(x.span), v.chain.firstHeld(x.span)
 	}
 	x.view.Store(&v)
 }

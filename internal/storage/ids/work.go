@@ -71,10 +71,10 @@ func (x *Index) Urgency() Urgency {
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
 		sealDue && min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
-	case flushDue, sealDue, v.broken.run != nil, x.loadDue(v), len(v.garbage) > 0, x.mergeDue(v), x.wantsSpare(v),
+	case flushDue, sealDue, v.broken.run != nil, x.loadDue(v), len(v.garbage) > 0, x.mergeDue(v), x.spillDue(v), x.wantsSpare(v),
 		x.aheadUrgency() == Due:
 		return Due
-	case v.toMerge != nil, v.toLoad != nil, x.toForget(v) != nil:
+	case v.toMerge != nil, v.toLoad != nil, x.toForget(v) != nil, v.toWrite != nil, v.toRebuild.run != nil:
 		return Spare
 	}
 	return x.aheadUrgency()
@@ -132,7 +132,9 @@ func (x *Index) step(b Budget) (Spent, error) {
 	scanDue := x.planScan(v, b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.
 	if last, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < last || w.scanFailed) {
-		w.flushing = v.newFlushJob()
+		if w.flushing = v.newFlushJob(); x.mayHoldRun(v, w.flushing.summary) {
+			w.flushing.kind = outline
+		}
 	}
 	switch {
 	case w.flushing != nil:
@@ -154,6 +156,8 @@ func (x *Index) step(b Budget) (Spent, error) {
 		return Spent{Written: b.Write}, x.load(v, b.Write/int(v.chain.overlapping(v.toLoad.extent)[0].run.kind.estimate(1))+1)
 	case w.scanning != nil && b.Spare:
 		return x.advanceScan(b)
+	case v.toWrite != nil && b.Spare, x.spillDue(v):
+		return x.advanceMerge(v.toWrite, b)
 	case x.mergeDue(v):
 		return x.advanceMerge(v.toMerge, b)
 	case x.toForget(v) != nil && b.Spare:
@@ -171,12 +175,7 @@ func (x *Index) planScan(v *view, spare bool) (due bool) {
 	if v.broken.run != nil {
 		if w.scanning == nil || w.scanning.repairs == nil {
 			abandon(&w.scanning)
-			s := shape{v.broken.run.kind, extent{v.broken.first, min(v.broken.last, x.boundary(v.broken.first))}}
-			if s.kind == coarse {
-				s.kind = derived
-			}
-			w.scanning = x.newScanJob(s, 0)
-			w.scanning.repairs = v.broken.run
+			w.scanning = x.newRepairJob(v.broken)
 		}
 		return true
 	}
@@ -195,12 +194,25 @@ func (x *Index) planScan(v *view, spare bool) (due bool) {
 		if s.extent = x.fitToSpace(s.extent); !s.empty() {
 			w.scanning = x.newScanJob(s, 0)
 		}
+	case spare && v.toRebuild.run != nil:
+		w.scanning = x.newRepairJob(v.toRebuild)
 	case spare && x.plan.Load().RunBytes > 0 && !gap.empty():
 		if gap.last = min(gap.last, x.boundary(gap.first)); x.fitToSpace(gap) == gap {
 			w.scanning = x.newAheadJob(gap)
 		}
 	}
 	return due
+}
+
+// newRepairJob reads the start of a piece from the log again.
+func (x *Index) newRepairJob(p piece) *job {
+	s := shape{p.run.kind, extent{p.first, min(p.last, x.boundary(p.first))}}
+	if !s.kind.primary() {
+		s.kind = derived
+	}
+	j := x.newScanJob(s, 0)
+	j.repairs = p.run
+	return j
 }
 
 func (x *Index) advanceScan(b Budget) (Spent, error) {
@@ -229,7 +241,7 @@ func (x *Index) advanceMerge(sources chain, b Budget) (Spent, error) {
 		if err != nil {
 			return Spent{}, err
 		}
-		shrinks := len(sources) == 1 && !sources[0].run.cover.holdsUntimed()
+		shrinks := len(sources) == 1 && sources[0].run.kind == sealed && !sources[0].run.cover.holdsUntimed()
 		if free < 2*sources.bytes() && !shrinks { // a merge must not be what fills the disk
 			x.update(func(v *view) { v.cramped = true })
 			return Spent{}, nil

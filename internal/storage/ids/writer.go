@@ -108,7 +108,9 @@ func (w *writer) end() {
 	r.watermarkBytes, r.watermarkChecksum = uint32(len(watermarks)), crc32.Checksum(watermarks, castagnoli)
 	w.pending = w.store.appendFooter(append(w.pending, watermarks...), r)
 	r.size = w.offset + int64(len(w.pending))
-	w.ended = true
+	if w.ended = true; r.kind == outline {
+		w.keepInMemory()
+	}
 }
 
 // flush writes and syncs up to maxBytes of what is pending.
