@@ -1,6 +1,6 @@
 // Package formats holds samples of all that each release stores, and tests that
 // this release still opens them: a validator's data folder, a backup, a log with
-// waypoints, a folder with tombstones, outlines, an outbox's folder, and the note of an unfinished `weir write`.
+// waypoints, a folder with tombstones, an outbox's folder, and the note of an unfinished `weir write`.
 //
 // When a stored format changes, keep the old samples and add new ones:
 //

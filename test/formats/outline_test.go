@@ -45,7 +45,7 @@ func writeOutlines(t *testing.T, set string) {
 	index := openIndex(t, path)
 	index.SetPlan(ids.Plan{Hold: true})
 	for position := uint64(1); position <= records; position++ {
-		index.Add(position, outlinedKey(position))
+		index.Add(position, []record.Head{{Key: outlinedKey(position)}})
 	}
 	doDueWork(t, index)
 	must(t, os.CopyFS(filepath.Join(set, "outlines"), os.DirFS(path)))

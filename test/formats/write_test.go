@@ -25,7 +25,6 @@ func TestWriteSamples(t *testing.T) {
 	writeGatewayFiles(t, c, set)
 	writeWaypoints(t, set)
 	writeHorizon(t, set)
-	writeOutlines(t, set)
 }
 
 // writeFolders saves a data folder and a backup, and leaves the validator stopped.

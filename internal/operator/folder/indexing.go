@@ -60,9 +60,7 @@ func (f *Folder) indexEntries(entries []*raftpb.Entry) error {
 		if batch.Count > 0 && batch.First > f.index.Covered()+1 {
 			return fmt.Errorf("%w: no record holds position %d", ErrDamaged, f.index.Covered()+1)
 		}
-		for i := range batch.Heads {
-			f.index.Add(batch.First+uint64(i), batch.Heads[i].Key)
-		}
+		f.index.Add(batch.First, batch.Heads)
 		if err := f.writeIndex(); err != nil {
 			return err
 		}

@@ -51,9 +51,7 @@ func (n *Node) applyRecords(e *raftpb.Entry) error {
 		return err
 	}
 	if batch.Count > 0 {
-		for i := range batch.Heads {
-			n.index.Add(batch.First+uint64(i), batch.Heads[i].Key)
-		}
+		n.index.Add(batch.First, batch.Heads)
 		n.index.BoundReplay(batch.StoredBytes, n.options.ReplayBytes)
 		n.Ingress.Committed(n.tickedAt, batch)
 	}

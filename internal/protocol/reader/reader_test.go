@@ -60,9 +60,7 @@ func (s *script) apply(data []byte) {
 	s.must(errors.Join(err, applied.Err))
 	batch, err := s.OpenNext(e)
 	s.must(err)
-	for i, head := range batch.Heads {
-		s.index.Load().Add(batch.First+uint64(i), head.Key)
-	}
+	s.index.Load().Add(batch.First, batch.Heads)
 }
 
 func (s *script) command(c *wire.Command) {

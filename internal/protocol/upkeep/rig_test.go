@@ -182,7 +182,7 @@ func (r *rig) commit() {
 		s.Applied.Position++
 		write := record.Record{Key: keyAt(s.Applied.Position), KeyVersion: 1, Payload: make([]byte, payloadBytes), Signature: make([]byte, api.SignatureBytes)}
 		records[i] = write.Append(nil)
-		r.index.Add(s.Applied.Position, write.Key)
+		r.index.Add(s.Applied.Position, []record.Head{{Key: write.Key}})
 	}
 	draft, err := record.Pack(r.level, records, record.Quick)
 	r.must(err)

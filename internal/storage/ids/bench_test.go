@@ -71,7 +71,7 @@ func (w workload) run(b *testing.B) {
 					b.Fatalf("a new key gave %v, %v", match, err)
 				}
 			}
-			x.Add(position, key)
+			x.addKey(position, key)
 			if position%segmentWrites == 0 {
 				if w.retained > 0 && position > w.retained {
 					x.Seal(position - w.retained)
@@ -150,23 +150,25 @@ func benchmarkLoop(b *testing.B, ids idPattern) {
 	must(b, err)
 	// Keys are added a while after they are checked, as they are at commit.
 	const inFlight = 4096
-	keys := make([]record.Key, inFlight+DefaultSpan)
+	const batch = 256
+	heads := make([]record.Head, inFlight+DefaultSpan)
 	var position, doubts uint64
 	for b.Loop() {
 		i := position % DefaultSpan
 		if i == 0 {
 			b.StopTimer()
 			workload{}.work(b, x)
-			for n := range keys {
-				keys[n] = log.key(position + 1 + uint64(n))
+			for n := range heads {
+				heads[n].Key = log.key(position + 1 + uint64(n))
 			}
 			b.StartTimer()
 		}
-		if !x.IsNew(keys[i+inFlight]) {
+		if !x.IsNew(heads[i+inFlight].Key) {
 			doubts++
 		}
-		position++
-		x.Add(position, keys[i])
+		if position++; position%batch == 0 {
+			x.Add(position-batch+1, heads[i+1-batch:][:batch])
+		}
 	}
 	b.ReportMetric(float64(doubts)/float64(position), "finds/op")
 	must(b, x.Close())
@@ -180,7 +182,7 @@ type replayed struct {
 
 func (r replayed) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
 	for position := from; position <= through; position++ {
-		visit(position, &r.heads[position%uint64(len(r.heads))], int64(epochMillis+position/writesPerMilli))
+		visit(position, &r.heads[(position-1)%uint64(len(r.heads))], int64(epochMillis+position/writesPerMilli))
 	}
 	return nil
 }
@@ -196,13 +198,13 @@ func BenchmarkFollower(b *testing.B) {
 		if position%DefaultSpan == 0 {
 			b.StopTimer()
 			for p := position + 1; p <= position+DefaultSpan; p++ {
-				log.heads[p%(2*DefaultSpan)] = record.Head{Key: log.key(p), PayloadBytes: 160}
+				log.heads[(p-1)%(2*DefaultSpan)] = record.Head{Key: log.key(p), PayloadBytes: 160}
 			}
 			b.StartTimer()
 		}
 		position++
-		x.Add(position, log.heads[position%(2*DefaultSpan)].Key)
 		if position%batch == 0 {
+			x.Add(position-batch+1, log.heads[(position-batch)%(2*DefaultSpan):][:batch])
 			x.BoundReplay(batch*recordBytes, 16<<20)
 		}
 		if position%(32*batch) == 0 {

@@ -9,9 +9,8 @@ import (
 func (n *node) writeCoarseRun(e extent) {
 	t := newTable(e.first, e.last)
 	for position := e.first; position <= e.last; position++ {
-		t.add(position, n.probeFor(n.history.key(position)))
+		t.add([]probe{n.probeFor(n.history.key(position))})
 	}
-	t.settle()
 	var entries []entry
 	for exact := entriesOf(e, t); uint64(len(entries)) < e.count(); {
 		next, _, _ := exact.next()

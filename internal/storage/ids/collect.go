@@ -19,15 +19,14 @@ type collector interface {
 type derivedCollector struct{ table *table }
 
 func (c derivedCollector) collect(x *Index, e extent) (read int, err error) {
-	err = x.scanHeads(e, func(position uint64, h *record.Head, _ int64) {
-		c.table.add(position, x.probeFor(h.Key))
+	err = x.scanHeads(e, func(_ uint64, h *record.Head, _ int64) {
+		c.table.add([]probe{x.probeFor(h.Key)})
 		read += h.Size()
 	})
 	return read, err
 }
 
 func (c derivedCollector) finish(j *job) {
-	c.table.settle()
 	j.entries, j.summary = entriesOf(extent{c.table.first, c.table.last}, c.table), c.table.summary
 }
 

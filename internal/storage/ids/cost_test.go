@@ -125,7 +125,7 @@ func TestFullSizedRuns(t *testing.T) {
 	x, err := Open(memdisk.New(), log, Options{})
 	must(t, err)
 	for position := uint64(1); position <= DefaultSpan; position++ {
-		x.Add(position, log.key(position))
+		x.addKey(position, log.key(position))
 	}
 	for _, c := range []struct {
 		seal        uint64

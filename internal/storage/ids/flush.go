@@ -26,7 +26,6 @@ func (x *Index) BoundReplay(bytes, limit int) {
 		return
 	}
 	t.uncutBytes = 0
-	t.settle()
 	c := &cut{t, t.last, summary{slices.Clone(t.cover), slices.Clone(t.watermarks), t.unbounded}}
 	x.update(func(v *view) { v.cut = c })
 }

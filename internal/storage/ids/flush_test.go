@@ -22,7 +22,7 @@ func TestOnlyGatewaysThatWriteSpaceTheFlushes(t *testing.T) {
 func TestTablesThatWaitTogetherAreFlushedTogether(t *testing.T) {
 	n := newNode(t, newHistory().grow(seeded(1), 20*64), Options{Span: 64})
 	for position := uint64(1); position <= n.history.last(); position++ {
-		if n.Add(position, n.history.key(position)); position == 10 {
+		if n.addKey(position, n.history.key(position)); position == 10 {
 			n.BoundReplay(1<<20, 1)
 			_, err := n.Work(1<<20, false) // so that the next run starts inside a table
 			must(t, err)

@@ -126,10 +126,19 @@ func (n *node) trimTo(position uint64) {
 	n.base = max(n.base, position)
 }
 
+func (x *Index) addKey(position uint64, key record.Key) { x.Add(position, []record.Head{{Key: key}}) }
+
 // apply adds what the index lacks, as far as it may.
 func (n *node) apply() {
-	for p := n.Covered() + 1; p > n.base && p <= n.history.last() && !n.Full(); p++ {
-		n.Add(p, n.history.key(p))
+	for p := n.Covered() + 1; p > n.base && p <= n.history.last() && !n.Full(); p = n.Covered() + 1 {
+		heads := make([]record.Head, min(1+p%50, n.history.last()+1-p, n.span))
+		if n.view.Load().frozen > 0 { // so that it stops as soon as it is full
+			heads = heads[:min(uint64(len(heads)), n.boundary(p)+1-p)]
+		}
+		for i := range heads {
+			heads[i].Key = n.history.key(p + uint64(i))
+		}
+		n.Add(p, heads)
 	}
 }
 

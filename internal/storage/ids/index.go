@@ -12,6 +12,7 @@
 package ids
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,12 +24,14 @@ import (
 )
 
 const (
-	// DefaultSpan is the number of writes in a table unless Options says otherwise.
+	// DefaultSpan is the number of writes in a span unless Options says otherwise.
 	DefaultSpan = 1 << 20
+	// maxTable is the most writes in a table. One is filling and one is spare, at 12 bytes a write.
+	maxTable = 1 << 18
 	// maxSpan keeps the positions of the largest merged run within 32 bits.
 	maxSpan = 1 << 22
-	// maxFrozen is how many tables may wait for the disk before the index is Full.
-	maxFrozen = 2
+	// frozenSpans is how many spans of tables may wait for the disk before the index is Full.
+	frozenSpans = 2
 )
 
 // ErrDamaged reports a run that is missing or fails its checks.
@@ -49,12 +52,14 @@ type Source interface {
 type Options struct {
 	// Key keys the hashes and digests. It is secret, and the same on all validators.
 	Key [32]byte
-	// Span is the number of writes in a table, or 0 for DefaultSpan. The memory
-	// for filters and the sizes of runs are multiples of it.
+	// Span is a number of writes, or 0 for DefaultSpan. The memory for
+	// filters and the sizes of runs are multiples of it.
 	Span int
 	// Stagger, from 0 to 1, shifts the positions at which tables fill up, so
 	// that validators do not all flush at once.
 	Stagger float64
+
+	maxTable uint64 // for tests
 }
 
 // Stats describes the index's use of the disk.
@@ -73,10 +78,11 @@ type Stats struct {
 // goroutine, the loop. The other methods are safe on any goroutine.
 type Index struct {
 	store
-	log   Source
-	span  uint64
-	saved savedTops // as Open found them
-	shift uint64    // a table ends where position+shift is a multiple of span
+	log         Source
+	span        uint64
+	saved       savedTops // as Open found them
+	shift       uint64    // a span ends where position+shift is a multiple of span, and a table likewise
+	tableWrites uint64
 
 	active      *table                // the loop's own; nil until the next Add
 	tops        tops                  // the loop's own
@@ -108,6 +114,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 		return nil, fmt.Errorf("the ID index's stagger is %v, but must be from 0 to 1", o.Stagger)
 	}
 	x := &Index{log: log, span: uint64(o.Span), shift: uint64(o.Stagger * float64(o.Span))}
+	x.tableWrites = min(x.span, cmp.Or(o.maxTable, maxTable))
 	x.plan.Store(&Plan{})
 	x.tops = newTops(x.span)
 	x.fs, x.secret = fs, newSecret(o.Key)
@@ -128,42 +135,49 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	return x, nil
 }
 
-// Add notes the key at the position after Covered, and ignores earlier ones.
+// Add notes the keys at the positions from first on, and ignores those through Covered.
 // A gap would make its keys new again, so Add panics at one.
-func (x *Index) Add(position uint64, key record.Key) {
-	covered := x.Covered()
-	if position <= covered {
-		return
-	}
-	if position != covered+1 {
-		panic(fmt.Sprintf("ids: position %d added after %d", position, covered))
-	}
-	if x.active != nil && position != x.active.last+1 {
-		x.freeze() // a transfer has overtaken it
-	}
-	if x.active == nil {
-		x.active = x.nextTable(position)
-		x.update(func(v *view) { v.tables = append(slices.Clip(v.tables), x.active) })
-	}
-	p := x.probeFor(key)
-	x.active.add(position, p)
-	x.tops.add(position, p)
-	x.added.Store(position)
-	if position == x.active.limit {
-		x.freeze()
+func (x *Index) Add(first uint64, heads []record.Head) {
+	var probes [batchKeys]probe
+	for end := first + uint64(len(heads)); first < end; {
+		position := x.Covered() + 1
+		if position < first {
+			panic(fmt.Sprintf("ids: position %d added after %d", first, position-1))
+		}
+		if position >= end {
+			return
+		}
+		if x.active != nil && position != x.active.last+1 {
+			x.freeze() // a transfer has overtaken it
+		}
+		if x.active == nil {
+			x.active = x.nextTable(position)
+			x.update(func(v *view) { v.tables = append(slices.Clip(v.tables), x.active) })
+		}
+		batch := probes[:min(batchKeys, end-position, x.active.limit+1-position)]
+		for i := range batch {
+			batch[i] = x.probeFor(heads[position-first+uint64(i)].Key)
+		}
+		x.tops.add(position, batch)
+		x.active.add(batch)
+		x.added.Store(x.active.last)
+		if x.active.last == x.active.limit {
+			x.freeze()
+		}
 	}
 }
 
 func (x *Index) freeze() {
-	x.active.settle()
 	x.active.tops = tops{slices.Clone(x.tops.highest), x.tops.unbroken}
 	x.active = nil
 	x.update(func(v *view) { v.frozen, v.cut = v.frozen+1, nil })
 }
 
 // boundary is the end of the span that holds position.
-func (x *Index) boundary(position uint64) uint64 {
-	return position + (x.span-(position+x.shift)%x.span)%x.span
+func (x *Index) boundary(position uint64) uint64 { return x.endOf(x.span, position) }
+
+func (x *Index) endOf(writes, position uint64) uint64 {
+	return position + (writes-(position+x.shift)%writes)%writes
 }
 
 // IsNew reports that key was certainly never added. False means "ask Find".
@@ -186,14 +200,16 @@ func (x *Index) IsNew(key record.Key) bool {
 	return true
 }
 
-// Span is the number of writes in a table.
+// Span is that of the Options.
 func (x *Index) Span() uint64 { return x.span }
 
 // Covered is the last position that the index knows.
 func (x *Index) Covered() uint64 { return max(x.added.Load(), x.view.Load().chain.end()) }
 
 // Full reports that the caller must stop adding until Work has caught up.
-func (x *Index) Full() bool { return x.view.Load().frozen >= maxFrozen }
+func (x *Index) Full() bool { return x.full(x.view.Load()) }
+
+func (x *Index) full(v *view) bool { return uint64(v.frozen)*x.tableWrites >= frozenSpans*x.span }
 
 // Seal asks Work to make primary data through a position.
 func (x *Index) Seal(through uint64) {

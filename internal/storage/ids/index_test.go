@@ -231,7 +231,7 @@ func (skippingLog) Scan(_, _ uint64, _ func(uint64, *record.Record)) error { ret
 func TestSkippedRecordsAreAnError(t *testing.T) {
 	x, err := Open(memdisk.New(), skippingLog{}, Options{Span: 64})
 	must(t, err)
-	x.Add(1, record.Key{Gateway: 1})
+	x.addKey(1, record.Key{Gateway: 1})
 	x.Seal(1)
 	_, findErr := x.Find(record.Key{Gateway: 1}, nil)
 	_, workErr := x.Work(1<<20, false)
@@ -242,7 +242,7 @@ func TestSkippedRecordsAreAnError(t *testing.T) {
 
 func TestFindWhileEverythingMoves(t *testing.T) {
 	n := newNode(t, newHistory().grow(seeded(1), 20_000), Options{Span: 64})
-	n.Add(1, n.history.key(1))
+	n.addKey(1, n.history.key(1))
 	var stop atomic.Bool
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -268,7 +268,7 @@ func TestFindWhileEverythingMoves(t *testing.T) {
 	}
 	for p := uint64(2); p <= n.history.last() && !t.Failed(); {
 		if !n.Full() {
-			n.Add(p, n.history.key(p))
+			n.addKey(p, n.history.key(p))
 			n.BoundReplay(1000, 20_000)
 			p++
 		}

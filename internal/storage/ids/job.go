@@ -75,7 +75,9 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 		if j.writer, err = x.createWriter(j.shape, filePrefix+j.temp+tempSuffix); err != nil {
 			return spent, err
 		}
-		j.writer.summary = j.summary
+		if j.writer.summary = j.summary; j.kind == outline {
+			j.writer.pending = make([]byte, 0, derived.estimate(j.count())+pageBytes*4+3*int64(len(j.watermarks)))
+		}
 	}
 	w, entries := j.writer, stepEntries
 	if j.kind == tombstone && j.sources != nil { // it may read much and write nothing

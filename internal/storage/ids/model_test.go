@@ -41,7 +41,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	rng, h := seeded(seed), newHistory()
 	spans := []int{1, 7, 64, 64, 300, 2048}
 	next := func() *node {
-		return newNode(t, h, Options{Key: [32]byte{byte(seed)}, Span: spans[rng.IntN(len(spans))], Stagger: rng.Float64()})
+		return newNode(t, h, Options{Key: [32]byte{byte(seed)}, Span: spans[rng.IntN(len(spans))], Stagger: rng.Float64(), maxTable: 40 * rng.Uint64N(3)})
 	}
 	m := &model{node: next(), rng: rng}
 	spans = spans[2:]

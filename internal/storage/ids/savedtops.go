@@ -16,7 +16,7 @@ import (
 const topsName = coarsePrefix + "-tops"
 
 // savedTops bounds every timed ID through a position, as tops does. It is saved
-// after each table, so that after a restart an outbox of old IDs is known to be
+// after each span, so that after a restart an outbox of old IDs is known to be
 // new without the filters, which take a slow disk half a minute to load.
 // It never changes. The zero value bounds nothing.
 type savedTops struct {

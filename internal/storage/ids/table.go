@@ -12,9 +12,9 @@ const (
 	offsetMask = 1<<offsetBits - 1
 )
 
-// batchSlots is how many keys go into the slots at once. Each is a cache miss,
+// batchKeys is how many keys go into a table at once. Each is a cache miss,
 // and the processor can wait for them all together.
-const batchSlots = 16
+const batchKeys = 32
 
 // table holds the hashes and positions of consecutive writes, by linear
 // probing. Any goroutine may look for candidates while one adds. The other
@@ -22,11 +22,7 @@ const batchSlots = 16
 type table struct {
 	first, limit uint64
 	slots        []atomic.Uint64
-	// batch is the latest keys. Each stays until after it is in the slots, so a
-	// reader that looks here first cannot miss one.
-	batch [batchSlots]atomic.Uint64
 
-	batched    int // how many in batch are not yet in the slots
 	last       uint64
 	uncutBytes int // of log, since the last cut
 	gateways   int // that have a watermark
@@ -36,22 +32,22 @@ type table struct {
 }
 
 func newTable(first, limit uint64) *table {
-	return &table{first: first, limit: limit, slots: make([]atomic.Uint64, (limit-first+1)*3/2+1)}
+	return &table{first: first, limit: limit, last: first - 1, slots: make([]atomic.Uint64, (limit-first+1)*3/2+1)}
 }
 
 // nextTable starts a table at a position, and takes the spare one if there is one.
 func (x *Index) nextTable(first uint64) *table {
 	t := x.spare.Swap(nil)
 	if t == nil {
-		return newTable(first, x.boundary(first))
+		return newTable(first, x.endOf(x.tableWrites, first))
 	}
-	t.first, t.limit = first, x.boundary(first)
+	t.first, t.limit, t.last = first, x.endOf(x.tableWrites, first), first-1
 	return t
 }
 
-// wantsSpare reports that the next table is lacking, and needed within half a span.
+// wantsSpare reports that the next table is lacking, and needed within half a table.
 func (x *Index) wantsSpare(v *view) bool {
-	return x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+x.span/2 > v.tables[0].limit
+	return x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+x.tableWrites/2 > v.tables[0].limit
 }
 
 // prepareTable makes the spare table and touches its memory. In a virtual
@@ -61,7 +57,7 @@ func (x *Index) prepareTable() {
 	if !x.wantsSpare(x.view.Load()) {
 		return
 	}
-	t := newTable(1, x.span)
+	t := newTable(1, x.tableWrites)
 	for i := 0; i < len(t.slots); i += slotsPerPage {
 		t.slots[i].Store(0)
 	}
@@ -85,44 +81,33 @@ func (t *table) after(i int) int {
 	return i + 1
 }
 
-func (t *table) add(position uint64, p probe) {
-	t.batch[t.batched].Store(p.hash<<offsetBits | (position - t.first + 1))
-	if t.batched++; t.batched == batchSlots {
-		t.settle()
+// add takes the keys that follow the last.
+func (t *table) add(probes []probe) {
+	for i := range probes {
+		t.slots[t.home(probes[i].hash)].Load() // only to start the fetch
 	}
-	t.last = position
-	if !t.watermarks.mayHold(p.gateway, 0) && p.cell < untimed {
-		t.gateways++
-	}
-	t.note(p.gateway, p.cell)
-}
-
-// settle moves the batch into the slots. It must follow the last add.
-func (t *table) settle() {
-	for n := range t.batched {
-		t.slots[t.home(t.batch[n].Load()>>offsetBits)].Load() // only to start the fetch
-	}
-	for n := range t.batched {
-		slot := t.batch[n].Load()
-		i := t.home(slot >> offsetBits)
-		for t.slots[i].Load() != 0 {
-			i = t.after(i)
+	for i := range probes {
+		p := &probes[i]
+		if !t.watermarks.mayHold(p.gateway, 0) && p.cell < untimed {
+			t.gateways++
 		}
-		t.slots[i].Store(slot)
+		t.note(p.gateway, p.cell)
 	}
-	t.batched = 0
+	for i := range probes {
+		at := t.home(probes[i].hash)
+		for t.slots[at].Load() != 0 {
+			at = t.after(at)
+		}
+		t.last++
+		t.slots[at].Store(probes[i].hash<<offsetBits | (t.last - t.first + 1))
+	}
 }
 
 func (t *table) position(slot uint64) uint64 { return t.first + slot&offsetMask - 1 }
 
-// candidates yields the positions whose keys have this hash, perhaps twice.
+// candidates yields the positions whose keys have this hash.
 func (t *table) candidates(hash uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for n := range t.batch {
-			if slot := t.batch[n].Load(); slot>>offsetBits == hash && slot != 0 && !yield(t.position(slot)) {
-				return
-			}
-		}
 		for i := t.home(hash); ; i = t.after(i) {
 			slot := t.slots[i].Load()
 			if slot == 0 || slot>>offsetBits == hash && !yield(t.position(slot)) {
@@ -140,14 +125,17 @@ func (t *table) addTo(f filter) {
 	}
 }
 
-// entriesOf returns the derived entries of some settled positions, in order. Their
+// entriesOf returns the derived entries of some positions, in order. Their
 // number must fit in offsetBits. Any goroutine may call it.
 func entriesOf(e extent, tables ...*table) stream {
 	keys := make([]uint64, 0, e.count())
 	for _, t := range tables {
+		// One test leaves out both the empty slots and the other positions, and is seldom mispredicted.
+		first := max(e.first, t.first)
+		least, count, shift := first-t.first+1, max(e.last+1, first)-first, t.first-1-e.first
 		for i := range t.slots {
-			if slot := t.slots[i].Load(); slot != 0 && e.first <= t.position(slot) && t.position(slot) <= e.last {
-				keys = append(keys, slot&^offsetMask|(t.position(slot)-e.first))
+			if slot := t.slots[i].Load(); slot&offsetMask-least < count {
+				keys = append(keys, slot+shift)
 			}
 		}
 	}

@@ -21,13 +21,15 @@ func topOf(highest []uint64, gateway uint32) *uint64 { return &highest[int(gatew
 
 func (t *tops) covers(g *group) bool { return t.unbroken.first <= g.first && g.last <= t.unbroken.last }
 
-func (t *tops) add(position uint64, p probe) {
-	if position != t.unbroken.last+1 {
-		t.unbroken.first = position
+func (t *tops) add(first uint64, probes []probe) {
+	if first != t.unbroken.last+1 {
+		t.unbroken.first = first
 	}
-	t.unbroken.last = position
-	if top := topOf(t.highest, p.gateway); p.cell < untimed {
-		*top = max(*top, p.high)
+	t.unbroken.last = first + uint64(len(probes)) - 1
+	for i := range probes {
+		if top := topOf(t.highest, probes[i].gateway); probes[i].cell < untimed {
+			*top = max(*top, probes[i].high)
+		}
 	}
 }
 

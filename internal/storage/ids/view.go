@@ -195,9 +195,12 @@ func (x *Index) install(r *run) {
 
 // retire drops the first table, which is frozen and wholly in the chain.
 func (x *Index) retire(before *view) {
-	if before.frozen == 1 || before.tables[1].last > before.chain.end() { // or the next one's replace them at once
-		x.saveTops(&before.tables[0].tops, before.groups)
+	t := before.tables[0]
+	replaced := before.frozen > 1 && before.tables[1].last <= before.chain.end() // at once, by the next one's
+	if !replaced && x.boundary(x.worker.topsAt+1) <= t.last {
+		x.worker.topsAt = t.last
+		x.saveTops(&t.tops, before.groups)
 	}
-	groups := before.groups.absorb(before.tables[0], before.chain.forgotten(), x.span)
+	groups := before.groups.absorb(t, before.chain.forgotten(), x.span)
 	x.update(func(v *view) { v.tables, v.frozen, v.groups = slices.Clone(v.tables[1:]), v.frozen-1, groups })
 }

@@ -29,7 +29,8 @@ const pressingSpans = 4
 // yields to a more urgent one between steps.
 type worker struct {
 	flushing, scanning, merging *job
-	scanFailed                  bool // the last step of scanning failed
+	topsAt                      uint64 // the position at which the tops were last due to be saved
+	scanFailed                  bool   // the last step of scanning failed
 	ahead                       ahead
 	loading                     *loader
 	incoming                    *incoming
@@ -67,7 +68,7 @@ func (x *Index) Urgency() Urgency {
 	_, sealDue := x.toSeal(v)
 	_, flushDue := v.toFlush()
 	switch {
-	case v.frozen >= maxFrozen,
+	case x.full(v),
 		v.frozen > 0 && x.added.Load() > v.tables[0].limit+x.span*7/8,
 		sealDue && min(x.target.Load(), x.Covered()) > v.sealed+pressingSpans*x.span:
 		return Pressing
