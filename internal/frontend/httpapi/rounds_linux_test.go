@@ -12,13 +12,18 @@ import (
 	"net/http"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/sockets"
 )
 
 const healthCheck = "GET /healthz HTTP/1.1\r\nHost: weir\r\n\r\n"
@@ -240,4 +245,78 @@ func TestShutdownAnswersTheRoundsWritesAndClosesTheRest(t *testing.T) {
 		t.Errorf("the write got %d %v", a.status, a.header)
 	}
 	check(t, <-stopped)
+}
+
+func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	budget := limits.New(config.Limits{Connections: 3})
+	accepting := clientListener{budget.Listen(sockets.Listen(listener), 0)}
+	r, err := newRounds(&Server{})
+	check(t, err)
+	defer r.set.Close()
+
+	now := time.Now()
+	var clients []*client
+	for _, age := range []time.Duration{limits.IdleTimeout, limits.IdleTimeout, limits.IdleTimeout - time.Second} {
+		(&door{t: t, addr: listener.Addr().String()}).dial("")
+		accepted, err := accepting.Accept()
+		check(t, err)
+		c := accepted.(*client)
+		defer c.Close()
+		check(t, c.socket.Detach())
+		r.seat([]*client{c}, now.Add(-age))
+		clients = append(clients, c)
+	}
+	clients[1].stage = submitted
+	r.sweep(now, false)
+	if left := slices.Collect(r.set.All()); len(left) != 2 || slices.Contains(left, clients[0]) || budget.Connections.Used() != 2 {
+		t.Errorf("%d connections are left, and hold %d places", len(left), budget.Connections.Used())
+	}
+}
+
+// watchedCores keeps the longest queue of which it was told.
+type watchedCores struct{ yields, behind atomic.Int64 }
+
+func (w *watchedCores) Yield() { w.yields.Add(1) }
+func (w *watchedCores) Behind(requests int, _ time.Duration) {
+	w.behind.Store(max(w.behind.Load(), int64(requests)))
+}
+
+func TestRoundsThatFallBehindSaySoAndYield(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const crowd = 3 * groupSize
+	var (
+		cores   watchedCores
+		stall   atomic.Bool
+		proceed = make(chan struct{})
+	)
+	d := open(t, config.Limits{})
+	d.Cores, d.fake.OnSubmit = &cores, func() {
+		if stall.CompareAndSwap(true, false) {
+			<-proceed
+			time.Sleep(longestRun)
+		}
+	}
+	var callers []*caller
+	for range crowd + 1 {
+		callers = append(callers, d.callInRounds())
+	}
+	stall.Store(true)
+	callers[0].send(rawWrite(goodWrite))
+	servicetest.Eventually(t, "a round to stall", func() bool { return !stall.Load() })
+	yields := cores.yields.Load()
+	for _, c := range callers[1:] {
+		c.send(rawWrite(goodWrite))
+	}
+	close(proceed)
+	for _, c := range callers {
+		if a := c.next(); a.status != http.StatusOK {
+			t.Fatalf("got %d %s", a.status, a.body)
+		}
+	}
+	if cores.behind.Load() < groupSize || cores.yields.Load() == yields {
+		t.Errorf("it was told of %d requests unread, and of %d yields", cores.behind.Load(), cores.yields.Load()-yields)
+	}
 }
