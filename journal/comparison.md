@@ -87,6 +87,8 @@ Commit `7b53e56`, on other machines, gave 38,900 against 31,900, and 37,100 agai
 
 So it is no regression that these machines can show. The driver's tunnel used 92% of a core with each build. A driver spread over several machines would settle the ratio.
 
+With [single writes in rounds](single-writes-in-rounds.md), five machines gave 63,778 against NATS's 34,157 and etcd's 31,158. The tunnel is still the limit. At a window of 4,096 Weir fell to 51,219, with a p99 of 585 ms, and three writes timed out in one run. One run of NATS reached 47,761.
+
 ## Syncs of 50 ms
 
 This sweep chose the windows of `plans/one-machine.yaml`. It ran five servers on one busy machine, for 3 s a setting, so only the order of its figures means anything.

@@ -1,6 +1,6 @@
 # Eight signatures at a time
 
-**Problem.** With Ed25519, a check was the largest single cost of a write: a third of a validator's time in a rush on 2-core machines. Whatever a validator accepts, `crypto/ed25519` must accept too, since readers check the stored signatures with libraries of their own.
+**Problem.** With Ed25519, a check was the largest single cost of a write: over a quarter of a validator's time in a rush on 2-core machines. Whatever a validator accepts, `crypto/ed25519` must accept too, since readers check the stored signatures with libraries of their own.
 
 ## The roofline
 
@@ -34,7 +34,7 @@ It keeps no state, so a forger or a million gateways cost the same as one heavy 
 
 A pass costs the same however full it is, so the gain depends on [gathering single writes](single-writes-in-rounds.md). Callers that have a goroutine each, such as gRPC's, share a pass only while they wait for a turn, which is when it matters.
 
-Multiplication is half of a pass. A squaring of its own would save about a tenth, for half as much assembly again, and was not built.
+Multiplication is nearly two thirds of a pass. A squaring of its own would save about a tenth, for half as much assembly again, and was not built.
 
 ## Why the verdicts are the same
 

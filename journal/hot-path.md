@@ -42,8 +42,7 @@ Before that, delay is the limit. Flow control holds a write's wait near 100 ms, 
 When an overload begins, the fair rate falls too far, and goodput dips by up to half for a second.
 Between sites 80 ms apart the window and the fair rate wait for each other, and goodput grows by only 6% a second.
 
-Ed25519 signatures are checked one at a time. Checking them in batches could halve their cost, but the batch equation accepts some signatures that the single one refuses,
-so every validator and `weir verify` would have to change together. It was not tried.
+Ed25519 signatures were then checked one at a time. They are now checked [eight at a time](eight-signatures-at-a-time.md).
 
 ## What stops nine machines
 
