@@ -1,5 +1,7 @@
 # Sealing from memory
 
+This is release 0.2.0. [A horizon for IDs](a-horizon-for-ids.md) says what is left of it.
+
 ## The problem
 
 With 1 GiB of retention, a long month-end ran at 35,767 writes a second with a p99 of 451 ms. The leader handed over ten times for a stalled disk, and the log grew to 8.5 GiB. JSON transfers ran at 50,236, against 76,000 without a retention.

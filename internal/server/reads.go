@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -59,7 +60,9 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 		if err := v.Await(ctx, minPosition); err != nil {
 			return api.Record{}, err
 		}
-		if found, ok, err := v.Reader.Lookup(gateway, id); ok || err != nil {
+		// Like not_found, too_old says where the write is not, which takes current knowledge.
+		found, ok, err := v.Reader.Lookup(gateway, id)
+		if failure, failed := errors.AsType[*api.Error](err); ok || failed && failure.Reason != api.TooOld {
 			return found, err
 		}
 	}

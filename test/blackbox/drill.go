@@ -42,7 +42,7 @@ func runDrill(ctx context.Context, weir, dir string, seed uint64) (seen *drill, 
 	if err := h.setUp(ctx, settings{bound: settingsFor(seed).bound}); err != nil {
 		return nil, err
 	}
-	if err := h.run(ctx, "retention", "--max-bytes", "2MiB", "--remember-ids", "20s"); err != nil {
+	if err := h.run(ctx, "retention", "--max-bytes", "2MiB", "--remember-ids", "8s"); err != nil {
 		return nil, err
 	}
 	d := &driller{injector: injector{host: h, rng: rand.New(rand.NewPCG(seed, 0))}}

@@ -113,7 +113,33 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return nil, fmt.Errorf("the log ends at position %d, but later IDs are sealed in with the earlier ones; "+
 			"use another validator's folder, or a backup", r.End.Position)
 	}
-	return r, r.force(ctx, current)
+	if err := r.force(ctx, current); err != nil {
+		return r, err
+	}
+	return r, f.keepHorizon(r.Cluster, r.snapshot.Checkpoint.DateUnixMilli)
+}
+
+// keepHorizon gives the new epoch a trim that the validator had acted on by a peer's word,
+// and that its log lacks. The records would otherwise be readable without their IDs.
+func (f *Folder) keepHorizon(c *wire.Cluster, unixMilli int64) error {
+	forgotten, through := f.index.Forgotten(), f.Log.Base()
+	if forgotten <= c.Horizon.GetPosition() {
+		return nil
+	}
+	if forgotten > through.Position {
+		index, err := f.Log.IndexOf(forgotten)
+		if err == nil {
+			through, err = f.Log.MarkAt(index)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if through.Index > c.Trim.GetIndex() {
+		c.Trim = wire.MarkOf(through)
+	}
+	c.Horizon, c.Remembered = &wire.PastTrim{Position: forgotten, UnixMilli: unixMilli}, nil
+	return nil
 }
 
 func (f *Folder) newRecovery(founder Founder) (*Recovery, error) {

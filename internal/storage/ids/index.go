@@ -225,6 +225,9 @@ func (x *Index) Seal(through uint64) {
 // to be damaged. Finding damage lowers it until the repair.
 func (x *Index) Sealed() uint64 { return x.view.Load().intact }
 
+// Forgotten is the last position whose ID may have been forgotten.
+func (x *Index) Forgotten() uint64 { return x.view.Load().chain.forgotten() }
+
 // SealedAfter is how far whole IDs follow a position, up to Sealed, before any tombstone.
 func (x *Index) SealedAfter(position uint64) uint64 {
 	v := x.view.Load()

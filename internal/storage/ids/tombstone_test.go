@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/weirlog/weir/internal/storage/record"
@@ -130,5 +131,27 @@ func TestATombstoneComesWholeFromOnePeer(t *testing.T) {
 		}
 		n.fetchAll(peers[1], writes)
 		n.checkEvery(499)
+	}
+}
+
+func TestThreeYearsComeInOneReply(t *testing.T) {
+	const writes = 2_400_000_000_000
+	old, last := newNode(t, newHistory(), Options{}), record.Key{Gateway: 1, ID: timedID(epochMillis, 1, 1)}
+	w, err := old.createWriter(shape{tombstone, extent{1, writes}}, "ids-test.tmp")
+	must(t, err)
+	w.add(limitEntry(1, limit{}.raisedTo(sortKeyOf(last))))
+	w.end()
+	_, err = w.flush(1 << 20)
+	must(t, errors.Join(err, w.commit(w.run.name)))
+	old.open()
+
+	n := newNode(t, newHistory(), Options{})
+	n.SetPlan(Plan{Horizon: writes})
+	_, err = n.fetch(old, writes)
+	must(t, err)
+	n.open()
+	n.addKey(writes+1, record.Key{Gateway: 2})
+	if n.settle(Idle); n.Sealed() != writes || n.IsNew(last) || !n.doubted(last) || n.memory() > 0 {
+		t.Errorf("it has sealed through %d, with %d bytes of filters", n.Sealed(), n.memory())
 	}
 }
