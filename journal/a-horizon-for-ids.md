@@ -30,6 +30,19 @@ Validators make tombstones at different moments. One leader could call a write t
 
 A limit changes its page of gateways. Under a stream of late retries a joining validator would never have fetched a consistent set of pages, so it accepts a page that differs only in higher limits.
 
+## A hundred retentions
+
+Five validators of `0f16905` shared one 8-core machine, with the reference disk modelled, for one run of 20 minutes at 25,000 writes a second. Sizes were a sixteenth of the month-end's: 64 MiB of retention, 4 MiB files, a span of 65,536 and 2,200 gateways. Every promise held.
+One validator lost power three times and was wiped three times, each for a second, both early and late. The other figures are one untouched follower's means. `TestNothingGrowsThroughAHundredRetentions` counts the same in bytes.
+
+| | Retentions 2 to 13 | Retentions 96 to 107 |
+| --- | --- | --- |
+| The folder without its reserve, MB | 82.7 | 83.1 |
+| Resident memory, MiB | 190 | 194 |
+| Index bytes written a record | 6.2 | 6.1 |
+| From a power cut to being current, s | 4.9, 5.0, 5.1 | 4.8, 4.5, 4.2 |
+| From a wipe to voting, s | 16.9, 18.4, 16.3 | 18.0, 17.9, 19.1 |
+
 ## The derived index in a rush
 
 What was left was 6 bytes a record of derived runs, which a short retention deletes within two minutes.
