@@ -66,9 +66,11 @@ func (s *Sequencer) enqueue(w *write) {
 
 // turnAway refuses a write that cannot have its credit back.
 func (s *Sequencer) turnAway(w *write) {
-	if w.verdict = wire.Receipt_LOOKUPS_BUSY; w.chain != nil {
-		w.verdict = w.keepOrder(wire.Receipt_OUT_OF_ORDER)
+	verdict := wire.Receipt_LOOKUPS_BUSY
+	if w.chain != nil && w.offset() > 0 {
+		verdict = wire.Receipt_OUT_OF_ORDER
 	}
+	w.verdict = w.keepOrder(verdict)
 	w.settle()
 	s.release(w)
 }

@@ -93,3 +93,23 @@ func TestAnEarlyRequestThatCannotBeSetAsideIsRefusedAtOnce(t *testing.T) {
 	c.wait(0)
 	c.expectDrained()
 }
+
+func TestTheFirstWriteOfASequenceIsNeverOutOfOrder(t *testing.T) {
+	c := newScript(t)
+	c.send("b", c.windowsOf(2, 1.5)...)
+	c.work()
+	c.doubtful = true
+	c.forwardChain("a", 1, 0, charge, refund)
+	c.work()
+	c.wait(longestWait + 2*sweepEvery)
+	c.expectAll("a", "#0 lookups_busy", "#1 out_of_order")
+
+	c.commitAll()
+	c.doubtful = false
+	c.forwardChain("a", 1, 0, charge) // as from a proxy that sends a request twice
+	c.wait(0)
+	c.commitAll()
+	if told := c.news("a"); len(told) != 1 || strings.Contains(told[0], "out_of_order") {
+		t.Fatalf("it was told %q", told)
+	}
+}

@@ -200,7 +200,7 @@ func (w *write) keepOrder(verdict wire.Receipt_Verdict) wire.Receipt_Verdict {
 	case w.chain == nil:
 	case verdict != wire.Receipt_COMMITTED:
 		w.chain.sequence.brokenAt = min(w.chain.sequence.brokenAt, w.offset())
-	case w.offset() >= w.chain.sequence.brokenAt:
+	case w.offset() > w.chain.sequence.brokenAt:
 		return wire.Receipt_OUT_OF_ORDER
 	}
 	return verdict
