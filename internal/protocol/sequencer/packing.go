@@ -15,7 +15,7 @@ const (
 	// To pack fewer bytes than this takes no longer than to hand them to a worker.
 	leastBytesOffLoop = 4 << 10
 	// thoroughPerByte is about how long record.Thorough takes.
-	thoroughPerByte = 16 * time.Nanosecond
+	thoroughPerByte = 12 * time.Nanosecond
 )
 
 // packing is an entry that has been cut from the gathered writes, and not proposed.

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,12 +12,16 @@ import (
 
 // The compressed payloads of a batch are one Zstandard frame (RFC 8878), with no
 // dictionary, so an entry can be read without any other. It has no checksum: the
-// log store's covers it.
+// log store's covers it. If the payloads were split first, the size of what
+// the frame holds comes before it, as a uvarint.
 const (
-	// Compression must save one part in leastSaving, to be worth its cost to readers.
+	// Compression must save one part in leastSaving, to be worth its cost to readers,
+	// and splitting must save as much again.
 	leastSaving = 32
 	// Fewer bytes than this seldom win back the frame's header and tables.
 	leastCompressibleBytes = 128
+	// A harder search for repeats saves less than one part in mostSearchSaving.
+	mostSearchSaving = 10
 )
 
 // Effort is how hard to try to compress. Readers need not know it.
@@ -25,11 +30,12 @@ type Effort uint8
 const (
 	// Quick compresses some 250 MB of text a second.
 	Quick Effort = iota
-	// Thorough takes four times as long, and leaves 5% less.
+	// Thorough takes three times as long over payloads that compress at all,
+	// and leaves about 30% less of those that have fields.
 	Thorough
 )
 
-var encoders = [...]*encoderPool{Quick: {level: zstd.SpeedFastest}, Thorough: {level: zstd.SpeedBetterCompression}}
+var fastEncoders, harderEncoders = &encoderPool{level: zstd.SpeedFastest}, &encoderPool{level: zstd.SpeedDefault}
 
 // encoderPool keeps as many encoders as have been in use at once. Each holds
 // megabytes, and a sync.Pool would keep one for each core that a worker has lately
@@ -50,7 +56,7 @@ func (p *encoderPool) get() *zstd.Encoder {
 	}
 	return must(zstd.NewWriter(nil,
 		zstd.WithEncoderLevel(p.level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(MaxBatchBytes),
-		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true),
+		zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true),
 		zstd.WithAllLitEntropyCompression(true), // base64 and hex repeat nothing, and still shrink
 	))
 }
@@ -61,26 +67,75 @@ func (p *encoderPool) put(encoder *zstd.Encoder) {
 	p.idle = append(p.idle, encoder)
 }
 
-// compressor is scratch space. The zero value is ready.
-type compressor struct{ frame, check []byte }
+func (p *encoderPool) encode(buffer, data []byte) []byte {
+	encoder := p.get()
+	defer p.put(encoder)
+	return encoder.EncodeAll(data, buffer[:0])
+}
 
-// compress returns a frame that is valid until the next call, if that pays.
-func (c *compressor) compress(payloads []byte, effort Effort) (frame []byte, pays bool) {
+// compressor is scratch space. The zero value is ready.
+type compressor struct {
+	splitter            splitter
+	fast, harder, check []byte
+	split               bytes.Buffer
+}
+
+// compress returns the form in which to store the payloads, which is valid until the next call, and its flags.
+func (c *compressor) compress(level Level, payloads []byte, lengths []uint64, effort Effort) (stored []byte, flags byte) {
 	if len(payloads) < leastCompressibleBytes {
-		return nil, false
+		return payloads, 0
 	}
-	encoder := encoders[effort].get()
-	c.frame = encoder.EncodeAll(payloads, c.frame[:0])
-	encoders[effort].put(encoder)
-	if len(c.frame) > len(payloads)-len(payloads)/leastSaving {
-		return nil, false
+	// This passes over noise at little cost, and sets the size for the rest to beat.
+	if c.fast = fastEncoders.encode(c.fast, payloads); !saves(c.fast, payloads, leastSaving) {
+		return payloads, 0
+	}
+	stored, flags = c.fast, flagCompressed
+	if effort == Thorough {
+		isSplit := level >= Level3 && c.compressSplit(payloads, lengths)
+		if !isSplit || !saves(c.split.Bytes(), stored, mostSearchSaving) {
+			if c.harder = harderEncoders.encode(c.harder, payloads); len(c.harder) < len(stored) {
+				stored = c.harder
+			}
+		}
+		if isSplit && saves(c.split.Bytes(), stored, leastSaving) {
+			stored, flags = c.split.Bytes(), flagCompressed|flagSplit
+		}
 	}
 	// Every copy in the cluster will be these bytes, and no validator decompresses
 	// them before the writes are acknowledged. So the encoder is not taken on trust.
 	var err error
-	c.check, err = decompress(c.check, c.frame, len(payloads))
-	return c.frame, err == nil && bytes.Equal(c.check, payloads)
+	if c.check, err = expand(c.check, stored, flags, len(payloads)); err != nil || !bytes.Equal(c.check, payloads) {
+		return payloads, 0
+	}
+	return stored, flags
 }
+
+func saves(after, before []byte, onePartIn int) bool {
+	return len(after) < len(before)-len(before)/onePartIn
+}
+
+// compressSplit fills c.split with the size of the split payloads, and their frame.
+func (c *compressor) compressSplit(payloads []byte, lengths []uint64) (ok bool) {
+	split, partEnds := c.splitter.run(payloads, lengths)
+	if len(split) > maxSplitBytes(len(payloads)) {
+		return false
+	}
+	c.split.Reset()
+	c.split.Write(binary.AppendUvarint(c.split.AvailableBuffer(), uint64(len(split))))
+	encoder := fastEncoders.get() // the repeats are out already, so a harder search gains nothing
+	defer fastEncoders.put(encoder)
+	encoder.ResetContentSize(&c.split, int64(len(split)))
+	start := 0
+	for _, end := range blockEnds(split, partEnds) {
+		if _, err := encoder.Write(split[start:end]); err != nil || end < len(split) && encoder.Flush() != nil {
+			return false
+		}
+		start = end
+	}
+	return encoder.Close() == nil
+}
+
+func maxSplitBytes(payloadBytes int) int { return min(2*payloadBytes, MaxBatchBytes) }
 
 var decoders = sync.Pool{New: func() any {
 	return must(zstd.NewReader(nil,
@@ -110,9 +165,33 @@ func decompress(buffer, frame []byte, size int) ([]byte, error) {
 	return payloads, nil
 }
 
+// expand undoes compress. It returns exactly size bytes, in buffer if they fit there.
+func expand(buffer, stored []byte, flags byte, size int) (payloads []byte, err error) {
+	if flags&flagSplit == 0 {
+		return decompress(buffer, stored, size)
+	}
+	in := reader{rest: stored}
+	splitBytes := in.number()
+	if splitBytes > maxSplitBytes(size) {
+		return nil, ErrMalformed
+	}
+	split := splits.Get().(*[]byte)
+	defer splits.Put(split)
+	if *split, err = decompress(*split, in.rest, splitBytes); err != nil {
+		return nil, err
+	}
+	if payloads, err = Join(slices.Grow(buffer[:0], size), *split); err == nil && len(payloads) != size {
+		return nil, ErrMalformed
+	}
+	return payloads, err
+}
+
+var splits = sync.Pool{New: func() any { return new([]byte) }}
+
 // compressedPayloads is decompressed once, when a reader first needs it.
 type compressedPayloads struct {
-	frame []byte
+	data  []byte
+	flags byte
 	size  int
 
 	once     sync.Once
@@ -121,6 +200,6 @@ type compressedPayloads struct {
 }
 
 func (c *compressedPayloads) get() ([]byte, error) {
-	c.once.Do(func() { c.payloads, c.err = decompress(nil, c.frame, c.size) })
+	c.once.Do(func() { c.payloads, c.err = expand(nil, c.data, c.flags, c.size) })
 	return c.payloads, c.err
 }

@@ -33,7 +33,7 @@ func Pack(level Level, records [][]byte, effort Effort) (Draft, error) {
 	}
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
-	data, err := p.pack(records, effort)
+	data, err := p.pack(level, records, effort)
 	return Draft{data, uint32(len(records))}, err
 }
 
@@ -60,7 +60,7 @@ type packer struct {
 
 var packers = sync.Pool{New: func() any { return &packer{} }}
 
-func (p *packer) pack(records [][]byte, effort Effort) ([]byte, error) {
+func (p *packer) pack(level Level, records [][]byte, effort Effort) ([]byte, error) {
 	p.front, p.payloads = append(p.front[:0], make([]byte, packedHeaderBytes)...), p.payloads[:0]
 	for field := range p.fields {
 		p.fields[field] = slices.Grow(p.fields[field][:0], len(records))[:len(records)]
@@ -83,9 +83,7 @@ func (p *packer) pack(records [][]byte, effort Effort) ([]byte, error) {
 	p.front[0] = tagPacked
 	binary.LittleEndian.PutUint32(p.front[recordBytesAt:], uint32(recordBytes))
 
-	payloads := p.payloads
-	if frame, pays := p.compressor.compress(payloads, effort); pays {
-		payloads, p.front[flagsAt] = frame, flagCompressed
-	}
-	return slices.Concat(p.front, payloads), nil
+	stored, flags := p.compressor.compress(level, p.payloads, p.fields[fieldPayloadBytes], effort)
+	p.front[flagsAt] = flags
+	return slices.Concat(p.front, stored), nil
 }

@@ -21,6 +21,7 @@ const (
 
 	flagDated      = 1
 	flagCompressed = 2
+	flagSplit      = 4 // only with flagCompressed
 
 	// MaxBatchBytes bounds a packed batch's record bytes, and so the memory that
 	// unpacking any entry can take.
@@ -57,11 +58,15 @@ func describePacked(data []byte) (Description, error) {
 	if len(data) < packedHeaderBytes {
 		return Description{}, ErrMalformed
 	}
-	if data[flagsAt]&^(flagDated|flagCompressed) != 0 {
+	d, err := describeRows(data)
+	switch data[flagsAt] &^ flagDated {
+	case 0, flagCompressed:
+		d.Level = Level2
+	case flagCompressed | flagSplit:
+		d.Level = Level3
+	default:
 		return Description{}, ErrUnknownKind
 	}
-	d, err := describeRows(data)
-	d.Level = Level2
 	d.Date = Date{UnixMilli: int64(binary.LittleEndian.Uint64(data[dateAt:])), Known: data[flagsAt]&flagDated != 0}
 	recordBytes := binary.LittleEndian.Uint32(data[recordBytesAt:])
 	if d.RecordBytes = int(recordBytes); recordBytes > MaxBatchBytes {
@@ -87,7 +92,7 @@ func (b *Batch) readPacked() (err error) {
 	case err != nil:
 		return err
 	case b.data[flagsAt]&flagCompressed != 0:
-		b.compressed = &compressedPayloads{frame: rest, size: payloadBytes}
+		b.compressed = &compressedPayloads{data: rest, flags: b.data[flagsAt], size: payloadBytes}
 	case len(rest) != payloadBytes:
 		return ErrMalformed
 	default:

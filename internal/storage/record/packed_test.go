@@ -185,7 +185,7 @@ func TestTheUnpackedSizeIsCapped(t *testing.T) {
 	if _, err := Pack(Level2, encodeAll(m.typical(4, zeros)), Quick); err == nil {
 		t.Error("a batch over the limit was packed")
 	}
-	oversized, err := new(packer).pack(encodeAll(m.typical(4, zeros)), Quick)
+	oversized, err := new(packer).pack(Level2, encodeAll(m.typical(4, zeros)), Quick)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -199,8 +199,8 @@ func TestTheUnpackedSizeIsCapped(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	frame, _ := new(compressor).compress(zeros(), Quick)
-	e.Data = append(e.Data[:len(e.Data)-len(batch.compressed.frame)], frame...)
+	frame, _ := new(compressor).compress(Level2, zeros(), nil, Quick)
+	e.Data = append(e.Data[:len(e.Data)-len(batch.compressed.data)], frame...)
 	if _, _, err := unpack(e); !errors.Is(err, ErrMalformed) {
 		t.Errorf("a frame that is larger than its heads say gave %v", err)
 	}
