@@ -117,6 +117,11 @@ type reader struct {
 
 // number reads a uvarint. None in a batch is above twice its size.
 func (r *reader) number() int {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 { // nearly all are
+		value := r.rest[0]
+		r.rest = r.rest[1:]
+		return int(value)
+	}
 	value, n := binary.Uvarint(r.rest)
 	if n <= 0 || value > 2*MaxBatchBytes+1 {
 		r.rest, r.failed = nil, true
