@@ -106,7 +106,7 @@ func checkRoundTrip(t *testing.T, level Level, effort Effort, records []Record) 
 	if err != nil || !bytes.Equal(bytes.Join(got, nil), want) {
 		t.Fatalf("%d records changed at level %d: %v", len(records), level, err)
 	}
-	if dated := batch.Date == someDate; batch.First != 41 || batch.RecordBytes != len(want) || batch.Level != level || dated != (level >= Level2) {
+	if dated := batch.Date == someDate; batch.First != 41 || batch.RecordBytes != len(want) || batch.Level > level || batch.Level < min(level, Level2) || dated != (level >= Level2) {
 		t.Fatalf("%d bytes at level %d are described as %+v", len(want), level, batch.Description)
 	}
 }
@@ -116,6 +116,7 @@ func TestRecordsComeBackUnchangedFromEveryFormat(t *testing.T) {
 	for count := 1; count <= 200; count++ {
 		checkRoundTrip(t, Level1, Quick, m.odd(count))
 		checkRoundTrip(t, Level2, Effort(count%2), m.odd(count))
+		checkRoundTrip(t, Level3, Thorough, m.odd(count))
 		checkRoundTrip(t, Level2, Quick, m.typical(count, m.noise))
 	}
 	checkRoundTrip(t, Level2, Quick, m.typical(3, func() []byte { return make([]byte, api.MaxPayloadBytes) }))
@@ -169,6 +170,7 @@ func TestABatchThatIsCutOrPaddedIsRefused(t *testing.T) {
 	m := newMaker(4)
 	for _, e := range []*raftpb.Entry{
 		packed(t, Level1, Quick, m.odd(3)), packed(t, Level2, Quick, m.typical(3, m.noise)), packed(t, Level2, Quick, m.typical(5, m.text)),
+		packed(t, Level3, Thorough, m.typical(40, m.text)),
 	} {
 		longer := append(bytes.Clone(e.Data), 0)
 		for size := 1; size <= len(longer); size++ {
@@ -208,9 +210,10 @@ func TestTheUnpackedSizeIsCapped(t *testing.T) {
 
 func TestAnUnknownFlagIsNotIgnored(t *testing.T) {
 	e := packed(t, Level2, Quick, newMaker(6).odd(2))
-	e.Data[flagsAt] |= 0x80
-	if _, err := Describe(e); !errors.Is(err, ErrUnknownKind) {
-		t.Errorf("got %v", err)
+	for _, e.Data[flagsAt] = range []byte{0x80 | flagCompressed, flagSplit} {
+		if _, err := Describe(e); !errors.Is(err, ErrUnknownKind) {
+			t.Errorf("flags %b gave %v", e.Data[flagsAt], err)
+		}
 	}
 }
 
@@ -245,6 +248,7 @@ func FuzzOpen(f *testing.F) {
 		f.Add(packed(f, Level1, Quick, records).Data)
 		f.Add(packed(f, Level2, Quick, records).Data)
 	}
+	f.Add(packed(f, Level3, Thorough, m.typical(40, m.text)).Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		batch, encoded, err := unpack(&raftpb.Entry{Data: data})
 		if err != nil || len(encoded) == 0 {
@@ -254,7 +258,7 @@ func FuzzOpen(f *testing.F) {
 		if len(encoded) != int(batch.Count) || len(whole) > batch.RecordBytes || batch.MemoryBytes() > 2*len(data)+MaxBatchBytes+1024 {
 			t.Fatalf("%d records of %d bytes are described as %+v", len(encoded), len(whole), batch.Description)
 		}
-		draft, err := Pack(Level2, encoded, Quick)
+		draft, err := Pack(Level3, encoded, Thorough)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -262,35 +266,6 @@ func FuzzOpen(f *testing.F) {
 			t.Fatalf("the records changed when they were packed again: %v", err)
 		}
 	})
-}
-
-func BenchmarkBatch(b *testing.B) {
-	const count = 340
-	m := newMaker(8)
-	perRecord := func(name string, work func() error) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if err := work(); err != nil {
-					b.Fatal(err)
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/record")
-		})
-	}
-	for name, records := range map[string][]Record{"text": m.typical(count, m.text), "noise": m.typical(count, m.noise)} {
-		for level := Level1; level <= NewestLevel; level++ {
-			name, encoded, e := fmt.Sprintf("%s/level%d/", name, level), encodeAll(records), packed(b, level, Quick, records)
-			perRecord(name+"pack", func() error { _, err := Pack(level, encoded, Quick); return err })
-			perRecord(name+"heads", func() error { _, err := Open(e); return err })
-			perRecord(name+"records", func() error {
-				batch, err := Open(e)
-				if err == nil {
-					_, err = batch.Records()
-				}
-				return err
-			})
-		}
-	}
 }
 
 func TestASignatureIsFoundAtAGlanceInEveryFormat(t *testing.T) {
