@@ -5,11 +5,15 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
 
 var decoder = sync.OnceValues(func() (*zstd.Decoder, error) { return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0)) })
+
+var joinBuffers = sync.Pool{New: func() any { return new([record.MaxBatchBytes]byte) }}
 
 // contentsStoredIn is contentsIn for bytes that may hold compressed frames. A frame can
 // hold a tag too, followed by anything, so only the bytes between frames are searched as they are.
@@ -27,7 +31,14 @@ func (l *ledger) contentsStoredIn(data []byte) (found []*content) {
 		}
 		if payloads, err := d.DecodeAll(data[:size], nil); err == nil && len(payloads) > 0 {
 			l.w.reach("compressed batch")
+			buffer := joinBuffers.Get().(*[record.MaxBatchBytes]byte)
+			// A frame does not say if its payloads were split, but no tag reads as a count of fields.
+			if joined, err := record.Join(buffer[:0], payloads); err == nil {
+				l.w.reach("split batch")
+				payloads = joined
+			}
 			found, data = append(found, l.contentsIn(payloads)...), data[size:]
+			joinBuffers.Put(buffer)
 		} else {
 			data = data[1:] // a signature or a checksum that only looks like a frame
 		}
