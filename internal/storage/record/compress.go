@@ -35,7 +35,7 @@ const (
 	Thorough
 )
 
-var fastEncoders, harderEncoders = &encoderPool{level: zstd.SpeedFastest}, &encoderPool{level: zstd.SpeedDefault}
+var fastEncoders, harderEncoders = &encoderPool{level: zstd.SpeedFastest}, &encoderPool{level: zstd.SpeedBetterCompression}
 
 // encoderPool keeps as many encoders as have been in use at once. Each holds
 // megabytes, and a sync.Pool would keep one for each core that a worker has lately
