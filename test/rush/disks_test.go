@@ -1,8 +1,12 @@
+//go:build extras
+
 package rush
 
 import (
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/lab/figure"
 )
 
 func TestDisksThatCanTakeTheWholeRushRefuseNothing(t *testing.T) {
@@ -13,8 +17,8 @@ func TestDisksThatCanTakeTheWholeRushRefuseNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := run(t, scenario{seed: 30, machine: m, obeysHints: true, phases: []phase{steadyNormal, onset, onset}})
-			atMost(t, "refusals", together(f...).refused, 0)
-			atMost(t, "p99", f[2].wait(0.99), 200*time.Millisecond)
+			figure.AtMost(t, "refusals", together(f...).refused, 0)
+			figure.AtMost(t, "p99", f[2].wait(0.99), 200*time.Millisecond)
 		})
 	}
 }
@@ -24,10 +28,10 @@ var steadyNormal = phase{length: 4 * second, rate: 25_000}
 func TestSlowSyncsAreWorthALongerWait(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 31, machine: machine{sync: 25 * time.Millisecond}, obeysHints: true, phases: []phase{steadyNormal, steady, steady}})
-	atMost(t, "refusals at normal load", f[0].refused, 0)
-	atLeast(t, "goodput", f[2].goodput(), 37_000)
-	atMost(t, "p99", f[2].wait(0.99), 450*time.Millisecond)
-	atLeast(t, "light first tries", f[2].lightFraction(), 0.98)
+	figure.AtMost(t, "refusals at normal load", f[0].refused, 0)
+	figure.AtLeast(t, "goodput", f[2].goodput(), 37_000)
+	figure.AtMost(t, "p99", f[2].wait(0.99), 450*time.Millisecond)
+	figure.AtLeast(t, "light first tries", f[2].lightFraction(), 0.98)
 }
 
 func TestOneFarValidatorCostsLittle(t *testing.T) {
@@ -36,8 +40,8 @@ func TestOneFarValidatorCostsLittle(t *testing.T) {
 			t.Parallel()
 			far := phase{length: 4 * second, rate: 90_000, change: func(m []machine) { m[3].roundTrip = 150 * time.Millisecond }}
 			f := run(t, scenario{seed: 32, merchants: merchants, obeysHints: true, phases: []phase{normal, onset, onset, far, steadyNormal}})
-			atLeast(t, "goodput in the rush", f[3].goodput(), 0.95*f[2].goodput())
-			atLeast(t, "goodput while the outboxes drain", f[4].goodput(), 0.9*diskLimit)
+			figure.AtLeast(t, "goodput in the rush", f[3].goodput(), 0.95*f[2].goodput())
+			figure.AtLeast(t, "goodput while the outboxes drain", f[4].goodput(), 0.9*diskLimit)
 		})
 	}
 }
@@ -48,8 +52,8 @@ func TestLargeRecordsDoNotCrowdOutSmallOnes(t *testing.T) {
 		seed: 33, obeysHints: true, rogues: 200, rogueBytes: 256 << 10, roguesObey: true,
 		phases: []phase{{length: 2 * second, rate: 18_000}, {length: 20 * second, rate: 18_000, rogueRate: 40}},
 	})
-	atLeast(t, "bytes a second", f[1].byteRate(), 0.88*referenceDisk)
-	atLeast(t, "light first tries", f[1].lightFraction(), 0.98)
+	figure.AtLeast(t, "bytes a second", f[1].byteRate(), 0.88*referenceDisk)
+	figure.AtLeast(t, "light first tries", f[1].lightFraction(), 0.98)
 }
 
 func TestGoodputFollowsADiskWithinThreeSeconds(t *testing.T) {
@@ -60,6 +64,6 @@ func TestGoodputFollowsADiskWithinThreeSeconds(t *testing.T) {
 	f := run(t, scenario{seed: 34, obeysHints: true, phases: []phase{
 		normal, steady, rush(2*second, diskRate(referenceDisk/4)), rush(second, nil), steady, rush(2*second, diskRate(referenceDisk)), rush(second, nil),
 	}})
-	atLeast(t, "goodput in the third second on the slow disk", f[3].goodput(), 0.9*diskLimit/4)
-	atLeast(t, "goodput in the third second after it recovers", f[6].goodput(), 0.9*diskLimit)
+	figure.AtLeast(t, "goodput in the third second on the slow disk", f[3].goodput(), 0.9*diskLimit/4)
+	figure.AtLeast(t, "goodput in the third second after it recovers", f[6].goodput(), 0.9*diskLimit)
 }

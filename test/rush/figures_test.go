@@ -16,6 +16,8 @@ type figures struct {
 	returns, acceptedOnReturn   int
 	waits                       []time.Duration
 	settledAfter, lastRefusalAt time.Duration
+	// attempts counts the writes sent in each tenth of a second.
+	attempts []int
 
 	// By gateway: the writes that arose, and those acknowledged at the first try.
 	arose, firstTry []int32
@@ -33,6 +35,15 @@ func (f *figures) wait(quantile float64) time.Duration {
 	slices.Sort(f.waits)
 	return f.waits[int(quantile*float64(len(f.waits)-1))]
 }
+
+func (f *figures) attempted(at time.Duration, writes int) {
+	tenth := int(at / (second / 10))
+	f.attempts = append(f.attempts, make([]int, max(tenth+1-len(f.attempts), 0))...)
+	f.attempts[tenth] += writes
+}
+
+// peakAttempts is the writes sent a second, in the busiest tenth of one.
+func (f *figures) peakAttempts() float64 { return 10 * float64(slices.Max(append(f.attempts, 0))) }
 
 func (f *figures) acknowledged(bytes int, wait time.Duration) {
 	f.waits = append(f.waits, wait)

@@ -1,11 +1,12 @@
 package rush
 
 import (
-	"cmp"
 	"os"
 	"runtime/debug"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/lab/figure"
 )
 
 var (
@@ -19,20 +20,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func atLeast[T cmp.Ordered](t *testing.T, what string, got, want T) {
-	t.Helper()
-	if !(got >= want) { //nolint:staticcheck // so that NaN fails
-		t.Errorf("%s is %v, want at least %v", what, got, want)
-	}
-}
-
-func atMost[T cmp.Ordered](t *testing.T, what string, got, want T) {
-	t.Helper()
-	if !(got <= want) { //nolint:staticcheck // so that NaN fails
-		t.Errorf("%s is %v, want at most %v", what, got, want)
-	}
-}
-
 func TestRushRunsNearTheDiskLimitAndServesLightGateways(t *testing.T) {
 	for name, s := range map[string]scenario{
 		"hints ignored": {seed: 1},
@@ -43,109 +30,24 @@ func TestRushRunsNearTheDiskLimitAndServesLightGateways(t *testing.T) {
 			t.Parallel()
 			s.phases = []phase{normal, onset, steady}
 			f := run(t, s)
-			atMost(t, "refusals at normal load", f[0].refused, 0)
-			atMost(t, "p99 at normal load", f[0].wait(0.99), 25*time.Millisecond)
-			atLeast(t, "light first tries at the onset", f[1].lightFraction(), 0.85)
-			atLeast(t, "goodput", f[2].goodput(), 0.94*diskLimit)
-			atMost(t, "p99", f[2].wait(0.99), 100*time.Millisecond)
-			atLeast(t, "light first tries", f[2].lightFraction(), 0.99)
+			figure.AtMost(t, "refusals at normal load", f[0].refused, 0)
+			figure.AtMost(t, "p99 at normal load", f[0].wait(0.99), 25*time.Millisecond)
+			figure.AtLeast(t, "light first tries at the onset", f[1].lightFraction(), 0.85)
+			figure.AtMost(t, "p99 at the onset", f[1].wait(0.99), 110*time.Millisecond)
+			figure.AtLeast(t, "goodput", f[2].goodput(), 0.94*diskLimit)
+			figure.AtMost(t, "p99", f[2].wait(0.99), 100*time.Millisecond)
+			figure.AtLeast(t, "light first tries", f[2].lightFraction(), 0.99)
 		})
 	}
 }
 
-func TestNobodyIsLimitedJustUnderCapacity(t *testing.T) {
+// The gateways' reports of their outboxes play no part in this.
+func TestARushResumesSmoothlyAfterALull(t *testing.T) {
 	t.Parallel()
-	f := run(t, scenario{seed: 4, phases: []phase{{length: 5 * second, rate: 39_000}}})
-	atMost(t, "refusals", f[0].refused, 0)
-}
-
-func TestOutboxesEmptyAtCapacityAfterARush(t *testing.T) {
-	t.Parallel()
-	f := run(t, scenario{seed: 5, obeysHints: true, phases: []phase{normal, onset, steady, {length: 20 * second, rate: 25_000}}})
-	atLeast(t, "accepted on return", f[2].onReturn(), 0.95)
-	excess := (90_000 - f[2].goodput()) * (onset.length + steady.length).Seconds()
-	atMost(t, "seconds to settle", f[3].settledAfter.Seconds(), 1.2*excess/(f[2].goodput()-25_000))
-}
-
-func TestTenfoldFloodKeepsGoodputAndWaits(t *testing.T) {
-	t.Parallel()
-	f := run(t, scenario{
-		seed: 6, machine: machine{rate: referenceDisk / 4},
-		phases: []phase{{length: second, rate: 6000}, {length: second, rate: 115_000}, {length: 5 * second, rate: 115_000}, {length: 2 * second, rate: 6000}},
-	})
-	atLeast(t, "goodput", f[2].goodput(), 0.92*diskLimit/4)
-	atMost(t, "p99", f[2].wait(0.99), 100*time.Millisecond)
-	atMost(t, "the last refusal after the flood", f[3].lastRefusalAt, second)
-}
-
-func TestRoguesTakeOnlyWhatIsLeft(t *testing.T) {
-	t.Parallel()
-	flood := phase{length: 3 * second, rate: 25_000, rogueRate: 75_000}
-	f := run(t, scenario{seed: 7, obeysHints: true, phases: []phase{normal, flood, flood}})
-	atLeast(t, "light first tries", f[2].lightFraction(), 0.99)
-	atLeast(t, "the merchants' commits a second", float64(f[2].committed-f[2].rogueCommitted)/f[2].seconds, 24_500)
-}
-
-// Each ingress knows only of its own writes in flight, so a flooder that tries them all gets
-// ahead, and must repay that. Nor may it live on the pauses of the few gateways that obey hints.
-func TestAFlooderGainsLittleAmongFewGateways(t *testing.T) {
-	for name, c := range map[string]struct {
-		machine
-		rate, most float64
-	}{
-		"steady":      {machine{rate: 2 << 20}, 14_000, 1.3},
-		"throttled":   {machine{rate: 2 << 20, sliced: true}, 14_000, 1.6},
-		"slow syncs":  {machine{rate: 2 << 20, sync: 20 * time.Millisecond}, 14_000, 2},
-		"a fast disk": {machine{sync: 4 * time.Millisecond}, 50_000, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			flood := phase{length: 6 * second, rate: c.rate, rogueRate: c.rate}
-			f := run(t, scenario{seed: 14, machine: c.machine, merchants: 7, even: true, obeysHints: true, rogues: 1, phases: []phase{flood, flood}})
-			obedient := float64(f[1].committed-f[1].rogueCommitted) / 7
-			t.Logf("a flooder gets %.2f shares", float64(f[1].rogueCommitted)/obedient)
-			atMost(t, "its commits over an obedient gateway's", float64(f[1].rogueCommitted)/obedient, c.most)
-		})
-	}
-}
-
-func TestWindowFollowsADiskThatChangesSpeed(t *testing.T) {
-	t.Parallel()
-	f := run(t, scenario{seed: 8, phases: []phase{
-		{length: 3 * second, rate: 90_000}, {length: 2 * second, rate: 90_000, change: diskRate(referenceDisk / 4)}, onset,
-		{length: 2 * second, rate: 90_000, change: diskRate(referenceDisk)}, onset,
-	}})[1:]
-	atMost(t, "p99 on the slow disk", f[1].wait(0.99), 120*time.Millisecond)
-	atLeast(t, "goodput on the slow disk", f[1].goodput(), 0.9*diskLimit/4)
-	atLeast(t, "goodput two seconds after it recovers", f[3].goodput(), 0.9*diskLimit)
-}
-
-func TestDefaultsSuitOtherClusters(t *testing.T) {
-	for name, s := range map[string]scenario{
-		"80 ms round trip":   {seed: 9, machine: machine{roundTrip: 80 * time.Millisecond}},
-		"small bound":        {seed: 10, bound: 1800},
-		"mixed record sizes": {seed: 11, largeEvery: 20},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s.phases = []phase{{length: second, rate: 10_000}, onset, steady}
-			f := run(t, s)
-			atLeast(t, "bytes a second", float64(f[2].bytes)/f[2].seconds, 0.85*referenceDisk)
-			atMost(t, "p99", f[2].wait(0.99), 100*time.Millisecond+4*s.roundTrip)
-		})
-	}
-}
-
-func TestFairRateIsSteadyOnAThrottledDisk(t *testing.T) {
-	t.Parallel()
-	f := run(t, scenario{seed: 13, machine: machine{sliced: true}, obeysHints: true, phases: []phase{normal, onset, onset, steady}})
-	atLeast(t, "goodput", f[3].goodput(), 0.94*diskLimit)
-	atLeast(t, "light first tries", f[3].lightFraction(), 0.98)
-}
-
-func TestSynchronizedBurstsAreTakenWhole(t *testing.T) {
-	t.Parallel()
-	f := run(t, scenario{seed: 12, burstEvery: 1, obeysHints: true, phases: []phase{{length: 4 * second, rate: 25_000}, {length: 6 * second, rate: 25_000}}})
-	atLeast(t, "goodput", f[1].goodput(), 24_000)
-	atMost(t, "refusals", f[1].refused, 0)
+	rush := phase{length: second, rate: 90_000}
+	lull := phase{length: 4 * second, rate: 90_000, unreachable: true}
+	f := run(t, scenario{seed: 15, obeysHints: true, phases: []phase{normal, steady, lull, rush, rush}})
+	figure.AtMost(t, "attempts a second, at the peak", f[3].peakAttempts(), 115_000)
+	figure.AtMost(t, "p99 in the first second", f[3].wait(0.99), 150*time.Millisecond)
+	figure.AtLeast(t, "goodput in the next", f[4].goodput(), 0.95*f[1].goodput())
 }

@@ -56,6 +56,8 @@ type phase struct {
 	stall time.Duration
 	// down stops every validator for the phase.
 	down bool
+	// unreachable fails every attempt at once, as when the proxies are down.
+	unreachable bool
 }
 
 func (s scenario) withDefaults() scenario {

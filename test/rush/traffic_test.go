@@ -39,6 +39,7 @@ type traffic struct {
 	sequence   uint64
 	outboxes   int
 	started    time.Duration
+	phase      phase
 	figures    *figures
 }
 
@@ -83,7 +84,7 @@ func play(t *testing.T, s scenario) []*figures {
 
 func (tr *traffic) runPhase(p phase) *figures {
 	tr.figures = &figures{seconds: p.length.Seconds(), arose: make([]int32, len(tr.gateways)), firstTry: make([]int32, len(tr.gateways))}
-	tr.started, tr.stoppedUntil = tr.now, tr.now+p.stall
+	tr.phase, tr.started, tr.stoppedUntil = p, tr.now, tr.now+p.stall
 	if p.down {
 		tr.leader = ingress.Leader{}
 		defer tr.boot()
@@ -212,6 +213,13 @@ func (tr *traffic) newWrite(g int) api.Write {
 // attempt sends a request of so many writes.
 func (tr *traffic) attempt(g int, w write, count int) {
 	gw, sentIn, sent := &tr.gateways[g], tr.figures, tr.now
+	if tr.phase.unreachable {
+		if tr.obeys(g) {
+			tr.after(time.Millisecond, func() { tr.obey(g, &api.Result{Outcome: api.Unknown}, false, sentIn) })
+		}
+		return
+	}
+	sentIn.attempted(sent-tr.started, count)
 	writes, results := make([]api.Write, count), make([]api.Result, count)
 	for i := range writes {
 		writes[i] = tr.newWrite(g)

@@ -1,8 +1,12 @@
+//go:build extras
+
 package rush
 
 import (
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/lab/figure"
 )
 
 // fastDisks is a few heavy gateways and disks that take 680,000 typical writes a
@@ -21,7 +25,7 @@ func TestADistantClusterFindsItsCapacityInSeconds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := run(t, fastDisks(20, roundTrip, phase{length: 2 * second, rate: 80_000}, phase{length: 3 * second, rate: 80_000}))
-			atLeast(t, "goodput from the third second", f[1].goodput(), 0.8*fastLimit)
+			figure.AtLeast(t, "goodput from the third second", f[1].goodput(), 0.8*fastLimit)
 		})
 	}
 }
@@ -31,19 +35,19 @@ func TestADistantClusterUsesMostOfItsBound(t *testing.T) {
 	s := fastDisks(21, 80*time.Millisecond, phase{length: 3 * second, rate: 61_000}, phase{length: 5 * second, rate: 61_000})
 	s.bound = 10_000
 	f := run(t, s)
-	atLeast(t, "the mean backlog", f[1].goodput()*f[1].wait(0.5).Seconds(), 0.62*float64(s.bound))
+	figure.AtLeast(t, "the mean backlog", f[1].goodput()*f[1].wait(0.5).Seconds(), 0.62*float64(s.bound))
 }
 
 func TestGoodputHoldsAtTheOnsetOnFastDisks(t *testing.T) {
 	t.Parallel()
 	f := run(t, fastDisks(22, 3*time.Millisecond, phase{length: 2 * second, rate: 52_000}, phase{length: second, rate: 95_000}))
-	atLeast(t, "goodput in the first second", f[1].goodput(), 0.9*fastLimit)
+	figure.AtLeast(t, "goodput in the first second", f[1].goodput(), 0.9*fastLimit)
 }
 
 func TestAStepWithinCapacityCostsLittle(t *testing.T) {
 	t.Parallel()
 	f := run(t, fastDisks(29, 3*time.Millisecond, phase{length: 2 * second, rate: 1000}, phase{length: second, rate: 50_000}))
-	atLeast(t, "goodput in the first second", f[1].goodput(), 46_000)
+	figure.AtLeast(t, "goodput in the first second", f[1].goodput(), 46_000)
 }
 
 func TestNormalLoadSizesTheWindowForASlowDisk(t *testing.T) {
@@ -52,17 +56,17 @@ func TestNormalLoadSizesTheWindowForASlowDisk(t *testing.T) {
 		seed: 23, machine: machine{rate: referenceDisk / 4},
 		phases: []phase{{length: 4 * second, rate: 6000}, {length: second, rate: 115_000}, {length: second, rate: 115_000}},
 	})
-	atMost(t, "refusals at normal load", f[0].refused, 0)
+	figure.AtMost(t, "refusals at normal load", f[0].refused, 0)
 	// At first a flood cannot be told from a burst, so it gets a burst's room once.
-	atMost(t, "p99 in the flood's first second", f[1].wait(0.99), 300*time.Millisecond)
-	atMost(t, "p99 in its next", f[2].wait(0.99), 115*time.Millisecond)
+	figure.AtMost(t, "p99 in the flood's first second", f[1].wait(0.99), 300*time.Millisecond)
+	figure.AtMost(t, "p99 in its next", f[2].wait(0.99), 115*time.Millisecond)
 }
 
 func TestFewAreRefusedTwiceAtTheOnset(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 24, obeysHints: true, phases: []phase{normal, onset}})
-	atMost(t, "refusals on return", f[1].returns-f[1].acceptedOnReturn, 700)
-	atLeast(t, "light first tries", f[1].lightFraction(), 0.96)
+	figure.AtMost(t, "refusals on return", f[1].returns-f[1].acceptedOnReturn, 700)
+	figure.AtLeast(t, "light first tries", f[1].lightFraction(), 0.96)
 }
 
 func TestARestartInARushSettlesAndTheOutboxesDrainSmoothly(t *testing.T) {
@@ -71,9 +75,9 @@ func TestARestartInARushSettlesAndTheOutboxesDrainSmoothly(t *testing.T) {
 		steady, {length: 2 * second, rate: 60_000, down: true}, {length: 2 * second, rate: 60_000},
 		{length: 3 * second, rate: 60_000}, {length: 4 * second, rate: 5000},
 	}})
-	atLeast(t, "goodput just after the restart", f[2].goodput(), 0.92*diskLimit)
-	atLeast(t, "goodput while the outboxes drain", f[4].goodput(), 0.9*diskLimit)
-	atMost(t, "refusals while the outboxes drain", f[4].refused, 100)
+	figure.AtLeast(t, "goodput just after the restart", f[2].goodput(), 0.92*diskLimit)
+	figure.AtLeast(t, "goodput while the outboxes drain", f[4].goodput(), 0.9*diskLimit)
+	figure.AtMost(t, "refusals while the outboxes drain", f[4].refused, 100)
 }
 
 func TestAStallAtNormalLoadIsSoonForgotten(t *testing.T) {
@@ -85,22 +89,22 @@ func TestAStallAtNormalLoadIsSoonForgotten(t *testing.T) {
 			{length: 2 * second, rate: 25_000, stall: 600 * time.Millisecond}, normal,
 		},
 	})
-	atMost(t, "refusals in a short stall", f[1].refused, 0)
-	atLeast(t, "refusals in a long one", f[2].refused, 1)
-	atLeast(t, "goodput around that", together(f[2], f[3]).goodput(), 24_500)
-	atMost(t, "refusals afterwards", f[3].refused, 0)
+	figure.AtMost(t, "refusals in a short stall", f[1].refused, 0)
+	figure.AtLeast(t, "refusals in a long one", f[2].refused, 1)
+	figure.AtLeast(t, "goodput around that", together(f[2], f[3]).goodput(), 24_500)
+	figure.AtMost(t, "refusals afterwards", f[3].refused, 0)
 }
 
 func TestBurstsLeaveTheDiskBusyInARush(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 27, burstEvery: 2, obeysHints: true, phases: []phase{normal, steady, steady}})
-	atLeast(t, "goodput", f[2].goodput(), 0.87*diskLimit)
-	atLeast(t, "light first tries", f[2].lightFraction(), 0.95)
+	figure.AtLeast(t, "goodput", f[2].goodput(), 0.87*diskLimit)
+	figure.AtLeast(t, "light first tries", f[2].lightFraction(), 0.95)
 }
 
 func TestLightGatewaysAreFoundAmongVeryMany(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{seed: 28, merchants: 1_000_000, obeysHints: true, phases: []phase{{length: second, rate: 25_000}, steady, steady}})
-	atLeast(t, "goodput", f[2].goodput(), 0.94*diskLimit)
-	atLeast(t, "light first tries", f[2].lightFraction(), 0.96)
+	figure.AtLeast(t, "goodput", f[2].goodput(), 0.94*diskLimit)
+	figure.AtLeast(t, "light first tries", f[2].lightFraction(), 0.96)
 }

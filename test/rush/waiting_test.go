@@ -1,3 +1,5 @@
+//go:build extras
+
 package rush
 
 import (
@@ -7,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/internal/lab/figure"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
@@ -29,5 +32,5 @@ func TestTheWaitingCountIsRightSoonAfterARushBegins(t *testing.T) {
 	}
 	run(t, scenario{seed: 1, obeysHints: true, watch: watch, phases: []phase{normal, {length: judgedAfter + 2*second, rate: onset.rate}}})
 	t.Logf("errors %.3f", errors)
-	atMost(t, "the count's worst error", slices.Max(errors), 0.07)
+	figure.AtMost(t, "the count's worst error", slices.Max(errors), 0.07)
 }

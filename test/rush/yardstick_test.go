@@ -1,3 +1,5 @@
+//go:build extras
+
 package rush
 
 import (
@@ -8,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/internal/lab/figure"
 )
 
 // The controller was tuned on seeds below 1,000. Keep the others for judging it.
@@ -86,7 +90,7 @@ func TestTheControllerMatchesTheBestFixedWindow(t *testing.T) {
 	fifth, median := len(scores)/20, len(scores)/2
 	t.Logf("worst, fifth percentile and median: at the same p99 %.3f %.3f %.3f; at any %.3f %.3f %.3f",
 		same[0], same[fifth], same[median], anyWait[0], anyWait[fifth], anyWait[median])
-	atLeast(t, "the worst score", same[0], 0.75)
-	atLeast(t, "the score that 95% reach", same[fifth], 0.9)
-	atLeast(t, "the worst goodput against any window's", anyWait[0], 0.5)
+	figure.AtLeast(t, "the worst score", same[0], 0.75)
+	figure.AtLeast(t, "the score that 95% reach", same[fifth], 0.9)
+	figure.AtLeast(t, "the worst goodput against any window's", anyWait[0], 0.5)
 }

@@ -865,19 +865,20 @@ func (x *Close) GetSession() uint64 {
 // Forward carries accepted writes, if any, and the ingress's report.
 // A session numbers its writes 0, 1, 2 and so on.
 type Forward struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Records       []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
-	GrantSeen     uint64                 `protobuf:"varint,4,opt,name=grant_seen,json=grantSeen,proto3" json:"grant_seen,omitempty"`
-	WantedBytes   int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`    // passed the fairness gate since the last report
-	StarvedBytes  int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
-	Held          *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
-	Fullness      float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
-	HeavyBytes    int64                  `protobuf:"varint,9,opt,name=heavy_bytes,json=heavyBytes,proto3" json:"heavy_bytes,omitempty"` // the part of wanted_bytes from gateways that write at about the fair rate
-	Chains        []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                           // in the order of the records; only at level 2
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Session        uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	First          uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Records        []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	GrantSeen      uint64                 `protobuf:"varint,4,opt,name=grant_seen,json=grantSeen,proto3" json:"grant_seen,omitempty"`
+	WantedBytes    int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`    // passed the fairness gate since the last report
+	StarvedBytes   int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
+	Held           *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
+	Fullness       float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
+	FollowingBytes int64                  `protobuf:"varint,9,opt,name=following_bytes,json=followingBytes,proto3" json:"following_bytes,omitempty"`     // the part of wanted_bytes from gateways that write at about the fair rate
+	WantedByRank   []uint32               `protobuf:"varint,10,rep,packed,name=wanted_by_rank,json=wantedByRank,proto3" json:"wanted_by_rank,omitempty"` // wanted_bytes, by how much their gateways have written lately
+	Chains         []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                                           // in the order of the records; only at level 2
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Forward) Reset() {
@@ -966,11 +967,18 @@ func (x *Forward) GetFullness() float32 {
 	return 0
 }
 
-func (x *Forward) GetHeavyBytes() int64 {
+func (x *Forward) GetFollowingBytes() int64 {
 	if x != nil {
-		return x.HeavyBytes
+		return x.FollowingBytes
 	}
 	return 0
+}
+
+func (x *Forward) GetWantedByRank() []uint32 {
+	if x != nil {
+		return x.WantedByRank
+	}
+	return nil
 }
 
 func (x *Forward) GetChains() []*Chain {
@@ -1111,9 +1119,8 @@ type Grant struct {
 	// A flow.Credit: what may be held once these receipts are counted.
 	CreditBytes int64   `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
 	ShortBytes  int64   `protobuf:"varint,24,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // the bottom of the credit, which goes to anybody
-	GradedBytes int64   `protobuf:"varint,20,opt,name=graded_bytes,json=gradedBytes,proto3" json:"graded_bytes,omitempty"` // the top of the credit, which goes to those that have written least
-	LightBytes  int64   `protobuf:"varint,21,opt,name=light_bytes,json=lightBytes,proto3" json:"light_bytes,omitempty"`    // beyond the credit, for light gateways
-	LightUse    float32 `protobuf:"fixed32,23,opt,name=light_use,json=lightUse,proto3" json:"light_use,omitempty"`         // the most that those have written lately
+	BeyondBytes int64   `protobuf:"varint,21,opt,name=beyond_bytes,json=beyondBytes,proto3" json:"beyond_bytes,omitempty"` // beyond the credit, for writes under the cut
+	CutUse      float32 `protobuf:"fixed32,23,opt,name=cut_use,json=cutUse,proto3" json:"cut_use,omitempty"`               // the most that their gateways have written lately
 	ShareBytes  int64   `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`     // the ingress's part of the window
 	Ceiling     *Amount `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Carried     *Amount `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                              // uncommitted from this validator's earlier sessions
@@ -1125,6 +1132,7 @@ type Grant struct {
 	FixedMicros   int64   `protobuf:"varint,22,opt,name=fixed_micros,json=fixedMicros,proto3" json:"fixed_micros,omitempty"`
 	FairRate      float64 `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	WriteBytes    float32 `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
+	Lull          bool    `protobuf:"varint,25,opt,name=lull,proto3" json:"lull,omitempty"`
 	// For the status page.
 	CommitRate        float32 `protobuf:"fixed32,12,opt,name=commit_rate,json=commitRate,proto3" json:"commit_rate,omitempty"`
 	CommitDelayMicros int64   `protobuf:"varint,13,opt,name=commit_delay_micros,json=commitDelayMicros,proto3" json:"commit_delay_micros,omitempty"`
@@ -1199,23 +1207,16 @@ func (x *Grant) GetShortBytes() int64 {
 	return 0
 }
 
-func (x *Grant) GetGradedBytes() int64 {
+func (x *Grant) GetBeyondBytes() int64 {
 	if x != nil {
-		return x.GradedBytes
+		return x.BeyondBytes
 	}
 	return 0
 }
 
-func (x *Grant) GetLightBytes() int64 {
+func (x *Grant) GetCutUse() float32 {
 	if x != nil {
-		return x.LightBytes
-	}
-	return 0
-}
-
-func (x *Grant) GetLightUse() float32 {
-	if x != nil {
-		return x.LightUse
+		return x.CutUse
 	}
 	return 0
 }
@@ -1288,6 +1289,13 @@ func (x *Grant) GetWriteBytes() float32 {
 		return x.WriteBytes
 	}
 	return 0
+}
+
+func (x *Grant) GetLull() bool {
+	if x != nil {
+		return x.Lull
+	}
+	return false
 }
 
 func (x *Grant) GetCommitRate() float32 {
@@ -1940,7 +1948,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xc8\x02\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\xf6\x02\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -1950,9 +1958,10 @@ const file_peer_proto_rawDesc = "" +
 	"\fwanted_bytes\x18\x05 \x01(\x03R\vwantedBytes\x12#\n" +
 	"\rstarved_bytes\x18\x06 \x01(\x03R\fstarvedBytes\x12%\n" +
 	"\x04held\x18\a \x01(\v2\x11.weir.wire.AmountR\x04held\x12\x1a\n" +
-	"\bfullness\x18\b \x01(\x02R\bfullness\x12\x1f\n" +
-	"\vheavy_bytes\x18\t \x01(\x03R\n" +
-	"heavyBytes\x12(\n" +
+	"\bfullness\x18\b \x01(\x02R\bfullness\x12'\n" +
+	"\x0ffollowing_bytes\x18\t \x01(\x03R\x0efollowingBytes\x12$\n" +
+	"\x0ewanted_by_rank\x18\n" +
+	" \x03(\rR\fwantedByRank\x12(\n" +
 	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\"a\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x14\n" +
@@ -1961,7 +1970,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xff\x05\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xf4\x05\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -1969,10 +1978,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fcredit_bytes\x18\x04 \x01(\x03R\vcreditBytes\x12\x1f\n" +
 	"\vshort_bytes\x18\x18 \x01(\x03R\n" +
 	"shortBytes\x12!\n" +
-	"\fgraded_bytes\x18\x14 \x01(\x03R\vgradedBytes\x12\x1f\n" +
-	"\vlight_bytes\x18\x15 \x01(\x03R\n" +
-	"lightBytes\x12\x1b\n" +
-	"\tlight_use\x18\x17 \x01(\x02R\blightUse\x12\x1f\n" +
+	"\fbeyond_bytes\x18\x15 \x01(\x03R\vbeyondBytes\x12\x17\n" +
+	"\acut_use\x18\x17 \x01(\x02R\x06cutUse\x12\x1f\n" +
 	"\vshare_bytes\x18\x05 \x01(\x03R\n" +
 	"shareBytes\x12+\n" +
 	"\aceiling\x18\x06 \x01(\v2\x11.weir.wire.AmountR\aceiling\x12+\n" +
@@ -1985,12 +1992,13 @@ const file_peer_proto_rawDesc = "" +
 	"\ffixed_micros\x18\x16 \x01(\x03R\vfixedMicros\x12\x1b\n" +
 	"\tfair_rate\x18\t \x01(\x01R\bfairRate\x12\x1f\n" +
 	"\vwrite_bytes\x18\x10 \x01(\x02R\n" +
-	"writeBytes\x12\x1f\n" +
+	"writeBytes\x12\x12\n" +
+	"\x04lull\x18\x19 \x01(\bR\x04lull\x12\x1f\n" +
 	"\vcommit_rate\x18\f \x01(\x02R\n" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
-	"\x05slack\x18\x0f \x01(\bR\x05slack\"\xa4\x02\n" +
+	"\x05slack\x18\x0f \x01(\bR\x05slackJ\x04\b\x14\x10\x15\"\xa4\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +

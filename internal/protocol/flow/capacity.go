@@ -38,7 +38,7 @@ func (c *capacity) wait() float64 {
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
 
 // horizon is about the longest that a commit takes in a rush.
-func (c *capacity) horizon() float64 { return c.trip + gradedWaits*c.wait() }
+func (c *capacity) horizon() float64 { return c.trip + longestWaits*c.wait() }
 
 // usable is the rate, less any slack.
 func (c *capacity) usable() float64 {

@@ -41,71 +41,51 @@ const (
 	dipCalm    = 1.5  // seconds of short delays, that make one needless where syncs are slow
 
 	// The queue.
-	shortWaits   = 0.7   // waits, below which even a write over its share is taken
-	openWaits    = 1.45  // waits, up to which any write within its share is taken
-	gradedWaits  = 1.68  // waits; up to here, the less a gateway has written the further it may go
-	chanceWrites = 140.0 // more for both, in a queue of few writes
-	chanceFades  = 0.2   // waits less, so that a queue of many gets none
-	lightChances = 4.0   // times that, for light gateways beyond the burst room
-	longWaits    = 1.7   // waits, beyond which the queue is long
-	longWrites   = 7.0   // writes more, since a few large ones make no overload
+	shortWaits     = 0.7      // waits, below which even a write over its share is taken
+	openWaits      = 1.3      // waits, above which the cut applies
+	longestWaits   = 1.68     // waits, that the slowest commits of a rush take
+	slowedHorizons = 2.0      // of delay that no burst explains, which show that the disks have slowed
+	targetFullness = 0.75     // of a validator's ceiling, or of its queue of signature checks
+	leastPart      = 0.015625 // of the demand, that a quiet validator has credit for
+	slackRate      = 0.8      // of capacity, while a validator needs room to catch up
 
-	// Pressure, which tells a burst from overload.
-	firstBurst     = 0.26  // seconds of work that a burst may queue
-	laterBursts    = 0.7   // the same, where bursts have been seen
-	burstSpike     = 2.5   // times capacity, at least, that a burst arrives at
-	burstMemory    = 600.0 // seconds
-	standingWaits  = 0.32  // for which a long queue must grow, to be overload
-	spikePower     = 2.7   // the power of a spike by which that grows
-	overflowWaits  = 0.85  // the same, for writes that find the burst room full
-	drainBursts    = 2.5   // times its length, that a burst may take to drain
-	slowedHorizons = 2.0   // of delay that no burst explains, which show that the disks have slowed
-	calmWaits      = 9.5   // for the pressure to fall by 1
-	calmStarved    = 0.06  // of the demand, below which it falls
-	firstLightUse  = 4.0   // writes, that a gateway may have made lately to be light as overload begins
-	lightUseSlope  = 3.3   // that falls by e to this power as the pressure rises by 1
-	closedWaits    = 0.45  // that a closed burst room takes from the queue
+	// The cut.
+	loadMemory   = 0.35  // waits
+	sampleWrites = 200.0 // that a measure of the demand should span, if a horizon holds so many
+	queueGain    = 0.5   // of capacity, for each wait that the queue is too long or short
+	leastTaken   = 0.5   // of capacity, however long the queue
+	overloadFits = 0.5   // of the demand; once less fits, the cluster is over capacity
+	lightFits    = 0.9   // of what fits; gateways at half the use of the heaviest in it are never cut
+
+	// Bursts.
+	burstSpike   = 2.5   // times capacity, at least, that a burst arrives at
+	longestSpike = 0.25  // seconds
+	burstPeriod  = 1.0   // seconds, over which it counts as demand
+	firstBurst   = 0.2   // seconds of work that it may queue
+	laterBursts  = 0.7   // the same, where bursts have been seen
+	burstMemory  = 600.0 // seconds
 
 	// The fair rate.
-	firstFairRate  = 0.04  // of capacity
-	leastFairRate  = 25.0  // bytes a second
-	queueGain      = 0.5   // of capacity, for each wait that the queue is too long or short
-	nearGain       = 0.15  // of that, when the queue is nearly right
-	steerGain      = 1.8   // times the change that is wanted, for each lag before it shows
-	starvedGain    = 10.0  // times the part of the demand that finds no credit
-	passingGain    = 2.0   // the same, with no pressure: a short stall says little of shares
-	mostCut        = 0.7   // of the load, that this may cut it by
-	largeShare     = 0.095 // of capacity; a fair rate beyond it counts paused gateways as demand
-	pausedHorizons = 2.0   // for which it counts them
-	lagWrites      = 2.0   // of each heavy gateway, before a new rate shows
-	heavyLag       = 5.0   // horizons more, when all of the load follows the rate
-	busyHorizons   = 3.0   // for which a lull is not taken for idleness, in a queue of few writes
-	lullAfterBurst = 1.0   // seconds, for which the rate rises more slowly
-	riseAfterBurst = 0.4   // of its usual speed
-	leastHeavy     = 0.25  // of the load, that is taken to follow the rate
-	loadMemory     = 0.35  // waits
-	targetFullness = 0.75  // of a validator's ceiling, or of its queue of signature checks
-
-	// The split among validators.
-	demandMemory = 0.07     // seconds
-	leastWrites  = 40.0     // of an empty queue, that any validator may take
-	tripMargin   = 1.25     // times what is expected to be on its way from a validator
-	leastPart    = 0.015625 // of the demand, for a quiet validator
-	slackRate    = 0.8      // of capacity, while a validator needs room to catch up
+	startAbove     = 4.0  // times the rate of the gateways at the cut
+	mostFairRate   = 2.0  // times capacity
+	lagRounds      = 2.0  // of a write and its commit, before a new rate shows in the demand
+	leastFollowing = 0.25 // of the load, that is taken to follow the rate
+	lullAfter      = 0.5  // seconds with room to spare, after which nobody is limited
+	silentLoad     = 0.25 // of a rush's demand, below which its gateways have fallen silent
+	backLoad       = 0.9  // of it, at which they are back
+	longestHold    = 5.0  // seconds for which they are expected: longer than any client's backoff
+	silentPart     = 0.1  // of the time in which nobody writes, that counts toward that
 
 	// The gate.
-	bucketWrites      = 7.0  // a bucket's depth, beyond one horizon at the fair rate
-	mostDebt          = 2.0  // depths of its bucket, that a gateway may owe
-	overdraftHorizons = 4.0  // at the fair rate, that it may owe if that is more
-	useMemory         = 2.0  // seconds
-	gradedSpan        = 7.0  // across the graded credit, the use allowed falls by e to this power
-	gradedFullness    = 0.85 // of the ceiling, above which that is graded too
-	lightPart         = 0.44 // of the fair rate
+	bucketWrites = 7.0 // a bucket's depth, beyond one horizon at the fair rate
+	mostDebt     = 2.0 // times its share, that is held against a gateway
+	useMemory    = 2.0 // seconds
 
 	// Hints.
-	findingHorizons = 4.8  // that the fair rate takes to find its level
-	foresight       = 5.0  // times as long as limiting has lasted, that a hint trusts it to last
-	returnRate      = 0.38 // of capacity, for gateways told to come back for credit
-	longestQueue    = 2.0  // seconds, of those gateways
-	longestHint     = 60.0 // seconds
+	foresight     = 5.0                    // times as long as limiting has lasted, that a hint trusts it to last
+	longestFade   = 0.5                    // seconds that a gateway waits for its use to fade
+	longestHint   = 60.0                   // seconds
+	returnRate    = 0.4                    // of capacity, for gateways told to come back for credit
+	outageSpacing = 500 * time.Microsecond // between those told to come back after an outage
+	longestQueue  = 2 * time.Second        // of either
 )

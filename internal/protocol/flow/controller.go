@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 const (
@@ -19,17 +21,19 @@ const (
 
 // Controller is driven by the leader, for one term. From commits it learns the
 // cluster's capacity, and so how long a queue is worth having. Credit holds the queue
-// to that at once, and the fair rate then brings demand down to what commits.
+// to that, and the cut says whose writes are refused meanwhile. The fair rate then
+// brings demand down to what commits.
 type Controller struct {
 	pipeline pipeline
 	capacity capacity
 	dip      dip
 	load     load
-	pressure pressure
-	fair     fairRate
-	// usualFair is the fair rate over the time that gateways' use is remembered.
-	usualFair float64
-	claims    []*Claim
+	pace     pace
+	// cut is the rank from which writes are refused while the queue is long.
+	cut float64
+	// overdue is set while a commit takes longer than capacity or any burst explains.
+	overdue bool
+	claims  []*Claim
 
 	// paced is the bytes that may be proposed while the cluster gives slack.
 	paced float64
@@ -41,8 +45,7 @@ type Controller struct {
 
 	steppedAt time.Time
 	// Since that step.
-	reported Report
-	writes   int
+	writes int
 }
 
 // Figures is what a Controller has found. Every grant carries them, so the next leader can start from them.
@@ -55,14 +58,19 @@ type Figures struct {
 	// FairRate is in bytes a second, for a gateway of weight 1. Zero is no limit.
 	FairRate   float64
 	WriteBytes float64
+	// Lull is set while the cluster has room, and keeps the fair rate only in case the rush resumes.
+	Lull bool
 }
+
+// OverCapacity reports whether gateways are being held to their shares.
+func (f Figures) OverCapacity() bool { return f.FairRate > 0 && !f.Lull }
 
 // New starts from the last leader's figures, if any, and from the time that this
 // leader's first, empty entry spent at the disks.
 func New(now time.Time, target, firstSync time.Duration, last Figures) *Controller {
 	c := &Controller{
 		capacity: capacity{target: target.Seconds(), fixed: cmp.Or(last.Fixed, firstSync).Seconds(), rate: startRate},
-		fair:     fairRate(last.FairRate), usualFair: last.FairRate, steppedAt: now,
+		cut:      ranks, steppedAt: now,
 	}
 	c.load.writeBytes = cmp.Or(last.WriteBytes, TypicalWrite)
 	c.load.heavyBytes = c.load.writeBytes
@@ -71,9 +79,11 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 	if last.Window > 0 && last.Horizon > 0 {
 		c.capacity.rate = last.Window / last.Horizon.Seconds()
 		c.capacity.earned, c.dip.knownAt, c.dip.knownRate = math.Inf(1), now, c.capacity.rate
+		c.stalledAt = now.Add(last.Horizon) // the first commits meet empty disks, and would flatter them
 	}
-	if c.fair > 0 {
-		c.load.wanted, c.load.following = c.capacity.rate, 1
+	if last.FairRate > 0 {
+		c.pace = pace{rate: last.FairRate, following: 1, hold: hold{rate: last.FairRate, demand: c.capacity.rate, left: longestHold}}
+		c.load.wanted = c.capacity.rate
 	}
 	return c
 }
@@ -82,7 +92,7 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 func (c *Controller) Figures() Figures {
 	return Figures{
 		Window: c.capacity.usable() * c.capacity.horizon(), Horizon: duration(c.capacity.horizon()), Fixed: duration(c.capacity.fixed),
-		FairRate: float64(c.fair), WriteBytes: c.load.writeBytes,
+		FairRate: c.pace.rate, WriteBytes: c.load.writeBytes, Lull: c.pace.lull(),
 	}
 }
 
@@ -152,11 +162,9 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 }
 
 // OnReport takes an ingress's report.
-func (c *Controller) OnReport(from *Claim, r Report) {
-	from.demand, from.fullness = from.demand+float64(r.Wanted), r.Fullness
-	c.reported.Wanted += r.Wanted
-	c.reported.Starved += r.Starved
-	c.reported.Heavy += r.Heavy
+func (c *Controller) OnReport(from *Claim, f *wire.Forward) {
+	from.demand, from.fullness = from.demand+float64(f.WantedBytes), float64(f.Fullness)
+	c.load.onReport(f)
 }
 
 // Situation is what the leader knows beyond commits and reports.
@@ -169,6 +177,8 @@ type Situation struct {
 	SyncGap time.Duration
 	// Oldest is how long the oldest uncommitted entry has waited.
 	Oldest time.Duration
+	// Weight is that of all the gateways together.
+	Weight float64
 	// Stopped is set while no credit is given at all, and Slack while a validator needs room to catch up.
 	Stopped, Slack bool
 }
@@ -180,38 +190,37 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	if now.Sub(c.steppedAt) < stepEvery {
 		return false
 	}
-	elapsed, reported := now.Sub(c.steppedAt).Seconds(), c.reported
+	elapsed := now.Sub(c.steppedAt).Seconds()
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
-	c.steppedAt, c.reported, c.writes = now, Report{}, 0
+	c.steppedAt, c.writes = now, 0
 	c.paced = min(c.paced+c.capacity.usable()*elapsed, 2*c.capacity.usable()*stepEvery.Seconds())
-	c.load.measure(elapsed, &c.capacity, reported, c.claims)
-	c.load.waited = s.Oldest.Seconds()
-	if !s.Stopped {
-		c.steer(elapsed, reported)
+	c.load.measure(elapsed, &c.capacity, c.claims)
+	if c.load.queue == 0 {
+		c.dip.limit = 0 // the load has gone, so no commit would end a dip
+	}
+	if c.dip.running() {
+		c.load.waits = 1 // the queue is the leader's own doing
+	}
+	c.overdue = s.Oldest.Seconds() > slowedHorizons*c.capacity.horizon()+c.load.burst.size/c.capacity.usable()
+	if !s.Stopped && !c.overdue { // a stall says nothing of shares
+		c.steer(min(elapsed, 2*stepEvery.Seconds()), s)
+	}
+	if c.cut = ranks; c.pace.limiting() || c.overdue {
+		c.cut = c.load.cut(&c.capacity)
 	}
 	return true
 }
 
-// steer takes the reports of some seconds.
-func (c *Controller) steer(elapsed float64, reported Report) {
-	step := min(elapsed, 2*stepEvery.Seconds())
-	if c.dip.running() {
-		return // the queue is the leader's own doing
-	}
-	c.pressure.step(step, &c.capacity, &c.load, reported, c.fair > 0)
-	standing := c.pressure.level >= overloaded
+// steer takes a step of some seconds.
+func (c *Controller) steer(step float64, s Situation) {
+	capacity, load := &c.capacity, &c.load
+	// Where commits are quick, a long queue only shows that capacity is more than was thought.
+	slow := max(s.Oldest, c.lastDelay).Seconds() > capacity.trip+shortWaits*capacity.wait()
+	overloaded := slow && load.waits > 1 && load.fits(capacity, load.waits) < overloadFits || load.fullness > targetFullness
 	switch {
-	case c.fair > 0:
-		c.usualFair = math.Exp(toward(math.Log(c.usualFair), math.Log(float64(c.fair)), step, useMemory))
-		// A burst or a stall says nothing of shares.
-		if (standing || c.pressure.spike < burstSpike) && c.load.waited < slowedHorizons*c.capacity.horizon() {
-			c.fair.steer(step, &c.capacity, &c.load, float64(reported.Starved)/elapsed, c.pressure.level)
-		}
-	case standing && (max(c.load.waited, c.lastDelay.Seconds()) > c.capacity.trip+c.capacity.wait()/2 || c.load.fullness > targetFullness):
-		c.usualFair = firstFairRate * c.capacity.rate
-		c.fair = fairRate(c.usualFair)
-	default:
-		// Where commits are quick, a long queue only shows that capacity is more than was thought.
-		c.pressure.level = min(c.pressure.level, overloaded)
+	case overloaded && !c.pace.limiting():
+		c.pace.start(capacity, load)
+	case c.pace.rate > 0:
+		c.pace.steer(step, capacity, load, s.Weight)
 	}
 }

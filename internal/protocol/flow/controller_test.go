@@ -126,7 +126,7 @@ func TestWithNoCommitsThereIsSoonNoCredit(t *testing.T) {
 	s.syncEnds = s.now.Add(time.Hour)
 	s.offer(20*mib, 10*second)
 	between(s, "bytes held", float64(s.claim.Held), 0, 3*mib)
-	between(s, "credit left", s.Credit(&s.claim).Graded-float64(s.claim.Held), -3*mib, 1)
+	between(s, "credit left", s.Credit(&s.claim).Most-float64(s.claim.Held), -3*mib, 1)
 }
 
 func TestSlackGivesUpAFifthAndTakesItBack(t *testing.T) {
@@ -155,11 +155,11 @@ func TestAFarIngressGetsCreditForItsRoundTrip(t *testing.T) {
 	s := inARush(t)
 	near, far := &Claim{}, &Claim{RoundTrip: 150 * ms}
 	s.Advance(s.now, Situation{Claims: []*Claim{near, far}})
-	s.OnReport(near, Report{Wanted: mib})
-	s.OnReport(far, Report{Wanted: mib})
+	s.OnReport(near, &wire.Forward{WantedBytes: mib})
+	s.OnReport(far, &wire.Forward{WantedBytes: mib})
 	onItsWay := s.Credit(far).Rate * 0.150
 	between(s, "half of capacity", s.Credit(far).Rate, 4.5*mib, 5.2*mib)
-	between(s, "its extra credit", s.Credit(far).Open-s.Credit(near).Open, onItsWay, 1.5*onItsWay)
+	between(s, "its extra credit", s.Credit(far).Open-s.Credit(near).Open, 0.99*onItsWay, 1.5*onItsWay)
 }
 
 func TestAFirstSyncThatMetABusyDiskIsSoonForgotten(t *testing.T) {

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -9,13 +8,14 @@ import (
 // useStep is how often a gateway's use fades.
 const useStep = 125 * time.Millisecond
 
-// Gate applies the fair rate and credit at one ingress. Each gateway has a leaky
+// Gate applies the fair rate, the cut and credit at one ingress. Each gateway has a leaky
 // bucket, filled by its commits anywhere in the cluster and by its writes in flight
 // here. All buckets leak by one virtual clock, so idle ones cost nothing.
 // Amounts are bytes divided by the gateway's weight.
 type Gate struct {
 	random  *rand.Rand
 	figures Figures
+	credit  Credit
 	since   time.Time // when limiting began
 
 	clock   float64
@@ -23,7 +23,8 @@ type Gate struct {
 	step    uint32   // of useStep
 	buckets []bucket // by gateway number
 
-	returns returns
+	forCredit, forService returns
+	outageBegan           time.Time // zero while there is none
 }
 
 type bucket struct {
@@ -41,13 +42,13 @@ func NewGate(random *rand.Rand) *Gate {
 	return &Gate{random: random, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}}
 }
 
-// Set takes the leader's latest figures.
-func (g *Gate) Set(now time.Time, figures Figures) {
+// Set takes the leader's latest figures and credit.
+func (g *Gate) Set(now time.Time, figures Figures, credit Credit) {
 	g.Advance(now)
 	if !g.Limiting() {
 		g.since = now
 	}
-	g.figures = figures
+	g.figures, g.credit = figures, credit
 }
 
 // Advance leaks the buckets up to now.
@@ -60,7 +61,7 @@ func (g *Gate) Advance(now time.Time) {
 }
 
 // Limiting reports whether any gateway is being held to a share.
-func (g *Gate) Limiting() bool { return g.figures.FairRate > 0 }
+func (g *Gate) Limiting() bool { return g.figures.OverCapacity() }
 
 // Verdict is what a Gate makes of a write.
 type Verdict uint8
@@ -68,51 +69,46 @@ type Verdict uint8
 // The verdicts.
 const (
 	Admit Verdict = iota
-	// AdmitOverShare is over its share, but the disks would otherwise be idle. Its gateway repays it later.
-	AdmitOverShare
 	OverShare
 	NoCredit
 )
 
-// Room is how much more an ingress can take.
+// Room is how full an ingress is.
 type Room struct {
-	Credit
 	// Held is the bytes that count against the credit, and Fullness the part of the ceiling that is in use.
 	Held, Fullness float64
+	// Idle is the bytes that it may hold whatever its credit, since the cluster was idle.
+	Idle float64
 }
 
 // Judge decides on a gateway's write. ahead is what the gateway is about to be
 // charged for earlier writes of the same request.
-func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Verdict {
-	if level := g.level(gateway) + ahead; g.Limiting() && level > g.depth() {
-		if level < mostDebt*g.depth() && r.Held < r.Short && r.Fullness < shortWaits*targetFullness {
-			return AdmitOverShare
-		}
-		return OverShare
-	}
-	if r.Held < r.Open && r.Fullness < gradedFullness {
-		return Admit
-	}
-	// Recent use ranks gateways at once, while the fair rate is still finding its level.
+func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	b := g.faded(gateway)
-	use, fairUse := float64(b.use+b.inFlight)+ahead+amount, g.figures.FairRate*useMemory
-	ranks := func(left float64) bool { return left > 0 && use <= g.figures.WriteBytes*math.Exp(gradedSpan*left) }
-	hasCredit := r.Held < r.Open || r.Held < r.Graded && ranks((r.Graded-r.Held)/(r.Graded-r.Open)) ||
-		r.Light > r.Graded && use <= r.LightUse && ranks((r.Light-r.Held)/(r.Graded-r.Open))
-	switch {
-	case hasCredit && (r.Fullness < gradedFullness || !g.Limiting() || ranks((1-r.Fullness)/(1-gradedFullness))):
-		return Admit
-	case g.Limiting() && use-amount > fairUse:
-		return OverShare
+	if level := g.level(b) + ahead; g.Limiting() && level > g.depth() {
+		if level < mostDebt*g.depth() && r.Held < g.credit.Short && r.Fullness < shortWaits*targetFullness {
+			return Offer{Verdict: Admit} // the disks would be idle, and its gateway repays it later
+		}
+		return Offer{Verdict: OverShare}
 	}
-	return NoCredit
+	use := float64(b.use+b.inFlight) + ahead
+	o := Offer{
+		rank: uint8(min(rankOf(use+amount), ranks-1)), withinShare: true,
+		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
+	}
+	switch {
+	case r.Held < max(g.credit.Open, r.Idle) && (r.Fullness < targetFullness || !g.Limiting()):
+	case r.Held < g.credit.Most && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
+	case g.Limiting() && use > g.figures.FairRate*useMemory/2:
+		o.Verdict = OverShare
+	default:
+		o.Verdict = NoCredit
+	}
+	return o
 }
 
-// Heavy reports whether a gateway's last write was about as recent as the fair rate would have it.
-func (g *Gate) Heavy(gateway uint32) bool {
-	b := g.bucket(gateway)
-	return g.Limiting() && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2)
-}
+// Following reports whether its gateway writes at about the fair rate.
+func (o Offer) Following() bool { return o.following }
 
 func (g *Gate) depth() float64 {
 	return bucketWrites*g.figures.WriteBytes + g.figures.FairRate*g.figures.Horizon.Seconds()
@@ -125,17 +121,14 @@ func (g *Gate) bucket(gateway uint32) *bucket {
 	return &g.buckets[gateway]
 }
 
-func (g *Gate) level(gateway uint32) float64 {
-	b := g.bucket(gateway)
+func (g *Gate) level(b *bucket) float64 {
 	g.capDebt(b)
 	return max(b.emptyAt-g.clock, 0) + float64(b.inFlight)
 }
 
 // capDebt keeps a debt run up at a high fair rate from taking hours to repay at a low one.
-// It leaves what a flooder overdraws by filling its bucket at every ingress at once.
 func (g *Gate) capDebt(b *bucket) {
-	overdraft := overdraftHorizons * g.figures.Horizon.Seconds() * g.figures.FairRate
-	b.emptyAt = min(b.emptyAt, b.chargedAt+max(mostDebt*g.depth()+float64(b.last), overdraft))
+	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth()+float64(b.last))
 }
 
 // faded returns a gateway's bucket with its use brought up to date.
@@ -144,6 +137,9 @@ func (g *Gate) faded(gateway uint32) *bucket {
 	if age := g.step - b.fadedAt; age > 0 {
 		b.use *= float32(kept(float64(age)*useStep.Seconds(), useMemory))
 		b.fadedAt = g.step
+		if g.Limiting() { // what it wrote before it was told the fair rate is not held against it
+			b.use = min(b.use, float32(mostDebt*g.figures.FairRate*useMemory+g.depth())+b.last)
+		}
 	}
 	return b
 }
@@ -163,7 +159,7 @@ func (g *Gate) Release(gateway uint32, amount float32) {
 func (g *Gate) Charge(gateway uint32, amount float32) {
 	b := g.faded(gateway)
 	b.use += amount
-	if g.Limiting() {
+	if g.figures.FairRate > 0 {
 		g.capDebt(b) // or a debt that the gateway has waited out at another ingress would be owed afresh here
 		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
 		b.chargedAt, b.last = g.clock, amount

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/api"
 )
 
 // The gateways of limitingGate, by what they have written in the last moments.
@@ -17,7 +19,7 @@ const (
 // limitingGate has a fair rate of ten writes a second.
 func limitingGate() (*Gate, time.Time) {
 	g, now := NewGate(rand.New(rand.NewPCG(1, 2))), time.Unix(1_800_000_000, 0)
-	g.Set(now, Figures{Horizon: 100 * ms, FairRate: 10 * TypicalWrite, WriteBytes: TypicalWrite})
+	g.Set(now, Figures{Horizon: 100 * ms, FairRate: 10 * TypicalWrite, WriteBytes: TypicalWrite}, Credit{Open: mib, Cut: ranks})
 	for i := range 100 {
 		now = now.Add(100 * ms)
 		g.Advance(now)
@@ -30,49 +32,61 @@ func limitingGate() (*Gate, time.Time) {
 	return g, now
 }
 
-func TestTheFullerTheQueueTheLighterAGatewayMustBe(t *testing.T) {
-	g, _ := limitingGate()
-	credit := Credit{Open: 100_000, Graded: 120_000, Light: 400_000, LightUse: 12 * TypicalWrite}
-	for _, step := range []struct {
-		held float64
-		want [4]Verdict
-	}{
-		{0, [4]Verdict{Admit, Admit, Admit, OverShare}},
-		{105_000, [4]Verdict{Admit, Admit, Admit, OverShare}},
-		{119_000, [4]Verdict{Admit, Admit, NoCredit, OverShare}},
-		{300_000, [4]Verdict{Admit, Admit, NoCredit, OverShare}},
-		{399_000, [4]Verdict{Admit, NoCredit, NoCredit, OverShare}},
-		{400_000, [4]Verdict{NoCredit, NoCredit, NoCredit, OverShare}},
+func verdict(g *Gate, gateway uint32, held float64) Verdict {
+	return g.Judge(gateway, 0, TypicalWrite, Room{Held: held}).Verdict
+}
+
+func hint(g *Gate, gateway uint32) time.Duration {
+	return time.Duration(g.Refuse(api.OverShare, gateway, TypicalWrite).RetryAfterMS) * ms
+}
+
+func TestALongQueueTakesOnlyWritesUnderTheCut(t *testing.T) {
+	g, now := limitingGate()
+	g.Set(now, g.figures, Credit{Open: 100_000, Most: 400_000, Cut: rankOf(12 * TypicalWrite)})
+	for held, wants := range map[float64][4]Verdict{
+		99_000:  {Admit, Admit, Admit, OverShare},
+		100_000: {Admit, Admit, OverShare, OverShare},
+		399_000: {Admit, Admit, OverShare, OverShare},
+		400_000: {NoCredit, NoCredit, OverShare, OverShare},
 	} {
-		for gateway, want := range step.want {
-			if got := g.Judge(uint32(gateway), 0, TypicalWrite, Room{Credit: credit, Held: step.held}); got != want {
-				t.Errorf("with %v bytes held, gateway %d got verdict %d, want %d", step.held, gateway, got, want)
+		for gateway, want := range wants {
+			if got := verdict(g, uint32(gateway), held); got != want {
+				t.Errorf("with %v bytes held, gateway %d got verdict %d, want %d", held, gateway, got, want)
 			}
 		}
 	}
 }
 
+func TestNobodyIsOverItsShareInALull(t *testing.T) {
+	g, now := limitingGate()
+	figures := g.figures
+	figures.Lull = true
+	g.Set(now, figures, g.credit)
+	if got := verdict(g, flooder, 0); got != Admit || g.Pace(TypicalWrite) != 10 {
+		t.Errorf("the verdict is %d, and the pace %v", got, g.Pace(TypicalWrite))
+	}
+}
+
 func TestWritesInFlightCountAgainstAShare(t *testing.T) {
 	g, _ := limitingGate()
-	room := Room{Credit: Credit{Open: mib}}
 	g.Hold(idle, 20*TypicalWrite)
-	if got := g.Judge(idle, 0, TypicalWrite, room); got != OverShare {
+	if got := verdict(g, idle, 0); got != OverShare {
 		t.Errorf("while they are held the verdict is %d", got)
 	}
 	g.Release(idle, 20*TypicalWrite)
-	if got := g.Judge(idle, 0, TypicalWrite, room); got != Admit {
+	if got := verdict(g, idle, 0); got != Admit {
 		t.Errorf("once they are released the verdict is %d", got)
 	}
 }
 
 func TestAGatewayThatWaitsAsHintedIsAdmitted(t *testing.T) {
 	g, now := limitingGate()
-	wait := g.Wait(flooder)
+	wait := hint(g, flooder)
 	if wait > 2*second {
 		t.Errorf("the hint is %v", wait)
 	}
 	g.Advance(now.Add(wait))
-	if got := g.Judge(flooder, 0, TypicalWrite, Room{Credit: Credit{Open: mib}}); got != Admit {
+	if got := verdict(g, flooder, 0); got != Admit {
 		t.Errorf("after %v the verdict is %d", wait, got)
 	}
 }
@@ -81,21 +95,21 @@ func TestAGatewayThatWaitsAsHintedIsAdmitted(t *testing.T) {
 func TestADebtThatWasWaitedOutElsewhereIsNotOwedAgain(t *testing.T) {
 	here, now := limitingGate()
 	there, _ := limitingGate()
-	now = now.Add(there.Wait(flooder))
-	here.Advance(now)
+	here.Advance(now.Add(hint(there, flooder)))
 	here.Charge(flooder, TypicalWrite)
-	if got := here.Judge(flooder, 0, TypicalWrite, Room{Credit: Credit{Open: mib}}); got != Admit {
+	if got := verdict(here, flooder, 0); got != Admit {
 		t.Errorf("its second write after the pause has verdict %d", got)
 	}
 }
 
-func TestInAQueueOfFewWritesAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
+// Whatever time it stayed away beyond that would go to those that ignore hints.
+func TestAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
 	const rate = 200 * TypicalWrite
 	g, now := limitingGate()
-	g.Set(now, Figures{Window: 200 * TypicalWrite, Horizon: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite})
+	g.Set(now, Figures{Horizon: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite}, g.credit)
 	g.Charge(flooder, float32(g.depth()))
 	for range 100 {
-		if wait, empty := g.Wait(flooder), duration(g.level(flooder)/rate); wait > empty {
+		if wait, empty := hint(g, flooder), duration(g.level(g.bucket(flooder))/rate); wait > empty {
 			t.Fatalf("the hint is %v, and the bucket is empty after %v", wait, empty)
 		}
 	}

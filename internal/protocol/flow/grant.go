@@ -10,20 +10,18 @@ import (
 // Fill puts an ingress's credit and the figures into its grant.
 func (c *Controller) Fill(grant *wire.Grant, claim *Claim) {
 	credit, f := c.Credit(claim), c.Figures()
-	grant.CreditBytes, grant.ShareBytes = int64(credit.Graded), int64(credit.Rate*f.Horizon.Seconds())
-	grant.GradedBytes, grant.LightBytes = int64(credit.Graded-credit.Open), int64(credit.Light-credit.Graded)
-	grant.ShortBytes, grant.LightUse = int64(credit.Short), float32(credit.LightUse)
+	grant.CreditBytes, grant.ShareBytes = int64(credit.Open), int64(credit.Rate*f.Horizon.Seconds())
+	grant.ShortBytes, grant.BeyondBytes, grant.CutUse = int64(credit.Short), int64(credit.Most-credit.Open), float32(useAt(credit.Cut))
 	grant.WindowBytes, grant.HorizonMicros, grant.FixedMicros = int64(f.Window), f.Horizon.Microseconds(), f.Fixed.Microseconds()
-	grant.FairRate, grant.WriteBytes = f.FairRate, float32(f.WriteBytes)
+	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
 	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack
 }
 
 // CreditOf returns the credit that a grant gives.
 func CreditOf(grant *wire.Grant) Credit {
-	graded := float64(grant.CreditBytes)
 	return Credit{
-		Short: float64(grant.ShortBytes), Open: graded - float64(grant.GradedBytes), Graded: graded, Light: graded + float64(grant.LightBytes),
-		LightUse: float64(grant.LightUse), Rate: float64(grant.ShareBytes) / max(FiguresOf(grant).Horizon, time.Millisecond).Seconds(),
+		Short: float64(grant.ShortBytes), Open: float64(grant.CreditBytes), Most: float64(grant.CreditBytes + grant.BeyondBytes),
+		Cut: rankOf(float64(grant.CutUse)), Rate: float64(grant.ShareBytes) / max(FiguresOf(grant).Horizon, time.Millisecond).Seconds(),
 	}
 }
 
@@ -32,6 +30,6 @@ func FiguresOf(grant *wire.Grant) Figures {
 	return Figures{
 		Window: float64(grant.GetWindowBytes()), Horizon: time.Duration(grant.GetHorizonMicros()) * time.Microsecond,
 		Fixed:    time.Duration(grant.GetFixedMicros()) * time.Microsecond,
-		FairRate: grant.GetFairRate(), WriteBytes: float64(grant.GetWriteBytes()),
+		FairRate: grant.GetFairRate(), WriteBytes: float64(grant.GetWriteBytes()), Lull: grant.GetLull(),
 	}
 }

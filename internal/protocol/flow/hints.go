@@ -1,54 +1,115 @@
 package flow
 
-import "time"
+import (
+	"math"
+	"time"
 
-// returns is the queue of gateways that were told to come back for credit.
-type returns struct {
-	last, queuedAt time.Time
-	lastGateway    uint32
+	"github.com/weirlog/weir/api"
+)
+
+// usualWait is the hint for a reason, where the load has no bearing on it.
+func usualWait(reason api.Reason) time.Duration {
+	switch reason {
+	case api.OutOfOrder: // the write that failed first has the hint that matters
+		return 10 * time.Millisecond
+	case api.LookupsBusy: // outlasts the queue of lookups that the write has just met
+		return 800 * time.Millisecond
+	case api.NoSpace, api.UpgradeNeeded:
+		return 2 * time.Second
+	}
+	return 150 * time.Millisecond // about one election
 }
 
-// Pace is how many writes of this amount a gateway may send in a second.
-// Zero is no limit.
-func (g *Gate) Pace(amount float32) float64 { return g.figures.FairRate / float64(amount) }
+// Refusal refuses a write with the usual hint for a reason, and no pace.
+func Refusal(reason api.Reason) api.Result { return refusal(reason, usualWait(reason), 0) }
 
-// Wait is how long a refused gateway should stay away: until its bucket is
-// three quarters empty, and a little more so that gateways do not return together.
-func (g *Gate) Wait(gateway uint32) time.Duration {
-	spread, drain := g.figures.Horizon.Seconds(), 0.0
-	if rate := g.figures.FairRate; g.Limiting() {
-		// When limiting has just begun the rate is still falling, so an early return would be
-		// refused again. Yet after a burst or a stall, a low rate is gone again in a moment.
-		age, finding := g.clockAt.Sub(g.since).Seconds(), findingHorizons*spread
-		drain = clamp((g.level(gateway)-g.depth()/4)/rate, 0, foresight*age)
-		spread += min(g.figures.WriteBytes/rate, foresight*age) + finding*finding/max(age, finding)
-		// A queue of few writes refuses its heavy gateways often. Whatever time they
-		// stayed away after their buckets had emptied would go to those that ignore hints.
-		if g.figures.Window/gradedWaits*chanceFades < chanceWrites*g.figures.WriteBytes {
-			spread = min(spread, g.depth()/4/rate)
-		}
-	}
-	return duration(min(drain+g.random.Float64()*spread, longestHint))
+func refusal(reason api.Reason, wait time.Duration, pace float64) api.Result {
+	return api.Result{Outcome: api.Refused, Reason: reason, RetryAfterMS: wait.Milliseconds() + 1, Pace: pace}
 }
 
-// WaitForCredit is Wait for a gateway that was within its share but found no
-// credit. After a burst there are many, so each gets its own time to return. New
-// writes keep coming too, so returns are spaced to take only a part of the ingress's rate.
-func (g *Gate) WaitForCredit(now time.Time, gateway uint32, bytes int, credit Credit) time.Duration {
-	q, longest := &g.returns, duration(longestQueue)
-	spacing := duration(min(float64(bytes)/max(returnRate*credit.Rate, 1), g.figures.Horizon.Seconds()))
-	if gateway != q.lastGateway || !now.Equal(q.queuedAt) { // a gateway returns with one write, however many were refused
-		q.last = now.Add(min(max(q.last.Sub(now), 0)+spacing, longest))
-		q.lastGateway, q.queuedAt = gateway, now
+// Refuse refuses a gateway's write. It says when to come back, and how fast to send then.
+func (g *Gate) Refuse(reason api.Reason, gateway uint32, amount float32) api.Result {
+	var wait time.Duration
+	switch reason {
+	case api.OverShare:
+		wait = g.waitForShare(gateway, amount)
+	case api.OverCapacity:
+		wait = max(g.waitForShare(gateway, amount), g.waitForCredit(gateway, amount))
+	case api.NoLeader, api.CatchingUp:
+		wait = g.jitter(g.waitForService(gateway))
+	default:
+		wait = g.jitter(usualWait(reason))
 	}
-	turn := q.last.Sub(now)
-	if turn == longest { // those that a full queue turns away must not return together
-		turn = time.Duration(g.random.Int64N(int64(longest)))
-	}
-	return max(g.Wait(gateway), turn)
+	return refusal(reason, wait, g.Pace(amount))
 }
 
-// Jitter spreads a fixed wait over half to one and a half times its length.
-func (g *Gate) Jitter(wait time.Duration) time.Duration {
+// Unknown answers a write that may yet commit.
+func (g *Gate) Unknown(reason api.Reason) api.Result {
+	return api.Result{Outcome: api.Unknown, Reason: reason, RetryAfterMS: g.jitter(usualWait(reason)).Milliseconds()}
+}
+
+// Pace is how many writes of this amount a gateway may send in a second. Zero is no limit.
+func (g *Gate) Pace(amount float32) float64 {
+	if amount == 0 {
+		return 0
+	}
+	return g.figures.FairRate / float64(amount)
+}
+
+// waitForShare lasts until a gateway's bucket is half empty, and until its use has faded to near
+// the cut. It adds about one step of the pace, so that gateways do not return together.
+func (g *Gate) waitForShare(gateway uint32, amount float32) time.Duration {
+	wait, spread := 0.0, g.figures.Horizon.Seconds()
+	if rate, b := g.figures.FairRate, g.bucket(gateway); g.Limiting() {
+		// After a burst or a stall, a low rate is gone again in a moment.
+		trusted := foresight * g.clockAt.Sub(g.since).Seconds()
+		drain := clamp((g.level(b)-g.depth()/2)/rate, 0, trusted)
+		fade := min(useMemory*math.Log(float64(b.use)/(2*useAt(g.credit.Cut))), longestFade)
+		wait, spread = max(drain, fade), spread/4+min((float64(amount)+g.figures.WriteBytes)/rate, trusted)
+	}
+	return duration(min(wait+g.random.Float64()*spread, longestHint))
+}
+
+// waitForCredit gives each gateway its own time to return, since after a burst or a stall there are
+// many. New writes keep coming too, so returns are spaced to take only a part of the ingress's rate.
+func (g *Gate) waitForCredit(gateway uint32, amount float32) time.Duration {
+	spacing := min(float64(amount)/max(returnRate*g.credit.Rate, 1), g.figures.Horizon.Seconds())
+	turn := g.forCredit.join(g.clockAt, gateway, duration(spacing))
+	if turn == longestQueue { // those that a full queue turns away must not return together
+		return time.Duration(g.random.Int64N(int64(turn)))
+	}
+	return turn
+}
+
+// waitForService is for a validator that can take no writes. A brief outage gets short hints, so that
+// little is lost after an election. So does one that few gateways wait for. But as it lasts and
+// they gather, they are told to stay away longer, or their attempts would be a flood of their own.
+func (g *Gate) waitForService(gateway uint32) time.Duration {
+	if g.outageBegan.IsZero() {
+		g.outageBegan = g.clockAt
+	}
+	turn := g.forService.join(g.clockAt, gateway, outageSpacing)
+	return max(usualWait(api.NoLeader), min(turn, g.clockAt.Sub(g.outageBegan)/2))
+}
+
+// OnService ends an outage.
+func (g *Gate) OnService() { g.outageBegan, g.forService = time.Time{}, returns{} }
+
+// jitter spreads a wait over half to one and a half times its length.
+func (g *Gate) jitter(wait time.Duration) time.Duration {
 	return time.Duration(float64(wait) * (0.5 + g.random.Float64()))
+}
+
+// returns is a queue of gateways that were told to come back, kept only as the time of its end.
+type returns struct {
+	end, joinedAt time.Time
+	lastGateway   uint32
+}
+
+// join returns the wait for a gateway's turn. The writes of one request share a turn.
+func (r *returns) join(now time.Time, gateway uint32, spacing time.Duration) time.Duration {
+	if gateway != r.lastGateway || !now.Equal(r.joinedAt) {
+		*r = returns{end: now.Add(min(max(r.end.Sub(now), 0)+spacing, longestQueue)), joinedAt: now, lastGateway: gateway}
+	}
+	return r.end.Sub(now)
 }

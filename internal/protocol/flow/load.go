@@ -1,66 +1,59 @@
 package flow
 
-// Report is an ingress's demand since its last, in bytes.
-type Report struct {
-	// Wanted came from gateways within their share. Starved is the part of it that
-	// found no credit, and Heavy the part from gateways that write at about the fair rate.
-	Wanted, Starved, Heavy int64
-	// Fullness is that of the ingress's ceiling or its signature checks, from 0 to 1.
-	Fullness float64
-}
+import "github.com/weirlog/weir/internal/network/wire"
 
-// load is what the leader has heard of late.
+// load is what the leader has heard of late, and how much of it fits.
 type load struct {
-	// These are the reports', in bytes a second.
-	wanted, starved, heavy float64
-	fullness               float64
-	// following is the part of the load that follows the fair rate.
+	// reported is the demand since the last step.
+	reported Demand
+	// wanted is the demand in bytes a second, with bursts spread out. starved is what was refused of it.
+	wanted, starved float64
+	// following is the part of it that follows the fair rate.
 	following float64
+	byRank    histogram
+	burst     burst
 
-	// busy is how near to capacity the load has been, from 0 to 1.
-	busy float64
-	// paused is the demand that refusals have hidden, as a part of capacity.
-	paused float64
-	// bursting is set during a burst, and in the lull after it.
-	bursting bool
-	// queue is the bytes that wait for the disks, and spare the waits by which it has been too short.
-	queue, spare float64
-	// waited is the age of the oldest uncommitted entry, in seconds.
-	waited float64
+	// queue is the bytes that wait for the disks, and waits its length without what a burst explains.
+	queue, waits float64
+	// fullness is that of the ingresses' ceilings or signature checks, from 0 to 1.
+	fullness float64
 	// writeBytes is the mean size of a write, and heavyBytes the same weighted by their bytes.
 	writeBytes, heavyBytes float64
 }
 
-// measure takes the reports of some seconds.
-func (l *load) measure(elapsed float64, c *capacity, r Report, claims []*Claim) {
-	follow := func(average *float64, sample float64) {
-		*average = toward(*average, sample, elapsed, loadMemory*c.wait())
-	}
-	follow(&l.wanted, float64(r.Wanted)/elapsed)
-	follow(&l.starved, float64(r.Starved)/elapsed)
-	follow(&l.heavy, float64(r.Heavy)/elapsed)
-	// This falls slowly, since heavy gateways that were just refused are missing from the demand.
-	heavy := l.heavy / max(l.wanted, 1)
-	l.following = max(heavy, toward(l.following, heavy, elapsed, useMemory))
+func (l *load) onReport(f *wire.Forward) {
+	l.reported.Wanted += f.WantedBytes
+	l.reported.Starved += f.StarvedBytes
+	l.reported.Following += f.FollowingBytes
+	l.byRank.add(f.WantedByRank)
+}
 
+// measure takes the reports of some seconds.
+func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	// Fullness is averaged over the demand, so idle ingresses do not count.
 	var demand, fullness float64
 	l.queue = 0
 	for _, claim := range claims {
 		l.queue += float64(claim.Held)
 		demand, fullness = demand+claim.demand, fullness+claim.demand*claim.fullness
-		claim.demand *= kept(elapsed, demandMemory)
+		claim.demand *= kept(elapsed, c.wait())
 	}
-	follow(&l.fullness, fullness/max(demand, 1))
-	follow(&l.spare, clamp((c.queue(1)-l.queue)/c.work(1), -1, 1))
-}
+	// A rate needs enough writes to be more than chance.
+	quick := loadMemory * c.wait()
+	memory := clamp(sampleWrites*l.heavyBytes/c.rate, quick, c.horizon())
 
-// measurePaused takes the bytes a second that found no credit. Each such write pauses a
-// gateway that will ask for the fair rate again. Where that rate is much of capacity, the
-// pauses alone can hold the load down, and one that ignores hints takes what they leave.
-func (l *load) measurePaused(step float64, c *capacity, starved, fair float64) {
-	refusals := starved * step / l.heavyBytes
-	l.paused = min(l.paused*kept(step, pausedHorizons*c.horizon())+refusals*max(fair/c.usable()-largeShare, 0), 1)
+	r := l.reported
+	l.reported = Demand{}
+	wanted, starved := float64(r.Wanted)/elapsed, float64(r.Starved)/elapsed
+	l.burst.watch(elapsed, memory, c, wanted, wanted-starved)
+	l.wanted = toward(l.wanted, l.burst.spread(elapsed, c, wanted, l.wanted, l.queue), elapsed, memory)
+	l.starved = toward(l.starved, starved, elapsed, memory)
+	if r.Wanted > 0 {
+		l.following = toward(l.following, float64(r.Following)/float64(r.Wanted), elapsed, memory)
+	}
+	l.byRank.fade(kept(elapsed, memory))
+	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
+	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0), 0)/c.work(1), elapsed, quick)
 }
 
 // measureSizes keeps the sizes of the last thousand writes or so, and of the last second's bytes.
@@ -70,8 +63,20 @@ func (l *load) measureSizes(e Commit, c *capacity) {
 	l.heavyBytes += (e.SquaredBytes - bytes*l.heavyBytes) / (bytes + c.rate)
 }
 
-// chance is the bytes by which the queue may swing unrefused. A queue of few writes
-// swings much, and a refusal costs an obedient gateway more than a flooder.
-func (l *load) chance(c *capacity) float64 {
-	return clamp(chanceWrites*l.writeBytes-c.work(chanceFades), 0, c.work(1))
+// fits is the part of the demand that the cluster can take with a queue of so many waits: what
+// commits, and more or less so as to mend the queue. It is over 1 if there is room for more.
+func (l *load) fits(c *capacity, waits float64) float64 {
+	fits := c.usable() * max(1+queueGain*(1-waits), leastTaken) / max(l.wanted, 1)
+	if l.fullness > targetFullness/2 { // a ceiling or the checks may be the tighter limit
+		taken := max(1-l.starved/max(l.wanted, 1), 0)
+		fits = min(fits, taken*targetFullness/l.fullness)
+	}
+	return fits
+}
+
+// cut is the rank from which writes must be refused for the rest to fit. Mending a queue is
+// no reason to refuse a gateway with half the use of those that the load alone would cut off.
+func (l *load) cut(c *capacity) float64 {
+	light := l.byRank.cut(lightFits*min(l.fits(c, 1), 1)) - ranksToDouble
+	return max(l.byRank.cut(l.fits(c, l.waits)), light)
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 const (
@@ -52,7 +54,7 @@ func (s *script) advance() {
 	if len(s.uncommitted) > 0 {
 		oldest = s.now.Sub(s.uncommitted[0])
 	}
-	s.Advance(s.now, Situation{Claims: []*Claim{&s.claim}, Oldest: oldest, RoundTrip: s.knownTrip, Slack: s.slack, Stopped: s.stopped})
+	s.Advance(s.now, Situation{Claims: []*Claim{&s.claim}, Oldest: oldest, RoundTrip: s.knownTrip, Weight: s.gateways, Slack: s.slack, Stopped: s.stopped})
 }
 
 // offer runs for a time, and returns the bytes a second that committed.
@@ -72,10 +74,17 @@ func (s *script) offer(bytesPerSecond float64, length time.Duration) float64 {
 func (s *script) admit() {
 	wanted := min(s.offered, s.gateways*cmp.Or(s.Figures().FairRate, math.Inf(1))) * tick.Seconds()
 	wanted = clamp(cmp.Or(s.mostHeld, math.Inf(1))-float64(s.claim.Held), 0, wanted)
-	taken := clamp(s.Credit(&s.claim).Graded-float64(s.claim.Held), 0, wanted)
-	report := Report{Wanted: int64(wanted), Starved: int64(wanted - taken)}
+	credit := s.Credit(&s.claim)
+	taken := clamp(credit.Most-float64(s.claim.Held), 0, wanted)
+	// All the gateways are in one rank, so chance decides.
+	rank := int(rankOf(wanted / tick.Seconds() / s.gateways * useMemory))
+	if float64(s.claim.Held) > credit.Open {
+		taken = min(taken, wanted*clamp(credit.Cut-float64(rank), 0, 1))
+	}
+	report := &wire.Forward{WantedBytes: int64(wanted), StarvedBytes: int64(wanted - taken), WantedByRank: make([]uint32, ranks)}
+	report.WantedByRank[rank] = uint32(wanted)
 	if wanted < s.offered*tick.Seconds() {
-		report.Heavy = report.Wanted
+		report.FollowingBytes = report.WantedBytes
 	}
 	s.OnReport(&s.claim, report)
 	s.claim.Held, s.waiting, s.starved = s.claim.Held+int64(taken), s.waiting+int(taken), s.starved+wanted-taken

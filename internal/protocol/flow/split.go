@@ -19,11 +19,8 @@ type Claim struct {
 // Credit is the bytes that an ingress may hold.
 type Credit struct {
 	// Below Short the disks are about to idle, so any write is taken. Below Open, any
-	// within its gateway's share. From there to Graded, the less a gateway has written
-	// the further it may go. Light gateways may go on to Light.
-	Short, Open, Graded, Light float64
-	// LightUse is the most that a light gateway has written lately.
-	LightUse float64
+	// within its gateway's share. From there to Most, only those whose rank is under the Cut.
+	Short, Open, Most, Cut float64
 	// Rate is the ingress's part of the cluster's capacity, in bytes a second.
 	Rate float64
 }
@@ -38,28 +35,20 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	}
 	part := (claim.demand/max(demand, 1) + leastPart) / (min(demand, 1) + leastPart*float64(len(c.claims)))
 	rate := part * c.capacity.usable()
-	// A part of a very short queue would not hold one request, so those overlap.
-	part = max(part, min(leastWrites*c.load.writeBytes/c.capacity.work(1), 0.5))
 	// Until an overdue commit comes, the disks may have become any amount slower, so only the first guess at capacity holds.
 	longest := math.Inf(1)
-	if c.pressure.overdue {
+	if c.overdue {
 		longest = startRate * firstBurst
 	}
 	limit := func(queue float64) float64 {
 		queue = min(queue, longest)
-		return max(float64(claim.Held)+tripMargin*rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
+		return max(float64(claim.Held)+rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
 	}
-	// The burst room is for every gateway until some are limited, and then for light ones.
-	// They can always go a little further than the rest, so that one flooder cannot fill it.
-	room := c.pressure.room(&c.capacity)
-	chance := c.load.chance(&c.capacity)
-	forAll := room
-	if c.fair > 0 {
-		forAll = min(room, chance)
-	}
-	open, graded := c.capacity.queue(openWaits), c.capacity.queue(gradedWaits)
+	// The less of the demand fits, the more closely the queue keeps to its limit, and so the lower that is.
+	open := 1 + (openWaits-1)*min(c.load.fits(&c.capacity, c.load.waits), 1)
 	return Credit{
-		Short: limit(c.capacity.queue(shortWaits)), Open: limit(open + forAll), Graded: limit(graded + forAll), Light: limit(graded + room + lightChances*chance),
-		LightUse: c.pressure.lightUse(min(float64(c.fair), c.usualFair), &c.capacity, &c.load), Rate: rate,
+		Short: limit(c.capacity.queue(shortWaits)), Open: limit(c.capacity.queue(open) + c.load.burst.bytes),
+		// The last wait is reached only after a burst has overflowed, when the cut keeps it for light gateways.
+		Most: limit(c.capacity.queue(longestWaits+1) + c.load.burst.room(&c.capacity)), Cut: c.cut, Rate: rate,
 	}
 }

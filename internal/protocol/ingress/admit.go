@@ -9,14 +9,9 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const (
-	// WriteTimeout is the longest that a write waits for its answer. It is well
-	// under a proxy's usual timeout.
-	WriteTimeout = 5 * time.Second
-
-	outageWait  = 150 * time.Millisecond // about one election
-	noSpaceWait = 2 * time.Second
-)
+// WriteTimeout is the longest that a write waits for its answer. It is well
+// under a proxy's usual timeout.
+const WriteTimeout = 5 * time.Second
 
 // candidate is a write that nothing has yet ruled out.
 type candidate struct {
@@ -24,8 +19,9 @@ type candidate struct {
 	gateway *state.Gateway
 	record  record.Record
 	size    int
-	// overShare is set if it is taken only because the disks would be idle.
-	overShare bool
+	// charge is its size over its gateway's weight.
+	charge float32
+	offer  flow.Offer
 }
 
 // scratch is the working memory of one request.
@@ -36,7 +32,7 @@ type scratch struct {
 	waiting              bool       // for a receipt
 	order                *api.Order // nil unless the request is ordered
 	candidates           []candidate
-	starved              demand // within its share, but without credit
+	refused              []refusedOffer
 }
 
 // ahead is the earlier writes of a request, which have passed but hold nothing yet.
@@ -47,8 +43,7 @@ type ahead struct {
 
 // screen refuses the candidates that would not be admitted now.
 func (in *Ingress) screen(s *scratch, results []api.Result) {
-	now := in.Now()
-	in.gate.Advance(now)
+	in.gate.Advance(in.Now())
 	if in.session != nil {
 		in.session.considerRequest(len(s.candidates))
 	}
@@ -58,10 +53,10 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 		if len(kept) > 0 && kept[len(kept)-1].gateway != c.gateway {
 			passed.own = 0
 		}
-		if in.admits(now, &c, passed, results, &s.starved) {
+		if in.admits(&c, passed, results, s) {
 			kept = append(kept, c)
 			passed.all = passed.all.Plus(record.OneWrite(c.size))
-			passed.own += float64(weighted(c.size, c.gateway))
+			passed.own += float64(c.charge)
 		}
 	}
 	s.candidates = kept
@@ -69,37 +64,30 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 
 // admits applies the session, the fair share, the credit and the ceiling to one
 // write, and fills in its refusal if it fails any.
-func (in *Ingress) admits(now time.Time, c *candidate, passed ahead, results []api.Result, starved *demand) bool {
-	session, number := in.session, c.gateway.Number
-	var reason api.Reason
-	var wait time.Duration
-	var scope api.Scope
-	switch {
+func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *scratch) bool {
+	switch session := in.session; {
 	case session == nil || in.refusing:
-		reason, scope, wait = in.refusalReason, in.refusalScope, in.gate.Jitter(in.outage.wait(now, number))
-	case session.grant.Stop == string(api.NoSpace):
-		reason, wait = api.NoSpace, in.gate.Jitter(noSpaceWait)
+		in.refuse(c, in.refusalReason, results)
+		results[c.at].Scope = in.refusalScope
 	case session.grant.Stop != "":
-		reason, wait = api.Reason(session.grant.Stop), in.gate.Jitter(in.outage.wait(now, number))
+		in.refuse(c, api.Reason(session.grant.Stop), results)
 	default:
-		verdict := in.gate.Judge(number, passed.own, float64(weighted(c.size, c.gateway)), flow.Room{
-			Credit: session.usable(), Held: float64(session.creditUsed() + passed.all.Bytes), Fullness: session.fullness(passed.all),
-		})
-		switch {
-		case verdict == flow.OverShare:
-			reason, wait = api.OverShare, in.gate.Wait(number)
-		case verdict == flow.NoCredit || !session.underCeiling(passed.all, c.size):
-			in.addDemand(starved, c)
-			reason, wait = api.OverCapacity, in.gate.WaitForCredit(now, number, c.size, session.credit)
-		default:
-			c.overShare = verdict == flow.AdmitOverShare
+		c.offer = in.gate.Judge(c.gateway.Number, passed.own, float64(c.charge), session.room(passed.all))
+		reason := api.OverCapacity
+		if c.offer.Verdict == flow.OverShare {
+			reason = api.OverShare
+		} else if c.offer.Verdict == flow.Admit && session.underCeiling(passed.all, c.size) {
 			return true
 		}
+		in.refuse(c, reason, results)
+		s.noteRefused(c)
 	}
-	results[c.at] = refusal(reason, wait, in.gate.Pace(weighted(c.size, c.gateway)))
-	results[c.at].Scope = scope
-	in.tally.refused.note(number)
 	return false
+}
+
+func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result) {
+	results[c.at] = in.gate.Refuse(reason, c.gateway.Number, c.charge)
+	in.tally.refused.note(c.gateway.Number)
 }
 
 // accept takes credit for the candidates that still fit, and reports whether any did.
@@ -108,7 +96,7 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		if !in.admits(now, c, ahead{}, results, &s.starved) {
+		if !in.admits(c, ahead{}, results, s) {
 			if s.order != nil {
 				refuseOutOfOrder(s.candidates[i+1:], results)
 				break
@@ -120,10 +108,9 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 		}
 		r.unanswered++
 		r.holdOutboxReport(c, writes[c.at].Outbox)
-		in.addDemand(&in.session.wanted, c)
-		charge := weighted(c.size, c.gateway)
-		in.gate.Hold(c.gateway.Number, charge)
-		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: charge}) {
+		in.session.demand.Accept(c.offer, c.size)
+		in.gate.Hold(c.gateway.Number, c.charge)
+		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge}) {
 			in.Wake()
 		}
 		if s.order != nil {
@@ -133,10 +120,6 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 		in.tally.peak = max(in.tally.peak, in.session.backlog().Writes)
 	}
 	return r != nil
-}
-
-func refusal(reason api.Reason, wait time.Duration, pace float64) api.Result {
-	return api.Result{Outcome: api.Refused, Reason: reason, RetryAfterMS: wait.Milliseconds() + 1, Pace: pace}
 }
 
 func invalid(reason api.Reason, field, message string) api.Result {

@@ -106,14 +106,12 @@ func (in *Ingress) shed(s *scratch, results []api.Result, judged int) {
 	load := &in.crowding
 	if load.crowded && load.refusedPart() < shedPart {
 		s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool {
-			number := c.gateway.Number
-			if load.wait < swampedWait && in.gate.Limiting() && !in.gate.Heavy(number) {
+			if load.wait < swampedWait && in.gate.Limiting() && !c.offer.Following() {
 				return false
 			}
-			in.addDemand(&s.starved, &c)
-			in.tally.refused.note(number)
-			pace := in.gate.Pace(weighted(c.size, c.gateway))
-			results[c.at] = refusal(api.OverCapacity, in.gate.Jitter(load.away(pace)), pace)
+			s.noteRefused(&c)
+			in.refuse(&c, api.OverCapacity, results)
+			results[c.at].RetryAfterMS = int64(float64(load.away(results[c.at].Pace).Milliseconds()) * (0.5 + in.Random.Float64()))
 			return true
 		})
 	}

@@ -1,27 +1,25 @@
 package ingress
 
-// demand is bytes of writes, and the part of them that heavy gateways sent.
-type demand struct{ bytes, heavy int64 }
+import "github.com/weirlog/weir/internal/protocol/flow"
 
-// addDemand counts a write that is within its share as demand.
-func (in *Ingress) addDemand(d *demand, c *candidate) {
-	if c.overShare {
-		return
-	}
-	d.bytes += int64(c.size)
-	if in.gate.Heavy(c.gateway.Number) {
-		d.heavy += int64(c.size)
-	}
+// refusedOffer is a refused write that has yet to count as demand.
+type refusedOffer struct {
+	offer flow.Offer
+	size  int
 }
 
-// reportStarved counts a request's starved writes as demand. They may not have
+func (s *scratch) noteRefused(c *candidate) {
+	s.refused = append(s.refused, refusedOffer{c.offer, c.size})
+}
+
+// reportRefused counts a request's refused writes as demand. They may not have
 // been verified, so they count only as far as the writes around them were genuine:
 // forgeries would otherwise drive the fair rate down.
-func (in *Ingress) reportStarved(d demand, genuine float64) {
-	if s := in.session; s != nil {
-		bytes := int64(genuine * float64(d.bytes))
-		s.starved += bytes
-		s.wanted.bytes += bytes
-		s.wanted.heavy += int64(genuine * float64(d.heavy))
+func (in *Ingress) reportRefused(s *scratch, genuine float64) {
+	if in.session == nil {
+		return
+	}
+	for _, r := range s.refused {
+		in.session.demand.Refuse(r.offer, int(genuine*float64(r.size)))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -27,9 +28,9 @@ func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result
 				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version,
 				Signature: w.Signature, Payload: w.Payload,
 			}
-			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size()})
+			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size(), charge: weighted(r.Size(), g)})
 		case !current:
-			results[i] = refusal(api.CatchingUp, outageWait, 0)
+			results[i] = flow.Refusal(api.CatchingUp)
 			in.mu.Lock()
 			results[i].Scope = in.refusalScope
 			in.mu.Unlock()

@@ -47,7 +47,6 @@ type Ingress struct {
 	// refusalReason is why writes are refused while there is no session.
 	refusalReason api.Reason
 	refusalScope  api.Scope
-	outage        outage
 	// behind is set while the local log is too old to charge gateways from.
 	behind bool
 	// refusing is set while new writes are refused even though there is a session.

@@ -95,17 +95,17 @@ func TestATimeoutFreesNoCredit(t *testing.T) {
 
 // On a very slow disk an ingress's credit is a dozen writes, which heavy gateways fill.
 func TestALightGatewayMayGoBeyondTheCredit(t *testing.T) {
-	for lightUse, wantReason := range map[float32]api.Reason{5_000: "", 500: api.OverCapacity} {
+	for cutUse, wantReason := range map[float32]api.Reason{5_000: "", 500: api.OverCapacity} {
 		r := newRig(t, 100)
 		for range 8 {
 			want(t, r.write(nil), "", "")
 		}
 		r.advance(0)
-		r.grant.CreditBytes, r.grant.GradedBytes, r.grant.ShareBytes, r.grant.FairRate = 500, 100, 500, 2_000
-		r.grant.WriteBytes, r.grant.HorizonMicros, r.grant.LightBytes, r.grant.LightUse = 400, 100_000, 12_000, lightUse
+		r.grant.CreditBytes, r.grant.ShareBytes, r.grant.FairRate = 500, 500, 2_000
+		r.grant.WriteBytes, r.grant.HorizonMicros, r.grant.BeyondBytes, r.grant.CutUse = 400, 100_000, 12_000, cutUse
 		r.give()
 		if got := r.write(nil); got.Reason != wantReason {
-			t.Errorf("where light gateways have written %v bytes, the write got %+v, want the reason %q", lightUse, got, wantReason)
+			t.Errorf("with the cut at %v bytes, the write got %+v, want the reason %q", cutUse, got, wantReason)
 		}
 	}
 }

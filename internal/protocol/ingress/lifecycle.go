@@ -109,7 +109,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 		in.abandon() // receipts were lost, and their credit with them
 		return
 	}
-	in.gate.Set(now, flow.FiguresOf(grant))
+	in.gate.Set(now, flow.FiguresOf(grant), flow.CreditOf(grant))
 	for _, receipt := range grant.Receipts {
 		if at := receipt.First - s.first; at > uint64(s.forwarded) || uint64(receipt.Count) > uint64(s.forwarded)-at {
 			in.abandon()
@@ -118,9 +118,9 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 		in.settle(receipt)
 	}
 	s.forget()
-	s.grant, s.credit, s.heard = grant, flow.CreditOf(grant), now
+	s.grant, s.heard = grant, now
 	if grant.Stop == "" {
-		in.outage = outage{}
+		in.gate.OnService()
 	}
 	in.lastGrant, in.lastGrantAt = grant, now
 }
@@ -176,9 +176,9 @@ func (in *Ingress) end() {
 		var result api.Result
 		if i < s.forwarded {
 			in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))
-			result = in.unknown(api.LeaderLost)
+			result = in.gate.Unknown(api.LeaderLost)
 		} else {
-			result = refusal(api.NoLeader, in.gate.Jitter(outageWait), in.gate.Pace(w.charge))
+			result = in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
 		}
 		result.Scope = in.refusalScope
 		in.answer(w, result)

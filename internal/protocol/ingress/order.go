@@ -2,19 +2,13 @@ package ingress
 
 import (
 	"slices"
-	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/storage/record"
-)
-
-const (
-	// outOfOrderWait is short: the write that failed first has the hint that matters.
-	outOfOrderWait = 10 * time.Millisecond
-	upgradeWait    = 2 * time.Second
 )
 
 // SubmitOrdered is service.Service's. The ingress accepts only a prefix of the
@@ -36,9 +30,9 @@ func (in *Ingress) screenOrder(s *scratch, results []api.Result) {
 	case s.order.Offset > 0 && s.order.Sequence == uuid.Nil:
 		whole = invalid(api.Malformed, "order.sequence", "is needed with an offset")
 	case cluster.Level() < record.Level2: // the leader may be one that would ignore a chain
-		whole = refusal(api.UpgradeNeeded, in.gate.Jitter(upgradeWait), 0)
+		whole = in.gate.Refuse(api.UpgradeNeeded, 0, 0)
 	case s.order.Epoch != 0 && s.order.Epoch != cluster.Epoch:
-		whole = refusal(api.WrongEpoch, in.gate.Jitter(outageWait), 0)
+		whole = in.gate.Refuse(api.WrongEpoch, 0, 0)
 	}
 	gateway := s.candidates[0].gateway.Number
 	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool {
@@ -65,7 +59,7 @@ func (s *scratch) keepPrefix(results []api.Result) {
 
 func refuseOutOfOrder(candidates []candidate, results []api.Result) {
 	for i := range candidates {
-		results[candidates[i].at] = refusal(api.OutOfOrder, outOfOrderWait, 0)
+		results[candidates[i].at] = flow.Refusal(api.OutOfOrder)
 	}
 }
 
@@ -94,7 +88,9 @@ func hideLaterDuplicates(results []api.Result) {
 		if results[i].Outcome != api.Committed {
 			failed = true
 		} else if failed && results[i].Duplicate {
-			results[i] = refusal(api.OutOfOrder, outOfOrderWait, results[i].Pace)
+			pace := results[i].Pace
+			results[i] = flow.Refusal(api.OutOfOrder)
+			results[i].Pace = pace
 		}
 	}
 }

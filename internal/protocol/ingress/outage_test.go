@@ -21,7 +21,7 @@ func TestHintsGrowWithAnOutageThatManyWaitFor(t *testing.T) {
 	}
 	wantShort := func(when string, hint time.Duration) {
 		t.Helper()
-		if hint > 2*outageWait {
+		if hint > 300*time.Millisecond {
 			t.Errorf("%s, the hint is %v", when, hint)
 		}
 	}

@@ -8,9 +8,6 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// lookupsBusyWait outlasts the queue of lookups that the write has just met.
-const lookupsBusyWait = 800 * time.Millisecond
-
 func (in *Ingress) settle(receipt *wire.Receipt) {
 	s := in.session
 	for i := range uint64(receipt.Count) {
@@ -24,14 +21,14 @@ func (in *Ingress) settle(receipt *wire.Receipt) {
 		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
 			in.gate.Charge(w.gateway, w.charge) // the log will not show it, or not in time
 		}
-		in.answer(w, in.result(receipt.Verdict, receipt.Position+i, in.gate.Pace(w.charge)))
+		in.answer(w, in.result(receipt.Verdict, receipt.Position+i, w))
 	}
 }
 
-func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, pace float64) api.Result {
+func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, w *slot) api.Result {
 	switch verdict {
 	case wire.Receipt_COMMITTED, wire.Receipt_DUPLICATE:
-		return api.Result{Outcome: api.Committed, Position: position, Duplicate: verdict == wire.Receipt_DUPLICATE, Pace: pace}
+		return api.Result{Outcome: api.Committed, Position: position, Duplicate: verdict == wire.Receipt_DUPLICATE, Pace: in.gate.Pace(w.charge)}
 	case wire.Receipt_CONFLICT:
 		result := invalid(api.Conflict, "id", "this gateway has committed another payload under the same ID")
 		result.Position = position
@@ -43,19 +40,15 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, pace fl
 	case wire.Receipt_RETIRED_KEY:
 		return invalid(api.RetiredKey, "key_version", "this key has been retired or revoked")
 	case wire.Receipt_NOT_PROPOSED:
-		return refusal(api.NoLeader, in.gate.Jitter(outageWait), pace)
+		return in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
 	case wire.Receipt_NOT_CHECKED:
-		return refusal(api.CatchingUp, in.gate.Jitter(outageWait), pace)
+		return in.gate.Refuse(api.CatchingUp, w.gateway, w.charge)
 	case wire.Receipt_OUT_OF_ORDER:
-		return refusal(api.OutOfOrder, outOfOrderWait, pace)
+		return in.gate.Refuse(api.OutOfOrder, w.gateway, w.charge)
 	case wire.Receipt_LOOKUPS_BUSY:
-		return refusal(api.LookupsBusy, in.gate.Jitter(lookupsBusyWait), pace)
+		return in.gate.Refuse(api.LookupsBusy, w.gateway, w.charge)
 	}
-	return in.unknown(api.LeaderLost)
-}
-
-func (in *Ingress) unknown(reason api.Reason) api.Result {
-	return api.Result{Outcome: api.Unknown, Reason: reason, RetryAfterMS: in.gate.Jitter(outageWait).Milliseconds()}
+	return in.gate.Unknown(api.LeaderLost)
 }
 
 // expire answers the writes that have waited too long. That settles nothing: they
@@ -67,7 +60,7 @@ func (in *Ingress) expire(now time.Time) {
 		if w.request != nil && now.Before(w.request.deadline) {
 			return
 		}
-		in.answer(w, in.unknown(api.TimedOut))
+		in.answer(w, in.gate.Unknown(api.TimedOut))
 	}
 }
 

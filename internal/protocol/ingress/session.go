@@ -40,17 +40,15 @@ type session struct {
 	expired   uint64        // the writes before this number need no timeout
 	held      record.Amount // accepted, and not settled
 
-	credit     flow.Credit // of that grant
-	idleCredit float64     // until the next Forward goes
+	idleCredit float64 // until the next Forward goes
 
 	lastForward int // bytes
 	// expecting is set while the loop will come back for the next Forward unasked.
 	expecting bool
 
 	// When the last Forward went, and the demand since.
-	sentAt  time.Time
-	wanted  demand
-	starved int64 // bytes
+	sentAt time.Time
+	demand flow.Demand
 }
 
 // slot is an accepted write.
@@ -79,17 +77,15 @@ func (s *session) creditUsed() int64 { return s.held.Bytes - s.grant.LookupBytes
 // considerRequest lets an idle cluster take a request of many writes whole. A
 // window that has seen no load yet says nothing of what the cluster can do.
 func (s *session) considerRequest(writes int) {
-	if s.held.Writes == 0 && s.grant.Backlog.GetWrites() == 0 && s.grant.FairRate == 0 && writes > 1 {
+	if s.held.Writes == 0 && s.grant.Backlog.GetWrites() == 0 && !flow.FiguresOf(s.grant).OverCapacity() && writes > 1 {
 		s.idleCredit = idleRequestBytes
 	}
 }
 
-// usable is the credit for the next write. It may be passed by one write, so that
-// the largest fits the smallest credit.
-func (s *session) usable() flow.Credit {
-	credit := s.credit
-	credit.Open = max(credit.Open, s.idleCredit)
-	return credit
+// room is how full the ingress is, counting those ahead. The credit may be passed by
+// one write, so that the largest fits the smallest credit.
+func (s *session) room(ahead record.Amount) flow.Room {
+	return flow.Room{Held: float64(s.creditUsed() + ahead.Bytes), Fullness: s.fullness(ahead), Idle: s.idleCredit}
 }
 
 // underCeiling reports whether one more write may be accepted after those ahead.
@@ -130,7 +126,7 @@ func (s *session) sendAt() time.Time {
 		return s.sentAt
 	case len(s.unsent) == 1:
 		return s.lingerUntil()
-	case s.wanted.bytes > 0 || s.held.Writes > 0:
+	case s.demand.Wanted > 0 || s.held.Writes > 0:
 		return s.sentAt.Add(busyReport)
 	}
 	return s.sentAt.Add(idleReport)
@@ -145,12 +141,13 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	}
 	message = &wire.Forward{
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records, Chains: next.chains,
-		GrantSeen: s.grant.Number, WantedBytes: s.wanted.bytes, StarvedBytes: s.starved, HeavyBytes: s.wanted.heavy,
-		Held:     wire.AmountOf(s.held),
-		Fullness: float32(s.fullness(record.Amount{})),
+		GrantSeen: s.grant.Number,
+		Held:      wire.AmountOf(s.held),
+		Fullness:  float32(s.fullness(record.Amount{})),
 	}
 	s.forwarded += next.count
-	s.sentAt, s.wanted, s.starved = now, demand{}, 0
+	s.sentAt = now
+	s.demand.Report(message)
 	if next.count > 0 {
 		s.idleCredit, s.lastForward = 0, len(next.records)
 	}

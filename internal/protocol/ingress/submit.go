@@ -68,7 +68,7 @@ func (in *Ingress) admit(order *api.Order, requests []Request, hasTurn bool) {
 			s.Done()
 		}
 		clear(s.candidates[:s.identified])
-		*s = scratch{candidates: s.candidates[:0]}
+		*s = scratch{candidates: s.candidates[:0], refused: s.refused[:0]}
 	}
 	groups.Put(g)
 }
@@ -90,6 +90,6 @@ func (in *Ingress) afterCheck(s *scratch, fullness float64) {
 		s.keepPrefix(s.Results)
 		s.waiting = in.accept(s, s.Writes, s.Results, s.Done)
 	}
-	in.reportStarved(s.starved, genuine)
+	in.reportRefused(s, genuine)
 	in.tally.countFailures(s.Results)
 }

@@ -97,8 +97,12 @@ func (in *Ingress) Status() (api.IngressStatus, api.FlowStatus) {
 	status.Backlog, status.BacklogBytes = backlog.Writes, backlog.Bytes
 	status.Ceiling, status.CeilingBytes = grant.Ceiling.GetWrites(), grant.Ceiling.GetBytes()
 	status.CreditBytes = max(grant.CreditBytes-s.held.Bytes, 0)
+	fairRate := grant.FairRate
+	if grant.Lull {
+		fairRate = 0
+	}
 	return status, api.FlowStatus{
-		Stopped: api.Reason(grant.Stop), OverCapacity: grant.FairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: grant.FairRate,
+		Stopped: api.Reason(grant.Stop), OverCapacity: fairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: fairRate,
 		CommitsPerSecond: float64(grant.CommitRate), CommitDelayMS: float64(grant.CommitDelayMicros) / 1000,
 		Backlog: grant.Backlog.GetWrites(), BacklogBytes: grant.Backlog.GetBytes(), Slack: grant.Slack,
 	}

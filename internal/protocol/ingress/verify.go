@@ -8,12 +8,8 @@ import (
 	"github.com/weirlog/weir/internal/signature"
 )
 
-const (
-	// busyWait is the hint for a write that there was no time to check.
-	busyWait = 150 * time.Millisecond
-	// checksFade is how long a check counts toward the load on the cores.
-	checksFade = 100 * time.Millisecond
-)
+// checksFade is how long a check counts toward the load on the cores.
+const checksFade = 100 * time.Millisecond
 
 // claims is the signatures of one call's candidates.
 type claims struct {
@@ -86,8 +82,8 @@ func (in *Ingress) onVerified(s *scratch, results []api.Result, screened int, fu
 	}
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		in.addDemand(&s.starved, c)
-		results[c.at] = refusal(api.OverCapacity, in.gate.Jitter(busyWait), in.gate.Pace(weighted(c.size, c.gateway)))
+		in.refuse(c, api.OverCapacity, results)
+		s.noteRefused(c)
 	}
 	s.candidates = s.candidates[:0]
 	return load.excess()

@@ -9,8 +9,11 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// idleGrant is the longest gap between grants.
-const idleGrant = 50 * time.Millisecond
+const (
+	// idleGrant is the longest gap between grants.
+	idleGrant  = 50 * time.Millisecond
+	weighEvery = 2 * time.Second
+)
 
 // credit is the leader's flow control, and what it is told.
 type credit struct {
@@ -18,6 +21,20 @@ type credit struct {
 	claims  []*flow.Claim
 	commits []flow.Commit
 	stop    string
+	// weights is the sum of the gateways' weights, as it was at weighedAt.
+	weights   float64
+	weighedAt time.Time
+}
+
+// weigh adds up the gateways' weights now and then, while the fair rate needs them.
+func (c *credit) weigh(now time.Time, gateways *state.Gateways) float64 {
+	if c.Figures().FairRate > 0 && now.Sub(c.weighedAt) > weighEvery {
+		c.weights, c.weighedAt = 0, now
+		for number := range uint32(gateways.Count()) {
+			c.weights += gateways.OnLoop(number + 1).Weight
+		}
+	}
+	return c.weights
 }
 
 func (c *credit) onCommit(now time.Time, entries []*entry) {
@@ -33,9 +50,7 @@ func (c *credit) onCommit(now time.Time, entries []*entry) {
 }
 
 func (s *Sequencer) onReport(session *session, f *wire.Forward) {
-	s.credit.OnReport(&session.claim, flow.Report{
-		Wanted: f.WantedBytes, Starved: f.StarvedBytes, Heavy: f.HeavyBytes, Fullness: float64(f.Fullness),
-	})
+	s.credit.OnReport(&session.claim, f)
 	session.reported = f.Held.Value()
 	if f.GrantSeen >= session.ceilingSince {
 		// The ingress now obeys the ceiling, so what it holds above it can only fall.
@@ -56,6 +71,7 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 	stepped := c.Advance(now, flow.Situation{
 		Claims: c.claims, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
 		SyncGap: s.SyncGap(),
+		Weight:  c.weigh(now, &s.State.Gateways),
 	})
 	stopChanged := c.stop != string(situation.Stop)
 	c.stop = string(situation.Stop)
@@ -65,7 +81,7 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 		if session == nil {
 			continue
 		}
-		regular := stepped && (s.backlog().Writes > 0 || c.Figures().FairRate > 0 || now.Sub(session.grantedAt) >= idleGrant)
+		regular := stepped && (s.backlog().Writes > 0 || c.Figures().OverCapacity() || now.Sub(session.grantedAt) >= idleGrant)
 		if regular || stopChanged || session.grants == 0 || len(session.receipts) > 0 {
 			s.Send(a.name, wire.Control, &wire.Message{Grant: s.nextGrant(now, session)})
 		}

@@ -1,0 +1,50 @@
+package flow
+
+import "github.com/weirlog/weir/internal/network/wire"
+
+// Offer is what a Gate has made of a write.
+type Offer struct {
+	Verdict Verdict
+	rank    uint8
+	// withinShare is set if its gateway's bucket had room. Only such writes are demand.
+	withinShare bool
+	// following is set if its gateway writes at about the fair rate.
+	following bool
+}
+
+// Demand is the bytes that an ingress was offered since its last report, by gateways within their share.
+type Demand struct {
+	Wanted int64
+	// Starved is the part that was refused, and Following the part from gateways that write at about the fair rate.
+	Starved, Following int64
+	ByRank             []uint32
+}
+
+// Accept counts a write that was taken.
+func (d *Demand) Accept(o Offer, bytes int) {
+	if !o.withinShare {
+		return
+	}
+	d.Wanted += int64(bytes)
+	if o.following {
+		d.Following += int64(bytes)
+	}
+	if d.ByRank == nil {
+		d.ByRank = make([]uint32, 0, ranks)
+	}
+	d.ByRank = d.ByRank[:max(len(d.ByRank), int(o.rank)+1)]
+	d.ByRank[o.rank] += uint32(bytes)
+}
+
+// Refuse counts a write that was not.
+func (d *Demand) Refuse(o Offer, bytes int) {
+	if d.Accept(o, bytes); o.withinShare {
+		d.Starved += int64(bytes)
+	}
+}
+
+// Report moves the demand into a Forward.
+func (d *Demand) Report(f *wire.Forward) {
+	f.WantedBytes, f.StarvedBytes, f.FollowingBytes, f.WantedByRank = d.Wanted, d.Starved, d.Following, d.ByRank
+	*d = Demand{}
+}

@@ -1,0 +1,84 @@
+package flow
+
+import "math"
+
+// pace steers the fair rate, which is advice: it tells obedient gateways how fast to send, so that
+// few need refusing. If it is too high, the cut still keeps the queue short and the shares even.
+type pace struct {
+	// rate is in bytes a second, for a gateway of weight 1. Zero is no limit.
+	rate float64
+	// following is the part of the load that follows the rate. It falls slowly, since
+	// gateways that were just refused are missing from the demand.
+	following float64
+	// idleFor is the seconds since the cluster was last busy.
+	idleFor float64
+	hold    hold
+}
+
+// lull reports whether the rate is kept only in case the rush resumes.
+func (p *pace) lull() bool { return p.idleFor > lullAfter }
+
+// limiting reports whether gateways are held to the rate.
+func (p *pace) limiting() bool { return p.rate > 0 && !p.lull() }
+
+// start begins a rush, or resumes one. The cut says roughly where the rate should be.
+func (p *pace) start(c *capacity, l *load) {
+	*p = pace{rate: max(p.rate, min(startAbove*useAt(l.byRank.cut(l.fits(c, l.waits)))/useMemory, c.usable())), following: p.following}
+}
+
+// steer takes a step of some seconds, toward the rate at which gateways ask for just what fits.
+// All the gateways together have a weight.
+func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
+	p.following = max(l.following, toward(p.following, l.following, step, useMemory))
+	// A gateway learns of a new rate as its next write commits, and shows it with the one after.
+	// A cluster that is half idle need not wait for that.
+	fits, care := l.fits(c, l.waits), clamp(2*max(l.waits, l.wanted/c.usable())-1, 0, 1)
+	lag := lagRounds * (c.horizon() + care*l.heavyBytes/p.rate)
+	// No fair share is under an even share among all gateways, however slowly their buckets fill.
+	least, most := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, 1), mostFairRate*c.usable()
+	p.rate *= math.Exp(clamp(math.Log(fits), -1, 1) * step / lag / max(p.following, leastFollowing))
+	p.rate = clamp(p.rate, least, most)
+
+	// Writes over their share are no demand, but they show in the queue.
+	busy := fits < 1 || p.rate < most && l.waits > shortWaits/2 && l.burst.bytes == 0
+	if p.idleFor += step; busy && !p.lull() {
+		p.idleFor = 0
+	}
+	p.rate = p.hold.limit(step, p.rate, l.wanted, c.usable())
+	if p.rate == most && p.lull() {
+		*p = pace{}
+	}
+}
+
+// hold keeps a lull from lifting the fair rate. Gateways fall silent when their proxies fail or
+// their writes time out, and they come back with more waiting than before. It goes by the
+// demand alone, so it needs no reports of outboxes.
+type hold struct {
+	// rate and demand are the rush's, from before any fall in the demand.
+	rate, demand float64
+	// left is the seconds for which the rate would be held. A short rush earns a short hold.
+	left    float64
+	holding bool
+}
+
+// limit takes a step of some seconds, and returns the rate to use.
+func (h *hold) limit(step, rate, demand, capacity float64) float64 {
+	switch {
+	case demand >= min(h.demand, capacity)*backLoad:
+		h.demand = max(min(demand, capacity), toward(h.demand, demand, step, useMemory))
+		h.rate, h.left, h.holding = rate, min(h.left+step, longestHold), false
+	case demand < h.demand*silentLoad:
+		h.holding = true
+	case !h.holding:
+		h.demand = toward(h.demand, demand, step, useMemory)
+	}
+	if !h.holding || h.left <= 0 {
+		return rate
+	}
+	// The hold delays only those that write, so it lasts longer while nobody does.
+	if demand < 1 {
+		step *= silentPart
+	}
+	h.left -= step
+	return min(rate, h.rate)
+}

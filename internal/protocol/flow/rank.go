@@ -1,0 +1,51 @@
+package flow
+
+import "math"
+
+// A write's rank says how much its gateway has written lately, that write included. It is a
+// logarithm, with four ranks for each doubling, read off the bits of a floating-point number.
+const (
+	ranks         = 112
+	ranksToDouble = 4
+	rankBits      = 21             // those below the exponent and the two that follow it
+	lowestFloat   = (127 + 6) << 2 // the rank of 64 bytes is 0
+)
+
+func rankOf(use float64) float64 {
+	return clamp(float64(math.Float32bits(float32(use)))/(1<<rankBits)-lowestFloat, 0, ranks)
+}
+
+func useAt(rank float64) float64 {
+	return float64(math.Float32frombits(uint32((rank + lowestFloat) * (1 << rankBits))))
+}
+
+// histogram holds bytes by rank.
+type histogram [ranks]float64
+
+func (h *histogram) add(byRank []uint32) {
+	for rank, bytes := range byRank[:min(len(byRank), ranks)] {
+		h[rank] += float64(bytes)
+	}
+}
+
+func (h *histogram) fade(part float64) {
+	for rank := range h {
+		h[rank] *= part
+	}
+}
+
+// cut returns the rank below which lies a part of the bytes. For all of them, it is above every rank.
+func (h *histogram) cut(part float64) float64 {
+	var total float64
+	for _, bytes := range h {
+		total += bytes
+	}
+	left := part * total
+	for rank, bytes := range h {
+		if part < 1 && left < bytes {
+			return float64(rank) + left/bytes
+		}
+		left -= bytes
+	}
+	return ranks
+}
