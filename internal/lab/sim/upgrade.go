@@ -80,7 +80,7 @@ func (l *ledger) checkFormat(e *raftpb.Entry) {
 		w.failf("entry %d needs level %d, but the log is at %d", d.Index, d.Level, l.state.Level())
 	}
 	l.checkAllRead(d.Level)
-	if d.Level < l.lastBatch.Level || d.Date.UnixMilli < l.lastBatch.Date.UnixMilli && !w.clocksMayMislead() {
+	if d.Level == record.Level1 && l.lastBatch.Level > record.Level1 || d.Date.UnixMilli < l.lastBatch.Date.UnixMilli && !w.clocksMayMislead() {
 		w.failf("the batch %+v follows %+v", d, l.lastBatch)
 	}
 	if l.lastBatch.Level == record.Level1 && d.Level > record.Level1 {

@@ -21,7 +21,7 @@ const (
 // packing is an entry that has been cut from the gathered writes, and not proposed.
 type packing struct {
 	*entry
-	// level is fixed at the cut, so that no older format follows a newer one.
+	// level is fixed at the cut, so that no batch in rows follows a packed one.
 	level record.Level
 	// dropped left the entry after it was cut. They hold their IDs until it is proposed.
 	dropped []*write

@@ -20,15 +20,15 @@ const (
 	leastSaving = 32
 	// Fewer bytes than this seldom win back the frame's header and tables.
 	leastCompressibleBytes = 128
-	// A harder search for repeats saves less than one part in mostSearchSaving.
-	mostSearchSaving = 10
+	// A harder search for repeats seldom saves one part in mostSearchSaving.
+	mostSearchSaving = 7
 )
 
 // Effort is how hard to try to compress. Readers need not know it.
 type Effort uint8
 
 const (
-	// Quick compresses some 250 MB of text a second.
+	// Quick compresses some 170 MB of text a second.
 	Quick Effort = iota
 	// Thorough takes three times as long over payloads that compress at all,
 	// and leaves about 30% less of those that have fields.

@@ -59,6 +59,7 @@ func TestAnyPayloadsAreJoinedAsTheyWere(t *testing.T) {
 		aroundLongest = append(aroundLongest, bytes.Repeat([]byte{byte(length % 7)}, length))
 		checkSplit(t, aroundLongest...)
 	}
+	checkSplit(t, payloadsOf(m.shaped(4000, shapes[0]))...) // near the most that a batch holds
 	wideRow := []byte(strings.Repeat("12,", 2*maxFields))
 	checkSplit(t, append(manyNames, wideRow)...)
 	checkSplit(t, append([][]byte{wideRow, {}}, manyNames...)...)
