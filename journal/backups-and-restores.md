@@ -58,3 +58,7 @@ After both fixes, 1,000 seeds passed, with 4,673 backups made in storms and 1,90
 
 A backup and a joining validator use the same requests, server, assembly of the state, transfer of IDs and repair of entries. Each keeps its own loop over sources.
 A validator's runs on events and never gives up. A backup's blocks, and must end with a verdict that weighs all the answers: trimmed everywhere, another log, or a bad token. One loop for both would share a counter and little else.
+
+## The cost of verifying
+
+`weir verify` took about 80 µs of CPU a record, nearly all of it for signatures: 89 s by `time` for 1,100,000 records of 160 bytes, in one run on a busy AMD EPYC.

@@ -52,3 +52,13 @@ The last two changes were not measured apart.
 
 The first row was a wrong guess: a lookup asked for a few kilobytes, so it was expected to cost that. The kernel took two neighbouring blocks for the start of a scan, and the device saw 160 KB a read.
 The lab's disk has no read-ahead, and could not have shown it.
+
+## The final figures
+
+These figures are from one run of nine 2-core validators on separate virtual machines, with a 2.7 GiB log, disks capped at 11 MiB/s, and page caches emptied every 5 s. New writes were offered at 20,000 a second.
+[`late-retries.yaml`](../scenarios/late-retries.yaml) plays the first row on one machine.
+
+| Retries a second | New writes committed | Retries answered a second | A retry's wait, p99 |
+| --- | --- | --- | --- |
+| 80 | All | All | 166 ms |
+| 800 | All | 708 | 15 s |

@@ -50,3 +50,8 @@ The lab's `link` fault gives each connection its own turns, so grants overtake t
 
 On nine separate machines at 25,000 writes a second, one follower's network was capped at 20 Mbit/s for 14 s (one run). Goodput stayed at the offered rate, and about 100 writes were left `unknown` in all, 9 of them after the first 3 s.
 The follower refused until the cap was lifted, and took writes again about 3 s later.
+
+## Behind the shipped proxy files
+
+With one follower of nine cut off or paused, at 1,000 writes a second, every group of gateways kept all of its rate behind either proxy. That is three runs each of `scenarios/one-cut-off.yaml` with either proxy and either fault, on an 8-core machine.
+A gateway that sends one write at a time kept 94% to 98% of its rate over the next 20 s. Those are medians of nine runs of `BenchmarkOneWriteAtATime` in `internal/lab/proxy`, whose single runs ranged from 65% to 142% as the host's speed changed.

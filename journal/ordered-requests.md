@@ -66,3 +66,17 @@ A write that waited for an earlier request gave its credit back, so that others 
 | **Wait for credit, behind the usual traffic** | Chosen, without building the others. |
 
 Every write that is set aside now leaves by one door, `advanceReturning`. A gateway may have one window's worth waiting there, for one second. If that does not all fit, it only keeps the queue half full. An early request that does not fit the allowance is refused, where it used to keep its credit.
+
+## Ordered against unordered
+
+One gateway wrote 160-byte records through the Go client over HTTP, with Ed25519. The client and three validators shared one 8-core virtual machine. The figures are writes a second, one for each run, and each run had a machine of its own.
+
+| Cluster | In any order | In order |
+| --- | --- | --- |
+| The machine's own disk | 22,800, 28,300, 25,700 | 34,700, 45,200, 43,800 |
+| Disks of 11 MiB/s | 21,500, 26,400, 25,700 | 14,100, 38,700, 30,400 |
+| Disks of 1 MiB/s | 9,900, 11,300 | 11,400, 10,100 |
+| 40 ms between validators | 15,900, 14,900 | 14,900, 14,100 |
+
+gRPC and the command line were alike. In no pair of runs was the ordered rate below 65% of the unordered one. The first two rows are well below what those disks can take.
+To repeat this, run `go test -tags extras ./test/timings -run '^$' -bench Order -benchtime 1x`.

@@ -54,3 +54,34 @@ Pruning goes by the order of acceptance, and believes no date that lies in the f
 - The first version kept a last frame whose payloads were torn in both copies, so as to name them. The merchant's repeat was then told `waiting`, and the transfer later became `lost`. The crash test lost 2 of 5,089 that way. An empty frame now follows each sync, so only a frame with nothing behind it is taken for unfinished.
 - Books left memory only when another was read, so ten million transfers took 1.6 GB. No small test showed it, and one now counts the books.
 - One run in some thousands of the failing operations stranded everything, with no fault in the store. The client showed the log's identity a moment before its epoch, and the outbox stored epoch 0.
+
+## Final measurements
+
+Payloads are 250 random bytes, under random references, from 256 callers over HTTP unless a row says otherwise. The first table is of `33673a4` and the second of `9084772`, without cgo.
+
+Here the outbox sends to three validators while it takes transfers, and all share one quiet 32-core AMD EPYC virtual machine. Each cell is the median of three runs, with the worst in brackets. Callers that wait together share a sync, so the rate rises with their number.
+
+| Case | Transfers taken a second | Committed a second | A caller's p99 wait, ms |
+| --- | --- | --- | --- |
+| In any order | **50,124** (50,034) | 49,896 (49,776) | 11 (12) |
+| `--ordered` | 46,171 (45,094) | 45,915 (44,834) | 13 (13) |
+| In any order, from 32 callers | 13,787 (13,690) | 13,763 (13,664) | 4.0 (4.3) |
+
+Here it takes 10 million transfers during an outage, is killed, and drains them to a stand-in validator that names a pace and answers in 50 ms. This is one run on a busy machine of the same kind.
+
+| Figure | In any order |
+| --- | --- |
+| Peak memory while taking them, and while draining | **188 MiB**, 153 MiB |
+| Disk used for each | 529 bytes |
+| From a restart until it takes the next transfer | **0.19 s** |
+| Drained a second, at paces of 100, 2,000 and 20,000 | 100, 2,003 and 19,918 |
+
+An ordered outbox waits for an answer after every 4,096 transfers, so it falls short of a very high pace.
+
+```sh
+CGO_ENABLED=0 go test -tags extras ./outbox -run '^$' -bench Steady -transfers 400000 -callers 256
+CGO_ENABLED=0 go test -tags extras ./outbox -run '^$' -bench Backlog -transfers 10000000 -callers 256 -timeout 30m
+go test -tags extras ./outbox -run Crashes -crashes 100 -v
+```
+
+The third command kills the outbox or cuts its power 100 times under load, kills 22 leaders, and restores the log from an older backup. With and without `--ordered`, each of over 28,000 transfers ended in the log exactly once.

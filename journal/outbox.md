@@ -86,4 +86,4 @@ References are read from the path by hand, because Go's `ServeMux` redirects `a/
 
 The crash test alternates two kinds of process over one folder. One is the real `weir outbox`, ended by SIGKILL. The other runs the package on a copy of the folder in memory, and at the cut writes back only what was synced, or that and a random part of the rest.
 Seven faults were put in by hand, and a test failed for each: no sync, no resend after a restore, `Write` in place of `WriteOrdered`, ordered calls that overlap, no second look for a reference, a claim that is not stored, and a cancel that does not ask the sender.
-[The outbox's page](../docs/outbox.md#measurements) has the figures.
+[The entry on its store](outbox-store.md#final-measurements) has the figures.

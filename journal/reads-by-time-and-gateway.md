@@ -42,3 +42,13 @@ A replay is slowed by its client and its socket. A search that finds nothing has
 ## What went wrong
 
 The first version of the searching scenario asked for a gateway that did not exist, so its readers did nothing and the rush looked untouched. The reported search rate of zero gave it away. The bench's test now checks both the rate and the name.
+
+## The speed of a search
+
+These are medians of three runs on a 32-core AMD EPYC virtual machine, with the log in the page cache. The first two rows come from `go test ./internal/protocol/reader -run '^$' -bench Sift -records 3000000`, and the last from `weir bench scenarios/searches.yaml`.
+
+| Search | Records a second | Also |
+| --- | --- | --- |
+| A gateway that writes seldom | 21 million, or 33 million with JSON payloads | |
+| A gateway that writes every few milliseconds | 8 million, or 2 million with JSON payloads | Every batch must be unpacked |
+| A gateway that writes seldom, on all nine validators in a rush | 10 million on each | The writes' p99 is 119 ms, against 112 ms with no search |

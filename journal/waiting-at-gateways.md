@@ -50,7 +50,7 @@ The fair rate is frozen during a burst and rose freely in the lull after it, unt
 At 0.5 the worst was 0.956. At 0.25 it was 0.988, but goodput fell by 2.4%.
 
 What is left is one pause of some seconds at the onset, in which the heaviest gateways cannot report. Taking reports from refused writes would let anybody spoil any row, and would not help during a pause.
-The bench now judges the count from a tenth of the peak, not a quarter. [The manual](../docs/monitoring.md#writes-waiting-at-gateways) has the figures at full size.
+The bench now judges the count from a tenth of the peak, not a quarter. [The figures at full size](#at-full-size) are below.
 
 In a browser, the page said "growing" for six seconds after a rush, beside a count that was falling. A trend now starts from the count's last turn.
 
@@ -58,3 +58,18 @@ In a browser, the page said "growing" for six seconds after a rush, beside a cou
 
 In four pairs of alternating runs, goodput was 6,375 to 6,436 with reports and 6,407 to 6,430 without. A refusal's p99 was 5.2 to 7.1 ms with them and 3.7 to 7.9 ms without.
 On a busy machine a refusal's CPU time had seemed the same too. On a quiet one, the header adds 0.8 to 1.6 µs to its 22, in each of five pairs of runs.
+
+## At full size
+
+`weir bench scenarios/month-end.yaml` compares the status with its own count. The first three rows are from one run at full size, on a 32-core virtual machine, in which 3 million writes came to wait. Flow control has changed since.
+The others are medians of four pairs of alternating runs on an 8-core one, at `--scale 0.15` with a rush of 20 s, with and without [`no_reports`](../docs/scenarios.md).
+
+| Figure | Result |
+| --- | --- |
+| The count's error, from the sixth second of the rush on | 0.1% at the median, and 9.6% at worst |
+| How low it read after each of the first five seconds | 88%, 67%, 62%, 42% and 26% |
+| The time to clear, given 10 s after the rush | 183 s, against a real 178 s |
+| Goodput in the rush | 6,420 with reports, and 6,419 without |
+| The validators' CPU time | 110 s with reports, and 109 s without |
+
+A refusal over HTTP takes 23.4 µs with a report and 22.1 µs without, and makes one allocation either way. Those are medians of five alternating runs of `go test ./internal/frontend/httpapi -run '^$' -bench Refusal`, on the 8-core machine.
