@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,6 +31,10 @@ type handoff struct {
 
 	// appending is held by the worker that is moving changes into the log.
 	appending sync.Mutex
+	// Syncs do not wait for the other worker, so at most one job of each kind may wait for it.
+	// unannounced is zero unless a job for announce does.
+	aheadQueued atomic.Bool
+	unannounced atomic.Uint64
 
 	// mu is never held across any work on the disk.
 	mu sync.Mutex
@@ -61,7 +66,7 @@ type work struct {
 func (h *handoff) takeWork(syncing bool) (w work) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if w.ahead = syncing && h.bytes-h.bytesOffered >= h.aheadBytes; w.ahead {
+	if w.ahead = syncing && h.bytes-h.bytesOffered >= h.aheadBytes && !h.aheadQueued.Swap(true); w.ahead {
 		h.bytesOffered = h.bytes
 	}
 	switch next := h.spacing.Next(); {
@@ -89,7 +94,7 @@ func (h *handoff) unappended() (entries []*raftpb.Entry, state logstore.State, t
 
 // appendAhead is the job of the worker that does not sync. What it cannot append is left to sync.
 func (h *handoff) appendAhead() {
-	if !h.appending.TryLock() {
+	if h.aheadQueued.Store(false); !h.appending.TryLock() {
 		return
 	}
 	defer h.appending.Unlock()
@@ -99,6 +104,9 @@ func (h *handoff) appendAhead() {
 		h.appended = through
 	}
 }
+
+// announce is that worker's other job. A failure only weakens one of the ways in which a restore shows.
+func (h *handoff) announce() { _ = h.log.Announce(h.unannounced.Swap(0)) }
 
 var errSyncFailed = errors.New("a sync failed, so the disk may not hold what was written")
 

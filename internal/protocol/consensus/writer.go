@@ -241,9 +241,8 @@ func (w *Writer) finish(count int, startedAt time.Time) {
 	w.lastDelay = max(min(now.Sub(done[0].queuedAt), now.Sub(w.startedAt)), min(w.lastDelay, delayMemory)-now.Sub(w.finishedAt))
 	w.startedAt, w.finishedAt = startedAt, now
 	if last := done[count-1]; last.alone == nil {
-		if counter := last.state.Counter; counter > w.durable.Counter {
-			// A failure only weakens one of the ways in which a restore shows.
-			w.host.Go(host.LogAhead, func() { _ = w.log.Announce(counter) }, nil)
+		if counter := last.state.Counter; counter > w.durable.Counter && w.handoff.unannounced.Swap(counter) == 0 {
+			w.host.Go(host.LogAhead, w.handoff.announce, nil)
 		}
 		w.handed, w.syncs = w.handed-count, w.syncs+1
 		w.durable, w.durable.Local = last.state, nil

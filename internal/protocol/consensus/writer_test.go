@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,9 +26,12 @@ type rig struct {
 	syncEnds func(start time.Duration) time.Duration
 
 	syncJobs, done []func()
-	syncing        func() (struct{}, bool) // resumes the job that is under way
-	suspend        func(struct{}) bool
-	syncStarts     []time.Duration
+	// aheadJobs wait for the other worker, if aheadHangs.
+	aheadJobs  []func()
+	aheadHangs bool
+	syncing    func() (struct{}, bool) // resumes the job that is under way
+	suspend    func(struct{}) bool
+	syncStarts []time.Duration
 	// writtenInGaps is the bytes that were written with no sync under way.
 	writtenInGaps int
 	inSync        bool
@@ -42,14 +47,17 @@ func newRig(t *testing.T, syncEnds func(start time.Duration) time.Duration) *rig
 }
 
 func (r *rig) Go(worker host.Worker, work, done func()) {
-	if worker == host.LogAhead {
+	switch {
+	case worker != host.LogAhead:
+		r.syncJobs = append(r.syncJobs, func() {
+			work()
+			r.done = append(r.done, done)
+		})
+	case r.aheadHangs:
+		r.aheadJobs = append(r.aheadJobs, work)
+	default:
 		work()
-		return
 	}
-	r.syncJobs = append(r.syncJobs, func() {
-		work()
-		r.done = append(r.done, done)
-	})
 }
 
 // workOffLoop runs the LogWriter's jobs until one waits for the disk.
@@ -147,6 +155,30 @@ func TestTheNextSyncWaitsForNeitherTheLoopNorItsBytes(t *testing.T) {
 	r.workOffLoop()
 	if len(r.syncStarts) != 2 || r.writtenInGaps > 0 {
 		t.Fatalf("syncs began at %v, and %d bytes were written between them", r.syncStarts, r.writtenInGaps)
+	}
+}
+
+// A rename can wait for the folder's lock or the file system's journal while syncs go on.
+// A server's loop blocks once a worker's queue is full.
+func TestJobsDoNotPileUpBehindASlowRename(t *testing.T) {
+	r := newRig(t, func(start time.Duration) time.Duration { return start + ms })
+	r.aheadHangs = true
+	for range 100 {
+		r.appendEntry(DefaultAheadBytes)
+		r.Advance(false)
+		r.now += ms
+		r.work()
+	}
+	if r.Syncs() < 50 || len(r.aheadJobs) > 2 {
+		t.Fatalf("%d jobs wait after %d syncs", len(r.aheadJobs), r.Syncs())
+	}
+	for _, job := range r.aheadJobs {
+		job()
+	}
+	names, err := r.List()
+	must(t, err)
+	if !slices.Contains(names, fmt.Sprintf("log-counter-%016x", r.Counter())) {
+		t.Fatalf("the counter is %d, and the folder holds %v", r.Counter(), names)
 	}
 }
 
