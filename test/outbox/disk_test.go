@@ -1,0 +1,209 @@
+//go:build extras && linux
+
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/weirlog/weir/outbox"
+)
+
+const roomy = "size=4g,nr_inodes=100000"
+
+func (s *site) files(patterns ...string) (paths []string) {
+	for _, pattern := range patterns {
+		found, err := filepath.Glob(s.folder() + "/store/" + pattern)
+		must(s.t, err)
+		paths = append(paths, found...)
+	}
+	return paths
+}
+
+// spoil does the same harm to each of the files. A running outbox may have removed them meanwhile.
+func (s *site) spoil(paths ...string) {
+	how, where := pick(s, "flip", "flip", "flip near the end", "cut", "remove"), s.random.Float64()
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		at := int(where * float64(len(data)))
+		if how == "flip near the end" {
+			at = len(data) - 1 - int(where*float64(min(len(data), 300)))
+		}
+		s.t.Logf("  %s %s at %d of %d", how, filepath.Base(path), at, len(data))
+		switch {
+		case err != nil:
+		case how == "remove" || len(data) == 0:
+			err = os.Remove(path)
+		case how == "cut":
+			err = os.Truncate(path, int64(at))
+		default:
+			var file *os.File
+			if file, err = os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+				_, err = file.WriteAt([]byte{data[at] ^ 4}, int64(at))
+				err = errors.Join(err, file.Close())
+			}
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			must(s.t, err)
+		}
+	}
+}
+
+// spoilOneCopy may cost payloads, and nothing else. A run always harms the same one of the two copies.
+func (s *site) spoilOneCopy(side string) {
+	kind, which := pick(s, "*.journal"+side, "*.book"+side, "*.catalog"+side, "*.index", "marker*"), s.random.Float64()
+	harm := func() {
+		if paths := s.files(kind); len(paths) > 0 {
+			if kind == "*.journal.a" {
+				allow(&s.mayLose)
+			}
+			s.spoil(paths[int((1-which*which)*float64(len(paths)))%len(paths)])
+		}
+	}
+	if s.coin() {
+		s.mayExit.Store(true)
+		harm()
+		s.linger()
+		harm = func() {}
+	}
+	s.whileDown(s.coin(), harm)
+	s.recovered()
+}
+
+// recovered waits for the outbox, which from then on has no cause to exit.
+func (s *site) recovered() {
+	s.t.Helper()
+	s.awaitUp()
+	s.mayExit.Store(false)
+}
+
+// refusesToStart waits until the outbox answers, or has failed to start twice.
+func (s *site) refusesToStart() (refuses bool) {
+	before := s.exits.Load()
+	s.await("a start or a refusal", func() bool { refuses = s.exits.Load() >= before+2; return refuses || s.up() })
+	return refuses
+}
+
+func (s *site) notices() []string { return s.files("FORGOTTEN", "OUTDATED") }
+
+// spoilBothCopies lets the outbox forget references, if it says so. The merchant then writes those off.
+func (s *site) spoilBothCopies() {
+	kind, saved := pick(s, "*.journal.b", "*.book.b", "*.catalog.b"), s.t.TempDir()
+	var paths []string
+	s.busy.Lock()
+	defer s.busy.Unlock()
+	s.commitOne() // or nothing could tell two journals that are cut alike from a crash
+	s.whileDown(true, func() {
+		if paths = s.files(kind); len(paths) > 0 {
+			b := paths[s.random.IntN(len(paths))]
+			paths = []string{strings.TrimSuffix(b, "b") + "a", b}
+			allow(&s.mayLose)
+			s.mayExit.Store(true)
+			must(s.t, os.CopyFS(saved, os.DirFS(s.folder()+"/store")))
+			s.spoil(paths...)
+		}
+	})
+	if s.refusesToStart() {
+		s.t.Log("  it refuses to start, and gets the files back")
+		s.whileDown(true, func() {
+			for _, path := range paths {
+				if data, err := os.ReadFile(filepath.Join(saved, filepath.Base(path))); err == nil {
+					must(s.t, os.WriteFile(path, data, 0o600))
+				}
+			}
+		})
+	}
+	s.await("a commit or a notice", func() bool { return len(s.notices()) > 0 || s.tryCommit() })
+	s.eachOf(s.all(), func(t *transfer) {
+		var now answer
+		s.call(http.MethodGet, "/v1/outbox/"+t.reference, nil, patience, &now)
+		_, barred := t.first(answer.barred)
+		t.uncancelled = barred && now.State == outbox.Waiting && len(s.files("OUTDATED")) > 0
+		t.forgotten = now.Reason == outbox.Forgot || t.uncancelled
+	})
+	s.t.Logf("  the notices are %v", s.notices())
+	s.await("a commit once the notices are deleted", func() bool {
+		for _, notice := range s.notices() {
+			must(s.t, os.Remove(notice))
+		}
+		return s.tryCommit()
+	})
+	s.recovered()
+}
+
+// hideStore is a mount that has failed.
+func (s *site) hideStore() {
+	store, empty := s.folder()+"/store", s.coin()
+	s.mayExit.Store(true)
+	s.whileDown(s.coin(), func() {
+		if must(s.t, os.Rename(store, s.disk+"/hidden")); empty {
+			must(s.t, os.Mkdir(store, 0o700))
+		}
+	})
+	if !s.refusesToStart() {
+		s.t.Fatal("the outbox has started without its store")
+	}
+	s.whileDown(true, func() { must(s.t, errors.Join(os.RemoveAll(store), os.Rename(s.disk+"/hidden", store))) })
+	s.recovered()
+}
+
+// oldCopy runs a copy that lacks a committed transfer, puts the later references to it, and then puts the right folder back.
+func (s *site) oldCopy() {
+	old, right := s.disk+"/old", s.disk+"/right"
+	s.whileDown(s.coin(), func() { must(s.t, os.CopyFS(old, os.DirFS(s.folder()))) })
+	if s.coin() {
+		s.t.Log("  a disk's snapshot, which keeps the marker's birth time")
+		marker := s.files("marker*")[0]
+		copied := filepath.Join(old, "store", filepath.Base(marker))
+		must(s.t, errors.Join(os.Remove(copied), os.Link(marker, copied)))
+	}
+	known := len(s.all())
+	s.linger()
+	s.busy.Lock()
+	defer s.busy.Unlock()
+	s.commitOne()
+	s.whileDown(s.coin(), func() { must(s.t, errors.Join(os.Rename(s.folder(), right), os.Rename(old, s.folder()))) })
+	s.awaitUp()
+	later := slices.Clone(s.all()[known:])
+	slices.Reverse(later)
+	s.eachOf(later, func(t *transfer) { s.call(http.MethodPut, "/v1/outbox/"+t.reference, t.payload(), patience, &answer{}) })
+	s.await("the old copy to be noticed", func() bool {
+		status, _ := s.status()
+		return status.Forgot && len(status.Problems) > 0 && len(s.notices()) > 0
+	})
+	s.linger()
+	s.whileDown(s.coin(), func() { must(s.t, errors.Join(os.RemoveAll(s.folder()), os.Rename(right, s.folder()))) })
+	s.awaitUp()
+}
+
+// fillDisk leaves a few blocks or inodes, and tries SIGTERM meanwhile.
+func (s *site) fillDisk() {
+	spare, inodes := uint64(s.random.IntN(4)), s.coin()
+	if !s.smallDisk {
+		s.t.Log("  not played, since this system lets the test mount no disk")
+		return
+	}
+	s.mayExit.Store(true)
+	s.await("the disk to shrink", func() bool {
+		var disk syscall.Statfs_t
+		must(s.t, syscall.Statfs(s.disk, &disk))
+		limit := fmt.Sprint("nr_blocks=", disk.Blocks-disk.Bfree+spare*spare*spare)
+		if inodes {
+			limit = fmt.Sprint("nr_inodes=", disk.Files-disk.Ffree+spare)
+		}
+		return syscall.Mount("", s.disk, "", syscall.MS_REMOUNT, limit) == nil
+	})
+	s.linger()
+	s.whileDown(false, func() {})
+	s.linger()
+	must(s.t, syscall.Mount("", s.disk, "", syscall.MS_REMOUNT, roomy))
+	s.commitOne()
+	s.recovered()
+}

@@ -1,0 +1,173 @@
+//go:build extras && linux
+
+package outbox
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/outbox"
+)
+
+// record is all that a run has seen.
+type record struct {
+	ordered   bool
+	transfers []*transfer
+	logs      map[uint64][]entry // each epoch's whole log, trimmed records included
+	epoch     uint64             // the last
+	hangs     []string
+
+	// When a fault first gave the outbox cause to answer lost, and too_old.
+	mayLose, mayAge time.Time
+}
+
+type entry struct {
+	reference string
+	id        api.ID
+	intact    bool
+}
+
+type transfer struct {
+	reference string
+	size      int
+	answers   []answer // in the order of their ends
+	// Under a notice the outbox may forget a transfer, or its cancellation. The merchant then leaves it alone.
+	forgotten, uncancelled bool
+}
+
+type answer struct {
+	outbox.Transfer
+	Reason       api.Reason `json:"reason"`
+	method       string
+	status       int
+	began, ended time.Time
+}
+
+func (a answer) String() string {
+	return fmt.Sprintf("\n\t%s %s %d %s%s %d@%d %s", a.ended.Format("05.000"), a.method, a.status, a.State, a.Reason, a.Position, a.Epoch, a.ID)
+}
+
+// barred says that the answer promises that the transfer will never be in the log.
+func (a answer) barred() bool {
+	return a.State == outbox.Cancelled || a.Reason == outbox.WasCancelled || a.method == http.MethodDelete && a.status == http.StatusNotFound
+}
+
+// payload is the reference and then random bytes.
+func (t *transfer) payload() []byte {
+	filler := make([]byte, t.size)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(t.reference))).Read(filler) // it cannot fail
+	return append([]byte(t.reference+" "), filler[min(t.size, len(t.reference)+1):]...)
+}
+
+func (t *transfer) first(met func(answer) bool) (answer, bool) {
+	if i := slices.IndexFunc(t.answers, met); i >= 0 {
+		return t.answers[i], true
+	}
+	return answer{}, false
+}
+
+func (t *transfer) accepted() (answer, bool) {
+	return t.first(func(a answer) bool { return a.State != "" || a.Reason == outbox.AlreadySent })
+}
+
+func (m *merchant) entryOf(r api.Record) entry {
+	reference, _, _ := bytes.Cut(r.Payload, []byte(" "))
+	var n int
+	_, err := fmt.Sscanf(string(reference), "sale-%d", &n)
+	all := m.all()
+	return entry{string(reference), r.ID, err == nil && n < len(all) && bytes.Equal(all[n].payload(), r.Payload)}
+}
+
+// violations checks a record in which each transfer's last answer came after all had settled.
+func (r *record) violations() (found []string) {
+	for _, hang := range r.hangs {
+		found = append(found, "hung: "+hang)
+	}
+	byReference := map[string]*transfer{}
+	for _, t := range r.transfers {
+		byReference[t.reference] = t
+	}
+	var final map[string]int
+	for epoch, log := range r.logs {
+		positions := map[string]int{}
+		var latest *transfer // of those so far in the log, the one that was first put last
+		var latestPut time.Time
+		for i, e := range log {
+			t := byReference[e.reference]
+			if !e.intact {
+				found = append(found, fmt.Sprintf("garbled: position %d of epoch %d", i+1, epoch))
+				continue
+			} else if positions[e.reference] != 0 {
+				found = append(found, fmt.Sprintf("doubled: %s at %d and %d of epoch %d%v", e.reference, positions[e.reference], i+1, epoch, t.answers))
+			}
+			positions[e.reference] = i + 1
+			if a, ok := t.accepted(); ok && r.ordered && a.ended.Before(latestPut) && !r.mayBeLate(t, a) {
+				found = append(found, fmt.Sprintf("out of order: %s at %d of epoch %d%v follows %s%v", e.reference, i+1, epoch, t.answers, latest.reference, latest.answers))
+			}
+			if put, _ := t.first(func(a answer) bool { return a.method == http.MethodPut }); put.began.After(latestPut) {
+				latest, latestPut = t, put.began
+			}
+		}
+		if epoch == r.epoch {
+			final = positions
+		}
+	}
+	for _, t := range r.transfers {
+		if why := r.judge(t, uint64(final[t.reference])); why != "" {
+			found = append(found, fmt.Sprintf("%s: %s, which the log has at %d%v", why, t.reference, final[t.reference], t.answers))
+		}
+	}
+	return found
+}
+
+// mayBeLate says that the transfer was put again at a time when it could have been lost.
+func (r *record) mayBeLate(t *transfer, accepted answer) bool {
+	_, again := t.first(func(a answer) bool {
+		return a.method == http.MethodPut && a.ended.After(accepted.ended) && since(r.mayLose, a)
+	})
+	return again
+}
+
+func since(cause time.Time, a answer) bool { return !cause.IsZero() && a.ended.After(cause) }
+
+// judge names what is wrong with the answers about a transfer, given its position in the last log or zero.
+func (r *record) judge(t *transfer, position uint64) string {
+	accepted, wasAccepted := t.accepted()
+	barred, wasBarred := t.first(answer.barred)
+	mayBeStored := false
+	for _, a := range t.answers {
+		log := r.logs[a.Epoch]
+		switch {
+		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "outbox_full", "over_capacity", "forgot", "stopped", "too_old"}, a.Reason):
+			return "unexpected answer"
+		case a.State == outbox.Committed && (a.Position-1 >= uint64(len(log)) || log[a.Position-1] != entry{t.reference, a.ID, true}):
+			return "not at its position"
+		case a.State == outbox.Lost && !since(r.mayLose, a), (a.State == outbox.TooOld || a.Reason == api.TooOld) && !since(r.mayAge, a):
+			return "given up without cause"
+		case wasAccepted && a.began.After(accepted.ended) && a.status == http.StatusNotFound:
+			return "silently forgotten"
+		case wasBarred && a.began.After(barred.ended) && a.State != "" && a.State != outbox.Cancelled:
+			return "revived"
+		}
+		mayBeStored = mayBeStored || a.method == http.MethodPut && (a.status != http.StatusServiceUnavailable || a.Reason == outbox.Stopped)
+	}
+	_, wasDeleted := t.first(func(a answer) bool { return a.method == http.MethodDelete && a.Reason != outbox.AlreadySent })
+	switch last := t.answers[len(t.answers)-1]; {
+	case wasBarred && !wasDeleted:
+		return "cancelled unasked"
+	case position != 0 && (wasBarred && !t.uncancelled || !mayBeStored):
+		return "in the log though cancelled or refused"
+	case t.forgotten, last.State == outbox.TooOld:
+	case last.Position != position:
+		return "misreported"
+	case wasAccepted && !wasBarred && position == 0:
+		return "lost"
+	}
+	return ""
+}
