@@ -1,6 +1,9 @@
 package api
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Record is a committed write.
 type Record struct {
@@ -48,6 +51,19 @@ type Error struct {
 // Errorf builds an Error.
 func Errorf(reason Reason, format string, args ...any) *Error {
 	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+// FieldErrorf builds an Error about one field of a request.
+func FieldErrorf(reason Reason, field, format string, args ...any) *Error {
+	return &Error{Reason: reason, Field: field, Message: fmt.Sprintf(format, args...)}
+}
+
+// ReasonOf returns the reason of the Error that err holds, or "" if it holds none.
+func ReasonOf(err error) Reason {
+	if answer, ok := errors.AsType[*Error](err); ok {
+		return answer.Reason
+	}
+	return ""
 }
 
 func (e *Error) Error() string {

@@ -20,14 +20,9 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 // an *api.Error with a reason such as api.Rejected, it may have taken effect.
 func (c *Client) Admin(ctx context.Context, command api.Command) (result api.CommandResult, err error) {
 	ticket := api.NewTicket
-	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) error {
-		for {
-			_, err := t.Call(ctx, withQuery(api.PathAdmin, "ticket", ticket), command, &result)
-			if api.TicketIn(err) == "" {
-				return err
-			}
-			ticket = api.TicketIn(err)
-		}
+	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) (err error) {
+		result, err = t.Command(ctx, command, &ticket)
+		return err
 	})
 	return result, err
 }

@@ -67,8 +67,7 @@ func HasReason(err error, reason api.Reason) bool {
 	if write, ok := errors.AsType[*WriteError](err); ok {
 		return write.Reason == reason
 	}
-	answer, ok := errors.AsType[*api.Error](err)
-	return ok && answer.Reason == reason
+	return reason != "" && api.ReasonOf(err) == reason
 }
 
 // outcomeOf is what an error for a whole request means for each write in it.

@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // WriteOrdered is Write for entries that must commit in the order given. At every
@@ -102,10 +103,7 @@ func (c *orderedCall) run(ctx context.Context) error {
 		if now := c.gateway.client.Epoch(); now != c.epoch {
 			return &EpochError{Known: c.epoch, Now: now}
 		}
-		select {
-		case <-time.After(time.Until(c.waiting[0].due)):
-		case <-ctx.Done():
-		}
+		pause.For(ctx, time.Until(c.waiting[0].due))
 		err := c.sendUntilFailure(ctx)
 		committed := c.committed.Swap(0)
 		c.waiting, c.signatures = c.waiting[committed:], c.signatures[committed:]

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
@@ -127,10 +128,6 @@ func (r *ring[T]) close() (err error) {
 }
 
 func pauseAfterRound(ctx context.Context) error {
-	select {
-	case <-time.After(roundPause/2 + rand.N(roundPause)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	pause.For(ctx, roundPause/2+rand.N(roundPause))
+	return context.Cause(ctx)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // lookupsAtOnce bounds the questions that an outbox has open after a recovery.
@@ -179,6 +180,6 @@ func (s *sender) watchLog(ctx context.Context) {
 			old.run(ctx, info.Epoch)
 		}
 		// Gateways that started together should not ask together.
-		sleep(ctx, time.Duration(float64(s.cfg.CheckEvery)*(0.5+rand.Float64())))
+		pause.For(ctx, time.Duration(float64(s.cfg.CheckEvery)*(0.5+rand.Float64())))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // retryAfterError is how long the sender rests after an error that the client does
@@ -63,7 +64,7 @@ func (s *sender) run(ctx context.Context) {
 				if disowns(err) {
 					_ = s.store.do(func(t *tx) { t.Binding.Disowned = true }) // a store that fails says so through Done
 				}
-				sleep(passCtx, retryAfterError)
+				pause.For(passCtx, retryAfterError)
 			}
 		}()
 		var paused chan struct{}
@@ -112,11 +113,4 @@ func (s *sender) pass(ctx context.Context) error {
 		return err
 	}
 	return newPass(s).run(ctx)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -98,7 +98,7 @@ func (s *summary) oldestAge() time.Duration {
 // the one with a given ID. They are in the order of their acceptance.
 func (o *Outbox) List(state State, after api.ID) ([]Transfer, error) {
 	if state != Waiting && state != Lost && state != TooOld {
-		return nil, badField(api.Malformed, "state", "only the transfers that are %s, %s or %s can be listed", Waiting, Lost, TooOld)
+		return nil, api.FieldErrorf(api.Malformed, "state", "only the transfers that are %s, %s or %s can be listed", Waiting, Lost, TooOld)
 	}
 	list, after := []Transfer{}, rowID(after)
 	err := o.store.repeat(func(t *tx) (more bool) {

@@ -3,6 +3,8 @@ package outbox
 import (
 	"context"
 	"time"
+
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 func (o *Outbox) tend(ctx context.Context) {
 	var scrubbed uint32 // the books below it have had their turn
 	for turn := 0; ctx.Err() == nil; turn++ {
-		sleep(ctx, tendEvery)
+		pause.For(ctx, tendEvery)
 		o.measureDisk()
 		if turn%listTurns == 0 {
 			if err := o.folder.watched.Check(); err != nil {

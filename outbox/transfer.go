@@ -72,7 +72,7 @@ func digestOf(payload []byte) digest {
 
 func checkReference(reference string) error {
 	if reference == "" || len(reference) > MaxReferenceBytes || !utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl) {
-		return badField(api.Malformed, "reference", "a reference is 1 to %d bytes of UTF-8, with no control characters", MaxReferenceBytes)
+		return api.FieldErrorf(api.Malformed, "reference", "a reference is 1 to %d bytes of UTF-8, with no control characters", MaxReferenceBytes)
 	}
 	return nil
 }
@@ -80,20 +80,14 @@ func checkReference(reference string) error {
 func checkPayload(payload []byte) error {
 	switch {
 	case len(payload) == 0: // far more often a forgotten body than a transfer
-		return badField(api.Malformed, "payload", "the payload is empty")
+		return api.FieldErrorf(api.Malformed, "payload", "the payload is empty")
 	case len(payload) > api.MaxPayloadBytes:
 		return errPayloadTooLarge
 	}
 	return nil
 }
 
-var errPayloadTooLarge = badField(api.TooLarge, "payload", "a payload is at most %d bytes", api.MaxPayloadBytes)
-
-func badField(reason api.Reason, field, format string, args ...any) *api.Error {
-	err := api.Errorf(reason, format, args...)
-	err.Field = field
-	return err
-}
+var errPayloadTooLarge = api.FieldErrorf(api.TooLarge, "payload", "a payload is at most %d bytes", api.MaxPayloadBytes)
 
 // idAfter returns a new UUIDv7 above last, even if the clock has been set back.
 func idAfter(last api.ID) api.ID {

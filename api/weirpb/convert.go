@@ -1,7 +1,6 @@
 package weirpb
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/weirlog/weir/api"
@@ -141,10 +140,7 @@ func (x *Filter) API() (api.Filter, *api.Error) {
 // ParseID converts the bytes of the named field, which must be 16.
 func ParseID(field string, id []byte) (api.ID, *api.Error) {
 	if len(id) != len(api.ID{}) {
-		return api.ID{}, &api.Error{
-			Reason: api.Malformed, Field: field,
-			Message: fmt.Sprintf("must be %d bytes, not %d", len(api.ID{}), len(id)),
-		}
+		return api.ID{}, api.FieldErrorf(api.Malformed, field, "must be %d bytes, not %d", len(api.ID{}), len(id))
 	}
 	return api.ID(id), nil
 }

@@ -1,8 +1,6 @@
 package config
 
 import (
-	"bytes"
-	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +8,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/atomicfile"
 )
 
 // PinProfile sets a profile's log_id, and keeps its other keys and its comments.
@@ -40,20 +39,8 @@ func PinProfile(path string, log api.LogID) error {
 	default:
 		keys.Content[at+1] = value
 	}
-	var pinned bytes.Buffer
-	encoder := yaml.NewEncoder(&pinned)
-	encoder.SetIndent(2)
-	if err := cmp.Or(encoder.Encode(&document), encoder.Close()); err != nil {
+	if text, err = EncodeYAML(&document); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	_, err = pinned.WriteTo(draft)
-	if err := cmp.Or(err, draft.Chmod(info.Mode()), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
+	return atomicfile.Write(path, text, info.Mode())
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -289,4 +290,13 @@ func describeNode(node *yaml.Node) string {
 		return fmt.Sprintf("%.*q...", shown, node.Value)
 	}
 	return fmt.Sprintf("%q", node.Value)
+}
+
+// EncodeYAML renders a value in the style of the files that Weir writes.
+func EncodeYAML(value any) ([]byte, error) {
+	var out bytes.Buffer
+	encoder := yaml.NewEncoder(&out)
+	encoder.SetIndent(2)
+	err := cmp.Or(encoder.Encode(value), encoder.Close())
+	return out.Bytes(), err
 }

@@ -215,3 +215,15 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	}
 	return request, nil
 }
+
+// Command sends a command under a ticket, and again under each new one that the cluster gives. The
+// caller keeps the ticket for its next attempt, so that the command takes effect at most once.
+func (e Endpoint) Command(ctx context.Context, command api.Command, ticket *string) (result api.CommandResult, err error) {
+	for {
+		_, err := e.Call(ctx, api.PathAdmin+"?ticket="+url.QueryEscape(*ticket), command, &result)
+		if api.TicketIn(err) == "" {
+			return result, err
+		}
+		*ticket = api.TicketIn(err)
+	}
+}

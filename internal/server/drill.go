@@ -2,6 +2,7 @@ package server
 
 import (
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/service"
 )
 
@@ -26,7 +27,7 @@ func (d drill) Status() api.Status {
 
 func (drill) Submit(_ []api.Write, results []api.Result, done func()) {
 	for i := range results {
-		results[i] = api.Result{Outcome: api.Refused, Reason: api.WrongLog, RetryAfterMS: 1000, Message: "this is a restore drill, which takes no writes"}
+		results[i] = api.Result{Outcome: api.Refused, Reason: api.WrongLog, RetryAfterMS: int64(hint.Vacancy), Message: "this is a restore drill, which takes no writes"}
 	}
 	done()
 }

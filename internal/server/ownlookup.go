@@ -7,15 +7,13 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/signature"
 )
 
-var errLookupsBusy = &api.Error{
-	Reason: api.LookupsBusy, RetryAfterMS: 200,
-	Message: "this validator is spending all the time that it can spare on gateways' lookups",
-}
+var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator is spending all the time that it can spare on gateways' lookups")
 
 // LookupOwn judges the key only on current knowledge, so a key opens nothing from
 // the moment that its retirement is acknowledged. A live key opens all of its

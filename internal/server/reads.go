@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/reader"
 )
 
@@ -33,10 +34,10 @@ func (v *validator) Await(ctx context.Context, minPosition uint64) error {
 			return nil
 		}
 		if v.Ready() {
-			return &api.Error{Reason: api.CatchingUp, Message: "this validator is behind the cluster; ask another", RetryAfterMS: 500}
+			return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is behind the cluster; ask another")
 		}
-		return &api.Error{Reason: api.NoLeader, RetryAfterMS: 500,
-			Message: "this validator cannot confirm with a leader that it is current; ask another, or name a min_position"}
+		return hint.Errorf(api.NoLeader, hint.CatchUp,
+			"this validator cannot confirm with a leader that it is current; ask another, or name a min_position")
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
@@ -48,9 +49,7 @@ func (v *validator) Await(ctx context.Context, minPosition uint64) error {
 		select {
 		case <-more:
 		case <-ctx.Done():
-			failure := api.Errorf(api.CatchingUp, "this validator has applied only through position %d", last)
-			failure.RetryAfterMS = 500
-			return failure
+			return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has applied only through position %d", last)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/server/cpu"
@@ -21,7 +22,7 @@ type validator struct {
 	setFaults     func(api.Faults) // nil outside a lab
 }
 
-var errStopping = &api.Error{Reason: api.CatchingUp, Message: "the validator is stopping, or the request was cancelled", RetryAfterMS: 200}
+var errStopping = hint.Errorf(api.CatchingUp, hint.Election, "the validator is stopping, or the request was cancelled")
 
 func (v *validator) Info() api.Info { return v.node.Info() }
 func (v *validator) Ready() bool    { return v.node.Ingress.Ready() && v.Healthy() }

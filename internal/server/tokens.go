@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 const (
@@ -19,12 +21,10 @@ const (
 )
 
 var (
-	errRemoved = &api.Error{Reason: api.NoLeader, RetryAfterMS: 500,
-		Message: "this validator has been removed from the cluster; ask another"}
-	errNoLog = &api.Error{Reason: api.CatchingUp, RetryAfterMS: 500,
-		Message: "this validator has no log yet; ask another"}
-	errOldTokenList = &api.Error{Reason: api.CatchingUp, RetryAfterMS: 500,
-		Message: "this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another"}
+	errRemoved      = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator has been removed from the cluster; ask another")
+	errNoLog        = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has no log yet; ask another")
+	errOldTokenList = hint.Errorf(api.CatchingUp, hint.CatchUp,
+		"this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another")
 )
 
 // tokenList says how long the validator may rely on the tokens that it knows.
@@ -46,12 +46,7 @@ func (t *tokenList) expired(now time.Time) bool {
 // leader still serves its readers.
 func (v *validator) confirmTokens(ctx context.Context) {
 	v.tokens.confirm(time.Now())
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(confirmEvery):
-		}
+	for pause.For(ctx, confirmEvery) {
 		if asked := time.Now(); v.barrier(ctx, readWait) {
 			v.tokens.confirm(asked)
 		}
@@ -88,8 +83,7 @@ func (v *validator) Authorize(token string, need api.Role) error {
 		// The token may be new, so only current knowledge may call it wrong.
 		current := v.refresh()
 		if role, ok = v.roleOf(token); !ok && !current {
-			return &api.Error{Reason: api.CatchingUp, RetryAfterMS: 500,
-				Message: "this validator does not know the token, and cannot confirm that its list is current"}
+			return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator does not know the token, and cannot confirm that its list is current")
 		}
 	}
 	switch {

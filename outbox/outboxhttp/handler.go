@@ -144,7 +144,7 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 		return err
 	}
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return badField("Content-Encoding", "the body is stored as it is, so it cannot be sent as %q", encoding)
+		return api.FieldErrorf(api.Malformed, "Content-Encoding", "the body is stored as it is, so it cannot be sent as %q", encoding)
 	}
 	transfer, err := h.store(r)
 	if err == nil && wait > 0 && transfer.State == outbox.Waiting {
@@ -176,7 +176,7 @@ func (h *handler) store(r *http.Request) (outbox.Transfer, error) {
 	case errors.Is(err, errBytes):
 		return outbox.Transfer{}, err
 	case err != nil:
-		return outbox.Transfer{}, badField("payload", "the body did not arrive whole: %v", err)
+		return outbox.Transfer{}, api.FieldErrorf(api.Malformed, "payload", "the body did not arrive whole: %v", err)
 	}
 	return h.box.Put(referenceOf(r), payload)
 }
@@ -205,7 +205,7 @@ func waitOf(query url.Values) (time.Duration, error) {
 	}
 	wait, err := time.ParseDuration(query.Get("wait"))
 	if err != nil || wait < 0 || wait > MaxWait {
-		return 0, badField("wait", "want a time with its unit, such as 500ms or 30s, of at most %.0fs", MaxWait.Seconds())
+		return 0, api.FieldErrorf(api.Malformed, "wait", "want a time with its unit, such as 500ms or 30s, of at most %.0fs", MaxWait.Seconds())
 	}
 	return wait, nil
 }
@@ -221,7 +221,7 @@ func (h *handler) cancel(w http.ResponseWriter, r *http.Request, _ url.Values) e
 func (h *handler) list(w http.ResponseWriter, _ *http.Request, query url.Values) error {
 	var after api.ID
 	if query.Has("after") && after.UnmarshalText([]byte(query.Get("after"))) != nil {
-		return badField("after", "want the id of the last transfer on the page before")
+		return api.FieldErrorf(api.Malformed, "after", "want the id of the last transfer on the page before")
 	}
 	transfers, err := h.box.List(outbox.State(query.Get("state")), after)
 	if err != nil {
@@ -233,11 +233,11 @@ func (h *handler) list(w http.ResponseWriter, _ *http.Request, query url.Values)
 func (h *handler) prune(w http.ResponseWriter, r *http.Request, query url.Values) (err error) {
 	var which outbox.Pruning
 	if which.Before, err = time.Parse(time.RFC3339, query.Get("before")); err != nil {
-		return badField("before", "want a time such as 2027-01-31T00:00:00Z; a + in a query is written %%2B")
+		return api.FieldErrorf(api.Malformed, "before", "want a time such as 2027-01-31T00:00:00Z; a + in a query is written %%2B")
 	}
 	if query.Has("lost") {
 		if which.Lost, err = strconv.ParseBool(query.Get("lost")); err != nil {
-			return badField("lost", "want true or false")
+			return api.FieldErrorf(api.Malformed, "lost", "want true or false")
 		}
 	}
 	pruned, err := h.box.Prune(r.Context(), which)
@@ -290,12 +290,6 @@ func answer(w http.ResponseWriter, status int, body any) error {
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(body)
 	return nil
-}
-
-func badField(field, format string, args ...any) error {
-	err := api.Errorf(api.Malformed, format, args...)
-	err.Field = field
-	return err
 }
 
 func refuse(w http.ResponseWriter, err error) {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/atomicfile"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/outbox"
 )
@@ -62,7 +63,7 @@ func LoadToken(path string) (string, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		token := rand.Text()
-		return token, saveToken(path, token)
+		return token, atomicfile.Write(path, []byte(token+"\n"), 0o600)
 	} else if err != nil {
 		return "", err
 	}
@@ -78,18 +79,4 @@ func LoadToken(path string) (string, error) {
 		return "", fmt.Errorf("%s must hold one word of at least %d ASCII characters; delete it to have a token made", path, minTokenBytes)
 	}
 	return token, nil
-}
-
-// saveToken makes the file appear whole or not at all.
-func saveToken(path, token string) error {
-	draft := path + "." + rand.Text()
-	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(token + "\n")
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(draft))
-	}
-	return os.Rename(draft, path)
 }

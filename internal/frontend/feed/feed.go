@@ -6,10 +6,10 @@ package feed
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
 )
@@ -32,7 +32,7 @@ const (
 )
 
 // ErrStopping ends a read whose validator is shutting down.
-var ErrStopping = &api.Error{Reason: api.NoLeader, Message: "this validator is stopping; ask another", RetryAfterMS: 100}
+var ErrStopping = hint.Errorf(api.NoLeader, hint.Moment, "this validator is stopping; ask another")
 
 // Request says what to read.
 type Request struct {
@@ -74,7 +74,7 @@ func Open(ctx context.Context, svc service.Service, budget *limits.Budget, reque
 	if err == nil && !request.Filter.IsZero() {
 		err = r.seek(ctx)
 	}
-	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.UnknownGateway && request.MinPosition != 0 {
+	if api.ReasonOf(err) == api.UnknownGateway && request.MinPosition != 0 {
 		// The gateway may be new, so only a current validator may call it unknown.
 		if err = svc.Await(ctx, 0); err == nil {
 			err = r.seek(ctx)

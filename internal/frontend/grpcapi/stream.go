@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
@@ -27,8 +28,8 @@ const (
 )
 
 var (
-	errUnanswered = &api.Error{Reason: api.OverCapacity, RetryAfterMS: 100, Message: "this stream has too many unanswered writes"}
-	errBusy       = &api.Error{Reason: api.OverCapacity, RetryAfterMS: 100, Message: "this validator cannot take this stream's requests as fast as they come"}
+	errUnanswered = hint.Errorf(api.OverCapacity, hint.Moment, "this stream has too many unanswered writes")
+	errBusy       = hint.Errorf(api.OverCapacity, hint.Moment, "this validator cannot take this stream's requests as fast as they come")
 )
 
 // writeStream is one WriteStream call. A request passes through three stages:

@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
@@ -25,7 +26,7 @@ var (
 	errTooLarge = api.Errorf(api.TooLarge, "the request's body is over %d bytes", api.MaxRequestBytes)
 	errCutShort = api.Errorf(api.Malformed, "the request's body was cut short, or its chunks are malformed")
 	// A retry may be quicker, so a write that was too slow is refused, not invalid.
-	errSlowRequest = &api.Error{Reason: api.OverCapacity, Message: "the request took too long to arrive", RetryAfterMS: 1000}
+	errSlowRequest = hint.Errorf(api.OverCapacity, hint.Vacancy, "the request took too long to arrive")
 
 	byteOrderMark = []byte("\ufeff")
 )

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/config"
 )
 
@@ -69,15 +70,11 @@ func (b *Budget) CapConnections(admitted, surplus int) {
 
 // What a client is told when a quota is spent.
 var (
-	ErrConnections = overCapacity(1000, "this validator has all the connections that limits.connections and its limit on open files allow")
-	ErrCalls       = overCapacity(1000, "this validator has all the calls in progress that limits.connections allows")
-	ErrBytes       = overCapacity(100, "this validator holds all the request bytes that limits.buffered_bytes allows")
-	ErrReaders     = overCapacity(1000, "this validator has all the readers that limits.readers allows")
+	ErrConnections = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the connections that limits.connections and its limit on open files allow")
+	ErrCalls       = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the calls in progress that limits.connections allows")
+	ErrBytes       = hint.Errorf(api.OverCapacity, hint.Moment, "this validator holds all the request bytes that limits.buffered_bytes allows")
+	ErrReaders     = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the readers that limits.readers allows")
 )
-
-func overCapacity(retryAfterMS int64, message string) *api.Error {
-	return &api.Error{Reason: api.OverCapacity, Message: message, RetryAfterMS: retryAfterMS}
-}
 
 // Quota is a counter with a limit. Nothing ever waits for it.
 type Quota struct {

@@ -4,15 +4,13 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 )
 
 // These are fixed, so that a refusal costs no allocation.
 var (
-	errWrongLog = &api.Error{
-		Reason: api.WrongLog, RetryAfterMS: 100,
-		Message: "this validator holds another log than the one that the request names",
-	}
-	errNoLog    = &api.Error{Reason: api.CatchingUp, RetryAfterMS: 200, Message: "this validator has no log yet"}
+	errWrongLog = hint.Errorf(api.WrongLog, hint.Moment, "this validator holds another log than the one that the request names")
+	errNoLog    = hint.Errorf(api.CatchingUp, hint.Election, "this validator has no log yet")
 	errBadLogID = &api.Error{Reason: api.Malformed, Field: api.HeaderLog, Message: "must be the log_id from " + api.PathInfo}
 )
 

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/load"
@@ -193,20 +194,10 @@ func (r *run) measurements(faults *faults) *report.Run {
 	return m
 }
 
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // await reports whether done came true within the limit.
 func await(ctx context.Context, limit time.Duration, done func() bool) bool {
 	for deadline := time.Now().Add(limit); !done(); {
-		if time.Now().After(deadline) || !sleep(ctx, samplePeriod) {
+		if time.Now().After(deadline) || !pause.For(ctx, samplePeriod) {
 			return false
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/report"
 )
 
@@ -50,7 +51,7 @@ func (m *monitor) run(ctx context.Context) {
 			m.poll(ctx, func(time.Time) { _ = front.get(ctx, api.PathHealth, new(struct{})) }) // only its timing matters
 		})
 	}
-	for polled := 0; ctx.Err() == nil; sleep(ctx, samplePeriod) {
+	for polled := 0; ctx.Err() == nil; pause.For(ctx, samplePeriod) {
 		for _, v := range m.validators.all()[polled:] {
 			pollers.Go(func() { m.poll(ctx, func(now time.Time) { m.ask(ctx, v, now) }) })
 			polled++
@@ -65,7 +66,7 @@ func (m *monitor) poll(ctx context.Context, ask func(now time.Time)) {
 	for {
 		now := time.Now()
 		due := now.Add(now.Truncate(samplePeriod).Add(samplePeriod).Sub(now))
-		if !sleep(ctx, due.Sub(now)) {
+		if !pause.For(ctx, due.Sub(now)) {
 			return
 		}
 		ask(time.Now())

@@ -70,11 +70,11 @@ func (b *readBacks) lookUp(ctx context.Context, receipt *load.Receipt) {
 	var record api.Record
 	err := b.site.validators.at(turn).get(ctx, api.PathLookup+"?gateway="+receipt.Gateway+"&id="+receipt.ID.String(), &record)
 	switch failure, _ := errors.AsType[*api.Error](err); {
-	case reasonOf(err) == api.TooOld:
+	case api.ReasonOf(err) == api.TooOld:
 		b.ledger.TooOld(&receipt.Attempt, failure.FirstPosition-1)
 	case err == nil:
 		b.ledger.ReadBack(&receipt.Attempt, &record)
-	case reasonOf(err) == api.NotFound:
+	case api.ReasonOf(err) == api.NotFound:
 		b.ledger.ReadBack(&receipt.Attempt, nil)
 	default:
 		b.unavailable.Add(1)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/report"
 )
@@ -130,7 +131,7 @@ func (r *readers) read(ctx context.Context, checker *check.Reader, turn int, thr
 		} else {
 			turn++
 		}
-		if err != nil && !sleep(ctx, resumeAfter) {
+		if err != nil && !pause.For(ctx, resumeAfter) {
 			return
 		}
 	}
@@ -149,7 +150,7 @@ func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Rea
 			if through == math.MaxUint64 {
 				owed = max(r.highestAck.Load(), r.log.Next()-1)
 			}
-			if !sleep(ctx, staleAfter) || next.Load() <= owed {
+			if !pause.For(ctx, staleAfter) || next.Load() <= owed {
 				return
 			}
 		}
@@ -164,7 +165,7 @@ func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Rea
 
 func (r *readers) replay(ctx context.Context, i int) {
 	const countEvery = 64
-	for sleep(ctx, resumeAfter) {
+	for pause.For(ctx, resumeAfter) {
 		checker := r.log.Reader(fmt.Sprintf("replay reader %d", i+1), 1)
 		r.read(ctx, checker, len(r.tails)+i, r.log.Next()-1, func(position uint64) {
 			if position%countEvery == 0 {
@@ -176,7 +177,7 @@ func (r *readers) replay(ctx context.Context, i int) {
 
 // stall opens a tail and leaves it unread.
 func (r *readers) stall(ctx context.Context, turn int) {
-	for ; sleep(ctx, resumeAfter); turn++ {
+	for ; pause.For(ctx, resumeAfter); turn++ {
 		if body, _, err := r.site.validators.at(turn).Open(ctx, tailPath(0), nil); err == nil {
 			<-ctx.Done()
 			body.Close()

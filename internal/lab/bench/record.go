@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/report"
 )
 
@@ -30,9 +31,9 @@ func (r *run) record(ctx context.Context, done <-chan struct{}, faults *faults) 
 	for _, group := range r.scenario.Gateways {
 		r.result.Groups = append(r.result.Groups, report.Group{Name: group.Name, RecordBytes: group.RecordBytes()})
 	}
-	sleep(ctx, -r.now())
+	pause.For(ctx, -r.now())
 	fmt.Fprint(r.Progress, report.ProgressHeader())
-	for c.now() < c.end() && sleep(ctx, min(samplePeriod, c.end()-c.now())) {
+	for c.now() < c.end() && pause.For(ctx, min(samplePeriod, c.end()-c.now())) {
 		c.watchSettling()
 		c.countOutboxes(c.now())
 		for c.now() >= time.Duration(c.shown+1)*time.Second+progressLag {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // searchers read one gateway's records from the whole log, over and over.
@@ -25,10 +26,10 @@ func (r *readers) search(ctx context.Context, turn int) {
 		// The answer needs no leader, so all the time goes to the search.
 		target := fmt.Sprintf("%s?gateway=%s&from=%d&min_position=%d", api.PathRecords, gateway, from, from)
 		if err := r.site.validators.at(turn).get(ctx, target, &page); err != nil {
-			if from = r.log.Next(); reasonOf(err) != api.Trimmed {
+			if from = r.log.Next(); api.ReasonOf(err) != api.Trimmed {
 				turn++
 			}
-			sleep(ctx, resumeAfter)
+			pause.For(ctx, resumeAfter)
 			continue
 		}
 		r.searchers.looked.Add(int64(page.Next - from))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -55,13 +54,6 @@ func (v *validator) get(ctx context.Context, path string, into any) error {
 	defer cancel()
 	_, err := v.Call(ctx, path, nil, into)
 	return err
-}
-
-func reasonOf(err error) api.Reason {
-	if failure, ok := errors.AsType[*api.Error](err); ok {
-		return failure.Reason
-	}
-	return ""
 }
 
 // fleet is a list of validators or proxies, which a fault may add to. It is safe for concurrent use.

@@ -27,20 +27,16 @@ var errNoneRunning = errors.New("no validator is running")
 // it out or gives a final answer.
 func (c *Cluster) Admin(ctx context.Context, command api.Command) (result api.CommandResult, err error) {
 	turn, ticket := 0, api.NewTicket
-	err = c.retry(ctx, "run a command", func(ctx context.Context) error {
+	err = c.retry(ctx, "run a command", func(ctx context.Context) (err error) {
 		serving := c.serving()
 		if len(serving) == 0 {
 			return errNoneRunning
 		}
-		n := c.node(serving[turn%len(serving)])
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		result, err = c.Endpoint(serving[turn%len(serving)]).Command(ctx, command, &ticket)
 		turn++
-		for {
-			err := c.call(ctx, n, api.PathAdmin+"?ticket="+ticket, command, &result)
-			if api.TicketIn(err) == "" {
-				return err
-			}
-			ticket = api.TicketIn(err)
-		}
+		return err
 	})
 	return result, err
 }

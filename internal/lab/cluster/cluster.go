@@ -183,7 +183,7 @@ func (c *Cluster) found(ctx context.Context, resumed bool) error {
 	err := c.retry(ctx, "found the log", func(ctx context.Context) error {
 		return c.call(ctx, c.node(0), api.PathAdmin, command, new(api.CommandResult))
 	})
-	if answer, ok := errors.AsType[*api.Error](err); ok && resumed && answer.Reason == api.Rejected {
+	if resumed && api.ReasonOf(err) == api.Rejected {
 		return nil
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/layout"
@@ -81,10 +82,8 @@ func registerDemo(ctx context.Context, c *cluster.Cluster, path string) error {
 func watch(ctx context.Context, c *cluster.Cluster, out io.Writer) error {
 	gone := map[int]bool{}
 	for len(gone) < c.Size() {
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, 200*time.Millisecond) {
 			return nil
-		case <-time.After(200 * time.Millisecond):
 		}
 		for i := range c.Size() {
 			if !c.Running(i) && !gone[i] {

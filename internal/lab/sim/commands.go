@@ -63,7 +63,7 @@ func (w *world) deliverLate(c *command, ticket string) {
 		p.send(c, ticket, func(_ api.CommandResult, err error) {
 			if c.ran && err == nil {
 				w.reach("late command answered as before")
-			} else if !c.ran && isReason(err, api.Rejected) {
+			} else if !c.ran && api.ReasonOf(err) == api.Rejected {
 				w.reach("late command refused")
 			}
 		})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -80,11 +79,6 @@ func (w *world) sendOnce(command *api.Command, done func(api.CommandResult, erro
 	}
 }
 
-func isReason(err error, reason api.Reason) bool {
-	failure, ok := errors.AsType[*api.Error](err)
-	return ok && failure.Reason == reason
-}
-
 // insist repeats a command until it is carried out or rejected.
 func (w *world) insist(command *api.Command) {
 	w.operator.unfinished++
@@ -100,7 +94,7 @@ func (w *world) insist(command *api.Command) {
 			return
 		}
 		w.try(p, c, func(_ api.CommandResult, err error) {
-			if !answered && (err == nil || isReason(err, api.Rejected)) {
+			if !answered && (err == nil || api.ReasonOf(err) == api.Rejected) {
 				answered = true
 				w.operator.unfinished--
 			}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/config"
 )
 
@@ -41,10 +42,8 @@ func WarnOfExpiry(ctx context.Context, log *slog.Logger, v *config.Validator) {
 				log.Warn("a certificate is near or past its end; run `weir certs renew`", "certificate", name, "expires", expires)
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, expiryInterval) {
 			return
-		case <-time.After(expiryInterval):
 		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
@@ -170,7 +171,7 @@ func (t *Transport[M]) acceptLoop() {
 	for next := 0; ; next = (next + 1) % len(recent) {
 		socket, err := t.listener.Accept()
 		if err != nil {
-			if !sleep(t.ctx, maxRedial) {
+			if !pause.For(t.ctx, maxRedial) {
 				return
 			}
 			t.acceptLog.Do(func() { t.options.Log.Warn("cannot accept on the peer port", "error", err) })

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
@@ -165,7 +166,7 @@ func (l *link[M]) write(lane wire.Lane, batch []queued[M]) (err error) {
 	defer box.writing.Unlock()
 	box.frames, box.clear = box.frames[:0], false
 	for i, q := range batch {
-		if wait := q.wait(); wait > 0 && !sleep(l.ctx, wait) {
+		if wait := q.wait(); wait > 0 && !pause.For(l.ctx, wait) {
 			return l.ctx.Err()
 		}
 		if box.frames, err = appendFrame(box.frames, q.message); err != nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
@@ -125,14 +126,14 @@ func (p *peer[M]) logLink(message string, args ...any) {
 
 func (p *peer[M]) dialLoop() {
 	t := p.transport
-	pause := minRedial
+	redial := minRedial
 	for t.ctx.Err() == nil {
 		address, l := p.state()
 		switch {
 		case l != nil:
 			p.checkWhileLinked(l)
 			if time.Since(l.born) > maxRedial {
-				pause = minRedial
+				redial = minRedial
 			}
 		case address == "":
 			select {
@@ -146,12 +147,12 @@ func (p *peer[M]) dialLoop() {
 				continue
 			}
 			// A peer that is only restarting is back before the pauses grow long.
-			if pause == maxRedial && t.ctx.Err() == nil {
+			if redial == maxRedial && t.ctx.Err() == nil {
 				p.dialLog.Do(func() { t.options.Log.Warn("cannot reach peer", "peer", p.name, "address", address, "error", err) })
 			}
 		}
-		sleep(t.ctx, pause/2+rand.N(pause/2))
-		pause = min(2*pause, maxRedial)
+		pause.For(t.ctx, redial/2+rand.N(redial/2))
+		redial = min(2*redial, maxRedial)
 	}
 }
 
@@ -164,7 +165,7 @@ func (p *peer[M]) checkWhileLinked(l *link[M]) {
 		p.mu.Unlock()
 		if address != "" && !settled {
 			_ = p.dial(address) // if it fails, the link stands
-			sleep(l.ctx, recheckPause)
+			pause.For(l.ctx, recheckPause)
 			continue
 		}
 		select {

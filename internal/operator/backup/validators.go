@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/network/wire"
 )
@@ -57,12 +58,8 @@ func (h *overHTTP) Timeout() time.Duration { return cmp.Or(h.cfg.Timeout, client
 func (h *overHTTP) Now() time.Time         { return time.Now() }
 
 func (h *overHTTP) Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	pause.For(ctx, d)
+	return ctx.Err()
 }
 
 func (h *overHTTP) Fetch(ctx context.Context, validator int, request *wire.Fetch, timeout time.Duration) (*wire.Fetched, uint64, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 const pollEvery = 200 * time.Millisecond
@@ -34,9 +35,7 @@ func Found(ctx context.Context, cfg client.Config, settings api.Found, progress 
 				last = err
 				waiting.Store(err.Error())
 			}
-			select {
-			case <-time.After(pollEvery):
-			case <-ctx.Done():
+			if !pause.For(ctx, pollEvery) {
 				return fmt.Errorf("stopped waiting: %w (%w)", last, context.Cause(ctx))
 			}
 		}

@@ -89,7 +89,7 @@ func (a *Archive) Lookup(ctx context.Context, gateway string, id api.ID) (api.Re
 	// The newest IDs are in no index until a validator starts on a restored folder.
 	from, absent := max(a.index.Covered()+1, a.records.First()), api.Errorf(api.NotFound,
 		"the backup, which ends at position %d, holds no write with this gateway and ID", a.Log.Last().Position)
-	if failure, is := errors.AsType[*api.Error](err); is && failure.Reason == api.TooOld {
+	if api.ReasonOf(err) == api.TooOld {
 		// A write most likely committed soon after the time in its ID.
 		likely := api.Filter{Gateway: gateway, Since: time.Unix(id.Time().UnixTime()).Add(-time.Minute)}
 		if from = a.records.First(); from > 1 {

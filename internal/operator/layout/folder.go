@@ -10,7 +10,6 @@ package layout
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/weirlog/weir/internal/base/atomicfile"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/pki"
 )
@@ -289,14 +289,14 @@ func writeFile(path string, contents []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".new-*") // mode 0600
+	return atomicfile.Write(path, contents, 0o600)
+}
+
+// encode renders one of this program's own types as YAML, under a comment.
+func encode(comment string, value any) []byte {
+	text, err := config.EncodeYAML(value)
 	if err != nil {
-		return err
+		panic(err) // only a type that YAML cannot hold fails
 	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(contents)
-	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return append([]byte("# "+comment+"\n"), text...)
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -56,7 +57,7 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 
 // NotLeading is the answer of a validator that cannot take a request.
 func NotLeading(m *wire.CommandRequest) *wire.Message {
-	return answerTo(m.Request, api.CommandResult{}, unavailable(api.NoLeader, "the leader has changed"))
+	return answerTo(m.Request, api.CommandResult{}, hint.Errorf(api.NoLeader, hint.Election, "the leader has changed"))
 }
 
 func (l *Leader) lastTicket() *wire.Ticket {
@@ -113,7 +114,7 @@ func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 // End answers the commands under way, once the term is over.
 func (l *Leader) End() {
 	for _, c := range l.commands {
-		l.refuse(c, unavailable(api.LeaderLost, "the leader changed, so the command may or may not take effect; it is safe to repeat"))
+		l.refuse(c, hint.Errorf(api.LeaderLost, hint.Election, "the leader changed, so the command may or may not take effect; it is safe to repeat"))
 	}
 }
 

@@ -6,16 +6,13 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
 const commandTimeout = 10 * time.Second
 
-var errTooMany = unavailable(api.OverCapacity, "too many commands are under way")
-
-func unavailable(reason api.Reason, message string) *api.Error {
-	return &api.Error{Reason: reason, Message: message, RetryAfterMS: 200}
-}
+var errTooMany = hint.Errorf(api.OverCapacity, hint.Election, "too many commands are under way")
 
 // Forwarder is the other end of a command: it takes it from any validator to the
 // leader, and waits for the answer.
@@ -36,7 +33,7 @@ type forwarded struct {
 func (f *Forwarder) Forward(now time.Time, leader string, command *wire.Command, done func(api.CommandResult, error)) {
 	switch {
 	case leader == "":
-		done(api.CommandResult{}, unavailable(api.NoLeader, "this validator knows of no leader"))
+		done(api.CommandResult{}, hint.Errorf(api.NoLeader, hint.Election, "this validator knows of no leader"))
 	case len(f.sent) >= maxCommands:
 		done(api.CommandResult{}, errTooMany)
 	default:
@@ -64,7 +61,7 @@ func (f *Forwarder) OnAnswer(answer *wire.CommandAnswer) {
 // Expire gives up on the commands that have had no answer for too long.
 func (f *Forwarder) Expire(now time.Time) {
 	for len(f.sent) > 0 && now.After(f.sent[0].deadline) {
-		f.sent[0].done(api.CommandResult{}, unavailable(api.TimedOut, "the command may or may not take effect; it is safe to repeat"))
+		f.sent[0].done(api.CommandResult{}, hint.Errorf(api.TimedOut, hint.Election, "the command may or may not take effect; it is safe to repeat"))
 		f.sent = f.sent[1:]
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
@@ -47,7 +48,7 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 	case request.Lab != n.options.Lab:
 		return nil, api.Errorf(api.Rejected, "a log is founded as a lab if, and only if, its validators are configured as one")
 	case n.recovery.held || n.peers.Self.RaftID == 0:
-		return nil, notYet("this validator is still starting")
+		return nil, hint.Errorf(api.CatchingUp, hint.Election, "this validator is still starting")
 	}
 	f := &state.Founding{Found: request, TokenSHA256: n.options.FoundingTokenSHA256, Level: n.options.Reads}
 	for _, name := range names {
@@ -55,7 +56,7 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 		if name != n.options.Name {
 			p := n.peers.Named(name)
 			if !n.peers.Reachable(n.options.Now(), p) {
-				return nil, notYet("waiting for " + name + " to start")
+				return nil, hint.Errorf(api.CatchingUp, hint.Election, "waiting for %s to start", name)
 			}
 			if p.Pulse.LastIndex > 0 || len(p.Pulse.LogId) > 0 {
 				return nil, api.Errorf(api.Rejected, "the data folder of %s is not empty", name)
@@ -73,8 +74,4 @@ func (n *Node) randomize(bytes []byte) {
 	for word := range slices.Chunk(bytes, 8) {
 		binary.LittleEndian.PutUint64(word, n.options.Random.Uint64())
 	}
-}
-
-func notYet(message string) *api.Error {
-	return &api.Error{Reason: api.CatchingUp, Message: message, RetryAfterMS: 200}
 }

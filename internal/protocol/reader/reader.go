@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -132,7 +133,7 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 		return api.Record{}, false, nil
 	}
 	_, err = r.Scan(match.Position, 1, api.Filter{}, func(stored *api.Record) { found, ok = *stored, true })
-	if failure, is := errors.AsType[*api.Error](err); is && failure.Reason == api.Trimmed {
+	if api.ReasonOf(err) == api.Trimmed {
 		return api.Record{Position: match.Position, Gateway: gateway, ID: id, Trimmed: true}, true, nil
 	}
 	return found, ok, err
@@ -144,7 +145,5 @@ func (r *Reader) explain(err error) error {
 		failure.FirstPosition = first
 		return failure
 	}
-	failure := api.Errorf(api.Repairing, "this validator cannot read that part of its log just now; ask another: %v", err)
-	failure.RetryAfterMS = 500
-	return failure
+	return hint.Errorf(api.Repairing, hint.CatchUp, "this validator cannot read that part of its log just now; ask another: %v", err)
 }

@@ -121,7 +121,5 @@ func validateWeight(field string, weight float64) error {
 }
 
 func malformed(field, format string, args ...any) error {
-	err := api.Errorf(api.Malformed, format, args...)
-	err.Field = field
-	return err
+	return api.FieldErrorf(api.Malformed, field, format, args...)
 }
