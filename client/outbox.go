@@ -19,12 +19,8 @@ func (g *Gateway) ReportOutbox(measure func() (uncommitted int64, oldest time.Du
 
 // Outbox returns a gateway's latest report of the writes that wait with it, or an
 // api.NotFound error if no gateway has that name.
-func (c *Client) Outbox(ctx context.Context, gateway string) (report api.GatewayOutbox, err error) {
-	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) error {
-		_, err := t.Call(ctx, withQuery(api.PathOutbox, "gateway", gateway), nil, &report)
-		return err
-	})
-	return report, err
+func (c *Client) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {
+	return control[api.GatewayOutbox](ctx, c, withQuery(api.PathOutbox, "gateway", gateway), nil)
 }
 
 // report is for a request that the throttle has let through.

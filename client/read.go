@@ -27,15 +27,15 @@ type Query struct {
 // page may be empty, and the reader has the whole range once one is Done.
 //
 // A reader that resumes from a stored position gives its epoch in the Config.
-func (c *Client) Read(ctx context.Context, query Query) (page api.Page, err error) {
+func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {
 	if err := query.Filter.Check(); err != nil {
 		return api.Page{}, err
 	}
-	err = c.read(ctx, query.From, func(ctx context.Context, t Transport) (epoch uint64, err error) {
+	page, err := read(ctx, c, query.From, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
 		if page, epoch, err = t.Read(ctx, query); err == nil {
 			_, err = positionAfter(&page, query.From, query.Filter)
 		}
-		return epoch, err
+		return page, epoch, err
 	})
 	if err != nil {
 		return api.Page{}, err
@@ -52,15 +52,8 @@ func (c *Client) Read(ctx context.Context, query Query) (page api.Page, err erro
 // *api.Error with the reason api.NotFound; an attempt in flight may yet commit, so
 // only writing it again gives a final answer. A name that no gateway has gives
 // api.UnknownGateway. api.TooOld says that the write may have committed and been forgotten.
-func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, err error) {
-	err = c.read(ctx, 0, func(ctx context.Context, t Transport) (epoch uint64, err error) {
-		record, epoch, err = t.Lookup(ctx, gateway, id)
-		return epoch, err
-	})
-	if err != nil {
-		return api.Record{}, err
-	}
-	return record, nil
+func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
+	return read(ctx, c, 0, func(ctx context.Context, t Transport) (api.Record, uint64, error) { return t.Lookup(ctx, gateway, id) })
 }
 
 // Lookup is Client.Lookup for the gateway's own writes, and needs no token. The key
@@ -69,40 +62,37 @@ func (g *Gateway) Lookup(ctx context.Context, id api.ID) (api.Record, error) {
 	return g.lookUp(ctx, api.OwnLookup{ID: id})
 }
 
-func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (record api.Record, err error) {
+func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (api.Record, error) {
 	request.Gateway, request.KeyVersion = g.key.Gateway, g.key.Version
-	err = g.client.read(ctx, 0, func(ctx context.Context, t Transport) (epoch uint64, err error) {
+	return read(ctx, g.client, 0, func(ctx context.Context, t Transport) (api.Record, uint64, error) {
 		signature := g.signer.Sign(request.Signed(g.client.logID()))
 		request.Signature = signature[:]
-		record, epoch, err = t.LookupOwn(ctx, request)
-		return epoch, err
+		return t.LookupOwn(ctx, request)
 	})
-	if err != nil {
-		return api.Record{}, err
-	}
-	return record, nil
 }
 
-func (c *Client) read(ctx context.Context, from uint64, request func(context.Context, Transport) (epoch uint64, err error)) error {
+// read returns the zero answer with any error.
+func read[T any](ctx context.Context, c *Client, from uint64, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, err error) {
 	if _, err := c.Identity(ctx); err != nil {
-		return err
+		return believed, err
 	}
 	if err := c.checkStart(from); err != nil {
-		return err
+		return believed, err
 	}
-	return c.data.ask(ctx, func(ctx context.Context, t Transport) error {
+	err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
 		before := c.newestEpoch()
-		epoch, err := request(ctx, t)
+		answer, epoch, err := request(ctx, t)
 		if isStranger(asStranger(err)) || epoch == 0 && err != nil && !permanent(err) { // it speaks of no epoch of ours
 			return err
 		}
 		epoch, doubt := c.answeredIn(ctx, t, before, epoch)
 		// "Not found" from another epoch is no more to be believed than a record.
-		if mismatch := c.checkEpoch(epoch); mismatch != nil {
-			return mismatch
+		if err = cmp.Or(c.checkEpoch(epoch), doubt, err); err == nil {
+			believed = answer
 		}
-		return cmp.Or(doubt, err)
+		return err
 	})
+	return believed, err
 }
 
 // positionAfter checks that a page starts where one is due, unless that is zero, and

@@ -153,16 +153,9 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 	if err := t.connect(ctx); err != nil {
 		return api.Page{}, 0, err
 	}
-	var answer *weirpb.Page
-	var err error
-	if query.Filter.IsZero() {
-		answer, err = t.weir.Read(t.authorized(ctx),
-			&weirpb.ReadRequest{From: query.From, Limit: uint32(query.Limit), MinPosition: query.MinPosition})
-	} else {
-		answer, err = t.weir.ReadFiltered(t.authorized(ctx), &weirpb.FilteredReadRequest{
-			From: query.From, Limit: uint32(query.Limit), MinPosition: query.MinPosition, Filter: weirpb.FromFilter(query.Filter),
-		})
-	}
+	answer, err := t.weir.ReadFiltered(t.authorized(ctx), &weirpb.FilteredReadRequest{
+		From: query.From, Limit: uint32(query.Limit), MinPosition: query.MinPosition, Filter: weirpb.FromFilter(query.Filter),
+	})
 	if err != nil {
 		return api.Page{}, 0, weirpb.APIError(err)
 	}
@@ -200,15 +193,10 @@ func (t *transport) lookUp(ctx context.Context, call func(trailer grpc.CallOptio
 	return record, epoch, err
 }
 
-func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) (err error) {
+func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var pages grpc.ServerStreamingClient[weirpb.Page]
-	if filter.IsZero() {
-		pages, err = t.weir.Tail(t.authorized(ctx), &weirpb.TailRequest{From: from})
-	} else {
-		pages, err = t.weir.TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{From: from, Filter: weirpb.FromFilter(filter)})
-	}
+	pages, err := t.weir.TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{From: from, Filter: weirpb.FromFilter(filter)})
 	if err != nil {
 		return weirpb.APIError(err)
 	}

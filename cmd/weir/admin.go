@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -69,4 +70,16 @@ func (a *admin) settings(cmd *cobra.Command) (*cli.Overview, error) {
 		return nil, api.Errorf(api.CatchingUp, "no validator that answered has a log; a new cluster needs `weir found`")
 	}
 	return overview, err
+}
+
+// naming completes a command that takes one NAME, or none if that is optional, and only sends it on.
+func naming(cmd *cobra.Command, command func(*api.Named) api.Command) *cobra.Command {
+	var a admin
+	if cmd.Args == nil {
+		cmd.Args = cobra.ExactArgs(1)
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return a.do(cmd, command(&api.Named{Name: strings.Join(args, "")}))
+	}
+	return a.with(cmd)
 }

@@ -127,28 +127,18 @@ A write names its key's version; if --key names the secret key's file, that is n
 }
 
 func newGatewayRetireCommand() *cobra.Command {
-	var a admin
-	return a.with(&cobra.Command{
+	return naming(&cobra.Command{
 		Use:     "retire NAME",
 		Short:   "Retire all but a gateway's newest key",
 		Example: `  weir gateway retire shop-17`,
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.do(cmd, api.Command{RetireKeys: &api.Named{Name: args[0]}})
-		},
-	})
+	}, func(name *api.Named) api.Command { return api.Command{RetireKeys: name} })
 }
 
 func newGatewayRevokeCommand() *cobra.Command {
-	var a admin
-	return a.with(&cobra.Command{
+	return naming(&cobra.Command{
 		Use:     "revoke NAME",
 		Short:   "Stop a gateway from writing",
 		Long:    `Retire every key of a gateway. Its records stay, and a rotation to a new key lets it back in.`,
 		Example: `  weir gateway revoke shop-17`,
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.do(cmd, api.Command{RevokeGateway: &api.Named{Name: args[0]}})
-		},
-	})
+	}, func(name *api.Named) api.Command { return api.Command{RevokeGateway: name} })
 }

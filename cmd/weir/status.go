@@ -51,18 +51,11 @@ func (a *admin) showOutbox(cmd *cobra.Command, gateway string) error {
 	if !api.ValidName(gateway) {
 		return cli.Usage(errors.New("--gateway must be " + api.NameRule))
 	}
-	cfg, err := a.connection.Config()
-	if err != nil {
-		return err
-	}
-	c, err := client.New(cfg)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	report, err := c.Outbox(cmd.Context(), gateway)
-	if err != nil {
-		return err
-	}
-	return a.print(cmd, report, cli.DescribeOutbox(report))
+	return a.connection.Use(func(c *client.Client) error {
+		report, err := c.Outbox(cmd.Context(), gateway)
+		if err != nil {
+			return err
+		}
+		return a.print(cmd, report, cli.DescribeOutbox(report))
+	})
 }

@@ -70,14 +70,9 @@ func newTokenListCommand() *cobra.Command {
 }
 
 func newTokenRemoveCommand() *cobra.Command {
-	var a admin
-	return a.with(&cobra.Command{
+	return naming(&cobra.Command{
 		Use:     "remove NAME",
 		Short:   "Remove a token",
 		Example: `  weir token remove settlement`,
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.do(cmd, api.Command{RemoveToken: &api.Named{Name: args[0]}})
-		},
-	})
+	}, func(name *api.Named) api.Command { return api.Command{RemoveToken: name} })
 }

@@ -63,15 +63,10 @@ func newValidatorListCommand() *cobra.Command {
 }
 
 func newValidatorRemoveCommand() *cobra.Command {
-	var a admin
-	return a.with(&cobra.Command{
+	return naming(&cobra.Command{
 		Use:     "remove NAME",
 		Short:   "Take a validator out of the cluster",
 		Long:    `Take a validator out of the cluster. Stop it once "weir validator list" no longer shows it.`,
 		Example: `  weir validator remove v4`,
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.do(cmd, api.Command{RemoveValidator: &api.Named{Name: args[0]}})
-		},
-	})
+	}, func(name *api.Named) api.Command { return api.Command{RemoveValidator: name} })
 }

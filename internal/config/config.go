@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -67,16 +68,26 @@ type Limits struct {
 	Readers       int   `yaml:"readers,omitempty"`
 }
 
-// Lab is the state of the fault hooks at start-up.
-type Lab struct {
+// Disk is a modelled disk, with the meanings of labdisk.Condition. The zero value is the bare disk.
+type Disk struct {
 	Sync            time.Duration `yaml:"sync,omitempty"`
 	MiBPerSecond    float64       `yaml:"mib_per_s,omitempty"`
 	SyncsPerSecond  float64       `yaml:"syncs_per_s,omitempty"`
 	CapMiBPerSecond float64       `yaml:"cap_mib_per_s,omitempty"`
 	SyncBytes       int64         `yaml:"sync_bytes,omitempty"`
-	DiskFull        bool          `yaml:"disk_full,omitempty"`
-	FailSyncs       bool          `yaml:"fail_syncs,omitempty"`
-	Delay           time.Duration `yaml:"delay,omitempty"`
+}
+
+// BytesPerSecond is zero for a disk with no set rate.
+func (d Disk) BytesPerSecond() float64 {
+	return cmp.Or(min(d.MiBPerSecond, d.CapMiBPerSecond), d.MiBPerSecond, d.CapMiBPerSecond) * (1 << 20)
+}
+
+// Lab is the state of the fault hooks at start-up.
+type Lab struct {
+	Disk      `yaml:",inline"`
+	DiskFull  bool          `yaml:"disk_full,omitempty"`
+	FailSyncs bool          `yaml:"fail_syncs,omitempty"`
+	Delay     time.Duration `yaml:"delay,omitempty"`
 	// PeerDelays replaces Delay for the peers that it names.
 	PeerDelays map[string]time.Duration `yaml:"peer_delays,omitempty"`
 	// MbitPerSecond caps the links to all peers together, each way.

@@ -65,25 +65,13 @@ func (c *call) lookupOwn() error {
 	return c.sendMessage(weirpb.FromRecord(&record))
 }
 
+// read also serves Read, whose request is the same less its filter. A failure after
+// the first record only shortens the page, and meets the next read.
 func (c *call) read() error {
-	var request weirpb.ReadRequest
-	if err := c.receiveRead(&request); err != nil {
-		return err
-	}
-	return c.sendPage(&weirpb.FilteredReadRequest{From: request.GetFrom(), Limit: request.GetLimit(), MinPosition: request.GetMinPosition()})
-}
-
-func (c *call) readFiltered() error {
 	var request weirpb.FilteredReadRequest
 	if err := c.receiveRead(&request); err != nil {
 		return err
 	}
-	return c.sendPage(&request)
-}
-
-// sendPage lets a failure after the first record only shorten the page. It meets
-// the next read.
-func (c *call) sendPage(request *weirpb.FilteredReadRequest) error {
 	if request.GetLimit() > api.MaxPageRecords {
 		return &api.Error{Reason: api.Malformed, Field: "limit", Message: fmt.Sprintf("must be at most %d", api.MaxPageRecords)}
 	}
@@ -112,23 +100,12 @@ func (c *call) sendPage(request *weirpb.FilteredReadRequest) error {
 	return c.send(pieces...)
 }
 
+// tail also serves Tail, whose request is the same less its filter.
 func (c *call) tail() error {
-	var request weirpb.TailRequest
-	if err := c.receiveRead(&request); err != nil {
-		return err
-	}
-	return c.follow(&weirpb.FilteredTailRequest{From: request.GetFrom(), MinPosition: request.GetMinPosition()})
-}
-
-func (c *call) tailFiltered() error {
 	var request weirpb.FilteredTailRequest
 	if err := c.receiveRead(&request); err != nil {
 		return err
 	}
-	return c.follow(&request)
-}
-
-func (c *call) follow(request *weirpb.FilteredTailRequest) error {
 	return c.watch(limits.SendTimeout, func() error {
 		ctx, cancel := c.context()
 		defer cancel()

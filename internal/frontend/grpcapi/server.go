@@ -96,8 +96,8 @@ func New(svc service.Service, o Options) *Server {
 			{StreamName: "Lookup", Handler: s.handler((*call).lookup)},
 			{StreamName: "LookupOwn", Handler: s.handler((*call).lookupOwn)},
 			{StreamName: "Tail", Handler: s.handler((*call).tail), ServerStreams: true},
-			{StreamName: "ReadFiltered", Handler: s.handler((*call).readFiltered)},
-			{StreamName: "TailFiltered", Handler: s.handler((*call).tailFiltered), ServerStreams: true},
+			{StreamName: "ReadFiltered", Handler: s.handler((*call).read)},
+			{StreamName: "TailFiltered", Handler: s.handler((*call).tail), ServerStreams: true},
 		},
 	}, nil)
 	grpc_health_v1.RegisterHealthServer(s.grpc, health{server: s})

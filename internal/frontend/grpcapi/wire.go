@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/base/protofields"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
 )
@@ -38,63 +39,21 @@ const (
 
 var errNotProtobuf = api.Errorf(api.Malformed, "the message is not valid protobuf")
 
-// fields steps through an encoded message.
-type fields struct {
-	rest   []byte
-	broken bool
-
-	// The current field. At most one of bytes and varint is its value.
-	number protowire.Number
-	kind   protowire.Type
-	bytes  []byte
-	varint uint64
-}
-
-func (f *fields) next() bool {
-	if len(f.rest) == 0 {
-		return false
-	}
-	var n int
-	if f.number, f.kind, n = protowire.ConsumeTag(f.rest); n >= 0 {
-		switch f.rest = f.rest[n:]; f.kind {
-		case protowire.BytesType:
-			f.bytes, n = protowire.ConsumeBytes(f.rest)
-		case protowire.VarintType:
-			f.varint, n = protowire.ConsumeVarint(f.rest)
-		default:
-			n = protowire.ConsumeFieldValue(f.number, f.kind, f.rest)
-		}
-	}
-	if f.broken = n < 0; !f.broken {
-		f.rest = f.rest[n:]
-	}
-	return !f.broken
-}
-
-// A field of the wrong type is passed over like an unknown one, as in protobuf.
-func (f *fields) isBytes(n protowire.Number) bool {
-	return f.number == n && f.kind == protowire.BytesType
-}
-
-func (f *fields) isVarint(n protowire.Number) bool {
-	return f.number == n && f.kind == protowire.VarintType
-}
-
 // surveyRequest finds a WriteRequest's tag and counts its writes, which is all
 // that a refusal needs.
 func surveyRequest(message []byte) (tag uint64, writes int, err error) {
-	f := fields{rest: message}
-	for f.next() {
+	f := protofields.Scanner{Rest: message}
+	for f.Next() {
 		switch {
-		case f.isVarint(requestTag):
-			tag = f.varint
-		case f.isBytes(requestWrites):
+		case f.IsVarint(requestTag):
+			tag = f.Varint
+		case f.IsBytes(requestWrites):
 			if writes++; writes > api.MaxRequestWrites {
 				return 0, 0, submit.ErrTooMany
 			}
 		}
 	}
-	if f.broken {
+	if f.Broken {
 		return 0, 0, errNotProtobuf
 	}
 	return tag, writes, nil
@@ -104,9 +63,9 @@ func surveyRequest(message []byte) (tag uint64, writes int, err error) {
 // into it.
 func parseRequest(message []byte, writes int) *submit.Batch {
 	batch := submit.New(writes)
-	for f := (fields{rest: message}); f.next(); {
-		if f.isBytes(requestWrites) {
-			if cause := parseWrite(f.bytes, batch.Add()); cause != nil {
+	for f := (protofields.Scanner{Rest: message}); f.Next(); {
+		if f.IsBytes(requestWrites) {
+			if cause := parseWrite(f.Bytes, batch.Add()); cause != nil {
 				batch.Reject(cause)
 			}
 		}
@@ -117,14 +76,14 @@ func parseRequest(message []byte, writes int) *submit.Batch {
 // parseOrder parses an OrderedWriteRequest that surveyRequest has passed.
 func parseOrder(message []byte) (order *api.Order, cause *api.Error) {
 	order = new(api.Order)
-	for f := (fields{rest: message}); cause == nil && f.next(); {
+	for f := (protofields.Scanner{Rest: message}); cause == nil && f.Next(); {
 		switch {
-		case f.isBytes(orderSequence) && len(f.bytes) > 0:
-			order.Sequence, cause = weirpb.ParseID("sequence", f.bytes)
-		case f.isVarint(orderOffset):
-			order.Offset = uint32(f.varint)
-		case f.isVarint(orderEpoch):
-			order.Epoch = f.varint
+		case f.IsBytes(orderSequence) && len(f.Bytes) > 0:
+			order.Sequence, cause = weirpb.ParseID("sequence", f.Bytes)
+		case f.IsVarint(orderOffset):
+			order.Offset = uint32(f.Varint)
+		case f.IsVarint(orderEpoch):
+			order.Epoch = f.Varint
 		}
 	}
 	return order, cause
@@ -132,26 +91,26 @@ func parseOrder(message []byte) (order *api.Order, cause *api.Error) {
 
 func parseWrite(message []byte, w *api.Write) (cause *api.Error) {
 	var id []byte
-	f := fields{rest: message}
-	for f.next() {
+	f := protofields.Scanner{Rest: message}
+	for f.Next() {
 		switch {
-		case f.isBytes(writeGateway):
-			w.Gateway = unsafe.String(unsafe.SliceData(f.bytes), len(f.bytes))
-		case f.isBytes(writeID):
-			id = f.bytes
-		case f.isBytes(writePayload):
-			w.Payload = f.bytes
-		case f.isBytes(writeSignature):
-			w.Signature = f.bytes
-		case f.isVarint(writeKeyVersion):
-			w.KeyVersion = uint32(f.varint)
-		case f.isVarint(writeOutboxWaiting):
-			w.Outbox.Given, w.Outbox.Waiting = true, uint32(f.varint)
-		case f.isVarint(writeOutboxOldest):
-			w.Outbox.OldestMS = uint32(f.varint)
+		case f.IsBytes(writeGateway):
+			w.Gateway = unsafe.String(unsafe.SliceData(f.Bytes), len(f.Bytes))
+		case f.IsBytes(writeID):
+			id = f.Bytes
+		case f.IsBytes(writePayload):
+			w.Payload = f.Bytes
+		case f.IsBytes(writeSignature):
+			w.Signature = f.Bytes
+		case f.IsVarint(writeKeyVersion):
+			w.KeyVersion = uint32(f.Varint)
+		case f.IsVarint(writeOutboxWaiting):
+			w.Outbox.Given, w.Outbox.Waiting = true, uint32(f.Varint)
+		case f.IsVarint(writeOutboxOldest):
+			w.Outbox.OldestMS = uint32(f.Varint)
 		}
 	}
-	if f.broken {
+	if f.Broken {
 		return errNotProtobuf
 	}
 	w.ID, cause = weirpb.ParseID("id", id)

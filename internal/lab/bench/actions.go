@@ -33,8 +33,8 @@ func (p *faults) apply(ctx context.Context, f *fault) (undo func() error, err er
 	case scenario.Isolate:
 		return func() error { return c.Rejoin(ctx, nodes) }, c.Isolate(ctx, nodes, f.OneWay)
 	case scenario.SlowDisk:
-		set := func(disk scenario.Disk) error {
-			return each(nodes, func(i int) error { return c.SetDisk(ctx, i, cluster.Disk(disk)) })
+		set := func(disk cluster.Disk) error {
+			return each(nodes, func(i int) error { return c.SetDisk(ctx, i, disk) })
 		}
 		usual := p.bench.scenario.Cluster.Disk
 		return func() error { return set(usual) }, set(f.Disk(usual))

@@ -118,7 +118,7 @@ func (r *run) now() time.Duration { return time.Since(r.start) }
 // with the new gateways, which would otherwise count against the first phase.
 func (r *run) chooseStart() error {
 	lead := 300 * time.Millisecond
-	if r.scenario.Cluster.Disk != (scenario.Disk{}) {
+	if r.scenario.Cluster.Disk != (cluster.Disk{}) {
 		lead = 2 * time.Second
 	}
 	if r.Remote != nil && !r.Remote.StartAt.IsZero() {

@@ -66,7 +66,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	options.Dir, options.Lab = filepath.Join(s.dir, "cluster"), true
 	options.Validators, options.Signatures, options.RoundTrip = spec.Validators, spec.Signatures, spec.RoundTrip
 	options.Bound.MaxBacklog, options.Retention.MaxBytes = spec.MaxBacklog, int64(spec.RetainMiB*mebibyte)
-	options.Disk, options.GRPC = cluster.Disk(spec.Disk), r.scenario.Interface == scenario.GRPC
+	options.Disk, options.GRPC = spec.Disk, r.scenario.Interface == scenario.GRPC
 	r.say("Starting %d validators in %s.", spec.Validators, s.dir)
 	c, err := cluster.Start(ctx, options)
 	if err != nil {

@@ -18,10 +18,10 @@ import (
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/base/protofields"
 )
 
 // A general decoder takes 2 µs a record, which would make the bench's readers
@@ -133,64 +133,39 @@ func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func(*api.R
 		if err := stream.RecvMsg(&page); err != nil {
 			return weirpb.APIError(err)
 		}
-		for rest := page; len(rest) > 0; {
-			var f field
-			if rest, err = f.cut(rest); err != nil {
-				return err
+		f := protofields.Scanner{Rest: page}
+		for f.Next() {
+			if f.IsBytes(pageRecords) {
+				if err := decodeMessage(f.Bytes, &record); err != nil || !visit(&record) {
+					return err
+				}
 			}
-			if f.number != pageRecords {
-				continue
-			}
-			if err := decodeMessage(f.bytes, &record); err != nil || !visit(&record) {
-				return err
-			}
+		}
+		if f.Broken {
+			return errNoRecord
 		}
 	}
 }
 
-func decodeMessage(message []byte, r *api.Record) (err error) {
+func decodeMessage(message []byte, r *api.Record) error {
 	*r = api.Record{}
-	for len(message) > 0 && err == nil {
-		var f field
-		switch message, err = f.cut(message); f.number {
-		case recordPosition:
-			r.Position = f.varint
-		case recordGateway:
-			r.Gateway = string(f.bytes)
-		case recordID:
-			copy(r.ID[:], f.bytes)
-		case recordPayload:
-			r.Payload = f.bytes
-		case recordSignature:
-			r.Signature = f.bytes
+	f := protofields.Scanner{Rest: message}
+	for f.Next() {
+		switch {
+		case f.IsVarint(recordPosition):
+			r.Position = f.Varint
+		case f.IsBytes(recordGateway):
+			r.Gateway = string(f.Bytes)
+		case f.IsBytes(recordID):
+			copy(r.ID[:], f.Bytes)
+		case f.IsBytes(recordPayload):
+			r.Payload = f.Bytes
+		case f.IsBytes(recordSignature):
+			r.Signature = f.Bytes
 		}
 	}
-	return err
-}
-
-// field is one field of a protobuf message.
-type field struct {
-	number protowire.Number
-	varint uint64
-	bytes  []byte
-}
-
-func (f *field) cut(message []byte) (rest []byte, err error) {
-	number, kind, n := protowire.ConsumeTag(message)
-	if n < 0 {
-		return nil, errNoRecord
+	if f.Broken {
+		return errNoRecord
 	}
-	f.number, message = number, message[n:]
-	switch kind {
-	case protowire.VarintType:
-		f.varint, n = protowire.ConsumeVarint(message)
-	case protowire.BytesType:
-		f.bytes, n = protowire.ConsumeBytes(message)
-	default:
-		n = protowire.ConsumeFieldValue(number, kind, message)
-	}
-	if n < 0 {
-		return nil, errNoRecord
-	}
-	return message[n:], nil
+	return nil
 }

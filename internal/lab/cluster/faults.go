@@ -125,10 +125,8 @@ func (c *Cluster) tell(ctx context.Context, n *node) error {
 // labConfig is n's part of the faults. The caller holds c.mu.
 func (c *Cluster) labConfig(n *node) *config.Lab {
 	lab := &config.Lab{
-		Sync: n.disk.Sync, MiBPerSecond: n.disk.MiBPerSecond, DiskFull: n.diskFull, FailSyncs: n.failSyncs,
-		Delay: c.options.RoundTrip / 2, MuteBulk: n.muteBulk,
-		CapMiBPerSecond: n.disk.CapMiBPerSecond, SyncBytes: n.disk.SyncBytes,
-		SyncsPerSecond: n.disk.SyncsPerSecond, PeerDelays: map[string]time.Duration{}, MbitPerSecond: n.mbitPerSecond,
+		Disk: n.disk, DiskFull: n.diskFull, FailSyncs: n.failSyncs, MuteBulk: n.muteBulk,
+		Delay: c.options.RoundTrip / 2, PeerDelays: map[string]time.Duration{}, MbitPerSecond: n.mbitPerSecond,
 		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan,
 	}
 	for _, peer := range c.nodes {

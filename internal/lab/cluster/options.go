@@ -56,15 +56,8 @@ type Options struct {
 	Nice int
 }
 
-// Disk is a modelled disk, with the meanings of labdisk.Condition. The zero
-// value is the bare disk.
-type Disk struct {
-	Sync            time.Duration
-	MiBPerSecond    float64
-	SyncsPerSecond  float64
-	CapMiBPerSecond float64
-	SyncBytes       int64
-}
+// Disk is a modelled disk.
+type Disk = config.Disk
 
 var errNotLab = errors.New("the fault hooks exist only in a cluster started as a lab")
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/weirlog/weir/internal/config"
 )
 
 // Fault is one thing that goes wrong. With For zero it lasts until the load ends.
@@ -96,8 +98,8 @@ func (n *Node) UnmarshalYAML(node *yaml.Node) error {
 }
 
 // Disk is the disk that a SlowDisk fault gives. What it leaves out stays as usual.
-func (f *Fault) Disk(usual Disk) Disk {
-	return Disk{
+func (f *Fault) Disk(usual config.Disk) config.Disk {
+	return config.Disk{
 		Sync: cmp.Or(f.Sync, usual.Sync), MiBPerSecond: cmp.Or(f.MiBPerSecond, usual.MiBPerSecond),
 		SyncsPerSecond: cmp.Or(f.SyncsPerSecond, usual.SyncsPerSecond), CapMiBPerSecond: usual.CapMiBPerSecond, SyncBytes: usual.SyncBytes,
 	}

@@ -3,12 +3,12 @@
 package scenario
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
 )
 
 // recordOverhead is what the disk limit assumes a record adds to its payload.
@@ -47,23 +47,9 @@ type Cluster struct {
 	Validators int           `yaml:"validators"`
 	MaxBacklog int64         `yaml:"max_backlog"`
 	Signatures api.Scheme    `yaml:"signatures"`
-	Disk       Disk          `yaml:"disk"`
+	Disk       config.Disk   `yaml:"disk"`
 	RoundTrip  time.Duration `yaml:"round_trip"`
 	RetainMiB  float64       `yaml:"retain_mib"`
-}
-
-// Disk is the model of a slow disk. The zero value is the bare disk.
-type Disk struct {
-	Sync            time.Duration `yaml:"sync"`
-	MiBPerSecond    float64       `yaml:"mib_per_s"`
-	SyncsPerSecond  float64       `yaml:"syncs_per_s"`
-	CapMiBPerSecond float64       `yaml:"cap_mib_per_s"`
-	SyncBytes       int64         `yaml:"sync_bytes"`
-}
-
-// BytesPerSecond is zero for a disk with no set rate.
-func (d Disk) BytesPerSecond() float64 {
-	return cmp.Or(min(d.MiBPerSecond, d.CapMiBPerSecond), d.MiBPerSecond, d.CapMiBPerSecond) * (1 << 20)
 }
 
 // Group is a set of like gateways. Pointers mark the keys whose default is not

@@ -80,9 +80,6 @@ func (p *peer[M]) dial(address string) error {
 	conns, run, err := p.reach(ctx, address, attempt)
 
 	p.mu.Lock()
-	if err == nil && run == 0 {
-		run = p.linkedRun() // release 0.1.0 does not say, so any link to it stands
-	}
 	p.onDialled(run)
 	if err != nil || run != 0 && run == p.linkedRun() {
 		p.mu.Unlock()
@@ -97,7 +94,7 @@ func (p *peer[M]) dial(address string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.offering = false
-	if linked := p.linkedRun(); linked != 0 && (run == 0 || run == linked) {
+	if linked := p.linkedRun(); linked != 0 && run == linked {
 		return nil
 	}
 	if err != nil {

@@ -58,11 +58,7 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 	if len(views) == 0 {
 		return nil, failure
 	}
-	for _, view := range slices.SortedFunc(maps.Values(views), byKnowledge) {
-		// During an upgrade, the best informed may run a release that gives neither.
-		view.Outboxes, view.Format = cmp.Or(view.Outboxes, o.Outboxes), cmp.Or(view.Format, o.Format)
-		o.Status = view
-	}
+	o.Status = slices.MaxFunc(slices.Collect(maps.Values(views)), byKnowledge)
 	refused := map[string]float64{}
 	for name, view := range views {
 		o.Versions[name] = view.Version

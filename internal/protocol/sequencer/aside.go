@@ -70,9 +70,7 @@ func (s *Sequencer) turnAway(w *write) {
 	if w.chain != nil && w.offset() > 0 {
 		verdict = wire.Receipt_OUT_OF_ORDER
 	}
-	w.verdict = w.keepOrder(verdict)
-	w.settle()
-	s.release(w)
+	s.drop(w, w.keepOrder(verdict))
 }
 
 // advanceReturning gives credit back. A gateway's writes get it if all of them fit in the

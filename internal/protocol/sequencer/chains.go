@@ -124,20 +124,14 @@ func (s *Sequencer) startChain(c *chain) {
 // refuse turns away a chain that has not started.
 func (c *chain) refuse() {
 	for _, w := range c.writes {
-		w.refuseAsOutOfOrder()
+		w.refuse(wire.Receipt_OUT_OF_ORDER)
 	}
-}
-
-func (w *write) refuseAsOutOfOrder() {
-	w.verdict = wire.Receipt_OUT_OF_ORDER
-	w.settle()
 }
 
 // holdForOrder takes a chain's write whose ID has proved to be new.
 func (s *Sequencer) holdForOrder(w *write) {
 	if w.chain.stopped {
-		w.refuseAsOutOfOrder()
-		s.release(w)
+		s.drop(w, wire.Receipt_OUT_OF_ORDER)
 		return
 	}
 	if w.stage = forOrder; w.chain.delayed {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -17,7 +18,7 @@ func (s *Sequencer) check(w *write) {
 			s.lookUp(w)
 		}
 	case first.aside && !w.setAside():
-		w.refuseAsBusy()
+		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	case first.index == 0:
 		w.delay(forTwin)
 		s.waiting[w.key] = append(s.waiting[w.key], w)
@@ -46,6 +47,12 @@ func (w *write) delay(until stage) {
 	if w.stage = until; w.chain != nil {
 		w.chain.delayed = true
 	}
+}
+
+// drop refuses a write that holds its ID in the pending set.
+func (s *Sequencer) drop(w *write, verdict wire.Receipt_Verdict) {
+	w.refuse(verdict)
+	s.release(w)
 }
 
 // release takes a write that will not be proposed out of the pending set.

@@ -80,16 +80,11 @@ func (s *Sequencer) lookUp(w *write) {
 // refuseLookup refuses the write that holds an ID, and the retries behind it.
 func (s *Sequencer) refuseLookup(first *write) {
 	s.pending.remove(first)
-	first.refuseAsBusy()
+	first.refuse(wire.Receipt_LOOKUPS_BUSY)
 	for _, w := range s.waiting[first.key] {
-		w.refuseAsBusy()
+		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	}
 	delete(s.waiting, first.key)
-}
-
-func (w *write) refuseAsBusy() {
-	w.verdict = wire.Receipt_LOOKUPS_BUSY
-	w.settle()
 }
 
 func (s *Sequencer) advanceLookups(now time.Time) {
@@ -123,8 +118,7 @@ func (s *Sequencer) dropOverdue(now time.Time) {
 		if w.session.open() {
 			s.refuseLookup(w)
 		} else { // its gateway's next attempt may be waiting behind it
-			w.refuseAsBusy()
-			s.release(w)
+			s.drop(w, wire.Receipt_LOOKUPS_BUSY)
 		}
 	}
 }
@@ -171,18 +165,15 @@ func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 func (s *Sequencer) onLookup(w *write, result lookupResult) {
 	switch {
 	case errors.Is(result.err, ids.ErrRebuilding):
-		w.verdict = wire.Receipt_LOOKUPS_BUSY
+		s.drop(w, wire.Receipt_LOOKUPS_BUSY)
 	case result.err != nil:
-		w.verdict = wire.Receipt_NOT_CHECKED
+		s.drop(w, wire.Receipt_NOT_CHECKED)
 	case result.match.Position != 0:
 		w.repeats(result.match.Position, result.match.SamePayload)
+		s.drop(w, w.verdict)
 	case result.match.Forgotten != 0 || s.underLimit(w.key):
 		s.doubt(w, result.match)
-		return
 	default:
 		s.gather(w)
-		return
 	}
-	w.settle()
-	s.release(w)
 }

@@ -96,8 +96,7 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 	}
 	if len(e.writes)+len(e.deferred) > 0 && (p.err != nil || !s.append(now, data, e)) {
 		for _, w := range append(e.deferred, e.writes...) {
-			w.verdict = w.keepOrder(wire.Receipt_NOT_PROPOSED)
-			w.settle()
+			w.refuse(w.keepOrder(wire.Receipt_NOT_PROPOSED))
 		}
 		p.dropped, e.writes = append(p.dropped, e.writes...), nil
 	}

@@ -48,9 +48,7 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 		if !s.underLimit(d.key) {
 			return false
 		}
-		d.verdict = wire.Receipt_TOO_OLD
-		d.settle()
-		s.release(d.write)
+		s.drop(d.write, wire.Receipt_TOO_OLD)
 		return true
 	})
 	if len(t.waiting) == 0 || t.raisedAt > applied {
@@ -69,9 +67,8 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 		}
 	}
 	for _, d := range t.waiting {
-		d.verdict, d.position = wire.Receipt_NOT_PROPOSED, 0
-		d.settle()
-		s.release(d.write)
+		d.position = 0
+		s.drop(d.write, wire.Receipt_NOT_PROPOSED)
 	}
 	t.waiting = nil
 }

@@ -56,6 +56,12 @@ func (w *write) repeats(position uint64, samePayload bool) {
 	}
 }
 
+// refuse settles a write that stays out of the log.
+func (w *write) refuse(verdict wire.Receipt_Verdict) {
+	w.verdict = verdict
+	w.settle()
+}
+
 // settle frees a write's credit, and queues its receipt if its session lives.
 func (w *write) settle() {
 	w.takeBack()

@@ -1,0 +1,48 @@
+// Package protofields reads a protobuf message where it lies, with no allocation.
+package protofields
+
+import "google.golang.org/protobuf/encoding/protowire"
+
+// Scanner steps through an encoded message.
+type Scanner struct {
+	Rest   []byte
+	Broken bool
+
+	// The current field. At most one of Bytes and Varint is its value.
+	number protowire.Number
+	kind   protowire.Type
+	Bytes  []byte
+	Varint uint64
+}
+
+// Next reports false at the end, or if the message is Broken.
+func (f *Scanner) Next() bool {
+	if len(f.Rest) == 0 {
+		return false
+	}
+	var n int
+	if f.number, f.kind, n = protowire.ConsumeTag(f.Rest); n >= 0 {
+		switch f.Rest = f.Rest[n:]; f.kind {
+		case protowire.BytesType:
+			f.Bytes, n = protowire.ConsumeBytes(f.Rest)
+		case protowire.VarintType:
+			f.Varint, n = protowire.ConsumeVarint(f.Rest)
+		default:
+			n = protowire.ConsumeFieldValue(f.number, f.kind, f.Rest)
+		}
+	}
+	if f.Broken = n < 0; !f.Broken {
+		f.Rest = f.Rest[n:]
+	}
+	return !f.Broken
+}
+
+// IsBytes passes over a field of the wrong type like an unknown one, as protobuf does.
+func (f *Scanner) IsBytes(n protowire.Number) bool {
+	return f.number == n && f.kind == protowire.BytesType
+}
+
+// IsVarint is IsBytes for a number.
+func (f *Scanner) IsVarint(n protowire.Number) bool {
+	return f.number == n && f.kind == protowire.VarintType
+}
