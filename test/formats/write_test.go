@@ -25,6 +25,7 @@ func TestWriteSamples(t *testing.T) {
 	writeGatewayFiles(t, c, set)
 	writeWaypoints(t, set)
 	writeHorizon(t, set)
+	writeSplitBatch(t, set)
 }
 
 // writeFolders saves a data folder and a backup, and leaves the validator stopped.

@@ -10,8 +10,9 @@ import (
 // A batch is split only if it is large and commits are slow, which the random plans seldom give.
 func TestSplitBatchesOutlastAPowerCut(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
-		w.plan.payloadBytes, w.plan.syncDelay = 1, 60*ms // little but a tag and a serial number
-		w.offer(15_000, 400*ms)
+		w.plan.payloadBytes, w.plan.syncDelay = 30, 60*ms
+		w.plan.bytesPerSecond = 16 << 20
+		w.offer(25_000, 500*ms)
 		if w.report.Reached["split batch"] == 0 {
 			w.failf("no batch was split")
 		}

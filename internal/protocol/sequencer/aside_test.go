@@ -102,7 +102,7 @@ func TestTheFirstWriteOfASequenceIsNeverOutOfOrder(t *testing.T) {
 	c.forwardChain("a", 1, 0, charge, refund)
 	c.work()
 	c.wait(longestWait + 2*sweepEvery)
-	c.expectAll("a", "#0 lookups_busy", "#1 out_of_order")
+	c.expectAll("#0 lookups_busy", "#1 out_of_order")
 
 	c.commitAll()
 	c.doubtful = false

@@ -23,11 +23,11 @@ func (c *script) forwardChain(name string, sequence byte, offset uint64, writes 
 	c.s.OnForward(c.now, name, f)
 }
 
-// expectAll is expect for receipts that may come in any order.
-func (c *script) expectAll(name string, want ...string) {
+// expectAll is expect for receipts to the ingress "a" that may come in any order.
+func (c *script) expectAll(want ...string) {
 	c.t.Helper()
-	slices.Sort(c.ingresses[name].told)
-	c.expect(name, want...)
+	slices.Sort(c.ingresses["a"].told)
+	c.expect("a", want...)
 }
 
 var charge, refund, fee = writeOf(1, 1, "charge"), writeOf(1, 2, "refund"), writeOf(1, 3, "fee")
@@ -93,7 +93,7 @@ func TestNothingFollowsAFailedLookup(t *testing.T) {
 	c.endLookups()
 	c.commitAll()
 	c.expectLog("charge")
-	c.expectAll("a", "#0 committed at 1", "#1 not_checked", "#2 out_of_order")
+	c.expectAll("#0 committed at 1", "#1 not_checked", "#2 out_of_order")
 	c.expectDrained()
 }
 
@@ -104,7 +104,7 @@ func TestAnOrderGoesOnAfterADuplicateAndEndsAtAConflict(t *testing.T) {
 	c.wait(0)
 	c.commitAll()
 	c.expectLog("charge", "another fee", "refund")
-	c.expectAll("a", "#0 duplicate at 1", "#1 committed at 3", "#2 duplicate at 3", "#3 conflict at 2", "#4 out_of_order")
+	c.expectAll("#0 duplicate at 1", "#1 committed at 3", "#2 duplicate at 3", "#3 conflict at 2", "#4 out_of_order")
 	c.expectDrained()
 }
 
@@ -138,7 +138,7 @@ func TestNothingFollowsAWriteThatIsDroppedAtTheLastMoment(t *testing.T) {
 		c.wait(0)
 		c.commitAll()
 		c.expectLog("charge")
-		c.expectAll("a", "#0 committed at 1", "#1 retired_key", "#2 out_of_order")
+		c.expectAll("#0 committed at 1", "#1 retired_key", "#2 out_of_order")
 	})
 }
 

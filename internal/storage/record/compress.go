@@ -91,13 +91,13 @@ func (c *compressor) compress(level Level, payloads []byte, lengths []uint64, ef
 	}
 	stored, flags = c.fast, flagCompressed
 	if effort == Thorough {
-		isSplit := level >= Level3 && c.compressSplit(payloads, lengths)
+		isSplit := level >= Level3 && c.compressSplit(payloads, lengths) && saves(c.split.Bytes(), c.fast, leastSaving)
 		if !isSplit || !saves(c.split.Bytes(), stored, mostSearchSaving) {
 			if c.harder = harderEncoders.encode(c.harder, payloads); len(c.harder) < len(stored) {
 				stored = c.harder
 			}
 		}
-		if isSplit && saves(c.split.Bytes(), stored, leastSaving) {
+		if isSplit && c.split.Len() < len(stored) {
 			stored, flags = c.split.Bytes(), flagCompressed|flagSplit
 		}
 	}
