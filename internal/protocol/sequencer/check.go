@@ -21,7 +21,7 @@ func (s *Sequencer) check(w *write) {
 		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	case first.index == 0:
 		w.delay(forTwin)
-		s.waiting[w.key] = append(s.waiting[w.key], w)
+		s.retries[w.key] = append(s.retries[w.key], w)
 	default:
 		w.repeats(first.position, bytes.Equal(w.payload(), first.payload()))
 		if first.index <= s.commit {
@@ -63,11 +63,11 @@ func (s *Sequencer) release(w *write) {
 
 // recheck gives the retries that waited for an ID their turn.
 func (s *Sequencer) recheck(key record.Key) {
-	if len(s.waiting) == 0 {
+	if len(s.retries) == 0 {
 		return
 	}
-	retries := s.waiting[key]
-	delete(s.waiting, key)
+	retries := s.retries[key]
+	delete(s.retries, key)
 	for _, w := range retries {
 		s.check(w)
 	}

@@ -81,10 +81,10 @@ func (s *Sequencer) lookUp(w *write) {
 func (s *Sequencer) refuseLookup(first *write) {
 	s.pending.remove(first)
 	first.refuse(wire.Receipt_LOOKUPS_BUSY)
-	for _, w := range s.waiting[first.key] {
+	for _, w := range s.retries[first.key] {
 		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	}
-	delete(s.waiting, first.key)
+	delete(s.retries, first.key)
 }
 
 func (s *Sequencer) advanceLookups(now time.Time) {

@@ -61,9 +61,9 @@ type Sequencer struct {
 	accounts []*account // in the order that they first opened a session
 
 	// pending holds an ID from before its lookup until the index has it, or its
-	// write is dropped. waiting holds the retries of those not yet proposed.
+	// write is dropped. retries holds the further attempts at those not yet proposed.
 	pending   pendingSet
-	waiting   map[record.Key][]*write
+	retries   map[record.Key][]*write
 	lookups   lookups
 	tooOld    tooOld
 	chains    chains
@@ -89,7 +89,7 @@ type Sequencer struct {
 func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
 		Options: o, now: now, date: o.State.Date(),
-		pending: newPendingSet(), waiting: map[record.Key][]*write{}, keyChanges: map[string]uint64{},
+		pending: newPendingSet(), retries: map[record.Key][]*write{}, keyChanges: map[string]uint64{},
 		chains:    chains{byKey: map[sequenceKey]*sequence{}},
 		lookups:   lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime},
 		returning: returning{turns: turns{lines: map[uint32]*line{}}},

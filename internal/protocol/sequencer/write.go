@@ -32,7 +32,7 @@ type stage uint8
 
 const (
 	forEarlierChains stage = iota // in sequence.early, with its ID not yet checked
-	forTwin                       // in waiting, behind another attempt at its ID
+	forTwin                       // in retries, behind another attempt at its ID
 	forLookup                     // in lookups, or in tooOld
 	forOrder                      // in its chain, with an ID that has proved to be new
 	forCredit                     // in returning

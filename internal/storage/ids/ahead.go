@@ -20,17 +20,17 @@ type ahead struct {
 	gathering *job
 	// gathered holds the runs that are yet to be written, in order. Only the first may have begun.
 	gathered []*job
-	// waiting holds finished runs, in order, until those before them are in use. A
+	// staged holds finished runs, in order, until those before them are in use. A
 	// tombstone waits for the horizon too.
-	waiting []shape
+	staged []shape
 }
 
-// waitingName outlasts a restart only for a tombstone. A sealed run waits only briefly.
-func (s shape) waitingName() string {
+// stagedName outlasts a restart only for a tombstone. A sealed run waits only briefly.
+func (s shape) stagedName() string {
 	if s.kind == tombstone {
-		return s.nameWith(waitingPrefix)
+		return s.nameWith(stagedPrefix)
 	}
-	return s.nameWith(waitingPrefix) + tempSuffix
+	return s.nameWith(stagedPrefix) + tempSuffix
 }
 
 // Gathered is how many entries wait in memory for the disk.
@@ -47,7 +47,7 @@ func (a *ahead) unwritten() (entries uint64) {
 
 // runs yields all that it has made or begun, in order.
 func (a *ahead) runs(yield func(shape) bool) {
-	for _, s := range a.waiting {
+	for _, s := range a.staged {
 		if !yield(s) {
 			return
 		}
@@ -138,12 +138,12 @@ func (x *Index) writeAhead(b Budget) (spent Spent, err error) {
 	return spent, err
 }
 
-func (a *ahead) addWaiting(s shape) {
-	at, found := slices.BinarySearchFunc(a.waiting, s, func(a, b shape) int {
+func (a *ahead) addStaged(s shape) {
+	at, found := slices.BinarySearchFunc(a.staged, s, func(a, b shape) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.kind, b.kind))
 	})
 	if !found {
-		a.waiting = slices.Insert(a.waiting, at, s)
+		a.staged = slices.Insert(a.staged, at, s)
 	}
 }
 
@@ -151,36 +151,36 @@ func (a *ahead) addWaiting(s shape) {
 func (x *Index) installUsable() (installed bool, err error) {
 	for range mergeRatio {
 		v := x.view.Load()
-		at := slices.IndexFunc(x.worker.ahead.waiting, func(s shape) bool { return x.usable(s, v) })
+		at := slices.IndexFunc(x.worker.ahead.staged, func(s shape) bool { return x.usable(s, v) })
 		if at < 0 || err != nil {
 			break
 		}
-		installed, err = true, x.installWaiting(at)
+		installed, err = true, x.installStaged(at)
 	}
 	return installed, err
 }
 
-// installWaiting puts a waiting run to use. One that is damaged or misdated is made again from the log.
-func (x *Index) installWaiting(at int) error {
+// installStaged puts a staged run to use. One that is damaged or misdated is made again from the log.
+func (x *Index) installStaged(at int) error {
 	a := &x.worker.ahead
-	s := a.waiting[at]
-	a.waiting = slices.Delete(a.waiting, at, at+1)
-	r, err := x.readRunNamed(s, s.waitingName())
+	s := a.staged[at]
+	a.staged = slices.Delete(a.staged, at, at+1)
+	r, err := x.readRunNamed(s, s.stagedName())
 	if err == nil && !x.misdated(r) {
 		r.name = s.fileName()
-		if err = x.publish(s.waitingName(), r.name); err == nil {
+		if err = x.publish(s.stagedName(), r.name); err == nil {
 			x.install(r)
 			return nil
 		}
 	}
-	if x.removeWaiting(s); errors.Is(err, ErrDamaged) {
+	if x.removeStaged(s); errors.Is(err, ErrDamaged) {
 		return nil
 	}
 	return err
 }
 
-func (x *Index) removeWaiting(s shape) {
-	_ = x.fs.Remove(s.waitingName()) // or it is found after the next Open
+func (x *Index) removeStaged(s shape) {
+	_ = x.fs.Remove(s.stagedName()) // or it is found after the next Open
 }
 
 // dropAhead gives up the runs that are of no more use.
@@ -195,10 +195,10 @@ func (x *Index) dropAhead(useless func(shape) bool) {
 		}
 		return j == nil
 	})
-	a.waiting = slices.DeleteFunc(a.waiting, func(s shape) bool {
+	a.staged = slices.DeleteFunc(a.staged, func(s shape) bool {
 		drop := useless(s)
 		if drop {
-			x.removeWaiting(s)
+			x.removeStaged(s)
 		}
 		return drop
 	})
@@ -219,7 +219,7 @@ func (x *Index) publishAhead() {
 	a, v := &x.worker.ahead, x.view.Load()
 	front, gap, end := a.survey(v.sealed)
 	status := &aheadStatus{front: front, next: end + 1, unwritten: a.unwritten(), hasGap: !gap.empty()}
-	status.ready = len(a.gathered) > 0 || len(a.waiting) > 0 && x.usable(a.waiting[0], v)
+	status.ready = len(a.gathered) > 0 || len(a.staged) > 0 && x.usable(a.staged[0], v)
 	if j := a.gathering; j != nil {
 		status.next = j.next
 	}

@@ -74,7 +74,7 @@ func (c *cursor) next() bool {
 		if p == nil {
 			return false
 		}
-		if p.level() == 0 {
+		if p.height() == 0 {
 			c.leaf = r.leafReader(p.body(), p.count())
 		}
 	}
@@ -102,7 +102,7 @@ func (c *cursor) seek(key sortKey) bool {
 		if p == nil {
 			return false
 		}
-		if p.level() == 0 {
+		if p.height() == 0 {
 			c.leaf = r.leafReader(p.body(), p.count())
 			break
 		}

@@ -52,7 +52,7 @@ func (x *Index) FindSigned(r *record.Record) (Match, error) {
 			return match, nil
 		}
 		// A run may have been removed, or the log trimmed, under an old view.
-		if slices.Equal(l.view.chain, x.view.Load().chain) {
+		if slices.Equal(l.view.tiling, x.view.Load().tiling) {
 			return Match{}, l.failures[0]
 		}
 	}
@@ -85,7 +85,7 @@ func (l *lookup) search() Match {
 			at := extent{position, position}
 			var match Match
 			if position <= l.view.sealed {
-				match = l.inPiece(l.view.chain.overlapping(at)[0])
+				match = l.inPiece(l.view.tiling.overlapping(at)[0])
 			} else {
 				match = l.inLog(at)
 			}
@@ -99,7 +99,7 @@ func (l *lookup) search() Match {
 		if !l.mayHold(g, l.probe) {
 			continue
 		}
-		for _, p := range slices.Backward(l.view.chain.overlapping(g.extent)) {
+		for _, p := range slices.Backward(l.view.tiling.overlapping(g.extent)) {
 			if p == previous || !p.run.cover.holds(l.probe.cell) {
 				continue
 			}

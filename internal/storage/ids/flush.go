@@ -35,7 +35,7 @@ func (v *view) toFlush() (last uint64, due bool) {
 	switch {
 	case v.frozen > 0:
 		return v.tables[0].last, true
-	case v.cut != nil && v.cut.last > v.chain.end():
+	case v.cut != nil && v.cut.last > v.tiling.end():
 		return v.cut.last, true
 	}
 	return 0, false
@@ -44,7 +44,7 @@ func (v *view) toFlush() (last uint64, due bool) {
 // newFlushJob writes what waits as one derived run. Each run costs pages and syncs of its
 // own, so an index that took its tables one at a time might never catch up on a busy disk.
 func (v *view) newFlushJob() *job {
-	j := &job{shape: shape{derived, extent{first: v.chain.end() + 1}}, temp: "flush"}
+	j := &job{shape: shape{derived, extent{first: v.tiling.end() + 1}}, temp: "flush"}
 	if v.frozen == 0 {
 		j.last, j.summary = v.cut.last, v.cut.summary
 		j.entries = entriesOf(j.extent, v.cut.table)

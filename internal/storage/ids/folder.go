@@ -21,7 +21,7 @@ const (
 	outlinePrefix   = coarsePrefix + "-outline"
 	tombstonePrefix = filePrefix + "tombstone"
 	// A run that was made ahead of its trim is derived data until it is put to use.
-	waitingPrefix  = coarsePrefix + "-ahead"
+	stagedPrefix   = coarsePrefix + "-ahead"
 	incomingPrefix = filePrefix + "incoming"
 	tempSuffix     = ".tmp"
 )
@@ -65,7 +65,7 @@ func removeFiles(fs disk.FS, prefix string) error {
 	return errors.Join(err, fs.SyncDir())
 }
 
-// readFolder makes the longest chain that the files allow.
+// readFolder makes the longest tiling that the files allow.
 func (x *Index) readFolder() (*view, error) {
 	names, err := x.fs.List()
 	if err != nil {
@@ -92,24 +92,24 @@ func (x *Index) readFolder() (*view, error) {
 			return nil, err
 		}
 	}
-	v.chain = chainOf(runs)
+	v.tiling = tilingOf(runs)
 	for _, r := range runs {
-		if !v.chain.hasFile(r.name) {
+		if !v.tiling.hasFile(r.name) {
 			v.garbage = append(v.garbage, r.name)
 		}
 	}
 	for _, s := range unreadable {
 		// Primary data, even unreadable, is kept until something has replaced it.
-		if !s.kind.primary() || v.chain.seals(s.extent) {
+		if !s.kind.primary() || v.tiling.seals(s.extent) {
 			v.garbage = append(v.garbage, s.fileName())
 		}
 	}
-	// A forced recovery goes by the chain to see whether the index is ahead of the log.
-	x.worker.ahead.waiting = slices.DeleteFunc(x.worker.ahead.waiting, func(s shape) bool {
-		if s.last > v.chain.end() {
-			v.garbage = append(v.garbage, s.waitingName())
+	// A forced recovery goes by the tiling to see whether the index is ahead of the log.
+	x.worker.ahead.staged = slices.DeleteFunc(x.worker.ahead.staged, func(s shape) bool {
+		if s.last > v.tiling.end() {
+			v.garbage = append(v.garbage, s.stagedName())
 		}
-		return s.last > v.chain.end()
+		return s.last > v.tiling.end()
 	})
 	if len(runs) == 0 {
 		return v, nil
@@ -118,10 +118,10 @@ func (x *Index) readFolder() (*view, error) {
 	return v, x.fs.SyncDir()
 }
 
-// noteUnfinished keeps the waiting tombstones and one interrupted transfer, and discards the rest.
+// noteUnfinished keeps the staged tombstones and one interrupted transfer, and discards the rest.
 func (x *Index) noteUnfinished(v *view, name string) {
-	if s, ok := parseName(name, waitingPrefix, tombstone); ok {
-		x.worker.ahead.addWaiting(s)
+	if s, ok := parseName(name, stagedPrefix, tombstone); ok {
+		x.worker.ahead.addStaged(s)
 	}
 	s, incoming := parseName(name, incomingPrefix, sealed)
 	if incoming && x.worker.interrupted == nil {
@@ -132,18 +132,18 @@ func (x *Index) noteUnfinished(v *view, name string) {
 }
 
 // seals reports that intact primary data holds all of e.
-func (c chain) seals(e extent) bool {
+func (c tiling) seals(e extent) bool {
 	c = c.overlapping(e)
 	return c.end() >= e.last && c[len(c)-1].run.kind.primary() && !c.damaged()
 }
 
-// chainOf prefers primary runs, then those that reach furthest. A gap before a
+// tilingOf prefers primary runs, then those that reach furthest. A gap before a
 // primary run is missing data. Derived runs after a gap are left out.
-func chainOf(runs []*run) chain {
+func tilingOf(runs []*run) tiling {
 	slices.SortFunc(runs, func(a, b *run) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(a.kind, b.kind))
 	})
-	var c chain
+	var c tiling
 	for _, primary := range []bool{true, false} {
 		for _, r := range runs {
 			if r.kind.primary() != primary || r.last <= c.end() || !primary && r.first > c.end()+1 {

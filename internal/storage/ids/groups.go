@@ -86,13 +86,13 @@ func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 	return append(gs, g).fit(span)
 }
 
-// reach adds groups, yet to be loaded, for the part of a chain past the end.
-func (gs groups) reach(c chain, span uint64) groups { return gs.reachJoining(0, c, span) }
+// reach adds groups, yet to be loaded, for the part of a tiling past the end.
+func (gs groups) reach(c tiling, span uint64) groups { return gs.reachJoining(0, c, span) }
 
 // reachApart is reach that adds to none of the present groups.
-func (gs groups) reachApart(c chain, span uint64) groups { return gs.reachJoining(len(gs), c, span) }
+func (gs groups) reachApart(c tiling, span uint64) groups { return gs.reachJoining(len(gs), c, span) }
 
-func (gs groups) reachJoining(firstJoinable int, c chain, span uint64) groups {
+func (gs groups) reachJoining(firstJoinable int, c tiling, span uint64) groups {
 	gs = slices.Clone(gs)
 	for _, p := range c.within(extent{gs.end() + 1, c.end()}) {
 		g := &group{extent: p.extent, summary: summary{cover: p.run.cover}}
@@ -107,7 +107,7 @@ func (gs groups) reachJoining(firstJoinable int, c chain, span uint64) groups {
 
 // forget drops the filters of forgotten keys, so that memory follows the retention. It
 // stops at random IDs, which have nothing else to spare them a read.
-func (gs groups) forget(c chain, span uint64) groups {
+func (gs groups) forget(c tiling, span uint64) groups {
 	gs = slices.Clone(gs)
 	for i, forgotten := 0, c.forgotten(); i < len(gs) && gs[i].last <= forgotten; i++ {
 		if g := gs[i]; g.capacity > 0 && g.cover.holdsUntimed() {

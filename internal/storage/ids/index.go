@@ -128,8 +128,8 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	x.view.Store(v)
 	x.update(func(v *view) {
 		// No group may lie across the end of what the saved tops cover.
-		v.groups = groups{}.reach(v.chain.within(extent{1, x.saved.through}), x.span)
-		v.groups = v.groups.reachApart(v.chain, x.span).forget(v.chain, x.span)
+		v.groups = groups{}.reach(v.tiling.within(extent{1, x.saved.through}), x.span)
+		v.groups = v.groups.reachApart(v.tiling, x.span).forget(v.tiling, x.span)
 	})
 	x.publishAhead()
 	return x, nil
@@ -204,7 +204,7 @@ func (x *Index) IsNew(key record.Key) bool {
 func (x *Index) Span() uint64 { return x.span }
 
 // Covered is the last position that the index knows.
-func (x *Index) Covered() uint64 { return max(x.added.Load(), x.view.Load().chain.end()) }
+func (x *Index) Covered() uint64 { return max(x.added.Load(), x.view.Load().tiling.end()) }
 
 // Full reports that the caller must stop adding until Work has caught up.
 func (x *Index) Full() bool { return x.full(x.view.Load()) }
@@ -226,12 +226,12 @@ func (x *Index) Seal(through uint64) {
 func (x *Index) Sealed() uint64 { return x.view.Load().intact }
 
 // Forgotten is the last position whose ID may have been forgotten.
-func (x *Index) Forgotten() uint64 { return x.view.Load().chain.forgotten() }
+func (x *Index) Forgotten() uint64 { return x.view.Load().tiling.forgotten() }
 
 // SealedAfter is how far whole IDs follow a position, up to Sealed, before any tombstone.
 func (x *Index) SealedAfter(position uint64) uint64 {
 	v := x.view.Load()
-	for _, p := range v.chain.within(extent{position + 1, v.intact}) {
+	for _, p := range v.tiling.within(extent{position + 1, v.intact}) {
 		if p.run.kind == tombstone {
 			return p.first - 1
 		}
@@ -250,12 +250,12 @@ func (x *Index) Stats() Stats {
 	v := x.view.Load()
 	covered := x.Covered()
 	toSeal := max(min(x.target.Load(), covered), v.sealed)
-	toFlush := covered - max(v.chain.end(), toSeal)
+	toFlush := covered - max(v.tiling.end(), toSeal)
 	return Stats{
-		Bytes:        v.chain.bytes(),
+		Bytes:        v.tiling.bytes(),
 		BytesWritten: x.written.Load(),
 		BytesOwed:    sealed.estimate(toSeal-min(max(v.sealed, x.plan.Load().Horizon), toSeal)) + derived.estimate(toFlush),
-		Runs:         len(v.chain.runs()),
+		Runs:         len(v.tiling.runs()),
 	}
 }
 
@@ -264,7 +264,7 @@ func (x *Index) Close() error {
 	x.working.Lock()
 	defer x.working.Unlock()
 	a := &x.worker.ahead
-	a.waiting = slices.DeleteFunc(a.waiting, func(s shape) bool { return s.kind == tombstone }) // their files stay
+	a.staged = slices.DeleteFunc(a.staged, func(s shape) bool { return s.kind == tombstone }) // their files stay
 	x.dropAhead(func(shape) bool { return true })
 	return x.worker.close()
 }

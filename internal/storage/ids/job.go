@@ -19,8 +19,8 @@ type job struct {
 	summary        // of a derived run
 	writer  *writer
 
-	sources chain // what a merge reads
-	repairs *run  // what a rebuild replaces
+	sources tiling // what a merge reads
+	repairs *run   // what a rebuild replaces
 }
 
 func abandon(slot **job) {
@@ -49,9 +49,9 @@ func (x *Index) advance(slot **job, b Budget) (Spent, error) {
 func (x *Index) finish(j *job) error {
 	early := !x.usable(j.shape, x.view.Load()) || x.misdated(j.writer.run)
 	if early && j.kind.primary() && j.sources == nil && j.repairs == nil {
-		err := j.writer.commit(j.waitingName())
+		err := j.writer.commit(j.stagedName())
 		if err == nil {
-			x.worker.ahead.addWaiting(j.shape)
+			x.worker.ahead.addStaged(j.shape)
 		}
 		return err
 	}
@@ -103,7 +103,7 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 }
 
 // newMergeJob makes one run of several, a derived run of held ones, or a tombstone of a single sealed piece.
-func (x *Index) newMergeJob(sources chain) (*job, error) {
+func (x *Index) newMergeJob(sources tiling) (*job, error) {
 	j := &job{
 		shape: shape{sources[0].run.kind, extent{sources[0].first, sources.end()}},
 		temp:  "merge", sources: sources, entries: x.newMerger(sources, sortKey{}),

@@ -35,7 +35,7 @@ func (x *Index) load(v *view, entries int) error {
 			x.worker.loading = l
 			return nil
 		}
-		spent, err := l.read(&x.store, v.chain.overlapping(extent{l.next, l.next})[0], budget)
+		spent, err := l.read(&x.store, v.tiling.overlapping(extent{l.next, l.next})[0], budget)
 		if err != nil {
 			return err
 		}

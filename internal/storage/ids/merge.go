@@ -4,11 +4,11 @@ import "container/heap"
 
 const (
 	// Runs are merged into ones of 1, 16 and then 256 spans, and no further.
-	mergeRatio  = 16
-	mergeLevels = 3
-	// maxMergeRuns bounds a merge of runs that are too small to fill a level.
+	mergeRatio   = 16
+	mergeClasses = 3
+	// maxMergeRuns bounds a merge of runs that are too small to fill a size class.
 	maxMergeRuns = 32
-	// harmfulRuns is how many runs, short of the last level, make merging due.
+	// harmfulRuns is how many runs, short of the last class, make merging due.
 	harmfulRuns = 2048
 	// vainReadBytes is how many bytes of merging are worth one read in vain.
 	vainReadBytes = 32
@@ -18,13 +18,13 @@ const (
 	readAheadPages = 256
 )
 
-// nextMerge picks neighbours of one kind that are small for some level and
-// together fill it, the lowest level first.
-func (c chain) nextMerge(span uint64) chain {
+// nextMerge picks neighbours of one kind that are small for some size class and
+// together fill it, the lowest class first.
+func (c tiling) nextMerge(span uint64) tiling {
 	if tombstones := c.nextTombstoneMerge(span); tombstones != nil {
 		return tombstones
 	}
-	for level, size := 0, span; level < mergeLevels; level, size = level+1, size*mergeRatio {
+	for class, size := 0, span; class < mergeClasses; class, size = class+1, size*mergeRatio {
 		start := 0
 		for i, p := range c {
 			// Stretches cannot be split, so a coarse run that is partly sealed stays out.
@@ -55,7 +55,7 @@ func (x *Index) mergeDue(v *view) bool {
 		return true
 	}
 	small := 0
-	for _, p := range v.chain {
+	for _, p := range v.tiling {
 		if p.count() < 2*mergeRatio*x.span {
 			small++
 		}
@@ -98,7 +98,7 @@ type merger struct {
 	failure error
 }
 
-func (s *store) newMerger(pieces chain, from sortKey) *merger {
+func (s *store) newMerger(pieces tiling, from sortKey) *merger {
 	m := &merger{}
 	for _, p := range pieces {
 		c := s.newCursor(p, max(readAheadPages/len(pieces), 1))

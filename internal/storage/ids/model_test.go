@@ -214,7 +214,7 @@ func (m *model) recover() {
 		m.open()
 		m.settle(Idle)
 	}
-	if left := append(m.files(derivedPrefix), m.files(waitingPrefix)...); len(left) > 0 {
+	if left := append(m.files(derivedPrefix), m.files(stagedPrefix)...); len(left) > 0 {
 		m.t.Fatalf("everything is sealed, but these remain: %v", left)
 	}
 }

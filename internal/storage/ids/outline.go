@@ -51,7 +51,7 @@ func (w *writer) keepInMemory() {
 }
 
 // firstHeld is the oldest neighbours that are held, as many as make up a span.
-func (c chain) firstHeld(span uint64) chain {
+func (c tiling) firstHeld(span uint64) tiling {
 	start := slices.IndexFunc(c, func(p piece) bool { return p.run.held() && !p.run.damaged.Load() })
 	if start < 0 {
 		return nil

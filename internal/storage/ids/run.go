@@ -17,14 +17,14 @@ import (
 // A run's file is a B-tree that was written bottom up, and never changes.
 //
 //	file:    pages | watermarks | footer | trailer
-//	page:    checksum (4) | level (2) | count (2) | entries or links | zeros
-//	link:    first key of a page on the level below (20) | its number (4)
+//	page:    checksum (4) | height (2) | count (2) | entries or links | zeros
+//	link:    first key of a page one height below (20) | its number (4)
 //	footer:  owner (8) | for a tombstone: salt (8), highest limit (8)
 //	         | uvarints: kind, first, last, pages, watermark bytes, watermark
-//	         checksum, intervals, each interval's two ends | the top level's links
+//	         checksum, intervals, each interval's two ends | the root's links
 //	trailer: footer bytes (4) | version (4) | checksum of all since the watermarks (4)
 //
-// Level 0 holds the entries. Pages depend only on the keys in the run's range,
+// Height 0 holds the entries. Pages depend only on the keys in the run's range,
 // so two files of one name can be mixed, by a copy, without harm. A tombstone's do
 // not, so each has a random salt in its pages' checksums.
 const (
@@ -141,7 +141,7 @@ func (s *store) readAt(r *run, file io.ReaderAt, buffer []byte, offset int64) er
 // page is pageBytes of a run's file.
 type page []byte
 
-func (p page) level() int   { return int(binary.LittleEndian.Uint16(p[4:])) }
+func (p page) height() int  { return int(binary.LittleEndian.Uint16(p[4:])) }
 func (p page) count() int   { return int(binary.LittleEndian.Uint16(p[6:])) }
 func (p page) body() []byte { return p[pageHeaderBytes:] }
 
@@ -158,7 +158,7 @@ func (s *store) checksum(p page, of *run, number uint32) uint32 {
 
 func (s *store) checkPage(p page, r *run, number uint32) error {
 	if binary.LittleEndian.Uint32(p) != s.checksum(p, r, number) ||
-		p.count() == 0 || p.level() > 0 && p.count() > linksPerPage {
+		p.count() == 0 || p.height() > 0 && p.count() > linksPerPage {
 		return &damageError{r, fmt.Sprintf("has a bad page at byte %d", int64(number)*pageBytes)}
 	}
 	return nil

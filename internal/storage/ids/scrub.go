@@ -18,7 +18,7 @@ type ScrubCursor struct {
 // damaged. It then fails with ErrDamaged, once, and the cursor moves on. It may
 // run beside any other work.
 func (x *Index) Scrub(at *ScrubCursor, maxBytes int) (read int, err error) {
-	c := x.view.Load().chain
+	c := x.view.Load().tiling
 	rest := c.overlapping(extent{max(at.Position, 1), c.end()})
 	if len(rest) == 0 {
 		*at = ScrubCursor{}
@@ -32,7 +32,7 @@ func (x *Index) Scrub(at *ScrubCursor, maxBytes int) (read int, err error) {
 	if !done {
 		read, done, err = x.scrubRun(p, &at.page, maxBytes)
 	}
-	if !slices.Contains(x.view.Load().chain, p) {
+	if !slices.Contains(x.view.Load().tiling, p) {
 		return read, nil // it was replaced meanwhile, and its file may be gone
 	}
 	x.noteDamage(err)

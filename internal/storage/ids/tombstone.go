@@ -148,17 +148,17 @@ func (f *forgetter) next() (e entry, wanted, ok bool) {
 
 // toForget is the oldest sealed piece that the horizon has passed, if there is one. A part
 // of one costs as much to read as the whole, so only a small one is taken in parts.
-func (x *Index) toForget(v *view) chain {
+func (x *Index) toForget(v *view) tiling {
 	p, plan := v.oldestSealed, x.plan.Load()
 	if p.run == nil || v.cramped || p.first > plan.Horizon || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
 		return nil
 	}
 	p.last = min(p.last, plan.Horizon)
-	return chain{p}
+	return tiling{p}
 }
 
 // nextTombstoneMerge goes by size, since a tombstone of any number of positions may be tiny.
-func (c chain) nextTombstoneMerge(span uint64) chain {
+func (c tiling) nextTombstoneMerge(span uint64) tiling {
 	const leastRuns, leastGrowth = 8, 4
 	largest := sealed.estimate(mergeRatio * mergeRatio * span / 2)
 	for start := range c {

@@ -99,7 +99,7 @@ func TestDatesThatProveToBeAheadRaiseNoLimit(t *testing.T) {
 		n.history.commitNow(1, 0)
 		n.settle(Idle)
 	}
-	if len(n.files(waitingPrefix)) == 0 {
+	if len(n.files(stagedPrefix)) == 0 {
 		t.Fatal("no tombstone was made ahead")
 	}
 	const corrected = epochMillis - 365*24*3600_000

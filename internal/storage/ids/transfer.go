@@ -21,7 +21,7 @@ type incoming struct {
 func (v *view) missing(through uint64) (e extent, ok bool) {
 	e = extent{v.intact + 1, through}
 	if v.intact < v.sealed {
-		e.last = min(through, v.chain.overlapping(extent{e.first, e.first})[0].last)
+		e.last = min(through, v.tiling.overlapping(extent{e.first, e.first})[0].last)
 	}
 	return e, e.first <= e.last
 }
@@ -100,14 +100,14 @@ func (x *Index) Serve(message []byte) ([]byte, error) {
 			return x.encodeReply(r), nil
 		}
 		x.noteDamage(err)
-		if slices.Equal(v.chain, x.view.Load().chain) { // else a merge may have removed a run
+		if slices.Equal(v.tiling, x.view.Load().tiling) { // else a merge may have removed a run
 			return nil, err
 		}
 	}
 }
 
 func (x *Index) answer(v *view, q request) (reply, error) {
-	if pieces := v.chain.overlapping(q.extent); q.first <= v.sealed && !q.continuesIn(pieces) {
+	if pieces := v.tiling.overlapping(q.extent); q.first <= v.sealed && !q.continuesIn(pieces) {
 		// Following this index's own runs lets it read each of them once.
 		p := pieces[0]
 		q = request{shape: shape{p.run.kind, extent{q.first, min(q.last, p.last)}}, salt: p.run.salt}
@@ -116,7 +116,7 @@ func (x *Index) answer(v *view, q request) (reply, error) {
 		return reply{}, fmt.Errorf("the ID index is sealed only through position %d, not %d", v.sealed, q.last)
 	}
 	r := reply{request: q, reached: q.after}
-	entries := x.newMerger(v.chain.within(q.extent), q.after.sortKey)
+	entries := x.newMerger(v.tiling.within(q.extent), q.after.sortKey)
 	out := leafWriter{leafCodec: q.codec(), limit: replyEntryBytes}
 	for passed := 0; ; passed++ {
 		e, wanted, ok := entries.next()
@@ -143,7 +143,7 @@ func (x *Index) answer(v *view, q request) (reply, error) {
 }
 
 // continuesIn reports whether a transfer has begun, and some pieces hold the rest of it.
-func (q request) continuesIn(pieces chain) bool {
+func (q request) continuesIn(pieces tiling) bool {
 	return q.after != entry{} && !slices.ContainsFunc(pieces, func(p piece) bool {
 		return p.run.kind.primary() && (p.run.kind != q.kind || p.run.salt != q.salt)
 	})

@@ -6,7 +6,7 @@ import "errors"
 func (x *Index) Verify() error {
 	x.working.Lock() // no run may be removed meanwhile
 	defer x.working.Unlock()
-	c := x.view.Load().chain
+	c := x.view.Load().tiling
 	var failures []error
 	for _, r := range c.runs() {
 		if err := x.verifyRun(r); err != nil {

@@ -22,11 +22,11 @@ type piece struct {
 	run *run
 }
 
-// chain is pieces that cover the positions from 1 on, with no gaps: first the
+// tiling is pieces that cover the positions from 1 on, with no gaps: first the
 // primary ones, then the derived. It is replaced and not changed.
-type chain []piece
+type tiling []piece
 
-func (c chain) end() uint64 {
+func (c tiling) end() uint64 {
 	if len(c) == 0 {
 		return 0
 	}
@@ -34,7 +34,7 @@ func (c chain) end() uint64 {
 }
 
 // overlapping returns the pieces that hold any position of e.
-func (c chain) overlapping(e extent) chain {
+func (c tiling) overlapping(e extent) tiling {
 	if e.first > e.last {
 		return nil
 	}
@@ -43,7 +43,7 @@ func (c chain) overlapping(e extent) chain {
 }
 
 // within returns the pieces cut to e.
-func (c chain) within(e extent) chain {
+func (c tiling) within(e extent) tiling {
 	c = slices.Clone(c.overlapping(e))
 	if len(c) > 0 {
 		c[0].first = max(c[0].first, e.first)
@@ -53,12 +53,12 @@ func (c chain) within(e extent) chain {
 }
 
 // overlay puts p in place of whatever held its positions.
-func (c chain) overlay(p piece) chain {
-	return slices.Concat(c.within(extent{1, p.first - 1}), chain{p}, c.within(extent{p.last + 1, c.end()}))
+func (c tiling) overlay(p piece) tiling {
+	return slices.Concat(c.within(extent{1, p.first - 1}), tiling{p}, c.within(extent{p.last + 1, c.end()}))
 }
 
-// runs returns each run of the chain once.
-func (c chain) runs() []*run {
+// runs returns each run of the tiling once.
+func (c tiling) runs() []*run {
 	runs := make([]*run, 0, len(c))
 	for _, p := range c {
 		if p.first == p.run.first || !slices.Contains(runs, p.run) {
@@ -68,8 +68,8 @@ func (c chain) runs() []*run {
 	return runs
 }
 
-// bytes is the size of the chain's files.
-func (c chain) bytes() (total int64) {
+// bytes is the size of the tiling's files.
+func (c tiling) bytes() (total int64) {
 	for _, r := range c.runs() {
 		total += r.size
 	}
@@ -77,7 +77,7 @@ func (c chain) bytes() (total int64) {
 }
 
 // forgotten is the end of the last tombstone.
-func (c chain) forgotten() uint64 {
+func (c tiling) forgotten() uint64 {
 	for _, p := range slices.Backward(c) {
 		if p.run.kind == tombstone {
 			return p.last
@@ -86,22 +86,22 @@ func (c chain) forgotten() uint64 {
 	return 0
 }
 
-func (c chain) hasFile(name string) bool {
+func (c tiling) hasFile(name string) bool {
 	return slices.ContainsFunc(c, func(p piece) bool { return p.run.name == name })
 }
 
-func (c chain) damaged() bool {
+func (c tiling) damaged() bool {
 	return slices.ContainsFunc(c, func(p piece) bool { return p.run.damaged.Load() })
 }
 
 // view is the state of the index at one moment. Every position known is in a
-// table, or else in both a group and the chain.
+// table, or else in both a group and the tiling.
 type view struct {
 	tables []*table
 	frozen int  // how many of the tables, from the first, will not change
 	cut    *cut // the latest of the table that is not frozen, or nil
 	groups groups
-	chain  chain
+	tiling tiling
 	// garbage names the files that Work has yet to remove.
 	garbage []string
 	// trimmed is the position last passed to Want. Sealed runs up to there are
@@ -116,10 +116,10 @@ type view struct {
 	oldestSealed piece  // of those that are intact, if run is set
 	broken       piece  // a damaged or wanted piece to rebuild from the log, if run is set
 	toLoad       *group
-	toMerge      chain
-	toWrite      chain // held runs
-	toRebuild    piece // the newest that lacks its entries, if run is set
-	memory       int64 // of the held runs and the filters
+	toMerge      tiling
+	toWrite      tiling // held runs
+	toRebuild    piece  // the newest that lacks its entries, if run is set
+	memory       int64  // of the held runs and the filters
 }
 
 // update publishes a changed copy of the view.
@@ -131,7 +131,7 @@ func (x *Index) update(change func(*view)) {
 	v.sealed, v.intact, v.oldestSealed, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, piece{}, nil, nil
 	v.toWrite, v.toRebuild, v.memory = nil, piece{}, 0
 	var wanted piece
-	for _, p := range v.chain {
+	for _, p := range v.tiling {
 		if v.memory += int64(len(p.run.memory)); p.run.lacksEntries() {
 			v.toRebuild = p
 		}
@@ -155,17 +155,17 @@ func (x *Index) update(change func(*view)) {
 	v.broken = cmp.Or(v.broken, wanted)
 	for _, g := range v.groups {
 		v.memory += int64(len(g.filter)) * filterBlockBytes
-		if !g.loaded && !v.chain.overlapping(g.extent).damaged() {
+		if !g.loaded && !v.tiling.overlapping(g.extent).damaged() {
 			v.toLoad = g // the newest is the most useful
 		}
 	}
 	if !v.cramped {
-		v.toMerge, v.toWrite = v.chain.nextMerge(x.span), v.chain.firstHeld(x.span)
+		v.toMerge, v.toWrite = v.tiling.nextMerge(x.span), v.tiling.firstHeld(x.span)
 	}
 	x.view.Store(&v)
 }
 
-// install puts a durable run to use. Only the worker changes the chain and the
+// install puts a durable run to use. Only the worker changes the tiling and the
 // groups, so it can prepare them outside the lock.
 func (x *Index) install(r *run) {
 	before := x.view.Load()
@@ -173,12 +173,12 @@ func (x *Index) install(r *run) {
 	if !r.kind.primary() {
 		p.first = max(p.first, before.sealed+1)
 	}
-	after := before.chain
+	after := before.tiling
 	if p.first <= p.last {
 		after = after.overlay(p)
 	}
 	garbage := slices.DeleteFunc(slices.Clone(before.garbage), after.hasFile)
-	for _, old := range append(before.chain.overlapping(r.extent).runs(), r) {
+	for _, old := range append(before.tiling.overlapping(r.extent).runs(), r) {
 		if old.name != "" && !after.hasFile(old.name) {
 			garbage = append(garbage, old.name)
 		}
@@ -190,17 +190,17 @@ func (x *Index) install(r *run) {
 	if r.kind == tombstone {
 		groups = groups.forget(after, x.span)
 	}
-	x.update(func(v *view) { v.chain, v.groups, v.garbage, v.cramped = after, groups, garbage, false })
+	x.update(func(v *view) { v.tiling, v.groups, v.garbage, v.cramped = after, groups, garbage, false })
 }
 
-// retire drops the first table, which is frozen and wholly in the chain.
+// retire drops the first table, which is frozen and wholly in the tiling.
 func (x *Index) retire(before *view) {
 	t := before.tables[0]
-	replaced := before.frozen > 1 && before.tables[1].last <= before.chain.end() // at once, by the next one's
+	replaced := before.frozen > 1 && before.tables[1].last <= before.tiling.end() // at once, by the next one's
 	if !replaced && x.boundary(x.worker.topsAt+1) <= t.last {
 		x.worker.topsAt = t.last
 		x.saveTops(&t.tops, before.groups)
 	}
-	groups := before.groups.absorb(t, before.chain.forgotten(), x.span)
+	groups := before.groups.absorb(t, before.tiling.forgotten(), x.span)
 	x.update(func(v *view) { v.tables, v.frozen, v.groups = slices.Clone(v.tables[1:]), v.frozen-1, groups })
 }

@@ -124,7 +124,7 @@ func (x *Index) Step(b Budget) (Spent, error) {
 
 func (x *Index) step(b Budget) (Spent, error) {
 	w, v := &x.worker, x.view.Load()
-	if len(v.garbage) > 0 || v.frozen > 0 && v.tables[0].last <= v.chain.end() {
+	if len(v.garbage) > 0 || v.frozen > 0 && v.tables[0].last <= v.tiling.end() {
 		return Spent{}, nil // tidy first: a new job could reuse a name that is to be removed
 	}
 	if installed, err := x.installUsable(); installed {
@@ -154,7 +154,7 @@ func (x *Index) step(b Budget) (Spent, error) {
 		return x.advanceScan(b)
 	case v.toLoad != nil && b.Spare:
 		// Nothing waits for this, so it is paced as if it wrote what it reads.
-		return Spent{Written: b.Write}, x.load(v, b.Write/int(v.chain.overlapping(v.toLoad.extent)[0].run.kind.estimate(1))+1)
+		return Spent{Written: b.Write}, x.load(v, b.Write/int(v.tiling.overlapping(v.toLoad.extent)[0].run.kind.estimate(1))+1)
 	case w.scanning != nil && b.Spare:
 		return x.advanceScan(b)
 	case v.toWrite != nil && b.Spare, x.spillDue(v):
@@ -235,7 +235,7 @@ func (x *Index) writeAheadBesideScan(b Budget, scan bool) (Spent, error) {
 }
 
 // advanceMerge goes on with the merge that is under way, or else begins one of sources.
-func (x *Index) advanceMerge(sources chain, b Budget) (Spent, error) {
+func (x *Index) advanceMerge(sources tiling, b Budget) (Spent, error) {
 	w := &x.worker
 	if w.merging == nil {
 		free, err := x.fs.Free()
@@ -275,24 +275,24 @@ func (x *Index) abandonOvertaken() {
 	x.dropAhead(func(s shape) bool {
 		return s.last <= v.sealed || s.kind == tombstone && s.last > plan.Horizon && plan.RunBytes > 0 && !plan.Tombstones
 	})
-	if j := w.flushing; j != nil && j.last <= v.chain.end() {
+	if j := w.flushing; j != nil && j.last <= v.tiling.end() {
 		abandon(&w.flushing)
 	}
 	if j := w.scanning; j != nil {
-		if at := v.chain.overlapping(extent{j.first, j.first}); j.repairs != nil && at[0].run != j.repairs ||
+		if at := v.tiling.overlapping(extent{j.first, j.first}); j.repairs != nil && at[0].run != j.repairs ||
 			j.repairs == nil && j.first <= v.sealed {
 			abandon(&w.scanning)
 		}
 	}
-	if j := w.merging; j != nil && (j.sources.damaged() || !slices.Equal(j.sources, v.chain.within(j.extent))) {
+	if j := w.merging; j != nil && (j.sources.damaged() || !slices.Equal(j.sources, v.tiling.within(j.extent))) {
 		abandon(&w.merging)
 	}
 }
 
-// tidy drops the tables and files that the chain has replaced.
+// tidy drops the tables and files that the tiling has replaced.
 func (x *Index) tidy() error {
 	v := x.view.Load()
-	for ; v.frozen > 0 && v.tables[0].last <= v.chain.end(); v = x.view.Load() {
+	for ; v.frozen > 0 && v.tables[0].last <= v.tiling.end(); v = x.view.Load() {
 		x.retire(v)
 	}
 	if len(v.garbage) == 0 {

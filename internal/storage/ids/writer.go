@@ -21,7 +21,7 @@ type writer struct {
 	last    entry
 	leaf    leafWriter
 	leafKey sortKey  // the first in leaf
-	links   [][]byte // for each level, links to pages that have no parent yet
+	links   [][]byte // for each height, links to pages that have no parent yet
 	pending []byte   // encoded, but not yet written
 	offset  int64    // where pending goes
 	ended   bool
@@ -71,37 +71,37 @@ func (w *writer) endLeaf() {
 	w.leaf = leafWriter{leafCodec: w.run.codec(), data: w.leaf.data[:0], limit: w.leaf.limit}
 }
 
-func (w *writer) addPage(level, count int, body []byte, first sortKey) {
+func (w *writer) addPage(height, count int, body []byte, first sortKey) {
 	w.pending = append(w.pending, make([]byte, pageBytes)...)
 	p := page(w.pending[len(w.pending)-pageBytes:])
-	binary.LittleEndian.PutUint16(p[4:], uint16(level))
+	binary.LittleEndian.PutUint16(p[4:], uint16(height))
 	binary.LittleEndian.PutUint16(p[6:], uint16(count))
 	copy(p.body(), body)
 	binary.LittleEndian.PutUint32(p, w.store.checksum(p, w.run, w.run.pages))
 
-	if level == len(w.links) {
+	if height == len(w.links) {
 		w.links = append(w.links, nil)
 	}
 	key := first.bytes()
-	w.links[level] = binary.LittleEndian.AppendUint32(append(w.links[level], key[:]...), w.run.pages)
+	w.links[height] = binary.LittleEndian.AppendUint32(append(w.links[height], key[:]...), w.run.pages)
 	w.run.pages++
-	if len(w.links[level]) == linksPerPage*linkBytes {
-		w.endLinks(level)
+	if len(w.links[height]) == linksPerPage*linkBytes {
+		w.endLinks(height)
 	}
 }
 
-func (w *writer) endLinks(level int) {
-	if links := w.links[level]; len(links) > 0 {
-		w.links[level] = links[:0]
-		w.addPage(level+1, len(links)/linkBytes, links, sortKeyFrom(links))
+func (w *writer) endLinks(height int) {
+	if links := w.links[height]; len(links) > 0 {
+		w.links[height] = links[:0]
+		w.addPage(height+1, len(links)/linkBytes, links, sortKeyFrom(links))
 	}
 }
 
 // end encodes all that follows the last entry.
 func (w *writer) end() {
 	w.endLeaf()
-	for level := 0; level+1 < len(w.links); level++ { // this can add a level
-		w.endLinks(level)
+	for height := 0; height+1 < len(w.links); height++ { // this can make the tree higher
+		w.endLinks(height)
 	}
 	r, watermarks := w.run, w.watermarks.encode()
 	r.root, r.cover = w.links[len(w.links)-1], w.cover
