@@ -50,7 +50,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 		return nil, api.Errorf(api.Rejected, "no backup can reach that far: the log ends at position %d", last)
 	case command.Trim != nil:
 		var err error
-		if trim, err = v.node.TrimMark(command.Trim.Position); err != nil {
+		if trim, err = v.TrimMark(command.Trim.Position); err != nil {
 			return nil, err
 		}
 	}

@@ -36,7 +36,7 @@ func (l *loop) watchFolder(folder *disk.Watched) {
 		}
 		began := time.Now()
 		if err := folder.Check(); err != nil {
-			ask(context.Background(), l, func(func(struct{})) { l.node.Abort(err) })
+			ask(context.Background(), l, func(func(struct{})) { l.node.Fail(err) })
 			return
 		}
 		pause = min(max(checkFolderEvery, checkFolderRest*time.Since(began)), time.Minute)

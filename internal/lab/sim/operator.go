@@ -133,7 +133,7 @@ func (w *world) trim() {
 func (p *process) trimThrough(position uint64) {
 	c := p.newCommand(&api.Command{Trim: &api.Through{Position: position}})
 	var err error
-	if c.trim, err = p.node.TrimMark(position); err == nil {
+	if c.trim, err = p.node.Reader.TrimMark(position); err == nil {
 		p.operator.trims = append(p.operator.trims, c.trim.Index)
 		p.try(p, c, nil)
 	}

@@ -52,10 +52,10 @@ func (n *Node) tick(now time.Time) {
 	n.tickedAt = now
 	n.peers.Tend(now)
 	if n.peers.Superseded {
-		n.fail(ErrSuperseded)
+		n.Fail(ErrSuperseded)
 	}
-	n.tendClock(now)
-	n.tendRetention(now)
+	n.clock.tend(now, n.running() && n.raft.CaughtUp(), n.knownLeader().Name != "")
+	n.retention.Tend(now, n.applied, n.writer.Durable().Commit, !n.running())
 	n.measureProgress(now)
 	n.watchLink(now)
 	n.scope = n.refusalScope(now)

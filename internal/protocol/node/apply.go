@@ -25,13 +25,15 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 		err = n.applyRecords(e)
 	}
 	if err != nil {
-		n.fail(err)
+		n.Fail(err)
 		return nil
 	}
 	if cluster := n.State.Cluster(); cluster != before {
 		n.peers.Learn(cluster.Roster)
 	}
-	n.logCommand(applied)
+	if applied.Ran != nil && n.running() { // a replay at start-up was logged by the run before
+		logCommand(n.options.Log, applied)
+	}
 	if n.leading != nil {
 		n.leading.OnApplied(n.applied, applied)
 	}

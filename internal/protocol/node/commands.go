@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/weirlog/weir/api"
@@ -16,11 +17,8 @@ const loggedKeys = 100
 
 // logCommand leaves a line for an operator's command as it is applied. The text of
 // a rejection is left out, since it may quote a secret that was typed as a name.
-func (n *Node) logCommand(applied state.Applied) {
-	if applied.Ran == nil || !n.running() { // a replay at start-up was logged by the run before
-		return
-	}
-	log := n.options.Log.With("command", state.Kind(applied.Ran), "by", applied.By)
+func logCommand(log *slog.Logger, applied state.Applied) {
+	log = log.With("command", state.Kind(applied.Ran), "by", applied.By)
 	if failure, failed := errors.AsType[*api.Error](applied.Err); failed {
 		log.Info("an administrative command changed nothing", "reason", failure.Reason)
 	} else {

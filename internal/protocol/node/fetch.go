@@ -157,7 +157,7 @@ func (n *Node) onCheckpoint(checkpoint *wire.Checkpoint) error {
 	}
 	switch {
 	case errors.Is(err, ErrSuperseded):
-		n.fail(err)
+		n.Fail(err)
 		return err
 	case err != nil:
 		return err

@@ -65,13 +65,10 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 		}
 		f.Members = append(f.Members, &wire.Member{Name: name, Address: n.options.Seeds[name], Voter: id})
 	}
-	n.randomize(f.LogID[:])
-	n.randomize(f.IndexKey[:])
-	return f, nil
-}
-
-func (n *Node) randomize(bytes []byte) {
-	for word := range slices.Chunk(bytes, 8) {
-		binary.LittleEndian.PutUint64(word, n.options.Random.Uint64())
+	for _, bytes := range [][]byte{f.LogID[:], f.IndexKey[:]} {
+		for word := range slices.Chunk(bytes, 8) {
+			binary.LittleEndian.PutUint64(word, n.options.Random.Uint64())
+		}
 	}
+	return f, nil
 }

@@ -53,7 +53,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 		return ErrForked
 	}
 	n.lineage = lineage{local.LogId, local.Epoch}
-	n.expiry.clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
+	n.retention.Clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
 	n.peers.Notes.Restore(local.Notes)
 	n.peers.Self.RaftID = local.RaftId
 	if found.OnlyMoved {
@@ -74,10 +74,10 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 func (n *Node) local(id uint64) []byte {
 	local, err := (&wire.Local{
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Notes: n.peers.Notes.All(),
-		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.expiry.clock.Save(n.options.Now()),
+		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()),
 	}).Encode()
 	if err != nil {
-		n.fail(err)
+		n.Fail(err)
 	}
 	n.peers.Notes.Changed = false
 	return local
@@ -116,7 +116,7 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 		adopt := func() { n.peers.Self.RaftID = id }
 		switch {
 		case n.identity.forked:
-			n.fail(ErrForked)
+			n.Fail(ErrForked)
 		case suspect:
 			n.writer.Alone(n.log.ClearSuspect, adopt)
 		default:
@@ -136,7 +136,7 @@ func (n *Node) tendIdentity(now time.Time) {
 	}
 	if now.Sub(me.savedAt) >= saveNotesEvery {
 		me.savedAt = now
-		if n.expiry.clock.Unsaved(now) && n.log.Last().Position > n.log.Base().Position {
+		if n.retention.Clock.Unsaved(now) && n.log.Last().Position > n.log.Base().Position {
 			n.writer.SetLocal(n.local(id))
 		}
 		n.writer.Flush()

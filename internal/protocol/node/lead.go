@@ -3,9 +3,11 @@ package node
 import (
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const slowDisk = leader.SlowDisk
@@ -21,8 +23,10 @@ func (n *Node) lead(now time.Time) (next time.Time) {
 	}
 	if n.leading == nil {
 		n.leading = leader.New(now, leader.Options{
-			Name: n.options.Name, Raft: n.raft, State: n.State, Log: n.options.Log, Send: n.send, Fail: n.fail,
-			View: n.leaderView, NewSequencer: n.newSequencer, TrimDue: n.trimDue, PreviewRetention: n.previewRetention,
+			Name: n.options.Name, Raft: n.raft, State: n.State, Log: n.options.Log, Send: n.send, Fail: n.Fail,
+			View: n.leaderView, NewSequencer: n.newSequencer,
+			TrimDue:          func(now time.Time) (record.Mark, bool) { return n.retention.Due(now, n.applied) },
+			PreviewRetention: func(r *api.RetentionChange) api.CommandResult { return n.retention.Preview(r, n.applied) },
 		})
 	}
 	return n.leading.Advance(now, n.applied.Index, n.peers.Timeout())
@@ -36,11 +40,11 @@ func (n *Node) stopLeading() {
 }
 
 func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.Sequencer {
-	n.compareClocks(now, true) // the first batch may come before the next tick
+	n.clock.compare(now, true) // the first batch may come before the next tick
 	return sequencer.New(now, sequencer.Options{
 		State: n.State, Index: n.index, Propose: n.raft.Propose, Send: n.send, Go: n.options.Host.Go,
 		TimeOfDay: func(now time.Time) (time.Time, bool) {
-			span, agreed := n.agreedTime(now)
+			span, agreed := n.clock.Read(now)
 			return span.Earliest, agreed
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.Ingress.RecentGrant(now),

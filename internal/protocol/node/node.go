@@ -25,6 +25,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/protocol/retention"
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
@@ -96,7 +97,7 @@ type Node struct {
 	log     *logstore.Log
 	writer  *consensus.Writer
 	peers   *peers.Table
-	clock   timeOfDay
+	clock   *timeOfDay
 	index   *ids.Index      // nil until there is a log
 	raft    *consensus.Raft // nil unless it is running
 	applied record.Mark
@@ -110,7 +111,7 @@ type Node struct {
 	commands   leader.Forwarder
 	transfers  transfers
 	upkeep     *upkeep.Upkeep
-	expiry     expiry
+	retention  *retention.Keeper
 	progress   progress
 	congestion congestion
 	outboxes   *outboxes.Table
@@ -146,7 +147,8 @@ func Open(o Options) (*Node, error) {
 	}
 	o.Disk = reserved.Whole()
 	n := &Node{options: o, State: &state.State{}}
-	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: n.segmentDate})
+	n.retention = &retention.Keeper{State: n.State, Now: o.Now, TimeOfDay: o.TimeOfDay, Logger: o.Log}
+	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: n.retention.SegmentDate})
 	if err != nil {
 		return nil, err
 	}
@@ -155,11 +157,13 @@ func Open(o Options) (*Node, error) {
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
-	n.Reader.TimeOfDay = n.shownTime
 	n.transfers = n.newTransfers()
 	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now, o.AheadBytes)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
+	n.retention.Log, n.retention.Peers = log, n.peers
+	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}
+	n.Reader.TimeOfDay = n.clock.shown
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
 		OnOutboxReport: n.outboxes.Take,
@@ -187,10 +191,8 @@ func (n *Node) Close() error {
 // Err is set once the validator must stop.
 func (n *Node) Err() error { return cmp.Or(n.err, n.writer.Err()) }
 
-// Abort stops the validator, for a failure that only its host can see.
-func (n *Node) Abort(err error) { n.fail(err) }
-
-func (n *Node) fail(err error) { n.err = cmp.Or(n.err, err) }
+// Fail stops the validator. Its host calls it for a failure that only the host can see.
+func (n *Node) Fail(err error) { n.err = cmp.Or(n.err, err) }
 
 // Current reports whether the validator has a leader and is keeping up with it.
 // Any goroutine may call it.

@@ -173,7 +173,7 @@ func TestATrimIsTakenOnlyFromAHolderOfThisLog(t *testing.T) {
 		r.OnLinkUp("b")
 		r.OnMessage("b", wire.Bulk, &wire.Message{})
 		r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: logID, Epoch: 1, Trim: &wire.Mark{Index: 99}}})
-		trim, _ := r.trimPoint()
+		trim, _ := r.retention.TrimPoint()
 		return trim.Index
 	}
 	if index := hear(nil); index != 0 {

@@ -33,7 +33,7 @@ func (n *Node) enter(next phase) {
 			Conf: n.State.Cluster().Conf, Applied: n.applied, Tail: n.recovery.tail, SpreadRate: n.options.SpreadRate,
 		})
 		if err != nil {
-			n.fail(err)
+			n.Fail(err)
 			return
 		}
 		n.recovery = recovery{}

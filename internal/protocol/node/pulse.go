@@ -64,7 +64,7 @@ func (n *Node) wasRemoved(peer string) bool {
 
 func (n *Node) pulse() *wire.Pulse {
 	last := n.log.Last()
-	trim, horizon := n.trimPoint()
+	trim, horizon := n.retention.TrimPoint()
 	pulse := &wire.Pulse{
 		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
 		CanLead: n.votes() && n.stopping.IsZero(), Unfit: !n.running() || n.candidacy.Unfit,
@@ -72,7 +72,7 @@ func (n *Node) pulse() *wire.Pulse {
 		Links:      uint32(n.progress.links),
 		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(trim), Horizon: horizon,
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
-		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.expiry.vote,
+		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.retention.Vote,
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 	}
 	if n.running() {

@@ -171,7 +171,7 @@ func (n *Node) place(commit uint64) {
 	}, func() {
 		n.recovery.reading = false
 		if err != nil {
-			n.fail(fmt.Errorf("finding where to resume the log: %w", err))
+			n.Fail(fmt.Errorf("finding where to resume the log: %w", err))
 		} else if n.phase == placing {
 			n.applied = mark
 			n.enter(replaying)
@@ -224,7 +224,7 @@ func (n *Node) readTail(next, end, commit uint64) {
 			r.cutAt = next
 			n.retire("the tail of its log is damaged")
 		case err != nil:
-			n.fail(fmt.Errorf("replaying the log: %w", err))
+			n.Fail(fmt.Errorf("replaying the log: %w", err))
 		default:
 			r.tail = append(r.tail, entries...)
 		}

@@ -28,7 +28,7 @@ func (n *Node) Info() api.Info {
 func (n *Node) Status() api.Status {
 	now, cluster := n.options.Now(), n.State.Cluster()
 	status := api.Status{
-		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.reportedPhase(), Waiting: n.waiting(now), Ready: n.Ingress.Ready(),
+		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.reportedPhase(), Waiting: n.obstacle(now), Ready: n.Ingress.Ready(),
 		RaftID: fmt.Sprintf("%016x", n.peers.Self.RaftID), Term: n.writer.State().Term, Leader: n.knownLeader().Name,
 		FirstPosition: n.Reader.First(), LastPosition: n.applied.Position,
 		BackedUp: cluster.GetBackedUp(), Gateways: n.State.Gateways.Count(), Voters: n.peers.Roster().Voters(),
@@ -36,7 +36,7 @@ func (n *Node) Status() api.Status {
 		Retention: state.Retention(cluster),
 		Tokens:    map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
 	}
-	_, status.ClockAgreed = n.agreedTime(now)
+	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
 	status.Ingress, status.Flow = n.Ingress.Status()
 	for _, token := range cluster.GetTokens() {
@@ -125,8 +125,8 @@ func (n *Node) swappingIn(id uint64) bool {
 	return len(outgoing) > 0 && !slices.Contains(outgoing, id)
 }
 
-// waiting says what keeps the validator from serving, if anything does.
-func (n *Node) waiting(now time.Time) string {
+// obstacle says what keeps the validator from serving, if anything does.
+func (n *Node) obstacle(now time.Time) string {
 	roster := n.peers.Roster()
 	earlierIntact, earlier := n.outgoingVoters(now)
 	switch {

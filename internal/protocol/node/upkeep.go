@@ -11,7 +11,7 @@ func (n *Node) newUpkeep(reserved *reserve.Reserve) *upkeep.Upkeep {
 	o := &n.options
 	return upkeep.New(upkeep.Options{
 		Disk: o.Disk, Reserve: reserved, Log: n.log, State: n.State, ReplayBytes: o.ReplayBytes,
-		Go: o.Host.Go, Now: o.Now, Random: o.Random, Logger: o.Log, Fail: n.fail,
+		Go: o.Host.Go, Now: o.Now, Random: o.Random, Logger: o.Log, Fail: n.Fail,
 		Rotate: func() { n.writer.Alone(n.log.Rotate, nil) },
 		Trimmed: func() {
 			if n.running() {
@@ -32,7 +32,7 @@ func (n *Node) keepUp(now time.Time) {
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(),
 		Applied: n.applied, NeededByPeers: n.applied.Index,
 	}
-	s.TrimPoint, s.Horizon = n.trimPoint()
+	s.TrimPoint, s.Horizon = n.retention.TrimPoint()
 	s.MayDropAside = s.Running && n.votes() && n.raft.CaughtUp()
 	if cluster := n.State.Cluster(); cluster != nil {
 		s.Stagger = n.stagger(cluster)

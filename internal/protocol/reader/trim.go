@@ -1,0 +1,31 @@
+package reader
+
+import (
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// TrimMark returns where a trim through a position ends, rounded down to
+// the end of an entry. It may read the disk.
+func (r *Reader) TrimMark(position uint64) (*wire.Mark, error) {
+	last, _ := r.Applied()
+	if position > last {
+		return nil, api.Errorf(api.Rejected, "the log ends at position %d", last)
+	}
+	if position < r.First() {
+		return &wire.Mark{}, nil
+	}
+	index, err := r.log.IndexOf(position)
+	var mark record.Mark
+	if err == nil {
+		mark, err = r.log.MarkAt(index)
+	}
+	if err == nil && mark.Position > position {
+		mark, err = r.log.MarkAt(index - 1)
+	}
+	if err != nil {
+		return nil, api.Errorf(api.Repairing, "finding position %d: %v", position, err)
+	}
+	return wire.MarkOf(mark), nil
+}

@@ -1,0 +1,129 @@
+// Package retention decides how much of the log is kept: which records this validator finds
+// too old, where the leader should trim, and which trim has committed. Package upkeep deletes them.
+package retention
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/protocol/upkeep"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const voteEvery = 250 * time.Millisecond
+
+// Keeper belongs to the validator's loop.
+type Keeper struct {
+	Log            *logstore.Log
+	State          *state.State
+	Peers          *peers.Table
+	Now, TimeOfDay func() time.Time
+	Logger         *slog.Logger
+
+	Clock upkeep.AgeClock
+	// Vote is for the pulses. It is nil unless there is an age limit.
+	Vote *wire.Expired
+
+	ages    upkeep.Ages
+	votedAt time.Time
+	logged  uint64 // the trim point last logged
+}
+
+// SegmentDate is the date for a segment that is closed now. Any goroutine may call it.
+func (k *Keeper) SegmentDate() time.Time {
+	date := k.Clock.Read(k.Now())
+	// The validator may still go back to release 0.2.0, which ages segments by the time of day.
+	if own := k.TimeOfDay(); k.State.Level() < record.Level3 && own.After(date) {
+		return own
+	}
+	return date
+}
+
+// Tend renews the vote, and logs a trim unless the validator is replaying its log.
+func (k *Keeper) Tend(now time.Time, applied record.Mark, durableCommit uint64, replaying bool) {
+	cluster := k.State.Cluster()
+	if now.Sub(k.votedAt) < voteEvery {
+		return
+	}
+	k.Vote, k.votedAt = nil, now
+	seconds, segments := cluster.GetRetainSeconds(), k.Log.Segments()
+	k.ages.Observe(k.Clock.Read(now), segments, max(applied.Index, durableCommit)) // a limit may be set later
+	if seconds > 0 {
+		k.Vote = &wire.Expired{Seconds: seconds, Position: k.ages.Expired(segments, applied.Index, seconds)}
+	}
+	if trim := cluster.GetTrim().GetPosition(); replaying {
+		k.logged = trim // it is replaying what it has logged before
+	} else if trim > k.logged {
+		k.Logger.Info("trimmed the log", "records", trim-k.logged, "first_position", trim+1)
+		k.logged = trim
+	}
+}
+
+// Due returns where the retention would have the log start, if that has moved.
+func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, due bool) {
+	cluster := k.State.Cluster()
+	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: k.expired(now), Needed: state.BackupLimit(cluster)}
+	if through = limits.TrimPoint(k.Log.Segments(), applied); through.Position <= cluster.Trim.GetPosition() {
+		return through, false
+	}
+	why := "the log is larger than max_bytes"
+	if through.Position <= limits.Expired {
+		why = "the records are older than max_seconds"
+	}
+	k.Logger.Info("retention asks for a trim", "why", why, "through", through.Position)
+	return through, true
+}
+
+// expired is the last position that both the leader and a majority find too old.
+func (k *Keeper) expired(now time.Time) uint64 {
+	own, seconds := k.Vote, k.State.Cluster().RetainSeconds
+	if seconds == 0 || own.GetSeconds() != seconds {
+		return 0
+	}
+	votes := []*wire.Expired{own}
+	for _, p := range k.Peers.Voters(now) {
+		votes = append(votes, p.Pulse.Expired)
+	}
+	return min(own.Position, upkeep.ExpiredByMajority(votes, k.Peers.Roster().Majority(), seconds))
+}
+
+// Preview counts the records that a retention would let go now, and the
+// present one would not. No trim passes the leader's own view, so that is the most.
+func (k *Keeper) Preview(r *api.RetentionChange, applied record.Mark) api.CommandResult {
+	ages, segments := k.ages, k.Log.Segments()
+	trimPoint := func(c *wire.Cluster) uint64 {
+		limits := upkeep.Limits{MaxBytes: c.RetainBytes, Needed: state.BackupLimit(c)}
+		if c.RetainSeconds > 0 {
+			limits.Expired = ages.Expired(segments, applied.Index, c.RetainSeconds)
+		}
+		return max(limits.TrimPoint(segments, applied).Position, c.Trim.GetPosition())
+	}
+	draft := proto.CloneOf(k.State.Cluster())
+	present := trimPoint(draft)
+	state.SetRetention(draft, r)
+	deletes := max(trimPoint(draft), present) - present
+	state.MoveHorizon(draft, k.State.Date())
+	forgets := draft.Horizon.GetPosition() - k.State.Cluster().Horizon.GetPosition()
+	return api.CommandResult{Deletes: deletes, Forgets: forgets, Message: fmt.Sprintf("records that this retention would delete at once: %d", deletes)}
+}
+
+// TrimPoint is the newest committed trim, and horizon for IDs, that any peer has told of.
+// A validator whose disk is too full to take the entry still learns of it this way.
+// A peer with no log is not believed: it may have heard of another log's trim.
+func (k *Keeper) TrimPoint() (trim record.Mark, horizon uint64) {
+	trim, horizon = k.State.Cluster().GetTrim().Value(), k.State.Cluster().GetHorizon().GetPosition()
+	for _, p := range k.Peers.Linked() {
+		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index {
+			trim, horizon = p.Pulse.Trim.Value(), max(horizon, p.Pulse.Horizon)
+		}
+	}
+	return trim, horizon
+}
