@@ -88,14 +88,13 @@ func (m *merchant) ask(method string, t *transfer, wait time.Duration) answer {
 }
 
 // insist repeats a request that gets no answer, or a 503, as the manual says.
-func (m *merchant) insist(method string, t *transfer, tries int) (a answer) {
-	for range tries {
-		if a = m.ask(method, t, patience); a.status != 0 && a.status != http.StatusServiceUnavailable {
-			break
+func (m *merchant) insist(method string, t *transfer) {
+	for range 5 {
+		if a := m.ask(method, t, patience); a.status != 0 && a.status != http.StatusServiceUnavailable {
+			return
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	return a
 }
 
 // trade is one caller. It gives up on some requests, and cancels or repeats others.
@@ -109,16 +108,16 @@ func (m *merchant) trade(ctx context.Context, gap time.Duration) {
 		t := m.newTransfer(size)
 		if rand.N(10) == 0 {
 			m.ask(http.MethodPut, t, rand.N(2*time.Millisecond))
-			m.insist(http.MethodDelete, t, 5)
+			m.insist(http.MethodDelete, t)
 		} else {
-			m.insist(http.MethodPut, t, 5)
+			m.insist(http.MethodPut, t)
 		}
 		all := m.all()
 		t = all[len(all)-1-rand.N(min(len(all), 1<<rand.N(16)))] // recent ones most often
 		var known bool
 		m.note(func() { known = len(t.answers) > 0 && !t.forgotten })
 		if known && m.ask(http.MethodGet, t, patience).status != 0 && rand.N(3) == 0 {
-			m.insist([]string{http.MethodPut, http.MethodDelete}[rand.N(2)], t, 5)
+			m.insist([]string{http.MethodPut, http.MethodDelete}[rand.N(2)], t)
 		}
 		m.busy.RUnlock()
 	}

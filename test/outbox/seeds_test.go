@@ -133,11 +133,11 @@ func TestAProxyLimitDoesNotStallABacklog(t *testing.T) {
 		s.proxy.close()
 		s.proxy.mischief.Store(&mischief{bodyLimit: 64 << 10})
 		if !ordered { // it can never pass, and must hold back no other
-			s.insist(http.MethodPut, s.newTransfer(100<<10), 1)
+			s.insist(http.MethodPut, s.newTransfer(100<<10))
 		}
 		const backlog = 5000
 		for range backlog {
-			s.insist(http.MethodPut, s.newTransfer(1000), 1)
+			s.insist(http.MethodPut, s.newTransfer(1000))
 		}
 		s.proxy.listen()
 		began := time.Now()
