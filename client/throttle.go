@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client/pace"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // idleAfter is how long no write must have been held back before the gateway
@@ -140,7 +141,7 @@ func (t *throttle) land(p permit, took time.Duration, answered bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.line.Land(p.bytes, p.load, took, answered)
-	t.wake()
+	pause.Wake(t.changed)
 }
 
 func (t *throttle) addWaiters(n int) {
@@ -182,7 +183,7 @@ func (t *throttle) answer(results []api.Result) {
 			t.stats.LastSetback = *result
 		}
 	}
-	t.wake()
+	pause.Wake(t.changed)
 }
 
 // skip ends the flight of writes whose results say nothing of the cluster.
@@ -192,14 +193,7 @@ func (t *throttle) skip(writes int) {
 	for range writes {
 		t.pacer.Skip()
 	}
-	t.wake()
-}
-
-func (t *throttle) wake() {
-	select {
-	case t.changed <- struct{}{}:
-	default:
-	}
+	pause.Wake(t.changed)
 }
 
 func (t *throttle) inFlight() int {

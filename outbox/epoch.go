@@ -172,7 +172,7 @@ func (s *sender) watchLog(ctx context.Context) {
 	for ctx.Err() == nil {
 		info, err := s.client.Info(ctx)
 		if errors.As(err, new(*client.EpochError)) {
-			notify(s.rewind)
+			pause.Wake(s.rewind)
 		} else if ctx.Err() == nil {
 			s.health.noteContact(err)
 		}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
@@ -177,9 +178,9 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 		return next, nil
 	})
 	if err == nil && revived {
-		notify(o.sender.rewind)
+		pause.Wake(o.sender.rewind)
 	}
-	notify(o.sender.news)
+	pause.Wake(o.sender.news)
 	return transfer, err
 }
 

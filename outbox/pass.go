@@ -10,6 +10,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // window is what the sender holds in memory: so many calls of the client, each of
@@ -224,7 +225,7 @@ func (p *pass) send(ctx context.Context, claims []*claim) {
 		}
 		end <- err
 		p.ended <- call{claims, err}
-		notify(p.news)
+		pause.Wake(p.news)
 	}()
 }
 
@@ -233,7 +234,7 @@ func (p *pass) noteCommit(c *claim) {
 	defer p.mu.Unlock()
 	p.commits = append(p.commits, c)
 	p.unstored.Add(1)
-	notify(p.news)
+	pause.Wake(p.news)
 }
 
 // recordCommit leaves a commit of a later epoch waiting, because positions of two

@@ -39,7 +39,7 @@ func (o *Outbox) tend(ctx context.Context) {
 			return
 		}
 		if held && !o.store.notices.holdsSending() {
-			notify(o.sender.rewind)
+			pause.Wake(o.sender.rewind)
 		}
 	}
 }

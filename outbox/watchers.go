@@ -1,6 +1,10 @@
 package outbox
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/weirlog/weir/internal/base/pause"
+)
 
 // watchers are the calls that wait for a reference to be settled.
 type watchers struct {
@@ -34,15 +38,7 @@ func (w *watchers) wake(references []string) {
 	defer w.mu.Unlock()
 	for _, reference := range references {
 		for signal := range w.of[reference] {
-			notify(signal)
+			pause.Wake(signal)
 		}
-	}
-}
-
-// notify signals on a channel with room for one, unless a signal is there already.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }

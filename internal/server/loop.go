@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/host"
@@ -94,12 +95,7 @@ func (l *loop) deliver(event linkEvent) {
 	}
 }
 
-func (l *loop) wake() {
-	select {
-	case l.wakeUp <- struct{}{}:
-	default:
-	}
-}
+func (l *loop) wake() { pause.Wake(l.wakeUp) }
 
 // ask runs start on the loop, and waits for the answer that it is to give once,
 // then or later.

@@ -1,4 +1,4 @@
-// Package pause sleeps under a context.
+// Package pause puts a goroutine to sleep, and wakes one that waits for work.
 package pause
 
 import (
@@ -13,4 +13,12 @@ func For(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Wake signals on a channel with room for one, unless a signal is there already.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

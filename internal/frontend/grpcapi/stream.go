@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
@@ -70,14 +71,7 @@ func (w *writeStream) close(cause error) {
 		w.closed, w.cause = true, cause
 	}
 	w.mu.Unlock()
-	w.signal()
-}
-
-func (w *writeStream) signal() {
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	pause.Wake(w.wake)
 }
 
 func (w *writeStream) receive() {
@@ -168,7 +162,7 @@ func (w *writeStream) work() {
 func (w *writeStream) advance(j *job) {
 	if j.halfDone = !j.halfDone; !j.halfDone {
 		w.ready.push(j)
-		w.signal()
+		pause.Wake(w.wake)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // Spec says what to run.
@@ -115,10 +117,7 @@ func (p *Program) watch(r *run) {
 		if err != nil || r.status.Exited() || r.status.Signaled() {
 			break
 		}
-		select {
-		case r.stopped <- struct{}{}:
-		default:
-		}
+		pause.Wake(r.stopped)
 	}
 	defer close(r.exited)
 	p.mu.Lock()

@@ -242,7 +242,7 @@ func (p *peer[M]) consider(control *conn, offer hello) (*link[M], hello) {
 	answer := hello{Lane: wire.Control, Attempt: offer.Attempt}
 	if !p.incumbent.Admits(offer.Stamp.Run, p.linkedRun()) {
 		p.challenger, p.challengerAt = offer.Stamp.Run, control.socket.RemoteAddr()
-		signal(p.doubted)
+		pause.Wake(p.doubted)
 		answer.Stamp.Run = p.linkedRun()
 		return nil, answer
 	}

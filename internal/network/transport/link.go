@@ -85,7 +85,7 @@ func (l *link[M]) send(lane wire.Lane, m M, due time.Time) {
 		box.mu.Lock()
 		box.queue = append(box.queue, queued[M]{m, due})
 		box.mu.Unlock()
-		signal(box.filled)
+		pause.Wake(box.filled)
 	}
 }
 
@@ -110,7 +110,7 @@ func (l *link[M]) sendAtOnce(lane wire.Lane, m M) (sent bool) {
 	if err != nil {
 		l.close(err)
 	} else if !box.clear {
-		signal(box.filled)
+		pause.Wake(box.filled)
 	}
 	return true
 }

@@ -64,7 +64,7 @@ func (p *peer[M]) setAddress(address string) {
 	defer p.mu.Unlock()
 	if p.address != address {
 		p.address, p.incumbent = address, Incumbent{vacant: address == ""}
-		signal(p.doubted)
+		pause.Wake(p.doubted)
 	}
 }
 
@@ -88,7 +88,7 @@ func (p *peer[M]) install(conns [wire.Lanes]*conn) *link[M] {
 		p.newest.close(errReplaced)
 	}
 	p.newest = newLink[M](p.transport.ctx, conns)
-	signal(p.linked)
+	pause.Wake(p.linked)
 	return p.newest
 }
 

@@ -185,11 +185,3 @@ func (t *Transport[M]) deliver(e Event[M]) {
 		t.options.Deliver(e)
 	}
 }
-
-// signal wakes the goroutine that waits on c, which has room for one.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

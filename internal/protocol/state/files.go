@@ -150,11 +150,5 @@ func (s Snapshot) removeOtherPages(folder disk.FS) error {
 	for number, page := range s.Pages {
 		current[pageFile(number, page.Version)] = true
 	}
-	names, err := folder.List()
-	for _, name := range names {
-		if strings.HasPrefix(name, pagePrefix) && !current[name] {
-			err = errors.Join(err, folder.Remove(name))
-		}
-	}
-	return err
+	return disk.RemoveMatching(folder, func(name string) bool { return strings.HasPrefix(name, pagePrefix) && !current[name] })
 }

@@ -56,12 +56,7 @@ func RemoveDerived(fs disk.FS) error { return removeFiles(fs, coarsePrefix) }
 func RemoveAll(fs disk.FS) error { return removeFiles(fs, filePrefix) }
 
 func removeFiles(fs disk.FS, prefix string) error {
-	names, err := fs.List()
-	for _, name := range names {
-		if strings.HasPrefix(name, prefix) {
-			err = errors.Join(err, fs.Remove(name))
-		}
-	}
+	err := disk.RemoveMatching(fs, func(name string) bool { return strings.HasPrefix(name, prefix) })
 	return errors.Join(err, fs.SyncDir())
 }
 
