@@ -47,6 +47,8 @@ type status struct {
 	Retention struct {
 		Bytes   int64 `json:"max_bytes,omitempty"`
 		Seconds int64 `json:"max_seconds,omitempty"`
+		// Remember is how many seconds an ID outlives its record, or -1 for ever.
+		Remember int64 `json:"remember_id_seconds,omitempty"`
 	} `json:"retention"`
 	Flow       backlog `json:"flow"`
 	Ingress    backlog `json:"ingress"`
@@ -65,7 +67,8 @@ func (s status) currentVoters() map[string]bool {
 
 // client speaks the public HTTP API, and never retries.
 type client struct {
-	endpoints []string
+	endpoints []string // the validators
+	proxies   []string // numbered after them
 	token     string
 	log       string // if set, every request names it
 	http      *http.Client
@@ -91,6 +94,13 @@ func newClient(endpoints []string, caFile, token string) (client, error) {
 	return client{endpoints: endpoints, token: token, http: &http.Client{Transport: transport}}, nil
 }
 
+func (c client) url(node int) string {
+	if node < len(c.endpoints) {
+		return c.endpoints[node]
+	}
+	return c.proxies[node-len(c.endpoints)]
+}
+
 func (c client) naming(log uuid) client {
 	c.log = log.String()
 	return c
@@ -112,7 +122,7 @@ func (c client) open(ctx context.Context, node int, path string, body any, consu
 		}
 		method = http.MethodPost
 	}
-	req, err := http.NewRequestWithContext(ctx, method, c.endpoints[node]+path, bytes.NewReader(encoded))
+	req, err := http.NewRequestWithContext(ctx, method, c.url(node)+path, bytes.NewReader(encoded))
 	if err != nil {
 		return exchange, err
 	}
@@ -127,6 +137,7 @@ func (c client) open(ctx context.Context, node int, path string, body any, consu
 	if err == nil {
 		defer resp.Body.Close()
 		exchange.HTTP, exchange.Epoch, exchange.RetryAfter = resp.StatusCode, resp.Header.Get("Weir-Epoch"), resp.Header.Get("Retry-After")
+		exchange.Resent = resp.Header.Get("Weir-Proxy") == "resent"
 		err = consume(exchange, resp.Body)
 	}
 	exchange.End = now()

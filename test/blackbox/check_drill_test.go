@@ -7,7 +7,7 @@ import (
 
 func soundDrill() *drill {
 	at := func(position uint64, reference string) held {
-		return held{entry{position, digest(reference[0]), 1000}, "shop", reference}
+		return held{entry{position, digest(reference[0]), 1000, true}, "shop", reference}
 	}
 	put := func(reference string, position uint64) transfer {
 		return transfer{Reference: reference, Put: 202, Final: outboxAnswer{"committed", position}}

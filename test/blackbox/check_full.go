@@ -69,7 +69,7 @@ func checkNoSpace(f *facts, v *verdict) {
 	for _, fault := range f.fullMajorities() {
 		noticed, said := span{fault.Start + noticeFull, fault.End}, false
 		for _, t := range f.tries {
-			if t.Flaw == "" && t.req.HTTP != 0 && noticed.holds(f.firstSent(t)) && noticed.holds(t.req.End) {
+			if t.Flaw == "" && t.req.HTTP != 0 && !f.proxied(t.req.call) && noticed.holds(f.firstSent(t)) && noticed.holds(t.req.End) {
 				said = said || t.Reason == "no_space"
 				v.expect(t.needNotNameOutage() || t.Outcome == refused && slices.Contains([]string{"no_space", "no_leader", "catching_up"}, t.Reason), t.String)
 			}

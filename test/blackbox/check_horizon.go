@@ -43,3 +43,44 @@ func checkTooOld(f *facts, v *verdict) {
 		}
 	}
 }
+
+// horizon is the highest position that an answer of too_old has named.
+func (f *facts) horizon() highWater {
+	var horizon highWater
+	for _, t := range f.tries {
+		if t.Reason == tooOld {
+			horizon = append(horizon, level{t.req.End, t.Position})
+		}
+	}
+	horizon.settle()
+	return horizon
+}
+
+// checkRemembered takes each too_old as word that its position was trimmed at least as long ago as IDs
+// are remembered. No default read that began since then may have held that position.
+func checkRemembered(f *facts, v *verdict) {
+	remember := time.Duration(f.Header.Initial.Retention.Remember) * time.Second
+	horizon := f.horizon()
+	for _, r := range f.Reads {
+		if through := horizon.before(r.Start + remember); through > 0 && r.isPage() && r.MinPosition == 0 && len(r.Entries) > 0 {
+			v.expect(remember >= 0 && r.Entries[0].Position > through, func() string {
+				return fmt.Sprintf("%v, from position %d, though IDs through %d were too old within %v", r, r.Entries[0].Position, through, remember)
+			})
+		}
+	}
+}
+
+// checkBehindHorizon takes the repeats of IDs that had committed at or before a position which some
+// answer had already called too old. Each gets too_old or its first position, and is never new.
+func checkBehindHorizon(f *facts, v *verdict) {
+	horizon, forgotten := f.horizon(), 0
+	for _, t := range f.tries {
+		if s, ok := f.knownBefore(t.key, t.req.Start); ok && t.Flaw == "" && t.final() && s.Position <= horizon.before(t.req.Start) {
+			if t.Reason == tooOld {
+				forgotten++
+			}
+			v.expect(rightRepeat(t, s) || t.Reason == tooOld && s.Position <= t.Position, func() string { return fmt.Sprintf("%v, but its ID was at %d", t, s.Position) })
+		}
+	}
+	v.figures = append(v.figures, fmt.Sprintf("%d were too old", forgotten))
+}

@@ -57,6 +57,12 @@ func (f filter) wants(r row) bool {
 // With done, that stretch is the rest of the log.
 func checkSearchesWhole(f *facts, v *verdict) {
 	rows := f.rows()
+	var own []uint64 // the background load's records are many, and are not judged
+	for p, r := range rows {
+		if r.gateway != "" {
+			own = append(own, uint64(p))
+		}
+	}
 	for _, s := range f.Searches {
 		if s.HTTP != http.StatusOK {
 			continue
@@ -65,10 +71,15 @@ func checkSearchesWhole(f *facts, v *verdict) {
 		if !s.Done {
 			end = min(end, s.Next)
 		}
-		for p := s.From; p < end; p++ {
+		given := map[uint64]bool{}
+		for _, e := range s.Entries {
+			given[e.Position] = true
+		}
+		from, _ := slices.BinarySearch(own, s.From)
+		to, _ := slices.BinarySearch(own, max(end, s.From))
+		for _, p := range own[from:to] {
 			if s.Filter.wants(rows[p]) {
-				given := slices.ContainsFunc(s.Entries, func(e entry) bool { return e.Position == p })
-				v.expect(given, func() string { return fmt.Sprintf("%v, without position %d, which is %+v", s, p, rows[p]) })
+				v.expect(given[p], func() string { return fmt.Sprintf("%v, without position %d, which is %+v", s, p, rows[p]) })
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"slices"
 )
 
 // checkOut takes the last second of each fault that left some validators unable to serve.
@@ -65,4 +66,61 @@ func checkReplays(f *facts, v *verdict) {
 			v.expect(r.Weight == lastWeight, describe)
 		}
 	}
+}
+
+// checkProxies takes the last second of each fault. While a majority works, each proxy must get new writes
+// committed, and keep nine in ten from the validators that are out. On full disks it must pass on the refusal.
+func checkProxies(f *facts, v *verdict) {
+	for _, fault := range f.Faults {
+		late := span{fault.End - lastPart, fault.End}
+		for proxy := range f.Header.Proxies {
+			var sent, failed, served, noSpace int
+			for _, t := range f.tries {
+				if t.req.Node != len(f.Header.Endpoints)+proxy || !late.holds(t.req.End) {
+					continue
+				}
+				sent++
+				switch {
+				case t.Scope == "validator" || t.Outcome == unanswered || t.Outcome == unsent:
+					failed++
+				case t.Outcome == committed && fault.holds(f.firstSent(t)):
+					served++
+				case t.Reason == "no_space":
+					noSpace++
+				}
+			}
+			describe := func() string {
+				return fmt.Sprintf("%s in the %v before %s, during %q: of %d, %d committed, %d met a validator that was out and %d got no_space",
+					proxyKinds[proxy].command[0], lastPart, clock(fault.End), fault.Name, sent, served, failed, noSpace)
+			}
+			if fault.Full != nil {
+				v.expect(noSpace > 0, describe)
+			} else if fault.Tolerable {
+				v.expect(served > 0 && (len(fault.Out) == 0 || 10*failed <= sent), describe)
+			}
+		}
+	}
+}
+
+// checkOutboxes holds the outboxes to the drill's three promises. It leaves out
+// the transfers whose records were trimmed before anybody had read them.
+func checkOutboxes(f *facts, v *verdict) {
+	d, seen := &drill{}, map[held]bool{}
+	for _, h := range f.Transfers {
+		if !seen[h] {
+			seen[h], d.Log = true, append(d.Log, h)
+		}
+	}
+	first := f.trimmed.before(f.at(stageDone))
+	for _, l := range f.Ledgers {
+		positions := d.positions(l)
+		l.Transfers = slices.DeleteFunc(slices.Clone(l.Transfers), func(t transfer) bool {
+			_, read := f.times[t.Final.Position]
+			return 0 < t.Final.Position && t.Final.Position < first && !read && positions[t.Reference] == nil
+		})
+		d.Ledgers = append(d.Ledgers, l)
+	}
+	checkTransfers(d, v)
+	checkTransferOrder(d, v)
+	checkCancelled(d, v)
 }

@@ -28,6 +28,9 @@ const (
 	reqOut
 	reqDated
 	reqTooOld
+	reqBehind
+	reqProxied
+	reqProxiedNoSpace
 )
 
 // These are UUIDv7s of the first millisecond.
@@ -39,6 +42,7 @@ const (
 	readNoToken
 	readFinal
 	readWhileFull
+	readOldest
 )
 
 // Indexes into its searches.
@@ -70,11 +74,11 @@ func soundHistory() *history {
 	stalled, end := initial, initial
 	stalled.Ready, stalled.Last, stalled.Ingress.Writes = false, 3, 1
 	end.First, end.Last = 2, 7
-	log := []entry{{1, 101, 105}, {2, 102, 205}, {3, 103, 305}, {4, 106, 0}, {5, 109, 7605}, {6, 111, 9105}, {7, 112, 9105}}
+	log := []entry{{1, 101, 105, false}, {2, 102, 205, false}, {3, 103, 305, false}, {4, 106, 0, false}, {5, 109, 7605, false}, {6, 111, 9105, false}, {7, 112, 9105, false}}
 	stored := []byte("the signature of g")
 
 	h := &history{
-		Header: &header{historyVersion, []string{"http://v1"}, initial},
+		Header: &header{historyVersion, []string{"http://v1"}, initial, 1},
 		Marks:  []mark{{stageSteady, ms(1)}, {stageFaults, ms(1000)}, {stageCalm, ms(9000)}, {stageAudit, ms(9500)}, {stageDone, ms(99_000)}},
 		Requests: []request{
 			reqFirst:    sent(answered(100, 110, 200), classLight, "a", 101, result{Outcome: committed, Position: 1}),
@@ -96,6 +100,7 @@ func soundHistory() *history {
 
 			reqDated:  sent(answered(50, 60, 504), classMischief, laterID, 116, result{Outcome: unknown, Reason: "leader_lost"}),
 			reqTooOld: sent(answered(9950, 9960, 410), classMischief, earlierID, 117, result{Outcome: invalid, Reason: tooOld, Position: 1}),
+			reqBehind: sent(answered(9970, 9980, 200), classLight, "a", 101, result{Outcome: committed, Position: 1, Duplicate: true}),
 		},
 		Reads: []read{
 			readDefault:   {call: answered(600, 610, 200), Kind: readPage, From: 1, Entries: slices.Clone(log[:3]), Next: 4, Last: 3},
@@ -103,6 +108,7 @@ func soundHistory() *history {
 			readNoToken:   {call: answered(700, 701, 401), Kind: readAnonymous},
 			readFinal:     {call: answered(9700, 9710, 200), Kind: readAudit, Entries: slices.Clone(log[1:]), Next: 8, Last: 7},
 			readWhileFull: {call: answered(8800, 8810, 200), Kind: readPage, From: 5, Entries: slices.Clone(log[4:5]), Next: 6, Last: 5},
+			readOldest:    {call: answered(9970, 9980, 200), Kind: readPage, Entries: slices.Clone(log[1:2]), Next: 3, Last: 7},
 		},
 		Lookups: []lookup{
 			{call: answered(800, 810, 200), key: key{"light", "a"}, Found: log[0]},
@@ -131,6 +137,13 @@ func soundHistory() *history {
 			{span: span{ms(9000), ms(9400)}, Name: "clocks", Skew: day},
 		},
 		Processes: []process{{span: span{0, ms(99_000)}, LogBytes: 500}},
+		Ledgers:   soundDrill().Ledgers,
+		Transfers: soundDrill().Log,
+	}
+	for _, req := range []int{reqRetried, reqNoSpace} {
+		proxied := h.Requests[req]
+		proxied.Node, proxied.Attempts = 1, slices.Clone(proxied.Attempts)
+		h.Requests = append(h.Requests, proxied)
 	}
 	h.answer(reqFollowing).After = 111
 	h.answer(reqReserved).Trace = stored[:traceBytes]
@@ -213,6 +226,11 @@ var planted = map[string]func(*history){
 	"a validator out of service says so":       func(h *history) { h.answer(reqOut).Scope = "" },
 	"a request for another log is refused":     func(h *history) { h.Strays[0].call = answered(1, 2, 200) },
 	"a command takes effect once, and in turn": func(h *history) { h.Replays[0].Weight = firstWeight },
+
+	"no ID is forgotten early":                         func(h *history) { h.Header.Initial.Retention.Remember = 10 },
+	"no ID commits again behind the horizon":           func(h *history) { h.answer(reqBehind).result = result{Outcome: committed, Position: 8} },
+	"proxies route around faults":                      func(h *history) { h.answer(reqProxied).result = h.answer(reqOut).result },
+	"outboxes get each transfer in once, and in order": func(h *history) { h.Transfers = h.Transfers[:3] },
 }
 
 // alsoPlanted are further ways to break the promises that have several parts.
@@ -222,6 +240,9 @@ var alsoPlanted = []struct {
 }{
 	{"a gateway's key finds its own writes", "a forger is served", func(h *history) { h.Lookups[1].Forged = true }},
 	{"a gateway's key finds its own writes", "the right key is rejected", func(h *history) { h.Lookups[2].Forged = false }},
+	{"proxies route around faults", "a refusal is not passed on", func(h *history) { h.answer(reqProxiedNoSpace).result = result{Outcome: unanswered} }},
+	{"answers carry their status and hint", "a resent write is refused", func(h *history) { h.Requests[reqProxiedNoSpace].Resent = true }},
+	{"outboxes get each transfer in once, and in order", "out of order", func(h *history) { slices.Reverse(h.Ledgers[0].Transfers) }},
 	{"too_old is true and final", "the record is still kept", func(h *history) { h.answer(reqTooOld).Position = 2 }},
 	{"too_old is true and final", "a random ID", func(h *history) { h.answer(reqTooOld).ID = randomID().String() }},
 	{"too_old is true and final", "no later ID was sent", func(h *history) { h.answer(reqDated).ID = "m" }},
@@ -266,7 +287,7 @@ func TestSoundHistoryPasses(t *testing.T) {
 	untrimmed.Samples[1].Status.First = 1
 	untrimmed.Reads[readFinal].Entries = slices.Insert(untrimmed.Reads[readFinal].Entries, 0, untrimmed.Lookups[0].Found)
 	untrimmed.Searches = untrimmed.Searches[:searchTrimmed]
-	untrimmed.Requests = untrimmed.Requests[:reqTooOld]
+	untrimmed.Requests = slices.Delete(untrimmed.Requests, reqTooOld, reqBehind)
 	judge(untrimmed, "untrimmed", verdicts)
 	if report(t.Output(), verdicts, plan{}) != 0 {
 		t.Error("a sound history did not pass")

@@ -46,7 +46,8 @@ func checkMajority(f *facts, v *verdict) {
 
 func checkBlocked(f *facts, v *verdict, fault fault) {
 	for _, t := range f.tries {
-		if !fault.holds(t.req.Start) || !slices.Contains(fault.Blocked, t.req.Node) || t.Outcome == unsent {
+		blocked := slices.Contains(fault.Blocked, t.req.Node) || len(fault.Blocked) == len(f.Header.Endpoints) // then the proxies are too
+		if !fault.holds(t.req.Start) || !blocked || t.Outcome == unsent {
 			continue
 		}
 		if sent := f.firstSent(t); fault.holds(sent) {
@@ -144,7 +145,7 @@ func checkTrimmedIDs(f *facts, v *verdict) {
 
 func checkProvenance(f *facts, v *verdict) {
 	for position, s := range f.log {
-		if position > f.Header.Initial.Last {
+		if position > f.Header.Initial.Last && !s.Foreign {
 			tries := f.byDigest[s.Digest]
 			v.expect(len(tries) > 0 && tries[0].Flaw == "" && tries[0].req.Start < s.by.End, func() string {
 				return fmt.Sprintf("position %d (%v) holds no valid write that had been sent", position, s.by)
@@ -161,7 +162,7 @@ func checkRefusals(f *facts, v *verdict) {
 		}
 		s, inLog := f.placed[t.key]
 		explained := !inLog || s.Digest != t.Digest || slices.ContainsFunc(f.byDigest[t.Digest], func(other try) bool {
-			return other.live() && !other.Duplicate && other.req.Start < s.by.End
+			return other.live() && (!other.Duplicate || other.req.Resent) && other.req.Start < s.by.End
 		})
 		v.expect(explained, func() string {
 			return fmt.Sprintf("%v, and only a refused attempt can have put it at %d", t, s.Position)
@@ -191,14 +192,18 @@ var documented = map[outcome]map[string]int{
 
 func checkAnswers(f *facts, v *verdict) {
 	for _, t := range f.tries {
-		if t.req.HTTP == 0 {
+		proxied := f.proxied(t.req.call)
+		if t.req.HTTP == 0 || proxied && t.Outcome == unanswered && t.req.HTTP >= http.StatusBadGateway {
 			continue
 		}
 		code, ok := documented[t.Outcome][t.Reason]
+		if proxied && code == http.StatusServiceUnavailable && t.req.HTTP == http.StatusTooManyRequests {
+			code = t.req.HTTP // so that nginx tries no other validator
+		}
 		if t.Outcome == refused {
 			ok = ok && t.RetryAfterMS > 0
 		}
-		ok = ok || t.refusedForOrder()
+		ok = (ok || t.refusedForOrder()) && (t.Outcome != refused || !t.req.Resent)
 		if !t.req.Batch || t.req.HTTP != http.StatusOK {
 			seconds := strconv.FormatInt(max((t.RetryAfterMS+999)/1000, 1), 10)
 			ok = ok && t.req.HTTP == code && (t.final() || t.req.RetryAfter == seconds)

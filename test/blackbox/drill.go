@@ -13,8 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/weirlog/weir/internal/lab/ports"
 )
 
 const (
@@ -22,7 +20,10 @@ const (
 	lossTime        = 3 * time.Second // for which writes go on that a restore or a recovery will then lose
 )
 
-var drillFaults = []string{"kill", "kill all", "pause", "pause a majority", "partition", "cut incoming", "slow a majority of disks", "wipe"}
+var drillFaults = []string{
+	"kill", "kill all", "pause", "pause a majority", "partition", "cut incoming", "slow a majority of disks", "wipe",
+	"stall a majority of disks", "all clocks a year ahead",
+}
 
 // driller plays what the recorder cannot, since it changes the epoch or the members: two outboxes
 // write through faults, backups, a restore, a forced recovery and the removal of the leader.
@@ -46,20 +47,15 @@ func runDrill(ctx context.Context, weir, dir string, seed uint64) (seen *drill, 
 		return nil, err
 	}
 	d := &driller{injector: injector{host: h, rng: rand.New(rand.NewPCG(seed, 0))}}
-	base, err := h.ports.ReserveRow(2)
+	d.merchants, err = openMerchants(ctx, h)
+	defer shutAll(d.merchants)
 	if err != nil {
 		return nil, err
 	}
 	trade := newCrew(ctx)
-	for i, gateway := range []string{"unordered", "ordered"} {
-		m := &merchant{host: h, name: gateway, ordered: i == 1, address: ports.Address(base + i)}
-		defer m.shut()
-		defer trade.stop()
-		if err := m.open(ctx); err != nil {
-			return nil, err
-		}
+	defer trade.stop()
+	for _, m := range d.merchants {
 		m.trade(trade)
-		d.merchants = append(d.merchants, m)
 	}
 	for _, step := range []func(context.Context) error{d.backUpAmidFaults, d.restore, d.forceRecovery, d.removeLeader} {
 		if err := errors.Join(step(ctx), ctx.Err()); err != nil {
@@ -161,16 +157,17 @@ func (d *driller) restore(ctx context.Context) error {
 	if err := d.wipe(ctx, &fault{Nodes: []int{node}}); err != nil {
 		return err
 	}
-	if err := d.beginEpoch(ctx, node, uint64(len(d.archive)), "restore", d.backupFolder()); err != nil {
-		return err
-	}
-	for range 200 {
-		old := d.archive[d.rng.IntN(len(d.archive))]
+	return d.beginEpoch(ctx, node, uint64(len(d.archive)), "restore", d.backupFolder())
+}
+
+// resend sends records of the backup again. Every other one is from its end, where the horizon is.
+func (d *driller) resend() {
+	for i := range 400 {
+		old := d.archive[len(d.archive)-1-d.rng.IntN(len(d.archive)>>(i%2))]
 		var answer result
 		_, _ = d.api.withToken("").do(d.rng.IntN(d.size()), "/v1/write", old.write, &answer) // a failure has no outcome
 		d.seen.Resends = append(d.seen.Resends, resend{old.Position, answer})
 	}
-	return nil
 }
 
 // forceRecovery uses the folder of a validator that has missed some writes.
@@ -222,6 +219,7 @@ func (d *driller) beginEpoch(ctx context.Context, node int, owed uint64, args ..
 		change.ReaderExit = exit.ExitCode()
 	}
 	d.seen.Epochs = append(d.seen.Epochs, change)
+	d.resend()
 	return nil
 }
 

@@ -151,8 +151,13 @@ func (f *facts) findStalls() {
 	}
 }
 
+func (f *facts) proxied(c call) bool { return c.Node >= len(f.Header.Endpoints) }
+
 // prompt reports whether the call's validator answered its probes throughout. Only such calls are timed.
 func (f *facts) prompt(c call) bool {
+	if f.proxied(c) {
+		return false
+	}
 	stalls := f.stalls[c.Node]
 	i := sort.Search(len(stalls), func(i int) bool { return stalls[i].End >= c.Start })
 	return i == len(stalls) || stalls[i].Start > c.End

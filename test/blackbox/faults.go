@@ -59,9 +59,13 @@ func (in injector) recipes() []recipe {
 		{"clocks a day ahead", 0, stallTime, in.skewClocks(day), in.heal, nil},
 		{"clocks a day behind", 0, faultTime, in.skewClocks(-day), in.heal, nil},
 		{"all clocks a little ahead", in.size(), time.Second, in.skewClocks(smallSkew), in.heal, nil},
+		{"all clocks a year ahead", in.size(), faultTime, in.skewClocks(366 * day), in.heal, nil},
 		{"no clocks agree", in.size(), 2 * time.Second, in.scatterClocks, in.heal, nil},
 		{"slow disks", 0, faultTime, in.slowDisks, in.heal, nil},
 		{"slow a majority of disks", in.majority(), faultTime, in.slowDisks, in.heal, nil},
+		{"stall disks", 0, stallTime, in.stallDisks(stallTime), in.heal, nil},
+		{"stall a majority of disks", in.majority(), stallTime, in.stallDisks(stallTime), in.heal, nil},
+		{"stall all disks briefly", in.size(), time.Second, in.stallDisks(time.Second), in.heal, nil},
 		{"full disks", 0, faultTime, in.fillDisks, in.heal, nil},
 		in.fillWithoutReserve(),
 		{"wipe", 0, time.Second, in.wipe, in.rejoin, nil},
@@ -180,6 +184,14 @@ func (in injector) cutBulk(_ context.Context, f *fault) error {
 func (in injector) slowDisks(_ context.Context, f *fault) error {
 	in.blockAllIfMajority(f, slowSync)
 	return in.setFaults(f.Nodes, func(l *labFaults) { l.SyncMicros, l.MiBPerS = slowSync.Microseconds(), slowDisk/2 })
+}
+
+// stallDisks has every sync outlast the fault.
+func (in injector) stallDisks(lasts time.Duration) func(context.Context, *fault) error {
+	return func(_ context.Context, f *fault) error {
+		in.blockAllIfMajority(f, lasts)
+		return in.setFaults(f.Nodes, func(l *labFaults) { l.SyncMicros = lasts.Microseconds() })
+	}
 }
 
 func (in injector) fillDisks(_ context.Context, f *fault) error {

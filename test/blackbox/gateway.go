@@ -94,10 +94,10 @@ func (g *gateway) take() []write {
 }
 
 func (g *gateway) deliver(r *recorder, writes []write) {
-	attempts := r.send(r.anyNode(), g.class, writes...)
+	attempts := r.send(r.anyRoute(), g.class, writes...)
 	g.settle(writes, attempts)
 	if w, a := writes[0], attempts[0]; a.Outcome == committed && (g.class == classLight || rand.IntN(8) == 0) {
-		r.keep(w)
+		r.keep(w, a.Position)
 		r.readBack(w.key, a.Position)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const historyVersion = 3
+const historyVersion = 4
 
 // instant is a time in nanoseconds since 1970, kept on the recorder's monotonic clock.
 type instant = time.Duration
@@ -35,12 +35,15 @@ type history struct {
 	Probes    []probe   `json:"probes,omitempty"`
 	Faults    []fault   `json:"faults,omitempty"`
 	Processes []process `json:"processes,omitempty"`
+	Ledgers   []ledger  `json:"ledgers,omitempty"`
+	Transfers []held    `json:"transfers,omitempty"` // the outboxes' records, as often as they were read
 }
 
 type header struct {
 	Version   int      `json:"version"`
 	Endpoints []string `json:"endpoints"`
 	Initial   status   `json:"initial"`
+	Proxies   int      `json:"proxies,omitempty"`
 }
 
 type stage string
@@ -66,13 +69,15 @@ type span struct {
 func (s span) length() time.Duration { return s.End - s.Start }
 func (s span) holds(at instant) bool { return s.Start <= at && at < s.End }
 
-// call is one HTTP exchange with the endpoint whose index is Node. HTTP is 0 if no answer came.
+// call is one HTTP exchange with the endpoint whose index is Node. Proxies are numbered after the validators.
+// HTTP is 0 if no answer came.
 type call struct {
 	span
 	Node       int    `json:"node"`
 	HTTP       int    `json:"http,omitempty"`
 	Epoch      string `json:"epoch,omitempty"`
 	RetryAfter string `json:"retry_after,omitempty"`
+	Resent     bool   `json:"resent,omitempty"` // by a proxy, after a first copy got no answer
 }
 
 type class string
@@ -148,6 +153,8 @@ type entry struct {
 	Position uint64 `json:"p"`
 	Digest   digest `json:"d"`
 	Time     unixMS `json:"t,omitempty"`
+	// Foreign says that an outbox or the background load signed the record, so the history has no attempt at it.
+	Foreign bool `json:"f,omitempty"`
 }
 
 // unixMS is a record's time, or an end of a range. 0 is none.
@@ -349,6 +356,8 @@ func (h *history) merge(part history) {
 	h.Probes = append(h.Probes, part.Probes...)
 	h.Faults = append(h.Faults, part.Faults...)
 	h.Processes = append(h.Processes, part.Processes...)
+	h.Ledgers = append(h.Ledgers, part.Ledgers...)
+	h.Transfers = append(h.Transfers, part.Transfers...)
 }
 
 // at returns when a stage began, or 0 if it never did.

@@ -127,10 +127,21 @@ func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file s
 	if err := h.setUp(ctx, s); err != nil {
 		return "", err
 	}
-	return h.out.file.Name(), record(ctx, h.api, h.out, 1, script{
+	if p.deploy != "" {
+		stop, err := startProxies(ctx, &h.api, p.deploy, dir, "")
+		defer stop()
+		if err != nil {
+			return "", err
+		}
+	}
+	play := script{
 		faults:  func(ctx context.Context) error { return injector{host: h, busyHost: p.busyHost}.inject(ctx, p, seed) },
 		drained: func() error { return h.speedUp(h.everyone()) },
-	})
+	}
+	if p.outboxes {
+		play.outboxes = h
+	}
+	return h.out.file.Name(), record(ctx, h.api, h.out, 1, play)
 }
 
 func recordCommand(ctx context.Context, args []string) error {
@@ -139,6 +150,8 @@ func recordCommand(ctx context.Context, args []string) error {
 	ca := flags.String("ca", "", "the `file` that vouches for them")
 	file := flags.String("out", "history.jsonl", "the history `file` to write")
 	window := flags.Duration("faults", time.Minute, "the `time` left for faults, from 10 s into the rush; SIGUSR1 ends it early")
+	deploy := flags.String("deploy", "", "also send through nginx and HAProxy, started here with the files of this `folder`")
+	weir := flags.String("weir", "", "also run two outboxes with this `program`, in the folder of the CA's file, which must have profile.yaml")
 	scale := flags.Int("scale", 1, "multiplies the rush of about 6,500 writes a second")
 	if err := flags.Parse(args); err != nil || *endpoints == "" || *scale < 1 || flags.NArg() > 0 {
 		return errors.New(usage)
@@ -147,17 +160,27 @@ func recordCommand(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	if *deploy != "" {
+		stop, err := startProxies(ctx, &api, *deploy, filepath.Dir(*file), *ca)
+		defer stop()
+		if err != nil {
+			return err
+		}
+	}
 	out, err := createHistory(*file)
 	if err != nil {
 		return err
 	}
 	faulting, stop := signal.NotifyContext(ctx, syscall.SIGUSR1)
 	defer stop()
-	err = record(ctx, api, out, *scale, script{faults: func(ctx context.Context) error {
+	play := script{faults: func(ctx context.Context) error {
 		sleep(faulting, *window)
 		return ctx.Err()
-	}})
-	return errors.Join(err, out.close())
+	}}
+	if *weir != "" {
+		play.outboxes = &host{weir: *weir, dir: filepath.Dir(*ca), api: api}
+	}
+	return errors.Join(record(ctx, api, out, *scale, play), out.close())
 }
 
 func checkFiles(files []string, p plan) (int, error) {

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/weirlog/weir/internal/lab/ports"
 )
 
 const (
@@ -41,6 +43,22 @@ type merchant struct {
 type outboxAnswer struct {
 	State    string `json:"state"`
 	Position uint64 `json:"position,omitempty"`
+}
+
+// openMerchants starts an outbox and an ordered one. Shut those that it returns, even if it fails.
+func openMerchants(ctx context.Context, h *host) (merchants []*merchant, err error) {
+	base, err := h.ports.ReserveRow(2)
+	for i := 0; i < 2 && err == nil; i++ {
+		m := &merchant{host: h, name: fmt.Sprintf("%s%x", outboxPrefix, randomBytes(4)), ordered: i == 1, address: ports.Address(base + i)}
+		merchants, err = append(merchants, m), m.open(ctx)
+	}
+	return merchants, err
+}
+
+func shutAll(merchants []*merchant) {
+	for _, m := range merchants {
+		m.shut()
+	}
 }
 
 func (m *merchant) file(suffix string) string { return filepath.Join(m.dir, m.name+suffix) }

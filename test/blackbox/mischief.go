@@ -19,7 +19,7 @@ func (r *recorder) makeMischief(c *crew) {
 			}
 		})
 	}
-	send := func(writes ...write) { r.send(r.anyNode(), classMischief, writes...) }
+	send := func(writes ...write) { r.send(r.anyRoute(), classMischief, writes...) }
 	race := func(a, b write) {
 		var wg sync.WaitGroup
 		wg.Go(func() { send(a) })
@@ -29,6 +29,10 @@ func (r *recorder) makeMischief(c *crew) {
 	for range 3 { // so that one held up by a paused validator does not stop the rest
 		play(100*time.Millisecond, func(_ *gateway, old write) { send(old) })
 		play(200*time.Millisecond, func(_ *gateway, old write) { send(r.altered(old)) })
+		play(100*time.Millisecond, func(_ *gateway, _ write) {
+			w := r.keptNear(r.first.Load())
+			race(w, r.altered(w))
+		})
 		play(200*time.Millisecond, func(g *gateway, old write) { send(spoil(g, old)) })
 		play(300*time.Millisecond, func(g *gateway, _ write) {
 			w := g.fresh()
@@ -45,9 +49,10 @@ func (r *recorder) makeMischief(c *crew) {
 	}
 	// A clock that is far ahead must not make its gateway's other IDs too old. One that is behind may get that answer.
 	play(200*time.Millisecond, func(g *gateway, _ write) {
-		w := g.sign(datedID(time.Now().Add([]time.Duration{-time.Hour, 365 * day}[rand.IntN(2)])), randomBytes(32))
-		if r.send(r.anyNode(), classMischief, w)[0].Outcome == committed {
-			r.keep(w)
+		skews := []time.Duration{-time.Hour, 5 * time.Second, 20 * time.Second, day, 365 * day}
+		w := g.sign(datedID(time.Now().Add(skews[rand.IntN(len(skews))])), randomBytes(32))
+		if a := r.send(r.anyRoute(), classMischief, w)[0]; a.Outcome == committed {
+			r.keep(w, a.Position)
 		} else {
 			send(w) // an answer of too_old is final
 		}

@@ -42,7 +42,7 @@ func (r *recorder) writeInOrder(c *crew) {
 }
 
 func (r *recorder) sendOrdered(o order, writes []write) []attempt {
-	return r.post(r.anyNode(), request{Class: classOrdered, Batch: true, Order: &o}, writes)
+	return r.post(r.anyRoute(), request{Class: classOrdered, Batch: true, Order: &o}, writes)
 }
 
 func chained(writes ...write) []write {

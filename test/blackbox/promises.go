@@ -44,6 +44,8 @@ var promises = []promise{
 	{"a reused ID is a conflict", checkConflicts},
 	{"IDs outlive a trim", checkTrimmedIDs},
 	{"too_old is true and final", checkTooOld},
+	{"no ID is forgotten early", checkRemembered},
+	{"no ID commits again behind the horizon", checkBehindHorizon},
 	{"only retention trims", checkTrims},
 	{"the log holds only what was sent", checkProvenance},
 	{"a refused attempt never commits", checkRefusals},
@@ -62,6 +64,8 @@ var promises = []promise{
 	{"a validator out of service says so", checkOut},
 	{"a request for another log is refused", checkStrays},
 	{"a command takes effect once, and in turn", checkReplays},
+	{"proxies route around faults", checkProxies},
+	{"outboxes get each transfer in once, and in order", checkOutboxes},
 	{"the epoch stays", checkEpoch},
 	{"no crash, and no flood of output", checkProcesses},
 }

@@ -8,12 +8,16 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 )
 
 const (
 	tailCount   = 3
 	tailStretch = 500 // records in one line of the history
+
+	outboxPrefix     = "outbox-"
+	backgroundPrefix = "background-" // of the gateways of a weir bench that runs beside the recorder
 )
 
 // logRecord is the API's Record.
@@ -25,11 +29,19 @@ type logRecord struct {
 }
 
 func (l logRecord) entry() entry {
-	e := entry{Position: l.Position, Digest: l.digest()}
+	e := entry{Position: l.Position, Digest: l.digest(), Foreign: strings.HasPrefix(l.Gateway, outboxPrefix) || strings.HasPrefix(l.Gateway, backgroundPrefix)}
 	if l.Time != nil {
 		e.Time = unixMS(l.Time.UnixMilli())
 	}
 	return e
+}
+
+// note records what an outbox's record holds, and returns any record's entry.
+func (r *recorder) note(l logRecord) entry {
+	if strings.HasPrefix(l.Gateway, outboxPrefix) {
+		r.out.add(history{Transfers: []held{l.held()}})
+	}
+	return l.entry()
 }
 
 // watch starts the readers, and the sampling of each validator.
@@ -42,6 +54,7 @@ func (r *recorder) watch(c *crew) {
 		c.repeat(100*time.Millisecond, func() {
 			if s, ok := r.api.status(node); ok {
 				r.applied[node].Store(s.Status.Last)
+				r.first.Store(s.Status.First)
 				r.out.add(history{Samples: []sample{s}})
 			}
 		})
@@ -59,10 +72,11 @@ func (r *recorder) watch(c *crew) {
 			}
 		})
 	}
+	c.repeat(100*time.Millisecond, func() { r.readPage(r.anyNode(), readPage, 0, 1, 0) }) // shows how early a record was still held
 	for range tailCount {
 		c.start(func(ctx context.Context) {
 			for from := uint64(0); sleep(ctx, 50*time.Millisecond); {
-				from = r.tail(ctx, r.anyNode(), from)
+				from = r.tail(ctx, r.anyRoute(), from)
 			}
 		})
 	}
@@ -70,7 +84,7 @@ func (r *recorder) watch(c *crew) {
 
 // readBack sometimes asks any validator, at once, for a write that has just been acknowledged.
 func (r *recorder) readBack(k key, position uint64) {
-	switch node := r.anyNode(); rand.IntN(12) {
+	switch node := r.anyRoute(); rand.IntN(12) {
 	case 0:
 		r.lookUp(node, k, 0)
 	case 1:
@@ -100,7 +114,7 @@ func (r *recorder) readPage(node int, kind readKind, from uint64, limit int, min
 	exchange, _ := reader.do(node, fmt.Sprintf("/v1/records?from=%d&limit=%d&min_position=%d", from, limit, minPosition), nil, &reply)
 	page := read{call: exchange, failure: reply.failure, Kind: kind, From: from, MinPosition: minPosition, Next: reply.Next, Last: reply.Last}
 	for _, rec := range reply.Records {
-		page.Entries = append(page.Entries, rec.entry())
+		page.Entries = append(page.Entries, r.note(rec))
 	}
 	r.out.add(history{Reads: []read{page}})
 	return page
@@ -175,7 +189,7 @@ func (r *recorder) tail(ctx context.Context, node int, from uint64) uint64 {
 				stretch.failure = *item.Error
 				return nil
 			}
-			if stretch.Entries = append(stretch.Entries, item.entry()); len(stretch.Entries) == tailStretch {
+			if stretch.Entries = append(stretch.Entries, r.note(item.logRecord)); len(stretch.Entries) == tailStretch {
 				flush(exchange)
 			}
 		}

@@ -30,6 +30,8 @@ type script struct {
 	faults func(context.Context) error
 	// drained, if set, runs once the backlog's drain has been timed.
 	drained func() error
+	// outboxes, if set, is where to run two outboxes that trade during the faults.
+	outboxes *host
 }
 
 // recorder plays gateways and readers, and writes down what they see. It judges nothing.
@@ -41,6 +43,7 @@ type recorder struct {
 	gateways map[string]*gateway
 	orderly  []*gateway      // these write only in order
 	highest  atomic.Uint64   // the highest position acknowledged
+	first    atomic.Uint64   // the first position that some validator last said that it held
 	applied  []atomic.Uint64 // what each validator last said that it had applied
 
 	mu   sync.Mutex
@@ -75,6 +78,19 @@ func record(ctx context.Context, api client, out *historyWriter, scale int, play
 	r.startSearches(quiet)
 	quiet.repeat(time.Second, r.replayCommands)
 	quiet.repeat(200*time.Millisecond, r.goAstray)
+	var merchants []*merchant
+	if play.outboxes != nil {
+		var err error
+		merchants, err = openMerchants(ctx, play.outboxes)
+		defer shutAll(merchants)
+		defer loud.stop()
+		if err != nil {
+			return err
+		}
+		for _, m := range merchants {
+			loud.repeat(10*time.Millisecond, m.sell)
+		}
+	}
 	if err := play.faults(ctx); err != nil {
 		return err
 	}
@@ -91,6 +107,9 @@ func record(ctx context.Context, api client, out *historyWriter, scale int, play
 		if err := play.drained(); err != nil {
 			return err
 		}
+	}
+	for _, m := range merchants {
+		out.add(history{Ledgers: []ledger{m.settle(ctx)}})
 	}
 	await(ctx, rejoinLimit, r.whole)
 	out.mark(stageAudit)
@@ -112,7 +131,7 @@ func (r *recorder) register(scale int) error {
 	if err != nil {
 		return err
 	}
-	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status}})
+	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status, len(r.api.proxies)}})
 	r.log, r.epoch = log, leader.Status.Epoch
 	r.gateways, r.orderly = newGateways(log, scale), newOrderlyGateways(log)
 	var signers []signer
@@ -131,6 +150,14 @@ func (r *recorder) addGateways(node int, signers ...signer) error {
 }
 
 func (r *recorder) anyNode() int { return rand.IntN(len(r.api.endpoints)) }
+
+// anyRoute is a proxy one time in three, if there are any.
+func (r *recorder) anyRoute() int {
+	if len(r.api.proxies) > 0 && rand.IntN(3) == 0 {
+		return len(r.api.endpoints) + rand.IntN(len(r.api.proxies))
+	}
+	return r.anyNode()
+}
 
 func (r *recorder) drained() bool {
 	for node := range r.api.endpoints {
@@ -189,7 +216,8 @@ func (r *recorder) post(node int, req request, writes []write) []attempt {
 	return req.Attempts
 }
 
-func (r *recorder) keep(w write) {
+func (r *recorder) keep(w write, position uint64) {
+	w.position = position
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.kept) < keptLimit {
@@ -207,6 +235,17 @@ func (r *recorder) anyKept() (write, bool) {
 		return write{}, false
 	}
 	return r.kept[rand.IntN(len(r.kept))], true
+}
+
+// keptNear returns the closest to a position, on either side, of some acknowledged writes.
+func (r *recorder) keptNear(position uint64) (closest write) {
+	distance := func(w write) uint64 { return max(w.position, position) - min(w.position, position) }
+	for i := range 100 {
+		if w, _ := r.anyKept(); i == 0 || distance(w) < distance(closest) {
+			closest = w
+		}
+	}
+	return closest
 }
 
 // audit reads all that each validator holds, then asks again about writes of every age.

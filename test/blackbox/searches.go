@@ -82,7 +82,7 @@ func (r *recorder) searchPages(f filter) {
 		exchange, _ := r.api.naming(r.log).do(r.anyNode(), "/v1/records?limit=100&"+f.query(from), nil, &reply) // a failure shows as HTTP 0
 		page := read{call: exchange, failure: reply.failure, Kind: readPage, From: from, Next: reply.Next, Last: reply.Last}
 		for _, rec := range reply.Records {
-			page.Entries = append(page.Entries, rec.entry())
+			page.Entries = append(page.Entries, r.note(rec))
 		}
 		r.out.add(history{Searches: []search{{page, f, reply.Done}}})
 		if reply.Done || reply.Next > reply.Last {
@@ -117,7 +117,7 @@ func (r *recorder) searchTail(ctx context.Context, f filter, from uint64) {
 			case line.Next > 0:
 				s.Next, s.Last, s.Done = line.Next, line.Last, line.Done
 			default:
-				s.Entries, s.Next = append(s.Entries, line.entry()), line.Position+1
+				s.Entries, s.Next = append(s.Entries, r.note(line.logRecord)), line.Position+1
 			}
 		}
 	})

@@ -54,8 +54,9 @@ type write struct {
 	Signature  []byte `json:"signature"`
 	KeyVersion uint32 `json:"key_version,omitempty"`
 
-	flaw  string
-	after digest
+	flaw     string
+	after    digest
+	position uint64 // once it has been acknowledged
 }
 
 func (w write) digest() digest {
