@@ -49,6 +49,7 @@ func (in injector) recipes() []recipe {
 		{"pause", 0, faultTime, in.pause, resume, nil},
 		{"pause a majority", in.majority(), faultTime, in.pause, resume, nil},
 		{"partition", 0, stallTime, in.partition, in.heal, in.askReady},
+		{"a stall in a partition", 0, faultTime, in.stallInPartition, in.heal, in.askReady},
 		{"cut outgoing", 0, faultTime, in.cutOutgoing, in.heal, nil},
 		{"cut incoming", 0, faultTime, in.cutIncoming, in.heal, nil},
 		{"cut bulk traffic", 1, faultTime, in.cutBulk, in.heal, nil},
@@ -165,6 +166,15 @@ func (in injector) pause(_ context.Context, f *fault) error {
 
 func (in injector) partition(ctx context.Context, f *fault) error {
 	return errors.Join(in.cutOutgoing(ctx, f), in.cutIncoming(ctx, f))
+}
+
+// stallInPartition makes the majority slow for a moment, so that a proxy finds fault with every validator.
+func (in injector) stallInPartition(ctx context.Context, f *fault) error {
+	err := in.partition(ctx, f)
+	sleep(ctx, 2*time.Second)
+	err = errors.Join(err, in.setFaults(in.others(f.Nodes), func(l *labFaults) { l.SyncMicros, l.Mute = 2*slowSync.Microseconds(), names(f.Nodes) }))
+	sleep(ctx, 2*time.Second)
+	return errors.Join(err, in.cutIncoming(ctx, f))
 }
 
 func (in injector) cutOutgoing(_ context.Context, f *fault) error {

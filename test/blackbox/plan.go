@@ -30,7 +30,7 @@ var (
 			"stop gracefully", "cut outgoing", "cut incoming", "cut bulk traffic", "slow disks",
 			"full disks", "fill a majority of disks, without reserves", "old copy in an empty folder",
 			"delay", "delay everywhere", "thin links", "a follower's thin link", "clocks a day ahead", "clocks a day behind",
-			"all clocks a year ahead", "stall disks", "stall a majority of disks", "stall all disks briefly",
+			"all clocks a year ahead", "stall disks", "stall a majority of disks", "stall all disks briefly", "a stall in a partition",
 		},
 		// With few faults, it is otherwise luck whether a write waits long enough to count
 		// against the bound, and whether a minority fails while all the others are current.
