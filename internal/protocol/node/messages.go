@@ -24,7 +24,7 @@ func (n *Node) OnLinkDown(peer string) {
 	if n.leading != nil {
 		n.leading.OnLinkDown(peer)
 	}
-	n.transfers.fetcher.OnLinkDown(peer)
+	n.transfers.OnLinkDown(peer)
 }
 
 // OnMessage takes a message from a peer.
@@ -47,7 +47,7 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:
-		n.transfers.fetcher.OnFetched(peer, m.Fetched)
+		n.transfers.OnFetched(peer, m.Fetched)
 	case m.Open != nil && !n.State.Cluster().GetRoster().Member(peer).Has(from.Pulse.RaftId):
 		// Only a member has a ceiling, so only a member gets a session.
 	default:

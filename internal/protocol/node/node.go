@@ -28,6 +28,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/retention"
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/protocol/transfer"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/batches"
@@ -109,7 +110,8 @@ type Node struct {
 	recovery   recovery
 	leading    *leader.Leader // nil unless it leads
 	commands   leader.Forwarder
-	transfers  transfers
+	transfers  *transfer.Planner
+	server     transfer.Server
 	upkeep     *upkeep.Upkeep
 	retention  *retention.Keeper
 	progress   progress
@@ -157,13 +159,13 @@ func Open(o Options) (*Node, error) {
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
-	n.transfers = n.newTransfers()
 	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now, o.AheadBytes)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.retention.Log, n.retention.Peers = log, n.peers
 	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}
 	n.Reader.TimeOfDay = n.clock.shown
+	n.transfers, n.server = n.newPlanner(), transfer.Server{Go: o.Host.Go}
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
 		OnOutboxReport: n.outboxes.Take,

@@ -102,6 +102,10 @@ func (n *Node) replaceState(snapshot state.Snapshot, done func(error)) {
 // replaceLog drops the log, which ends before base or parts from the cluster's
 // by then. The state and the sealed IDs must reach base.
 func (n *Node) replaceLog(base record.Mark) {
+	if n.recovery.blockedAt != 0 {
+		// It has acknowledged entries past the damage, which no peer can mend.
+		n.retireKeeping("its log is damaged below the others' trim point", n.applied.Index)
+	}
 	n.stopRaft()
 	n.recovery.held = true
 	n.writer.Alone(func() error { return n.log.Reset(base) }, func() {

@@ -20,5 +20,5 @@ func (n *Node) Serve(request *wire.Fetch, done func(*wire.Fetched)) {
 		committed = max(committed, min(n.writer.Durable().Commit, n.log.Last().Index))
 	}
 	holdings := transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Applied: n.applied, Committed: committed}
-	n.transfers.server.Serve(holdings, request, done)
+	n.server.Serve(holdings, request, done)
 }

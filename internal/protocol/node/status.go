@@ -67,7 +67,7 @@ func (n *Node) storageStatus() api.StorageStatus {
 	status := api.StorageStatus{
 		LogBytes: n.log.Bytes(), FreeBytes: n.upkeep.FreeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
 		ScrubAgeSeconds: n.upkeep.ScrubAge(n.options.Now()).Seconds(),
-		Damaged:         len(n.log.Damaged()), Repairs: n.transfers.repairs, Transfers: n.transfers.resets,
+		Damaged:         len(n.log.Damaged()), Repairs: n.transfers.Repairs, Transfers: n.transfers.Resets,
 	}
 	if n.running() {
 		status.UncommittedWrites = n.raft.UncommittedWrites()
@@ -138,8 +138,8 @@ func (n *Node) obstacle(now time.Time) string {
 		return "the cluster does not list it: run `weir validator add`, or shut it down"
 	case !n.running() && n.recovery.blockedAt != 0:
 		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.recovery.blockedAt)
-	case !n.running() && !n.reachesBase() && n.transfers.fetcher.Trouble() != nil:
-		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.fetcher.Source(), n.transfers.fetcher.Trouble())
+	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:
+		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case !n.running() && !n.reachesBase():
 		return "it is fetching a checkpoint or IDs from a peer"
 	case n.phase < checking:

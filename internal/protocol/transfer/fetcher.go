@@ -1,6 +1,6 @@
 // Package transfer moves what Raft cannot bring between validators: the state,
-// sealed IDs, and good copies of damaged entries. A Fetcher asks for pieces, with
-// timeouts and failover, and a Server gives them.
+// sealed IDs, and good copies of damaged entries. A Planner picks the pieces, a Fetcher
+// asks for them with timeouts and failover, and a Server gives them.
 package transfer
 
 import (

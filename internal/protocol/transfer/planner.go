@@ -1,0 +1,190 @@
+package transfer
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Planner works out what a validator lacks, and has its Fetcher get that.
+type Planner struct {
+	Fetcher
+	Log    *logstore.Log
+	State  *state.State
+	Peers  *peers.Table
+	Logger *slog.Logger
+	// CheckPeer fails for a peer's state that this folder must not take.
+	CheckPeer    func(*wire.Cluster) error
+	ReplaceState func(snapshot state.Snapshot, done func(error))
+	ReplaceLog   func(base record.Mark)
+
+	// Repairs counts mended entries, and Resets the times that the log was replaced.
+	Repairs, Resets uint64
+
+	assembly state.Assembly
+	// unsealableThrough is the last position of any damaged entry that was found below the trim point.
+	unsealableThrough uint64
+}
+
+// Situation is how the validator stands at a tick.
+type Situation struct {
+	// Index is nil while it has no log.
+	Index   *ids.Index
+	Applied uint64
+	// Busy is set while something else is changing its folder.
+	Busy bool
+	// CannotReach reports that its log will never come to a mark by itself.
+	CannotReach func(record.Mark) bool
+}
+
+// Advance asks for the next thing that the validator lacks, if there is any.
+func (p *Planner) Advance(now time.Time, s Situation) {
+	p.Expire(now, p.Peers.RoundTrip())
+	if s.Busy || !p.TakeTurn(now) {
+		return
+	}
+	base, mustReset := p.baseToReach(now, s)
+	sealedByPeers := max(base.Position, p.unsealable(s.Applied))
+	switch {
+	case s.Index == nil || p.State.Index() < p.Log.Base().Index:
+		p.askForState(now, s)
+	case s.Index.Sealed() < base.Position && mustReset:
+		p.askForIDs(s.Index, base.Position)
+	case s.Index.Sealed() < sealedByPeers && !mustReset && !p.repairsTurn():
+		p.askForIDs(s.Index, sealedByPeers)
+	case mustReset && p.State.Index() < base.Index:
+		p.askForState(now, s)
+	case mustReset:
+		p.Resets++
+		p.ReplaceLog(base)
+	default:
+		if damaged := p.Log.Damaged(); len(damaged) > 0 {
+			// Damage that cannot be mended yet must not hold up the rest.
+			p.ask(now, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: damaged[p.Random.IntN(len(damaged))].Index}, p.repair)
+		}
+	}
+}
+
+// unsealable is the position through which only peers may be able to give sealed IDs. Once they have
+// trimmed an entry that is damaged here, nothing mends it, and without its IDs this log could never be trimmed.
+func (p *Planner) unsealable(applied uint64) uint64 {
+	trimmed := min(p.State.Cluster().GetTrim().GetIndex(), applied)
+	for _, damaged := range p.Log.Damaged() {
+		if damaged.Index <= trimmed {
+			p.unsealableThrough = max(p.unsealableThrough, damaged.Position)
+		}
+	}
+	return p.unsealableThrough
+}
+
+// repairsTurn keeps IDs that no peer can give yet from holding up the repair of entries.
+func (p *Planner) repairsTurn() bool {
+	return p.Trouble() != nil && len(p.Log.Damaged()) > 0 && p.Random.IntN(2) == 0
+}
+
+// baseToReach is where the log must start: its own base, or the leader's if the
+// entries up to that can no longer be had.
+func (p *Planner) baseToReach(now time.Time, s Situation) (base record.Mark, mustReset bool) {
+	if leader := p.leadingPeer(now); leader != nil {
+		theirs := leader.Pulse.Base.Value()
+		if theirs.Index > s.Applied && s.CannotReach(theirs) {
+			return theirs, true
+		}
+	}
+	return p.Log.Base(), false
+}
+
+func (p *Planner) leadingPeer(now time.Time) (leader *peers.Peer) {
+	for _, peer := range p.Peers.Members(now) {
+		if peer.In(api.PhaseLeader) && (leader == nil || peer.Pulse.Term > leader.Pulse.Term) {
+			leader = peer
+		}
+	}
+	return leader
+}
+
+// ask prefers the leader as a source.
+func (p *Planner) ask(now time.Time, request *wire.Fetch, take func(*wire.Fetched)) {
+	if p.Peers.Roster().Member(p.Peers.Self.Name) == nil {
+		return
+	}
+	holders := slices.DeleteFunc(p.Peers.Members(now), func(peer *peers.Peer) bool { return peer.In(api.PhaseEmpty) })
+	first := max(slices.Index(holders, p.leadingPeer(now)), 0)
+	want := Want{Request: request, Take: take}
+	for _, peer := range slices.Concat(holders[first:], holders[:first]) {
+		want.Sources = append(want.Sources, peer.Name)
+	}
+	p.Ask(now, want)
+}
+
+func (p *Planner) askForState(now time.Time, s Situation) {
+	if request := p.assembly.Next(); request != nil {
+		p.ask(now, request, func(answer *wire.Fetched) {
+			if request.Piece == wire.Fetch_CHECKPOINT {
+				p.Done(p.onCheckpoint(answer.Checkpoint))
+			} else {
+				p.Done(p.assembly.OnPage(int(request.At), answer.Page))
+			}
+		})
+	} else if snapshot := p.assembly.Take(); s.Index == nil || snapshot.Checkpoint.Index > p.State.Index() {
+		p.ReplaceState(snapshot, p.Done)
+	}
+}
+
+func (p *Planner) askForIDs(index *ids.Index, through uint64) {
+	var request []byte
+	p.Store(func() error { request = index.Want(through); return nil }, func(error) {
+		if request != nil {
+			p.ask(p.Now(), &wire.Fetch{Piece: wire.Fetch_IDS, Ids: request}, func(answer *wire.Fetched) {
+				p.Store(func() error { return index.Accept(answer.Ids) }, p.Done)
+			})
+		}
+	})
+}
+
+func (p *Planner) onCheckpoint(checkpoint *wire.Checkpoint) error {
+	err := state.CheckFormat(checkpoint)
+	if err == nil {
+		err = p.CheckPeer(checkpoint.Cluster)
+	}
+	switch {
+	case err != nil:
+		return err
+	case p.State.Cluster() != nil && checkpoint.Index <= p.State.Index() || checkpoint.Index < p.Log.Base().Index:
+		return errors.New("its checkpoint is too old")
+	}
+	p.assembly.OnCheckpoint(checkpoint, p.State.Snapshot().Pages)
+	return nil
+}
+
+func (p *Planner) repair(answer *wire.Fetched) {
+	damaged, mended := p.Log.Damaged(), uint64(0)
+	p.Store(func() error {
+		for _, e := range answer.Entries {
+			if slices.ContainsFunc(damaged, func(m record.Mark) bool { return m.Index == e.GetIndex() && m.Term == e.GetTerm() }) {
+				if err := p.Log.Repair(e); err != nil {
+					return err
+				}
+				mended++
+			}
+		}
+		if mended == 0 {
+			return errors.New("it holds another entry at that index")
+		}
+		return nil
+	}, func(err error) {
+		if p.Repairs += mended; mended > 0 {
+			p.Logger.Warn("repaired damaged entries from a peer", "entries", mended, "peer", p.Source())
+		}
+		p.Done(err)
+	})
+}
