@@ -15,3 +15,23 @@ No other layout was built.
 ## What it gained
 
 At `671b26e` the node had 103 methods in 2,304 lines, with the release's new features included. The aim had been half. What remains is start-up, identity and the status, which all read the same phase, log and peers.
+
+## The second pass, for release 0.3.0
+
+The aims were a smaller node, each thing written once, and 2,000 fewer lines of source.
+
+- **Three more duties left the node:** `retention`, the choice of what to fetch (`transfer.Planner`), and the time of day. Their moves left the traces of 60 seeds unchanged. Each move adds a few lines, since what a method read from the node has to be handed over.
+- **A layer `base` holds what several layers had each written:** sleeping under a context, replacing a small file, scanning protobuf, and the fixed hints of requests that are refused whole. The hints of writes depend on the load, and stay in `flow`.
+- **Words have one meaning.** A *chain* is an ordered request's writes, and a *level* is a log's format. The ID index has a *tiling*, *heights*, *size classes* and *staged* runs.
+
+The 2,000 lines were missed by far: all the deletions together came to about 300. The guess was that a tree which had grown by a third held much dead and doubled code. `deadcode` found no unreachable function outside tests, a search by types found no option that nothing sets, and the longest repeats were of a dozen lines. What is large serves a documented behaviour or a measured figure. These were weighed, and kept:
+
+| Candidate | Lines, about | Why it stays |
+| --- | ---: | --- |
+| The lab's own proxy, and the generator's trunks to it | 1,200 | `proxy: builtin` is a scenario's default. [The lab's entry](lab.md) says why a pool of connections will not do. |
+| `test/timings` | 700 | It makes the manual's table of every operation's time. |
+| The bench's own decoders of tails | 120 | A general decoder makes its readers slower than the cluster that they check. |
+| Writing at level 1, and sending no later entry to a validator of 0.1.0 | 70 | A folder or backup of 0.1.0 still starts at level 1, and stays there while a member is away. The filter keeps a mistaken rollback from spoiling a folder. |
+| The ID index's derived runs of 0.1.0 | 30 | An upgraded log may hold them for its whole retention, and would have to read all those records back before it started. |
+| Sealing a gap in spare time | 30 | Every restart can leave a gap. Without this, the trim that reaches it reads it back, perhaps in a rush. |
+| The notes of `weir write` runs that 0.1.0 left unfinished | 15 | Without the check, running the same input again would write it twice. |
