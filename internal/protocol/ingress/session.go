@@ -13,7 +13,7 @@ const (
 	// Otherwise it gathers for a small part of the commit delay, which keeps the
 	// leader's message rate down.
 	fullForward          = 256 << 10
-	lingerPart           = 24
+	forwardCost          = 100 * time.Microsecond
 	minLinger, maxLinger = 250 * time.Microsecond, 2500 * time.Microsecond
 
 	// idleRequestBytes is credit enough for api.MaxRequestWrites typical writes.
@@ -116,7 +116,7 @@ func (s *session) take(r *record.Record, accepted slot) (wake bool) {
 
 func (s *session) lingerUntil() time.Time {
 	delay := time.Duration(s.grant.CommitDelayMicros) * time.Microsecond
-	return s.sentAt.Add(min(max(delay/lingerPart, minLinger), maxLinger))
+	return s.sentAt.Add(min(max(flow.Gather(forwardCost, delay), minLinger), maxLinger))
 }
 
 // sendAt is when the next Forward is due.

@@ -14,8 +14,10 @@ const (
 	maxPacking = 16
 	// To pack fewer bytes than this takes no longer than to hand them to a worker.
 	leastBytesOffLoop = 4 << 10
-	// thoroughPerByte is about how long record.Thorough takes.
+	// thoroughPerByte is about how long record.Thorough takes, and it may take one part
+	// in thoroughPart of the commit delay.
 	thoroughPerByte = 12 * time.Nanosecond
+	thoroughPart    = 12
 )
 
 // packing is an entry that has been cut from the gathered writes, and not proposed.
@@ -63,7 +65,7 @@ func (s *Sequencer) pack(p *packing) {
 // time is hardly felt, and the disks or the links are what holds the log back.
 func (s *Sequencer) effortFor(recordBytes int) record.Effort {
 	if len(s.packing) == 0 && recordBytes >= leastBytesOffLoop &&
-		time.Duration(recordBytes)*thoroughPerByte <= s.credit.Delay()/gatherPart {
+		time.Duration(recordBytes)*thoroughPerByte <= s.credit.Delay()/thoroughPart {
 		return record.Thorough
 	}
 	return record.Quick

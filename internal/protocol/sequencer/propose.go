@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
 const (
 	fullEntry = 256 << 10
 
 	// Each entry costs some 32 messages and a frame on every disk, so while the
-	// disks are busy the leader gathers for a part of the commit delay.
-	gatherPart           = 12
+	// disks are busy the leader gathers writes for the next.
+	entryCost            = 250 * time.Microsecond
 	minGather, maxGather = 500 * time.Microsecond, 4 * time.Millisecond
 )
 
@@ -50,7 +51,7 @@ func (s *Sequencer) room() int {
 }
 
 func (s *Sequencer) gatherUntil() time.Time {
-	return s.cutAt.Add(min(max(s.credit.Delay()/gatherPart, minGather), maxGather))
+	return s.cutAt.Add(min(max(flow.Gather(entryCost, s.credit.Delay()), minGather), maxGather))
 }
 
 // proposePacked proposes the entries that are ready, in the order of their cutting.
