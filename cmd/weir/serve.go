@@ -12,7 +12,6 @@ import (
 	"github.com/weirlog/weir/internal/network/pki"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/server"
-	"github.com/weirlog/weir/internal/server/cpu"
 )
 
 func newServeCommand() *cobra.Command {
@@ -46,7 +45,6 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 			}
 			slog.SetDefault(log)
 			go pki.WarnOfExpiry(cmd.Context(), log, cfg)
-			cpu.AddThreadForDisk()
 			aimCollector(validatorHeap)
 			return server.Run(cmd.Context(), cfg, log)
 		},
