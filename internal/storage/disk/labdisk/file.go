@@ -1,6 +1,10 @@
 package labdisk
 
-import "github.com/weirlog/weir/internal/storage/disk"
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
 
 // fileState is shared by a file's handles, and guarded by Disk.mu.
 //
@@ -12,6 +16,7 @@ type fileState struct {
 	size, synced int64
 	// uncharged is the bytes written for which the device has not yet taken time.
 	uncharged int64
+	writeOuts []writeOut
 	handles   int
 	changing  int // writes and truncations in progress
 	// note is the file's place in the journal, while it may have unsynced bytes.
@@ -106,7 +111,9 @@ func (f *file) Sync() error {
 	d.mu.Lock()
 	size, uncharged := s.size, s.takeUncharged()
 	d.mu.Unlock()
-	if err := d.device.sync(uncharged, f.File.Sync); err != nil {
+	arrival := time.Now()
+	f.awaitWriteOuts(size)
+	if err := d.device.sync(arrival, uncharged, f.File.Sync); err != nil {
 		return err
 	}
 	d.mu.Lock()
