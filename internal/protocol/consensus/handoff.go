@@ -17,7 +17,7 @@ const (
 	// A validator that is catching up still syncs, and so answers, regularly.
 	maxSyncBytes = 4 << 20
 	// To append less than DefaultAheadBytes takes no longer than to wake a worker for it.
-	DefaultAheadBytes = 4 << 10
+	DefaultAheadBytes = 64 << 10
 )
 
 // handoff holds the changes for the next sync, where the loop and both of the log's
@@ -42,7 +42,6 @@ type handoff struct {
 	changes             []*change
 	appended            int
 	bytes, bytesOffered int // in all, and when the last job for appendAhead was asked for
-	bytesSentOut        int
 	syncQueued          bool
 	spacing             Spacing
 }
@@ -60,8 +59,8 @@ func (h *handoff) add(c *change) bool {
 
 // work is the jobs that the loop must start. syncAt is set for a sync that is being spaced from the last.
 type work struct {
-	sync, ahead, out bool
-	syncAt           time.Time
+	sync, ahead bool
+	syncAt      time.Time
 }
 
 func (h *handoff) takeWork(syncing bool) (w work) {
@@ -74,9 +73,6 @@ func (h *handoff) takeWork(syncing bool) (w work) {
 	case h.syncQueued || len(h.changes) == 0:
 	case h.now().Before(next) && h.bytes < UnspacedBytes:
 		w.syncAt = next
-		if w.out = !syncing && h.bytes-h.bytesSentOut >= spacedWriteOutBytes; w.out {
-			h.bytesSentOut = h.bytes
-		}
 	default:
 		w.sync, h.syncQueued = true, true
 	}
@@ -102,7 +98,7 @@ func (h *handoff) appendAhead() {
 		return
 	}
 	defer h.appending.Unlock()
-	if entries, state, through, some := h.unappended(); some && h.log.AppendDuringSync(entries, state, !h.spaced()) {
+	if entries, state, through, some := h.unappended(); some && h.log.AppendDuringSync(entries, state) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.appended = through
@@ -116,14 +112,7 @@ var errSyncFailed = errors.New("a sync failed, so the disk may not hold what was
 
 // sync makes the changes durable, and says how many they were.
 func (h *handoff) sync() (changes int, err error) {
-	began := h.now()
-	if err := h.writeOut(began); err != nil {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.syncQueued = false
-		return 0, err
-	}
-	if changes, err = h.appendRest(began); err != nil {
+	if changes, err = h.appendRest(); err != nil {
 		return 0, err
 	}
 	if err := h.log.Sync(); err != nil {
@@ -136,7 +125,7 @@ func (h *handoff) sync() (changes int, err error) {
 }
 
 // appendRest removes the changes that the log then holds. After an error they all stay.
-func (h *handoff) appendRest(began time.Time) (changes int, err error) {
+func (h *handoff) appendRest() (changes int, err error) {
 	h.appending.Lock()
 	defer h.appending.Unlock()
 	entries, state, changes, some := h.unappended()
@@ -152,8 +141,7 @@ func (h *handoff) appendRest(began time.Time) (changes int, err error) {
 	for _, c := range h.changes[:changes] {
 		taken += size(c.entries)
 	}
-	h.spacing.Start(began, taken)
-	h.bytesSentOut = 0
+	h.spacing.Start(h.now(), taken)
 	h.changes, h.appended, h.bytes, h.bytesOffered = slices.Delete(h.changes, 0, changes), 0, h.bytes-taken, 0
 	return changes, nil
 }

@@ -201,9 +201,6 @@ func (w *Writer) Advance(holdEntries bool) (next time.Time) {
 	if work.sync {
 		w.run(w.handoff.sync)
 	}
-	if work.out {
-		w.run(w.handoff.writeOutInGap)
-	}
 	if work.ahead {
 		w.host.Go(host.LogAhead, w.handoff.appendAhead, nil)
 	}

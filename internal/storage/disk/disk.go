@@ -50,11 +50,6 @@ type File interface {
 	Allocate(size int64) error
 	// Sync makes the file's bytes and size durable, but not its name.
 	Sync() error
-	// WriteOut starts to send a range of bytes to the device, so that a Sync has less to do.
-	// It makes nothing durable. AwaitWriteOut waits until the device has taken a range. Its
-	// error is one that the next Sync would have had, and now will not.
-	WriteOut(offset, bytes int64) error
-	AwaitWriteOut(offset, bytes int64) error
 	// Born is when the file was created, which on Linux no copy of a file
 	// preserves. It is the zero time on a file system that does not record it.
 	Born() (time.Time, error)

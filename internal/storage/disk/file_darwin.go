@@ -34,7 +34,3 @@ func stopReadAhead(fd int) error {
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_RDAHEAD, 0)
 	return err
 }
-
-// WriteOut does nothing, since macOS has no such call.
-func (osFile) WriteOut(_, _ int64) error      { return nil }
-func (osFile) AwaitWriteOut(_, _ int64) error { return nil }

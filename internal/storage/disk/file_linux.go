@@ -36,15 +36,3 @@ func (f osFile) Born() (time.Time, error) {
 func availableBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
 
 func stopReadAhead(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }
-
-func (f osFile) WriteOut(offset, bytes int64) error {
-	return f.syncRange(offset, bytes, unix.SYNC_FILE_RANGE_WRITE)
-}
-
-func (f osFile) AwaitWriteOut(offset, bytes int64) error {
-	return f.syncRange(offset, bytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
-}
-
-func (f osFile) syncRange(offset, bytes int64, flags int) error {
-	return withDescriptor(f.File, "sync_file_range", func(fd int) error { return unix.SyncFileRange(fd, offset, bytes, flags) })
-}

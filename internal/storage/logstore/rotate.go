@@ -95,7 +95,6 @@ func (l *Log) createSegment(h header) (*segment, error) {
 // writeTo points the writer at a segment from createSegment.
 func (l *Log) writeTo(s *segment) {
 	w := &l.writer
-	w.sentOut, w.syncing = 0, 0
 	w.segment, w.end, w.synced, w.published, w.hasFooter = s, s.bytes, 0, false, false
 }
 

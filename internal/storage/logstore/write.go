@@ -21,8 +21,6 @@ type writer struct {
 	segment *segment
 	// end is the size of the file, and synced how much of it is durable.
 	end, synced int64
-	// sentOut is how much of it is on its way to the device.
-	sentOut, syncing int64
 	// published is whether the file has its final name.
 	published bool
 	// hasFooter means that the next frame goes into a new segment.
@@ -50,19 +48,13 @@ func (l *Log) Append(entries []*raftpb.Entry, s State) error {
 // AppendDuringSync is an Append for the next Sync, made while another waits for the disk,
 // so that the disk need not then wait for it. It reports false, and changes nothing, at any
 // other time, and for what can only follow a sync: an override, a new segment or a waypoint.
-func (l *Log) AppendDuringSync(entries []*raftpb.Entry, s State, writeOut bool) bool {
+func (l *Log) AppendDuringSync(entries []*raftpb.Entry, s State) bool {
 	l.lending.Lock()
 	defer l.lending.Unlock()
 	if !l.lent || l.writer.hasFooter || l.waypointDue() || len(entries) > 0 && entries[0].GetIndex() <= l.Last().Index {
 		return false
 	}
-	if l.append(entries, s) != nil {
-		return false // an Append will meet the same error
-	}
-	if writeOut {
-		_ = l.writeOut() // the next Sync fails too
-	}
-	return true
+	return l.append(entries, s) == nil // an Append will meet the same error
 }
 
 func (l *Log) lend(lent bool) {
@@ -232,7 +224,6 @@ func (l *Log) syncWith(syncFile func() error) error {
 		return nil
 	}
 	end, counter, localChanged := w.end, w.state.Counter, w.localChanged
-	w.syncing = end
 	if err := l.mustHold(syncFile()); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package labdisk
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -17,8 +16,6 @@ const (
 	// headStartStep is how fast the head start adapts.
 	maxHeadStart  = 250 * time.Microsecond
 	headStartStep = 5 * time.Microsecond
-	// requestsPerSync is the fewest that a sync was seen to make of a real device.
-	requestsPerSync = 3
 	// forever keeps the sums for a hung disk from overflowing.
 	forever = 100_000 * time.Hour
 )
@@ -55,10 +52,6 @@ func (c *condition) slowed() bool {
 type request struct {
 	syncs         int64
 	written, read int64
-	// writeOuts are requests beside those of a sync.
-	writeOuts int64
-	// arrival is when it was asked for, if that was before it came to serve.
-	arrival time.Time
 }
 
 func (c *condition) timeFor(syncs, bytes int64) time.Duration {
@@ -89,10 +82,10 @@ func newDevice() *device {
 }
 
 // sync takes the time for a sync of so many bytes, or calls realSync if the device is not slowed.
-func (d *device) sync(arrival time.Time, bytes int64, realSync func() error) error {
+func (d *device) sync(bytes int64, realSync func() error) error {
 	slowed := d.condition.Load().slowed()
 	if slowed {
-		d.serve(request{syncs: 1, written: bytes, arrival: arrival})
+		d.serve(request{syncs: 1, written: bytes})
 	}
 	switch {
 	case d.condition.Load().FailSyncs:
@@ -113,12 +106,12 @@ func (d *device) transfer(r request) {
 func (d *device) serve(r request) {
 	// A queued request starts when the last was due to end, not when that one's
 	// goroutine woke. So a busy host delays answers but takes none of the rate.
-	arrival := cmp.Or(r.arrival, time.Now())
+	arrival := time.Now()
 	start := later(arrival, <-d.turn)
 	for {
 		c := d.condition.Load()
 		written := r.written + r.syncs*c.SyncBytes
-		begin, syncs := d.syncs.take(start, float64(r.syncs)+float64(r.writeOuts)/requestsPerSync, c.SyncsPerSecond)
+		begin, syncs := d.syncs.take(start, float64(r.syncs), c.SyncsPerSecond)
 		begin, bytes := d.bytes.take(begin, float64(written), c.CapMiBPerSecond*(1<<20))
 		end := begin.Add(c.timeFor(r.syncs, written+r.read))
 		left := time.Until(end)

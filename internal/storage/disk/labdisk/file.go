@@ -1,10 +1,6 @@
 package labdisk
 
-import (
-	"time"
-
-	"github.com/weirlog/weir/internal/storage/disk"
-)
+import "github.com/weirlog/weir/internal/storage/disk"
 
 // fileState is shared by a file's handles, and guarded by Disk.mu.
 //
@@ -16,7 +12,6 @@ type fileState struct {
 	size, synced int64
 	// uncharged is the bytes written for which the device has not yet taken time.
 	uncharged int64
-	writeOuts []writeOut
 	handles   int
 	changing  int // writes and truncations in progress
 	// note is the file's place in the journal, while it may have unsynced bytes.
@@ -111,9 +106,7 @@ func (f *file) Sync() error {
 	d.mu.Lock()
 	size, uncharged := s.size, s.takeUncharged()
 	d.mu.Unlock()
-	arrival := time.Now()
-	f.awaitWriteOuts(size)
-	if err := d.device.sync(arrival, uncharged, f.File.Sync); err != nil {
+	if err := d.device.sync(uncharged, f.File.Sync); err != nil {
 		return err
 	}
 	d.mu.Lock()

@@ -82,7 +82,7 @@ func (d *Disk) Free() (int64, error) {
 }
 
 // SyncDir implements disk.FS.
-func (d *Disk) SyncDir() error { return d.device.sync(time.Now(), 0, d.FS.SyncDir) }
+func (d *Disk) SyncDir() error { return d.device.sync(0, d.FS.SyncDir) }
 
 // Create implements disk.FS.
 func (d *Disk) Create(name string) (disk.File, error) {

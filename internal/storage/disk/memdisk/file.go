@@ -236,7 +236,3 @@ func (h *handle) Close() error {
 	h.closed = true
 	return nil
 }
-
-// WriteOut does nothing, since a power loss may keep any unsynced block anyway.
-func (*handle) WriteOut(_, _ int64) error      { return nil }
-func (*handle) AwaitWriteOut(_, _ int64) error { return nil }
