@@ -165,7 +165,7 @@ func (s *site) oldCopy() {
 		must(s.t, errors.Join(os.Remove(copied), os.Link(marker, copied)))
 	}
 	known := len(s.all())
-	s.linger()
+	pick(s, s.linger, s.linger, s.restore, s.trim)()
 	s.busy.Lock()
 	defer s.busy.Unlock()
 	s.commitOne()

@@ -3,9 +3,14 @@
 package outbox
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -46,11 +51,18 @@ func (s *site) backup() string { return fmt.Sprint(s.dir, "/backup-", s.backups)
 
 func (s *site) backUp() { s.run("backup", s.backup(), "--rely", "--profile", s.cluster.ProfilePath()) }
 
-// trim moves the horizon to the end of the log, perhaps past writes of which the outbox has had no word.
+// trim moves the horizon to the end of the log. It may pass writes of which the outbox has
+// had no word, or a second writer's ID that is later than those which wait.
 func (s *site) trim() {
 	s.proxy.mute.Store(s.coin())
 	defer s.proxy.mute.Store(false)
-	s.linger()
+	if s.linger(); s.coin() {
+		s.t.Log("  with a second writer, during an outage")
+		s.proxy.close()
+		defer s.proxy.listen()
+		s.linger()
+		s.run("write", secondWriter, "--id", client.NewID().String(), "--key", s.dir+"/key", "--profile", s.cluster.ProfilePath())
+	}
 	s.readLog()
 	s.backUp()
 	if through := len(s.logs[s.epoch]); through > 0 {
@@ -61,24 +73,59 @@ func (s *site) trim() {
 }
 
 // restore goes back to the backup that retention follows, and sometimes to the same one again.
-func (s *site) restore(keepsPayloads bool) {
+func (s *site) restore() {
+	args := []string{"restore", s.backup(), "--config", s.cluster.ConfigPath(0)}
+	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.random.IntN(5) == 0 && len(files) > 0 {
+		data, err := os.ReadFile(files[len(files)-1])
+		if must(s.t, err); len(data) > 16<<10 { // so that the bit is in a merchant's record
+			s.t.Log("  with a salvage")
+			data[len(data)/2] ^= 4
+			must(s.t, os.WriteFile(files[len(files)-1], data, 0o600))
+			args, s.salvaged = append(args, "--salvage"), true
+			s.mayOutlivePayloads()
+		}
+	}
 	for again := true; again; {
 		s.proxy.mute.Store(true) // so that the copy holds all that the outbox has heard of
 		s.readLog()
 		must(s.t, s.cluster.Wipe(0, 1, 2))
 		s.proxy.mute.Store(false)
-		s.run("restore", s.backup(), "--config", s.cluster.ConfigPath(0))
+		s.run(args...)
 		must(s.t, s.cluster.Restart(0, 1, 2))
 		s.readLog()
 		if again = s.random.IntN(3) == 0; again {
-			if !keepsPayloads {
-				allow(&s.mayLose)
-			}
+			s.mayOutlivePayloads()
 			s.linger()
 		}
 	}
 	s.backups++
 	s.backUp()
+}
+
+func (s *site) mayOutlivePayloads() {
+	if !s.keepsPayloads {
+		allow(&s.mayLose)
+	}
+}
+
+// amidKills kills the outbox again and again while a fault plays, half of the time.
+func (s *site) amidKills(strike func()) func() {
+	return func() {
+		ctx, stop := context.WithCancel(s.t.Context())
+		var killing sync.WaitGroup
+		defer killing.Wait()
+		defer stop()
+		if s.coin() {
+			s.t.Log("  amid kills")
+			killing.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(rand.N(700 * time.Millisecond)) {
+					s.whileDown(true, func() {})
+				}
+			})
+		}
+		strike()
+		s.linger()
+	}
 }
 
 func (s *site) killValidators() {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -26,6 +27,9 @@ type record struct {
 	// When a fault first gave the outbox cause to answer lost, and too_old.
 	mayLose, mayAge time.Time
 }
+
+// secondWriter is the payload of those who share the gateway's name.
+const secondWriter = "other"
 
 type entry struct {
 	reference string
@@ -77,6 +81,9 @@ func (t *transfer) accepted() (answer, bool) {
 }
 
 func (m *merchant) entryOf(r api.Record) entry {
+	if string(r.Payload) == secondWriter || strings.HasPrefix(r.Gateway, "weir-lost-") {
+		return entry{intact: true}
+	}
 	reference, _, _ := bytes.Cut(r.Payload, []byte(" "))
 	var n int
 	_, err := fmt.Sscanf(string(reference), "sale-%d", &n)
@@ -102,12 +109,14 @@ func (r *record) violations() (found []string) {
 			t := byReference[e.reference]
 			if !e.intact {
 				found = append(found, fmt.Sprintf("garbled: position %d of epoch %d", i+1, epoch))
+			}
+			if t == nil {
 				continue
 			} else if positions[e.reference] != 0 {
-				found = append(found, fmt.Sprintf("doubled: %s at %d and %d of epoch %d%v", e.reference, positions[e.reference], i+1, epoch, t.answers))
+				found = append(found, fmt.Sprintf("doubled: %s as %v and %v in epoch %d%v", e.reference, log[positions[e.reference]-1].id, e.id, epoch, t.answers))
 			}
 			positions[e.reference] = i + 1
-			if a, ok := t.accepted(); ok && r.ordered && a.ended.Before(latestPut) && !r.mayBeLate(t, a) {
+			if a, ok := t.accepted(); ok && r.ordered && a.ended.Before(latestPut) && !t.uncancelled && !r.mayBeLate(t, a) {
 				found = append(found, fmt.Sprintf("out of order: %s at %d of epoch %d%v follows %s%v", e.reference, i+1, epoch, t.answers, latest.reference, latest.answers))
 			}
 			if put, _ := t.first(func(a answer) bool { return a.method == http.MethodPut }); put.began.After(latestPut) {

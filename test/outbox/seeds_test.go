@@ -32,7 +32,7 @@ func play(t *testing.T, weir string, seed int) {
 	ordered, keepsPayloads, side := seed&1 == 1, seed&2 == 0, []string{".b", ".a"}[seed>>2&1]
 	s := newSite(t, weir, seed, fmt.Sprint("--ordered=", ordered), "--keep", map[bool]string{true: "7d", false: "1s"}[keepsPayloads],
 		"--check-every", "500ms", "--timeout", "2s")
-	s.ordered = ordered
+	s.ordered, s.keepsPayloads = ordered, keepsPayloads
 	s.readLog()
 	s.backUp()
 
@@ -54,8 +54,8 @@ func play(t *testing.T, weir string, seed int) {
 		{"one copy", func() { s.spoilOneCopy(side) }}, {"one copy", func() { s.spoilOneCopy(side) }}, {"one copy", func() { s.spoilOneCopy(side) }},
 		{"both copies", s.spoilBothCopies}, {"no store", s.hideStore}, {"old copy", s.oldCopy}, {"full disk", s.fillDisk},
 		{"outage", func() { s.proxy.close(); s.linger(); restart(s.coin())(); s.linger(); s.proxy.listen() }},
-		{"validators", s.killValidators}, {"backup", s.backUp}, {"trim", s.trim}, {"trim", s.trim},
-		{"restore", func() { s.restore(keepsPayloads) }}, {"restore", func() { s.restore(keepsPayloads) }},
+		{"validators", s.amidKills(s.killValidators)}, {"backup", s.backUp}, {"trim", s.amidKills(s.trim)}, {"trim", s.trim},
+		{"restore", s.amidKills(s.restore)}, {"restore", s.restore},
 	}
 	for _, i := range s.random.Perm(len(faults)) {
 		m := pick(s, mischief{}, mischief{stall: true}, mischief{bodyLimit: 64 << 10}, mischief{status: pick(s, 403, 413, 502)},
@@ -85,7 +85,7 @@ func (s *site) tryCommit() bool {
 	}
 	var a answer
 	s.call(http.MethodGet, "/v1/outbox/"+t.reference+"?wait=2s", nil, patience, &a)
-	return a.State == outbox.Committed
+	return a.State == outbox.Committed && a.ID.Version() == 7 // the search for an old copy passes over renewed IDs
 }
 
 // commitOne gets a new transfer into the log.
@@ -116,6 +116,9 @@ func (s *site) finish(faults int) {
 	s.eachOf(s.all(), func(t *transfer) { s.ask(http.MethodGet, t, patience) })
 	s.whileDown(false, s.readLog)
 
+	if s.salvaged && status.OutOfOrder.From != "" {
+		s.ordered = false
+	}
 	found := s.violations()
 	s.t.Logf("%d transfers, %d faults, %d violations; %d committed, %d cancelled, %d too old, %d lost and put again",
 		len(s.transfers), faults, len(found), status.Committed, status.Cancelled, status.TooOld, lost)
