@@ -41,6 +41,15 @@ func (g *Gateway) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "gateway %q", g.k
 // Stats counts the gateway's attempts so far.
 func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
 
+// SendOldestFirst has calls that wait for the pace go in the order of their IDs, where they would
+// otherwise take turns. It is for a program that drains one queue through several calls: once the
+// log has forgotten an ID, each lower one of which the outcome is unknown is [api.TooOld].
+func (g *Gateway) SendOldestFirst() {
+	g.throttle.mu.Lock()
+	defer g.throttle.mu.Unlock()
+	g.throttle.byID = true
+}
+
 // Write returns once every entry is committed or invalid, or ctx ends. It waits
 // out refusals and outages, and retries each entry under its own ID.
 //

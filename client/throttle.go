@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"container/list"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -31,23 +33,28 @@ type Stats struct {
 
 // throttle shares one Pacer among the goroutines that write for a gateway.
 type throttle struct {
-	origin  time.Time
-	turn    chan struct{} // held by the one waiter that watches the clock
-	changed chan struct{} // tells that waiter of an answer
+	origin time.Time
 
 	mu        sync.Mutex
 	pacer     pace.Pacer
 	line      pace.Line
-	waiters   int
+	waiters   list.List // of *waiter; the first watches the clock
+	byID      bool      // see Gateway.SendOldestFirst
 	heldUntil time.Duration
 	stats     Stats
+}
+
+// waiter is a caller in line. It goes before those of a higher rank.
+type waiter struct {
+	rank    api.ID
+	changed chan struct{} // tells the first waiter that it is first, or of an answer
 }
 
 // permit is leave to send one request. The zero value is none.
 type permit struct{ writes, bytes, load int }
 
 func newThrottle(timeout time.Duration) *throttle {
-	return &throttle{origin: time.Now(), line: pace.NewLine(timeout), turn: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	return &throttle{origin: time.Now(), line: pace.NewLine(timeout)}
 }
 
 // try lets as many of the waiting writes through as the pace allows now. It never
@@ -76,10 +83,10 @@ func (t *throttle) tryPatiently(waiting []outgoing, ordered bool) permit {
 
 // open reports whether no caller waits, and ends the pacing if none has for a while.
 func (t *throttle) open() bool {
-	if now := time.Since(t.origin); t.waiters == 0 && now > t.heldUntil+idleAfter {
+	if now := time.Since(t.origin); t.waiters.Len() == 0 && now > t.heldUntil+idleAfter {
 		t.pacer.Idle(now)
 	}
-	return t.waiters == 0
+	return t.waiters.Len() == 0
 }
 
 // forLine returns the writes that the line has room for.
@@ -99,7 +106,7 @@ func (t *throttle) take(now time.Duration, waiting []outgoing) permit {
 	return permit{n, bytes, t.line.Send(bytes)}
 }
 
-// wait is try, but lets at least one through. Callers take turns.
+// wait is try, but lets at least one through. Callers of one rank take turns.
 func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (permit, error) {
 	if ctx.Err() != nil {
 		return permit{}, context.Cause(ctx)
@@ -107,17 +114,15 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (
 	if p := t.tryPatiently(waiting, ordered); p.writes > 0 {
 		return p, nil
 	}
-	t.addWaiters(1)
-	defer t.addWaiters(-1)
-	select {
-	case t.turn <- struct{}{}:
-		defer func() { <-t.turn }()
-	case <-ctx.Done():
-		return permit{}, context.Cause(ctx)
-	}
+	me := &waiter{changed: make(chan struct{}, 1)}
+	place := t.join(me, waiting[0].ID)
+	defer t.leave(place)
 	for {
+		var fitting []outgoing
 		t.mu.Lock()
-		fitting := t.forLine(waiting, ordered)
+		if t.waiters.Front() == place {
+			fitting = t.forLine(waiting, ordered)
+		}
 		p := t.take(time.Since(t.origin), fitting)
 		t.mu.Unlock()
 		if p.writes > 0 {
@@ -129,7 +134,7 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (
 		}
 		select {
 		case <-due:
-		case <-t.changed:
+		case <-me.changed:
 		case <-ctx.Done():
 			return permit{}, context.Cause(ctx)
 		}
@@ -141,14 +146,35 @@ func (t *throttle) land(p permit, took time.Duration, answered bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.line.Land(p.bytes, p.load, took, answered)
-	pause.Wake(t.changed)
+	t.wake()
 }
 
-func (t *throttle) addWaiters(n int) {
+func (t *throttle) join(w *waiter, first api.ID) *list.Element {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.waiters += n
+	if t.byID {
+		w.rank = first
+	}
+	for ahead := t.waiters.Back(); ahead != nil; ahead = ahead.Prev() {
+		if bytes.Compare(ahead.Value.(*waiter).rank[:], w.rank[:]) <= 0 {
+			return t.waiters.InsertAfter(w, ahead)
+		}
+	}
+	return t.waiters.PushFront(w)
+}
+
+func (t *throttle) leave(place *list.Element) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waiters.Remove(place)
 	t.heldUntil = max(t.heldUntil, time.Since(t.origin))
+	t.wake()
+}
+
+func (t *throttle) wake() {
+	if first := t.waiters.Front(); first != nil {
+		pause.Wake(first.Value.(*waiter).changed)
+	}
 }
 
 // delay is how long it is until the next write may go.
@@ -183,7 +209,7 @@ func (t *throttle) answer(results []api.Result) {
 			t.stats.LastSetback = *result
 		}
 	}
-	pause.Wake(t.changed)
+	t.wake()
 }
 
 // skip ends the flight of writes whose results say nothing of the cluster.
@@ -193,7 +219,7 @@ func (t *throttle) skip(writes int) {
 	for range writes {
 		t.pacer.Skip()
 	}
-	pause.Wake(t.changed)
+	t.wake()
 }
 
 func (t *throttle) inFlight() int {

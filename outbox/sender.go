@@ -46,6 +46,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 		_ = s.client.Close()
 		return nil, err
 	}
+	s.gateway.SendOldestFirst()
 	s.gateway.ReportOutbox(func() (int64, time.Duration) {
 		held := store.summary()
 		return held.Waiting - s.unstored.Load(), held.oldestAge()

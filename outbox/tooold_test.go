@@ -1,9 +1,11 @@
 package outbox_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,4 +104,34 @@ func TestTheStatusSaysBeforeWhenNothingWaits(t *testing.T) {
 	if first, err := s.Get("february"); err != nil || !s.Status().OldestWaitingAt.Equal(first.AcceptedAt) {
 		t.Errorf("%+v, %v waits, and the status is %+v", first, err, s.Status())
 	}
+}
+
+// After a kill, each transfer that a later one has overtaken becomes too old once the log forgets that one.
+func TestAPacedOutboxSendsTheOldestFirst(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		const transfers, pace = 6000, 200
+		var (
+			attempts  int
+			committed []api.ID
+		)
+		s.log.Judge(func(w api.Write) api.Result {
+			if attempts++; attempts <= 256 || attempts%100 == 0 {
+				return api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 20, Pace: pace}
+			}
+			committed = append(committed, w.ID)
+			return api.Result{Outcome: api.Committed, Position: uint64(len(committed)), Pace: pace}
+		})
+		s.log.SetDown(true)
+		s.putMany(transfers)
+		s.log.SetDown(false)
+		s.drain()
+		overtaken := 0
+		byAge := slices.SortedFunc(slices.Values(committed), func(a, b api.ID) int { return bytes.Compare(a[:], b[:]) })
+		for turn, id := range committed {
+			overtaken = max(overtaken, slices.Index(byAge, id)-turn)
+		}
+		if len(committed) != transfers || overtaken > 512 { // twice the opening burst
+			t.Fatalf("of %d transfers, one overtook %d", len(committed), overtaken)
+		}
+	})
 }
