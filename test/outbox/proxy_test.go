@@ -31,7 +31,8 @@ type proxy struct {
 	server     *http.Server
 	transport  http.Transport
 	mischief   atomic.Pointer[mischief]
-	mute       atomic.Bool // passes on no answer
+	mute       atomic.Bool  // passes on no answer
+	restarts   atomic.Int64 // each of which drops the requests that it holds
 }
 
 func (p *proxy) listen() {
@@ -71,7 +72,10 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		maps.DeleteFunc(h, func(name string, _ []string) bool { return m.bare && strings.HasPrefix(name, "Weir-") })
 		return h
 	}
-	dally()
+	restarts := p.restarts.Load()
+	if dally(); p.restarts.Load() != restarts {
+		panic(http.ErrAbortHandler)
+	}
 	ctx, cancel := context.WithTimeout(p.t.Context(), patience) // a request goes on though its sender has left
 	defer cancel()
 	out := r.Clone(ctx)
