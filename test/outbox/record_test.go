@@ -19,6 +19,7 @@ import (
 // record is all that a run has seen.
 type record struct {
 	ordered   bool
+	salvaged  bool
 	transfers []*transfer
 	logs      map[uint64][]entry // each epoch's whole log, trimmed records included
 	epoch     uint64             // the last
@@ -118,6 +119,9 @@ func (r *record) violations() (found []string) {
 			positions[e.reference] = i + 1
 			if a, ok := t.accepted(); ok && r.ordered && a.ended.Before(latestPut) && !t.uncancelled && !r.mayBeLate(t, a) {
 				found = append(found, fmt.Sprintf("out of order: %s at %d of epoch %d%v follows %s%v", e.reference, i+1, epoch, t.answers, latest.reference, latest.answers))
+			}
+			if r.salvaged && t.answers[len(t.answers)-1].State == outbox.TooOld {
+				continue // the outbox cannot learn that it survived, and so whom it has overtaken
 			}
 			if put, _ := t.first(func(a answer) bool { return a.method == http.MethodPut }); put.began.After(latestPut) {
 				latest, latestPut = t, put.began

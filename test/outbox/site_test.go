@@ -29,13 +29,13 @@ const patience = 90 * time.Second
 // site is a cluster, a proxy, a supervised outbox and its merchant.
 type site struct {
 	*merchant
-	t                       *testing.T
-	random                  *rand.Rand
-	weir, dir               string
-	cluster                 *cluster.Cluster
-	proxy                   *proxy
-	backups                 int // how many folders have been begun
-	keepsPayloads, salvaged bool
+	t             *testing.T
+	random        *rand.Rand
+	weir, dir     string
+	cluster       *cluster.Cluster
+	proxy         *proxy
+	backups       int // how many folders have been begun
+	keepsPayloads bool
 
 	box        *child.Program
 	disk       string // holds the outbox's folder
