@@ -62,3 +62,9 @@ The validators see the same writes, so they all saved at the same moments. `cc58
 
 There were three thresholds: 64 MiB, 16 MiB after 1.5 s, and 1 MiB after 4 s. They lie near one curve, on which the limit falls with the square of the time since the last checkpoint, and that is now the rule.
 A limit that falls only in proportion to the time was tried on paper. It would leave a disk of 100 KB/s with 16 s to replay, against 7 s.
+
+## Taking turns
+
+Each validator worked a quarter of the time at random, so now and then most of them slowed their disks at once. With `bdea6cd` they take turns by the time of day, a third at a time, and only for work that can wait.
+Nine validators shared one quiet 32-core machine, at 25,000 writes a second for 12 s. In two alternating pairs of runs the p99 was 15.4 and 15.1 ms with turns, and 15.9 both times without. An earlier single pair had it the other way round, at 16.9 and 15.1.
+The gain is small because [other changes](a-horizon-for-ids.md#cpu-and-memory) had already made upkeep lighter: with none at all the p99 was 14.8 ms.
