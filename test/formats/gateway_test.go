@@ -21,6 +21,9 @@ import (
 // sampleStates are the transfers of a sample outbox. Each one's reference and payload are its state.
 var sampleStates = []outbox.State{outbox.Committed, outbox.Waiting, outbox.Cancelled}
 
+// journalled is one more, which the sample has only in its journal, as after a kill.
+const journalled = "in the journal"
+
 // writeGatewayFiles saves an outbox and a run's note, whose writes the set's backup lacks.
 func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 	must(t, c.Restart(0))
@@ -28,8 +31,9 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 	if output, err := writeLines(t, c, filepath.Join(set, "notes"), "first\nbad\rline\n"); err == nil {
 		t.Fatal("the run has finished:", output)
 	}
+	dir := t.TempDir()
 	for _, state := range sampleStates { // each opening moves the earlier ones into the store's books
-		box := openOutbox(t, c, filepath.Join(set, "outbox"))
+		box := openOutbox(t, c, dir)
 		_, err := box.Put(string(state), []byte(state))
 		must(t, err)
 		switch state {
@@ -43,20 +47,20 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 		must(t, err)
 		must(t, box.Close())
 	}
+	box := openOutbox(t, c, dir)
+	_, err := box.Put(journalled, []byte(journalled))
+	must(t, err)
+	_, err = box.Cancel(journalled)
+	must(t, err)
+	must(t, os.CopyFS(filepath.Join(set, "outbox"), os.DirFS(dir)))
 }
 
 func TestSampleOutboxesStillOpen(t *testing.T) {
-	// A second sample in a set is the first one converted, with one more transfer that is only in its journal.
-	samples, err := filepath.Glob(filepath.Join("testdata", "*", "outbox*"))
-	if must(t, err); len(samples) < 2 {
-		t.Fatal("the samples are ", samples)
-	}
-	for _, sample := range samples {
-		set, kind := filepath.Split(sample)
+	for _, set := range setsWith(t, "outbox") {
 		c := restored(t, set)
-		box := openOutbox(t, c, copyOf(t, set, kind))
-		if transfer, err := box.Get("in the journal"); kind != "outbox" && transfer.State != outbox.Cancelled {
-			t.Fatalf("%s: the last transfer is now %+v, %v", sample, transfer, err)
+		box := openOutbox(t, c, copyOf(t, set, "outbox"))
+		if transfer, err := box.Get(journalled); filepath.Base(set) != "v2" && transfer.State != outbox.Cancelled {
+			t.Fatalf("%s: the last transfer is now %+v, %v", set, transfer, err)
 		}
 		for _, state := range sampleStates {
 			if transfer, err := box.Get(string(state)); err != nil || transfer.State != state {

@@ -43,7 +43,6 @@ func awaitTooOld(t *testing.T, c *client.Client, position int) {
 }
 
 func writeHorizon(t *testing.T, set string) {
-	writeOutlines(t, set)
 	c, hash := start(t), sha256.Sum256([]byte(readToken))
 	admin := func(command api.Command) {
 		_, err := c.Admin(t.Context(), command)
