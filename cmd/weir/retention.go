@@ -46,14 +46,18 @@ A change that would delete records or IDs at once says how many, and asks.`,
 			if changed("only-backed-up") {
 				change.OnlyBackedUp, overview.Retention.OnlyBackedUp = &onlyBackedUp, &onlyBackedUp
 			}
+			upgraded := overview.Retention.RememberIDSeconds != nil
 			if changed("remember-ids") {
-				if overview.Retention.RememberIDSeconds == nil { // a validator of release 0.2.0 would call it an unknown field
+				if !upgraded { // a validator of release 0.2.0 would call it an unknown field
 					return state.ErrCannotForget
 				}
 				change.RememberIDSeconds = new(int64(remember.Age))
 				overview.Retention.RememberIDSeconds = change.RememberIDSeconds
 			}
 			if change != (api.RetentionChange{}) {
+				if !upgraded { // it would also remove a limit that is left out
+					change.MaxBytes, change.MaxSeconds = &overview.Retention.MaxBytes, &overview.Retention.MaxSeconds
+				}
 				if err := a.confirmRetention(cmd, &confirm, &change); err != nil {
 					return err
 				}

@@ -14,6 +14,8 @@ func CheckLeftOut(c *api.Command, cluster *wire.Cluster) error {
 	var field string
 	r, v, level := cmp.Or(c.SetRetention, c.PreviewRetention), c.AddValidator, cluster.Level()
 	switch {
+	case level >= record.Level3 && c.SetRetention != nil && *r == api.RetentionChange{}: // which is how release 0.2.0 removes both limits
+		return api.Errorf(api.Rejected, "the command names no setting: to remove a limit, give it as 0, which the weir of release 0.2.0 cannot do")
 	case level >= record.Level3:
 		return nil
 	case r != nil && r.MaxBytes == nil && cluster.GetRetainBytes() > 0:

@@ -38,6 +38,14 @@ func TestACommandNeverClearsASettingThatItLeavesOut(t *testing.T) {
 	}
 }
 
+// Release 0.2.0 sends this for `weir retention --max-age 0`, and would say that every record is kept.
+func TestARetentionThatNamesNothingIsRefused(t *testing.T) {
+	cluster := &wire.Cluster{RaisedLevel: uint32(record.Level3), RetainSeconds: 8}
+	if CheckLeftOut(&api.Command{SetRetention: &api.RetentionChange{}}, cluster) == nil {
+		t.Error("the command is allowed")
+	}
+}
+
 func TestAStoredBackedUpCommandStillApplies(t *testing.T) {
 	s := founded(t)
 	if applied, err := s.applyCommand(1, &wire.Command{Json: []byte(`{"backed_up": {"position": 7}}`)}); err != nil || applied.Err != nil {
