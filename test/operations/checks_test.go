@@ -50,14 +50,15 @@ func (a *audit) conclude(t *testing.T, of string) {
 // acknowledged. No write may be under way.
 func (s *site) checkLog(nodes ...int) {
 	s.t.Helper()
+	own := s.own(s.last())
 	for _, i := range nodes {
 		a := s.newAudit()
-		for position := uint64(1); position <= s.last(); position++ {
+		for _, position := range own {
 			sent := a.attempt(position, check.Honest)
 			a.ledger.Sending(sent)
 			a.ledger.Answered(sent, &api.Result{Outcome: api.Committed, Position: position})
 		}
-		log := check.NewLog(a.ledger, 1, false)
+		log := check.NewLog(a.ledger, 1, uint64(len(own)) < s.last())
 		s.readAll(i, log.Reader(s.Name(i), 1))
 		log.Finish()
 		a.conclude(s.t, s.Name(i))
@@ -99,13 +100,14 @@ func (s *site) checkRecord(t *testing.T, r api.Record) {
 func (s *site) checkRetries(last uint64, nodes ...int) {
 	s.t.Helper()
 	var entries []*client.Entry
-	for position := uint64(1); position <= last; position++ {
+	positions := s.own(last)
+	for _, position := range positions {
 		entries = append(entries, s.at(position))
 	}
 	a, g := s.newAudit(), s.gateway(s.key, nodes...)
 	s.must(g.Write(s.context(), entries...))
 	for i, e := range entries {
-		a.ledger.Answered(a.attempt(uint64(i+1), check.Resend), &e.Result)
+		a.ledger.Answered(a.attempt(positions[i], check.Resend), &e.Result)
 	}
 	changed := &client.Entry{ID: s.at(1).ID, Payload: []byte("another payload")}
 	if err := g.Write(s.context(), changed); changed.Result.Outcome != api.Invalid {

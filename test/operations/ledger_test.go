@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	recordBytes = 310
 	batchWrites = 20
 	loadPause   = 30 * time.Millisecond
+	// anotherGateways is the number of any write that the ledger did not make.
+	anotherGateways = math.MaxUint64
 )
 
 // ledger numbers the writes that a test makes, and keeps the position given to each.
@@ -65,6 +68,25 @@ func (l *ledger) enter(entries ...*client.Entry) error {
 		l.numbers[position], l.end = number, max(l.end, position)
 	}
 	return nil
+}
+
+// cede records that a position was given to another gateway's write.
+func (l *ledger) cede(position uint64) error {
+	e := entryFor(anotherGateways)
+	e.Result.Position = position
+	return l.enter(e)
+}
+
+// own lists the positions through last, but for those that were ceded.
+func (l *ledger) own(last uint64) (positions []uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for position := uint64(1); position <= last; position++ {
+		if l.numbers[position] != anotherGateways {
+			positions = append(positions, position)
+		}
+	}
+	return positions
 }
 
 func (l *ledger) last() uint64 {

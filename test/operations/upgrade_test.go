@@ -4,6 +4,7 @@ package operations
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,6 +56,7 @@ type oldSite struct {
 	old string
 	// installed is a link to the program that a validator runs when it next starts.
 	installed string
+	outboxes  []*oldOutbox
 }
 
 func startOld(t *testing.T) *oldSite {
@@ -80,6 +82,9 @@ func (s *oldSite) install(program string) {
 // move restarts a validator on a program, as the runbook says.
 func (s *oldSite) move(i int, program string) {
 	s.t.Helper()
+	for _, box := range s.outboxes {
+		box.refill()
+	}
 	s.must(s.Stop(s.context(), i))
 	s.install(program)
 	s.must(s.Restart(i))
@@ -87,10 +92,14 @@ func (s *oldSite) move(i int, program string) {
 	s.awaitWrites(500)
 }
 
-func (s *oldSite) runOld(args ...string) (output string, err error) {
-	cmd := exec.CommandContext(s.context(), s.old, args...)
+func (s *oldSite) oldCommand(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, s.old, args...)
 	cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN=")
-	text, err := cmd.CombinedOutput()
+	return cmd
+}
+
+func (s *oldSite) runOld(args ...string) (output string, err error) {
+	text, err := s.oldCommand(s.context(), args...).CombinedOutput()
 	return string(text), err
 }
 
@@ -154,6 +163,35 @@ func (s *site) overload() (stop func() time.Duration) {
 	return stop
 }
 
+// serveUnder requires that under a leader, each of some validators both commits writes
+// and refuses others for overload, and that the outboxes get their turn.
+func (s *oldSite) serveUnder(leader int, nodes ...int) {
+	s.t.Helper()
+	s.weir("leader", "move", s.Name(leader))
+	refusals := func(status api.Status) uint64 {
+		return status.Ingress.Failed[api.OverCapacity] + status.Ingress.Failed[api.OverShare]
+	}
+	for _, i := range nodes {
+		before := s.await(i, "the new leader", func(status api.Status) bool { return status.Leader == s.Name(leader) })
+		burst := s.newEntries(100) // which is more than one validator's part of the bound
+		s.must(s.gateway(s.key, i).Write(s.context(), burst...))
+		s.must(s.enter(burst...))
+		s.await(i, "an overload", func(status api.Status) bool { return status.Flow.OverCapacity && refusals(status) > refusals(before) })
+	}
+	for _, box := range s.outboxes {
+		box.awaitCommit()
+	}
+}
+
+// checkRetention expects the limits that were set during the upgrade, and every ID to be remembered.
+func (s *oldSite) checkRetention() {
+	s.t.Helper()
+	r := weirJSON[api.Retention](s.site, "retention")
+	if r.MaxBytes != 1<<40 || r.MaxSeconds != 30*24*3600 || r.RememberIDSeconds == nil || *r.RememberIDSeconds != api.Forever {
+		s.t.Fatalf("the retention is now %s", s.weir("retention"))
+	}
+}
+
 func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	s, backup, current := startOld(t), filepath.Join(t.TempDir(), "backup"), clustertest.Binary(t)
 	all, last := upTo(s.Size()), s.Size()-1
@@ -161,26 +199,43 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	s.oldDoes("trim", "--through", "800", "--yes")
 	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition > 700 })
 	s.oldDoes("backup", backup, "--file-size", "32KiB")
+	s.outboxes = []*oldOutbox{s.newOldOutbox("till", false), s.newOldOutbox("ordered-till", true)}
 
 	stop := s.overload()
+	for _, box := range s.outboxes {
+		box.start()
+	}
 	for _, i := range all[:last] {
 		s.move(i, current)
+		if i%2 == 1 { // the majority is first old, and then new
+			s.serveUnder(last, i, last)
+			s.serveUnder(i, i, last)
+		}
 	}
-	s.weir("retention", "--max-age", "30d") // commands pass between the two releases
-	s.move(0, s.old)                        // there is still a way back
+	// Commands pass between the two releases, and an old validator keeps the limit that one does not name.
+	s.oldDoes("retention", "--max-bytes", "1TiB", "--endpoint", s.URL(0))
+	s.weir("retention", "--max-age", "30d", "--endpoint", s.URL(last))
+	s.refused("remembered for ever until", "retention", "--remember-ids", "0", "--yes")
+	s.move(0, s.old) // there is still a way back
 	s.move(0, current)
-	if status := s.status(last); status.Ingress.Failed[api.OverCapacity]+status.Ingress.Failed[api.OverShare] == 0 {
-		t.Fatalf("the load is no overload: %+v", status.Ingress)
-	}
 	if s.levelHasRisen() {
 		t.Fatal("the level rose while a validator ran release 0.2.0")
 	}
 	s.move(last, current)
 	s.await(0, "the level to rise", func(api.Status) bool { return s.levelHasRisen() })
+	s.serveUnder(last, 0)
 	s.awaitWrites(1000)
 	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
+	s.weir("bound", "--max-backlog", "100000") // the small one lets through only a hundred retries a second
+	if output, err := s.runOld("retention", "--max-bytes", "0", "--max-age", "0"); err == nil {
+		t.Fatal("release 0.2.0 cannot remove a limit, and says:", output)
+	}
+	for _, box := range s.outboxes {
+		box.upgradeAndDrain()
+	}
 	s.checkLog(all...)
 	s.checkRetries(2000)
+	s.checkRetention()
 
 	// Release 0.2.0 now stops at the folder, and leaves it fit for this one.
 	s.must(s.Stop(s.context(), last))
@@ -212,5 +267,15 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	}
 	s.restore(backup, s.ledger)
 	s.checkLog(all...)
+	s.checkRetention()
+
+	// The outboxes' IDs are of the kind that a new log would forget with their records.
+	s.backUp(filepath.Join(t.TempDir(), "backup"))
+	s.weir("trim", "--through", fmt.Sprint(s.last()), "--yes")
+	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition > s.last() })
+	s.refused("forgets the IDs", "retention", "--remember-ids", "0")
 	s.checkRetries(2000)
+	for _, box := range s.outboxes {
+		box.checkRetries()
+	}
 }
