@@ -3,6 +3,7 @@
 package rush
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,7 +53,7 @@ func TestLargeRecordsDoNotCrowdOutSmallOnes(t *testing.T) {
 		seed: 33, obeysHints: true, rogues: 200, rogueBytes: 256 << 10, roguesObey: true,
 		phases: []phase{{length: 2 * second, rate: 18_000}, {length: 20 * second, rate: 18_000, rogueRate: 40}},
 	})
-	figure.AtLeast(t, "bytes a second", f[1].byteRate(), 0.88*referenceDisk)
+	figure.AtLeast(t, "bytes a second", f[1].byteRate(), 0.92*referenceDisk)
 	figure.AtLeast(t, "light first tries", f[1].lightFraction(), 0.98)
 }
 
@@ -66,4 +67,55 @@ func TestGoodputFollowsADiskWithinThreeSeconds(t *testing.T) {
 	}})
 	figure.AtLeast(t, "goodput in the third second on the slow disk", f[3].goodput(), 0.9*diskLimit/4)
 	figure.AtLeast(t, "goodput in the third second after it recovers", f[6].goodput(), 0.9*diskLimit)
+}
+
+// On the slow disk a gateway writes once in three seconds, and learns of a new pace no sooner.
+func TestThePaceRisesPromptlyWhenADiskSpeedsUp(t *testing.T) {
+	for seed := uint64(101); seed <= 102; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := run(t, scenario{seed: seed, obeysHints: true, phases: []phase{
+				normal, steady, {length: 7 * second, rate: 90_000, change: diskRate(referenceDisk / 4)},
+				{length: second, rate: 90_000, change: diskRate(referenceDisk)}, {length: second, rate: 90_000},
+			}})
+			figure.AtLeast(t, "goodput in the second second", f[4].goodput(), 0.9*diskLimit)
+		})
+	}
+}
+
+// throttled is a virtual machine's disk, whose cap passes each slice's bytes at once.
+var throttled = machine{sliced: true, journal: 10 << 10, sync: time.Millisecond, jitter: time.Millisecond}
+
+func TestLightGatewaysAreServedOnThrottledDisks(t *testing.T) {
+	for name, change := range map[string]func([]machine){
+		"slow, with few syncs": everyDisk(func(m *machine) { m.rate, m.syncsPerSecond = 6<<20, 150 }),
+		"unequal": func(m []machine) {
+			for i := range m {
+				m[i].rate = []float64{11, 6, 22, 8}[i%4] * (1 << 20)
+			}
+		},
+		"three sites": func(m []machine) {
+			for i := 3; i < len(m); i++ {
+				m[i].roundTrip = time.Duration(10+30*(i/3)) * time.Millisecond
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := run(t, scenario{seed: 35, machine: throttled, obeysHints: true, phases: []phase{
+				{length: 2 * second, rate: 15_000, change: change}, {length: 3 * second, rate: 90_000}, {length: 8 * second, rate: 90_000},
+			}})
+			figure.AtLeast(t, "light first tries", f[2].lightFraction(), 0.98)
+		})
+	}
+}
+
+func TestARushResumesAfterEveryDiskStalls(t *testing.T) {
+	t.Parallel()
+	rush := phase{length: second, rate: 90_000}
+	stall := phase{length: 2 * second, rate: 90_000, stall: 2 * second}
+	f := run(t, scenario{seed: 36, machine: throttled, obeysHints: true, phases: []phase{normal, onset, steady, stall, rush, rush, steady}})
+	figure.AtLeast(t, "goodput in the second second", f[5].goodput(), 0.95*f[2].goodput())
+	figure.AtLeast(t, "goodput from then on", f[6].goodput(), 0.95*f[2].goodput())
+	figure.AtMost(t, "the longest wait", together(f[5:]...).wait(1), timeout/2)
 }

@@ -36,7 +36,7 @@ func (b *burst) watch(elapsed, memory float64, c *capacity, demand, taken float6
 	}
 }
 
-func (b *burst) brief(c *capacity) bool { return b.lasted < longestSpike && b.calmFor > c.wait() }
+func (b *burst) brief(c *capacity) bool { return b.lasted < firstBurst && b.calmFor > c.wait() }
 
 // spread takes the demand of some seconds, what was usual before it, and the bytes
 // that wait for the disks. It returns the demand to steer by.

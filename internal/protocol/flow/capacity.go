@@ -40,6 +40,9 @@ func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target 
 // horizon is about the longest that a commit takes in a rush.
 func (c *capacity) horizon() float64 { return c.trip + longestWaits*c.wait() }
 
+// quick is the shortest time over which anything is averaged.
+func (c *capacity) quick() float64 { return quickWaits * c.wait() }
+
 // usable is the rate, less any slack.
 func (c *capacity) usable() float64 {
 	if c.slack {
@@ -67,14 +70,14 @@ func (c *capacity) learn(s sample) {
 	}
 	c.earned += earnedRoom * s.bytes
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
-	part := kept(s.busy, max(memory, leastMemory))
+	part := kept(s.busy, max(memory, c.quick()))
 	c.recent = c.recent.plus(part, s)
 	c.service = part*c.service + s.busy*c.used(s.delay())/c.used(wait)
 	if c.service == 0 {
 		return
 	}
 	delay := c.recent.delay()
-	if c.recent.busy > leastMemory/2 {
+	if c.recent.busy > c.quick()/2 {
 		c.fixed = min(c.fixed, delay)
 	}
 

@@ -20,22 +20,18 @@ const (
 
 	// Capacity.
 	startRate     = 6291456.0 // bytes a second, until commits say otherwise
-	startWait     = 0.09      // seconds; a longer wait lowers that in proportion
 	earnedRoom    = 2.0       // bytes of burst room, for each byte committed in the term
 	leastRate     = 65536.0   // bytes a second
 	mostHeadroom  = 8.0       // times the present rate, that capacity may be taken to be
 	timerNoise    = 0.001     // seconds
 	commitMemory  = 3.0       // commit delays
 	stallSpacing  = 4.0       // times a long gap; another that begins sooner after it counts against capacity
-	leastMemory   = 0.02      // seconds
 	slackRecovery = 1.0       // seconds of quick commits, in which it makes up most of a fall during slack
 
 	// The dip.
-	dipAbove   = 0.6  // waits of delay, below which there is no need for one
 	dipDepth   = 0.2  // of the bytes at the disks, that it leaves
 	dipLength  = 0.11 // seconds, at least: longer than a throttle's slice
-	dipError   = 0.3  // of the delay that it finds
-	dipChange  = 1.3  // times; a change of capacity that calls for another
+	dipChange  = 1.3  // times; the error of what it finds, and so the least change that calls for another
 	dipSpacing = 5.0  // horizons, at least
 	dipEvery   = 50.0 // seconds, at most
 	dipCalm    = 1.5  // seconds of short delays, that make one needless where syncs are slow
@@ -50,7 +46,7 @@ const (
 	slackRate      = 0.8      // of capacity, while a validator needs room to catch up
 
 	// The cut.
-	loadMemory   = 0.35  // waits
+	quickWaits   = 0.35  // waits
 	sampleWrites = 200.0 // that a measure of the demand should span, if a horizon holds so many
 	queueGain    = 0.5   // of capacity, for each wait that the queue is too long or short
 	leastTaken   = 0.5   // of capacity, however long the queue
@@ -58,12 +54,11 @@ const (
 	lightFits    = 0.9   // of what fits; gateways at half the use of the heaviest in it are never cut
 
 	// Bursts.
-	burstSpike   = 2.5   // times capacity, at least, that a burst arrives at
-	longestSpike = 0.25  // seconds
-	burstPeriod  = 1.0   // seconds, over which it counts as demand
-	firstBurst   = 0.2   // seconds of work that it may queue
-	laterBursts  = 0.7   // the same, where bursts have been seen
-	burstMemory  = 600.0 // seconds
+	burstSpike  = 3.0   // times capacity, at least, that a burst arrives at
+	burstPeriod = 1.0   // seconds, over which it counts as demand
+	firstBurst  = 0.2   // seconds that it may last, and seconds of work that it may queue
+	laterBursts = 0.7   // the same, where bursts have been seen
+	burstMemory = 600.0 // seconds
 
 	// The fair rate.
 	startAbove     = 4.0  // times the rate of the gateways at the cut
@@ -83,7 +78,6 @@ const (
 
 	// Hints.
 	foresight     = 5.0                    // times as long as limiting has lasted, that a hint trusts it to last
-	longestFade   = 0.5                    // seconds that a gateway waits for its use to fade
 	longestHint   = 60.0                   // seconds
 	returnRate    = 0.4                    // of capacity, for gateways told to come back for credit
 	outageSpacing = 500 * time.Microsecond // between those told to come back after an outage

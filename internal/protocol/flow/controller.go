@@ -75,7 +75,7 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 	c.load.writeBytes = cmp.Or(last.WriteBytes, TypicalWrite)
 	c.load.heavyBytes = c.load.writeBytes
 	// Slow syncs lengthen the queue in time, and must not multiply a guess in bytes.
-	c.capacity.rate *= min(1, startWait/c.capacity.wait())
+	c.capacity.rate *= min(1, DefaultTarget.Seconds()/c.capacity.wait())
 	if last.Window > 0 && last.Horizon > 0 {
 		c.capacity.rate = last.Window / last.Horizon.Seconds()
 		c.capacity.earned, c.dip.knownAt, c.dip.knownRate = math.Inf(1), now, c.capacity.rate

@@ -159,7 +159,7 @@ func TestAFarIngressGetsCreditForItsRoundTrip(t *testing.T) {
 	s.OnReport(far, &wire.Forward{WantedBytes: mib})
 	onItsWay := s.Credit(far).Rate * 0.150
 	between(s, "half of capacity", s.Credit(far).Rate, 4.5*mib, 5.2*mib)
-	between(s, "its extra credit", s.Credit(far).Open-s.Credit(near).Open, 0.99*onItsWay, 1.5*onItsWay)
+	between(s, "its extra credit", s.Credit(far).Open-s.Credit(near).Open, onItsWay-1, onItsWay+1)
 }
 
 func TestAFirstSyncThatMetABusyDiskIsSoonForgotten(t *testing.T) {

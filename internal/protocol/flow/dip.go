@@ -29,7 +29,7 @@ type dip struct {
 func (d *dip) running() bool { return d.limit > 0 }
 
 func (d *dip) startIfDue(now time.Time, c *capacity) {
-	short := c.recent.delay() < dipAbove*c.wait()
+	short := c.recent.delay() < shortWaits*c.wait()
 	if short || d.longSince.IsZero() {
 		d.longSince = now
 	}
@@ -91,7 +91,7 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 		return
 	}
 	believed := *c
-	believed.fixed = max(c.fixed, found-dipError*delay)
+	believed.fixed = max(c.fixed, found-(dipChange-1)*delay)
 	c.fixed = min(believed.fixed, max(d.found, c.fixed))
 	d.found, d.doubted = believed.fixed, believed.wait() > c.wait()
 }

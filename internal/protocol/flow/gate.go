@@ -85,8 +85,8 @@ type Room struct {
 // charged for earlier writes of the same request.
 func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	b := g.faded(gateway)
-	if level := g.level(b) + ahead; g.Limiting() && level > g.depth() {
-		if level < mostDebt*g.depth() && r.Held < g.credit.Short && r.Fullness < shortWaits*targetFullness {
+	if fill := g.fill(b) + ahead; g.Limiting() && fill > g.depth() {
+		if fill < mostDebt*g.depth() && r.Held < g.credit.Short && r.Fullness < shortWaits*targetFullness {
 			return Offer{Verdict: Admit} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}
@@ -121,7 +121,7 @@ func (g *Gate) bucket(gateway uint32) *bucket {
 	return &g.buckets[gateway]
 }
 
-func (g *Gate) level(b *bucket) float64 {
+func (g *Gate) fill(b *bucket) float64 {
 	g.capDebt(b)
 	return max(b.emptyAt-g.clock, 0) + float64(b.inFlight)
 }

@@ -109,7 +109,7 @@ func TestAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
 	g.Set(now, Figures{Horizon: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite}, g.credit)
 	g.Charge(flooder, float32(g.depth()))
 	for range 100 {
-		if wait, empty := hint(g, flooder), duration(g.level(g.bucket(flooder))/rate); wait > empty {
+		if wait, empty := hint(g, flooder), duration(g.fill(g.bucket(flooder))/rate); wait > empty {
 			t.Fatalf("the hint is %v, and the bucket is empty after %v", wait, empty)
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// usualWait is the hint for a reason, where the load has no bearing on it.
-func usualWait(reason api.Reason) time.Duration {
+// usualHint is the hint for a reason, where the load has no bearing on it.
+func usualHint(reason api.Reason) time.Duration {
 	switch reason {
 	case api.OutOfOrder: // the write that failed first has the hint that matters
 		return 10 * time.Millisecond
@@ -21,7 +21,7 @@ func usualWait(reason api.Reason) time.Duration {
 }
 
 // Refusal refuses a write with the usual hint for a reason, and no pace.
-func Refusal(reason api.Reason) api.Result { return refusal(reason, usualWait(reason), 0) }
+func Refusal(reason api.Reason) api.Result { return refusal(reason, usualHint(reason), 0) }
 
 func refusal(reason api.Reason, wait time.Duration, pace float64) api.Result {
 	return api.Result{Outcome: api.Refused, Reason: reason, RetryAfterMS: wait.Milliseconds() + 1, Pace: pace}
@@ -32,20 +32,20 @@ func (g *Gate) Refuse(reason api.Reason, gateway uint32, amount float32) api.Res
 	var wait time.Duration
 	switch reason {
 	case api.OverShare:
-		wait = g.waitForShare(gateway, amount)
+		wait = g.hintForShare(gateway, amount)
 	case api.OverCapacity:
-		wait = max(g.waitForShare(gateway, amount), g.waitForCredit(gateway, amount))
+		wait = max(g.hintForShare(gateway, amount), g.hintForCredit(gateway, amount))
 	case api.NoLeader, api.CatchingUp:
-		wait = g.jitter(g.waitForService(gateway))
+		wait = g.jitter(g.hintForService(gateway))
 	default:
-		wait = g.jitter(usualWait(reason))
+		wait = g.jitter(usualHint(reason))
 	}
 	return refusal(reason, wait, g.Pace(amount))
 }
 
 // Unknown answers a write that may yet commit.
 func (g *Gate) Unknown(reason api.Reason) api.Result {
-	return api.Result{Outcome: api.Unknown, Reason: reason, RetryAfterMS: g.jitter(usualWait(reason)).Milliseconds()}
+	return api.Result{Outcome: api.Unknown, Reason: reason, RetryAfterMS: g.jitter(usualHint(reason)).Milliseconds()}
 }
 
 // Pace is how many writes of this amount a gateway may send in a second. Zero is no limit.
@@ -56,23 +56,23 @@ func (g *Gate) Pace(amount float32) float64 {
 	return g.figures.FairRate / float64(amount)
 }
 
-// waitForShare lasts until a gateway's bucket is half empty, and until its use has faded to near
+// hintForShare lasts until a gateway's bucket is half empty, and until its use has faded to near
 // the cut. It adds about one step of the pace, so that gateways do not return together.
-func (g *Gate) waitForShare(gateway uint32, amount float32) time.Duration {
+func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 	wait, spread := 0.0, g.figures.Horizon.Seconds()
 	if rate, b := g.figures.FairRate, g.bucket(gateway); g.Limiting() {
 		// After a burst or a stall, a low rate is gone again in a moment.
 		trusted := foresight * g.clockAt.Sub(g.since).Seconds()
-		drain := clamp((g.level(b)-g.depth()/2)/rate, 0, trusted)
-		fade := min(useMemory*math.Log(float64(b.use)/(2*useAt(g.credit.Cut))), longestFade)
+		drain := clamp((g.fill(b)-g.depth()/2)/rate, 0, trusted)
+		fade := min(useMemory*math.Log(float64(b.use)/(2*useAt(g.credit.Cut))), lullAfter) // any longer would pass for a lull
 		wait, spread = max(drain, fade), spread/4+min((float64(amount)+g.figures.WriteBytes)/rate, trusted)
 	}
 	return duration(min(wait+g.random.Float64()*spread, longestHint))
 }
 
-// waitForCredit gives each gateway its own time to return, since after a burst or a stall there are
+// hintForCredit gives each gateway its own time to return, since after a burst or a stall there are
 // many. New writes keep coming too, so returns are spaced to take only a part of the ingress's rate.
-func (g *Gate) waitForCredit(gateway uint32, amount float32) time.Duration {
+func (g *Gate) hintForCredit(gateway uint32, amount float32) time.Duration {
 	spacing := min(float64(amount)/max(returnRate*g.credit.Rate, 1), g.figures.Horizon.Seconds())
 	turn := g.forCredit.join(g.clockAt, gateway, duration(spacing))
 	if turn == longestQueue { // those that a full queue turns away must not return together
@@ -81,15 +81,15 @@ func (g *Gate) waitForCredit(gateway uint32, amount float32) time.Duration {
 	return turn
 }
 
-// waitForService is for a validator that can take no writes. A brief outage gets short hints, so that
+// hintForService is for a validator that can take no writes. A brief outage gets short hints, so that
 // little is lost after an election. So does one that few gateways wait for. But as it lasts and
 // they gather, they are told to stay away longer, or their attempts would be a flood of their own.
-func (g *Gate) waitForService(gateway uint32) time.Duration {
+func (g *Gate) hintForService(gateway uint32) time.Duration {
 	if g.outageBegan.IsZero() {
 		g.outageBegan = g.clockAt
 	}
 	turn := g.forService.join(g.clockAt, gateway, outageSpacing)
-	return max(usualWait(api.NoLeader), min(turn, g.clockAt.Sub(g.outageBegan)/2))
+	return max(usualHint(api.NoLeader), min(turn, g.clockAt.Sub(g.outageBegan)/2))
 }
 
 // OnService ends an outage.

@@ -39,7 +39,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 		claim.demand *= kept(elapsed, c.wait())
 	}
 	// A rate needs enough writes to be more than chance.
-	quick := loadMemory * c.wait()
+	quick := c.quick()
 	memory := clamp(sampleWrites*l.heavyBytes/c.rate, quick, c.horizon())
 
 	r := l.reported
@@ -53,7 +53,8 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	}
 	l.byRank.fade(kept(elapsed, memory))
 	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
-	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0), 0)/c.work(1), elapsed, quick)
+	// One write is no queue, however large it is.
+	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1), elapsed, quick)
 }
 
 // measureSizes keeps the sizes of the last thousand writes or so, and of the last second's bytes.

@@ -31,8 +31,8 @@ func (p *pace) start(c *capacity, l *load) {
 func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	p.following = max(l.following, toward(p.following, l.following, step, useMemory))
 	// A gateway learns of a new rate as its next write commits, and shows it with the one after.
-	// A cluster that is half idle need not wait for that.
-	fits, care := l.fits(c, l.waits), clamp(2*max(l.waits, l.wanted/c.usable())-1, 0, 1)
+	// Disks with hardly a queue need not wait for that. The queue is surer than capacity, which errs low.
+	fits, care := l.fits(c, l.waits), math.Pow(min(l.waits/shortWaits, 1), 2)
 	lag := lagRounds * (c.horizon() + care*l.heavyBytes/p.rate)
 	// No fair share is under an even share among all gateways, however slowly their buckets fill.
 	least, most := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, 1), mostFairRate*c.usable()

@@ -47,7 +47,7 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	// The less of the demand fits, the more closely the queue keeps to its limit, and so the lower that is.
 	open := 1 + (openWaits-1)*min(c.load.fits(&c.capacity, c.load.waits), 1)
 	return Credit{
-		Short: limit(c.capacity.queue(shortWaits)), Open: limit(c.capacity.queue(open) + c.load.burst.bytes),
+		Short: limit(c.capacity.queue(shortWaits)), Open: limit(c.capacity.queue(open) + c.load.heavyBytes + c.load.burst.bytes),
 		// The last wait is reached only after a burst has overflowed, when the cut keeps it for light gateways.
 		Most: limit(c.capacity.queue(longestWaits+1) + c.load.burst.room(&c.capacity)), Cut: c.cut, Rate: rate,
 	}
