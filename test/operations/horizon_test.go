@@ -80,7 +80,16 @@ func TestANewLogForgetsIDsWithTheirRecords(t *testing.T) {
 		s.expectAt(5, fourth)
 	}
 	check()
-	s.refused("too_old", "read", "--gateway", "shop", "--id", first.String())
+	// Each validator forgets in its own time, and gives the position until then.
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		output, code := s.run("read", "--gateway", "shop", "--id", first.String())
+		if code > 0 && strings.Contains(output, "too_old") {
+			break
+		}
+		if code != 0 || !strings.HasPrefix(output, "1\t") || time.Now().After(deadline) {
+			t.Fatalf("the lookup of a forgotten ID ends with exit code %d:\n%s", code, output)
+		}
+	}
 	if output := s.weir("read", "--backup", dir, "--gateway", "shop", "--id", first.String()); !strings.HasPrefix(output, "1\t") {
 		t.Fatalf("the backup gives %s", output)
 	}
