@@ -113,7 +113,7 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 	next := make([]row, len(old))
 	for i := range old {
 		next[i] = old[i].in(Lost)
-		if old[i].payloadBytes > 0 {
+		if old[i].payloadBytes > 0 && old[i].State != TooOld {
 			next[i].State = Waiting
 		}
 		if old[i].State != Committed {
@@ -140,6 +140,9 @@ func (r *recovery) lookUp(ctx context.Context, old row, next *row) error {
 	record, err := r.gateway.Lookup(ctx, old.logID())
 	switch {
 	case client.HasReason(err, api.NotFound):
+		if old.State == TooOld { // the merchant may have put it under a new reference since
+			*next = old
+		}
 	case client.HasReason(err, api.TooOld):
 		if old.State != Lost {
 			next.State = TooOld

@@ -74,8 +74,15 @@ func TestWhatMayHaveCommittedLongAgoIsNeitherRenewedNorFailed(t *testing.T) {
 		t.Errorf("the log holds %q", got)
 	}
 
+	// A log that lacks it must not get it, since the merchant may have put it under a new reference.
 	s.log.Judge(nil)
+	whole := s.log.Copy()
+	s.log.Replace(nil)
 	s.restoreFrom(s.log.Copy())
+	s.await("unanswered", outbox.TooOld)
+	s.wantLog("next")
+
+	s.restoreFrom(whole)
 	s.wantLog("next", "unanswered")
 }
 

@@ -121,11 +121,12 @@ func (s *site) spoilBothCopies() {
 		})
 	}
 	s.await("a commit or a notice", func() bool { return len(s.notices()) > 0 || s.tryCommit() })
+	s.outdated = len(s.files("OUTDATED")) > 0
 	s.eachOf(s.all(), func(t *transfer) {
 		var now answer
 		s.call(http.MethodGet, "/v1/outbox/"+t.reference, nil, patience, &now)
 		_, barred := t.first(answer.barred)
-		t.uncancelled = barred && now.State == outbox.Waiting && len(s.files("OUTDATED")) > 0
+		t.uncancelled = barred && now.State == outbox.Waiting && s.outdated
 		t.forgotten = now.Reason == outbox.Forgot || t.uncancelled
 	})
 	s.t.Logf("  the notices are %v", s.notices())

@@ -19,6 +19,7 @@ import (
 // record is all that a run has seen.
 type record struct {
 	ordered   bool
+	outdated  bool // the outbox has said that it lost changes
 	salvaged  bool
 	transfers []*transfer
 	logs      map[uint64][]entry // each epoch's whole log, trimmed records included
@@ -153,6 +154,7 @@ func since(cause time.Time, a answer) bool { return !cause.IsZero() && a.ended.A
 func (r *record) judge(t *transfer, position uint64) string {
 	accepted, wasAccepted := t.accepted()
 	barred, wasBarred := t.first(answer.barred)
+	aged, hasAged := t.first(func(a answer) bool { return a.State == outbox.TooOld })
 	mayBeStored := false
 	for _, a := range t.answers {
 		log := r.logs[a.Epoch]
@@ -165,7 +167,8 @@ func (r *record) judge(t *transfer, position uint64) string {
 			return "given up without cause"
 		case wasAccepted && a.began.After(accepted.ended) && a.status == http.StatusNotFound:
 			return "silently forgotten"
-		case wasBarred && a.began.After(barred.ended) && a.State != "" && a.State != outbox.Cancelled:
+		case wasBarred && a.began.After(barred.ended) && a.State != "" && a.State != outbox.Cancelled,
+			hasAged && a.began.After(aged.ended) && (a.State == outbox.Waiting || a.State == outbox.Lost) && !r.outdated:
 			return "revived"
 		}
 		mayBeStored = mayBeStored || a.method == http.MethodPut && (a.status != http.StatusServiceUnavailable || a.Reason == outbox.Stopped)
