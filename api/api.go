@@ -29,6 +29,7 @@ const (
 
 // HeaderEpoch is on every answer of a founded cluster. The epoch rises only
 // when an operator forces a recovery, which may have lost acknowledged writes.
+// On a request of writes it names the epoch that is meant, and a later one gives WrongEpoch.
 const HeaderEpoch = "Weir-Epoch"
 
 // Limits on what a client may send or ask for.

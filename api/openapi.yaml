@@ -18,7 +18,7 @@ security:
 
 paths:
   /v1/write:
-    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/epoch"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
     post:
       operationId: write
       summary: Submit one signed write
@@ -37,7 +37,7 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/writes:
-    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/epoch"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
     post:
       operationId: writeBatch
       summary: Submit many signed writes
@@ -329,6 +329,11 @@ components:
       in: header
       description: The log_id of the log that is meant. A validator of another log answers 503 with the reason wrong_log.
       schema: {$ref: "#/components/schemas/UUID"}
+    epoch:
+      name: Weir-Epoch
+      in: header
+      description: The epoch that the writes are meant for. A validator in a later one answers 503 with the reason wrong_epoch.
+      schema: {type: integer, minimum: 1}
     outbox:
       name: Weir-Outbox
       in: header

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // submit gives writes to the first validator that can be reached, as an ordered
@@ -55,7 +56,7 @@ func (c *Client) write(ctx context.Context, t Transport, order *api.Order, write
 	if order != nil {
 		results, epoch, err = t.WriteOrdered(ctx, *order, writes)
 	} else {
-		results, epoch, err = t.Write(ctx, writes)
+		results, epoch, err = t.Write(endpoint.WithEpoch(ctx, c.Epoch()), writes)
 	}
 	if err == nil {
 		err = checkResults(results, len(writes))
@@ -63,7 +64,8 @@ func (c *Client) write(ctx context.Context, t Transport, order *api.Order, write
 	if err == nil && results[0].Reason == api.WrongLog { // as gRPC says it
 		return nil, 0, strangerError{results[0].Message}
 	}
-	if settled := err == nil && slices.ContainsFunc(results, settles) || err != nil && permanent(err); epoch == 0 && !settled {
+	outdated := api.ReasonOf(err) == api.WrongEpoch || err == nil && results[0].Reason == api.WrongEpoch
+	if settled := err == nil && slices.ContainsFunc(results, settles) || err != nil && permanent(err); epoch == 0 && !settled && !outdated {
 		return results, 0, err // which holds in any epoch
 	}
 	epoch, doubt := c.answeredIn(ctx, t, before, epoch)

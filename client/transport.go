@@ -10,7 +10,7 @@ import (
 // Transport reaches one endpoint. It never retries, and is safe for concurrent
 // use. An error is an *api.Error if the validator gave it, and wraps
 // ErrUnreachable if nothing was sent. An epoch is zero if the answer had none.
-// Each request names the log that LogOf gives for its context.
+// Each request names the log that LogOf gives for its context, and Write the epoch that EpochOf gives.
 type Transport interface {
 	Info(ctx context.Context) (api.Info, error)
 	Write(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error)
@@ -26,3 +26,6 @@ type Transport interface {
 
 // LogOf returns what a Transport sends as api.HeaderLog, or "" for nothing.
 func LogOf(ctx context.Context) string { return endpoint.LogOf(ctx) }
+
+// EpochOf returns what a Transport sends as api.HeaderEpoch, or "" for nothing.
+func EpochOf(ctx context.Context) string { return endpoint.EpochOf(ctx) }

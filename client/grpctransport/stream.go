@@ -2,8 +2,11 @@ package grpctransport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+
+	"google.golang.org/grpc/metadata"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -13,21 +16,26 @@ import (
 type streamHolder struct {
 	mu      sync.Mutex
 	current *stream
+	epoch   string // that it names
 }
 
-// get takes the log to name, which is the same for all of a client's writes.
-func (h *streamHolder) get(weir weirpb.WeirClient, log string) *stream {
+// get takes the log to name, which is the same for all of a client's writes, and the epoch.
+func (h *streamHolder) get(weir weirpb.WeirClient, log, epoch string) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.current != nil && h.epoch != epoch {
+		h.current.fail(errors.New("the client is in another epoch"))
+	}
 	if h.current == nil || h.current.ctx.Err() != nil {
-		h.current = openStream(weir, log)
+		h.current, h.epoch = openStream(weir, log, epoch), epoch
 	}
 	return h.current
 }
 
 // stream carries the requests of many callers, and matches answers to them by tag.
 type stream struct {
-	ctx context.Context
+	ctx  context.Context
+	fail context.CancelCauseFunc
 	// requests has no buffer: a request waits with its caller, or is on the wire.
 	requests chan *weirpb.WriteRequest
 
@@ -36,10 +44,11 @@ type stream struct {
 	waiting map[uint64]chan *weirpb.WriteResponse
 }
 
-func openStream(weir weirpb.WeirClient, log string) *stream {
-	ctx, fail := context.WithCancelCause(naming(context.Background(), log))
+func openStream(weir weirpb.WeirClient, log, epoch string) *stream {
+	ctx, fail := context.WithCancelCause(metadata.AppendToOutgoingContext(naming(context.Background(), log), api.HeaderEpoch, epoch))
 	s := &stream{
 		ctx:      ctx,
+		fail:     fail,
 		requests: make(chan *weirpb.WriteRequest),
 		waiting:  map[uint64]chan *weirpb.WriteResponse{},
 	}

@@ -4,6 +4,7 @@ package conformance
 
 import (
 	"os/exec"
+	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -42,6 +43,7 @@ func resendAfterRecovery(f *fixture) {
 
 	// Nothing has told this client of the recovery, so it has to ask.
 	rise := s.want(epochRose, request{Op: opWrite, Entries: lost[:1]})
+	f.wantLog(slices.Concat(kept, others)) // a request that was meant for the old epoch commits nothing
 	if through := s.want(none, request{Op: opKeptThrough, Epoch: lost[1].Epoch}).Last; through != 2 || lost[1].Epoch != 1 {
 		f.Fatalf("epoch %d is said to be kept through position %d", lost[1].Epoch, through)
 	}

@@ -207,6 +207,9 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	if log := LogOf(ctx); log != "" {
 		request.Header.Set(api.HeaderLog, log)
 	}
+	if epoch := EpochOf(ctx); epoch != "" {
+		request.Header.Set(api.HeaderEpoch, epoch)
+	}
 	if report := outboxOf(ctx); report.Given {
 		request.Header.Set(api.HeaderOutbox, string(report.AppendHeader(nil)))
 	}

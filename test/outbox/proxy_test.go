@@ -32,7 +32,7 @@ type proxy struct {
 	transport  http.Transport
 	mischief   atomic.Pointer[mischief]
 	mute       atomic.Bool  // passes on no answer
-	restarts   atomic.Int64 // each of which drops the requests that it holds
+	restarts   atomic.Int64 // of the cluster, in a new epoch
 }
 
 func (p *proxy) listen() {
@@ -73,7 +73,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return h
 	}
 	restarts := p.restarts.Load()
-	if dally(); p.restarts.Load() != restarts {
+	if dally(); m.bare && p.restarts.Load() != restarts { // only a header can keep it out of the new epoch
 		panic(http.ErrAbortHandler)
 	}
 	ctx, cancel := context.WithTimeout(p.t.Context(), patience) // a request goes on though its sender has left

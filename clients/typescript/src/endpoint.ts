@@ -40,6 +40,8 @@ export interface Request {
   token?: string;
   /** The log that is meant. A validator of another turns the request away unread. */
   logId?: string;
+  /** The epoch that writes are meant for. A validator in a later one refuses them. */
+  epoch?: number;
   /** The value of Weir-Outbox. */
   outbox?: string;
   /** For the whole exchange, unless the answer is arriving: a page has the same size however thin the line is. */
@@ -118,12 +120,13 @@ export class Endpoint {
     }
   }
 
-  #send({ path, query = {}, body, token, logId, outbox, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
+  #send({ path, query = {}, body, token, logId, epoch, outbox, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
     const url = new URL(this.#base + path);
     for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
     const headers: http.OutgoingHttpHeaders = {};
     if (token) headers["Authorization"] = `Bearer ${token}`;
     if (logId) headers["Weir-Log"] = logId;
+    if (epoch) headers["Weir-Epoch"] = epoch;
     if (outbox) headers["Weir-Outbox"] = outbox;
     if (body) headers["Content-Type"] = "application/json";
 

@@ -68,6 +68,7 @@ async function submitTo(
       path: "/v1/writes",
       body: `{${order ? `"order":${JSON.stringify(order)},` : ""}"writes":[${writes.join(",")}]}`,
       logId: cluster.logId,
+      epoch: order ? 0 : cluster.epoch,
       outbox,
       timeoutMs: cluster.ring.timeoutMs,
       signal,
@@ -86,7 +87,8 @@ async function submitTo(
     attempt = failed(error);
   }
 
-  if (epoch || permanent(attempt.error) || attempt.results.some(({ outcome }) => outcome === "committed" || outcome === "invalid")) {
+  const needsEpoch = ({ outcome, reason }: Result) => outcome === "committed" || outcome === "invalid" || reason === "wrong_epoch";
+  if (epoch || permanent(attempt.error) || attempt.results.some(needsEpoch)) {
     try {
       attempt.epoch = epoch = await cluster.answeredIn(endpoint, before, epoch, signal);
     } catch (error) {

@@ -10,9 +10,11 @@ import (
 	"github.com/weirlog/weir/internal/frontend/service"
 )
 
-// namedLog returns the call's api.HeaderLog, or nothing.
-func namedLog(ctx context.Context) []byte {
-	return []byte(strings.Join(metadata.ValueFromIncomingContext(ctx, strings.ToLower(api.HeaderLog)), ","))
+func namedLog(ctx context.Context) service.Named {
+	value := func(header string) []byte {
+		return []byte(strings.Join(metadata.ValueFromIncomingContext(ctx, strings.ToLower(header)), ","))
+	}
+	return service.Named{Log: value(api.HeaderLog), Epoch: value(api.HeaderEpoch)}
 }
 
 // checkLog is repeated for each request of a stream, since a validator may get

@@ -259,7 +259,7 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 }
 
 func (s *Server) checkLog(h *fasthttp.RequestHeader, writes bool) *api.Error {
-	return service.CheckLog(s.svc, h.Peek(api.HeaderLog), writes)
+	return service.CheckLog(s.svc, service.Named{Log: h.Peek(api.HeaderLog), Epoch: h.Peek(api.HeaderEpoch)}, writes)
 }
 
 func authorization(ctx *fasthttp.RequestCtx) string {

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"strconv"
+
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
@@ -9,16 +11,36 @@ import (
 
 // These are fixed, so that a refusal costs no allocation.
 var (
-	errWrongLog = hint.Errorf(api.WrongLog, hint.Moment, "this validator holds another log than the one that the request names")
-	errNoLog    = hint.Errorf(api.CatchingUp, hint.Election, "this validator has no log yet")
-	errBadLogID = &api.Error{Reason: api.Malformed, Field: api.HeaderLog, Message: "must be the log_id from " + api.PathInfo}
+	errWrongLog   = hint.Errorf(api.WrongLog, hint.Moment, "this validator holds another log than the one that the request names")
+	errNoLog      = hint.Errorf(api.CatchingUp, hint.Election, "this validator has no log yet")
+	errWrongEpoch = hint.Errorf(api.WrongEpoch, hint.Moment, "the log is in a later epoch than the one that the request names")
+	errBadEpoch   = &api.Error{Reason: api.Malformed, Field: api.HeaderEpoch, Message: "must be the epoch from " + api.PathInfo}
+	errBadLogID   = &api.Error{Reason: api.Malformed, Field: api.HeaderLog, Message: "must be the log_id from " + api.PathInfo}
 )
 
-// CheckLog takes a request's api.HeaderLog, which may be empty, and turns the
-// request away if this validator holds another log. One that holds none yet can
-// still be founded or asked for its status, but takes no writes that name a log:
-// it could join any while they are on their way in.
-func CheckLog(svc Service, named []byte, writes bool) *api.Error {
+// Named is a request's api.HeaderLog and api.HeaderEpoch. Either may be empty.
+type Named struct{ Log, Epoch []byte }
+
+// CheckLog turns a request away if this validator holds another log. One that holds
+// none yet can still be founded or asked for its status, but takes no writes that
+// name a log: it could join any while they are on their way in.
+//
+// Writes are also turned away in a later epoch. A restore can undo the limit under which
+// an ID was api.TooOld, and a request that was held up would then commit beside its successor.
+func CheckLog(svc Service, named Named, writes bool) *api.Error {
+	if cause := checkLogID(svc, named.Log, writes); cause != nil || !writes || len(named.Epoch) == 0 {
+		return cause
+	}
+	switch epoch, err := strconv.ParseUint(string(named.Epoch), 10, 64); {
+	case err != nil:
+		return errBadEpoch
+	case epoch < svc.Info().Epoch:
+		return errWrongEpoch
+	}
+	return nil
+}
+
+func checkLogID(svc Service, named []byte, writes bool) *api.Error {
 	if len(named) == 0 {
 		return nil
 	}

@@ -137,7 +137,7 @@ func (b *Batch) Release() {
 func Failure(cause *api.Error) api.Result {
 	outcome := api.Invalid
 	switch cause.Reason {
-	case api.OverCapacity, api.NoLeader, api.CatchingUp, api.WrongLog:
+	case api.OverCapacity, api.NoLeader, api.CatchingUp, api.WrongLog, api.WrongEpoch:
 		outcome = api.Refused
 	}
 	return api.Result{
