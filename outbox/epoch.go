@@ -55,11 +55,11 @@ func (r *recovery) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.committedPast(kept, after, stepRows) }); err != nil {
+	if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.committedPast(kept, after, stepRows) }, r.judge); err != nil {
 		return err
 	}
 	for _, state := range []State{Lost, TooOld} { // this log may hold them, or remember more
-		if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.inState(state, after, stepRows) }); err != nil {
+		if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.inState(state, after, stepRows) }, r.judge); err != nil {
 			return err
 		}
 	}
@@ -81,19 +81,19 @@ func (r *recovery) keptSince(ctx context.Context, epoch uint64) (kept uint64, er
 	return kept, err
 }
 
-// revise gives each row the state that it has in the new epoch.
-func (r *recovery) revise(ctx context.Context, source func(t *tx, after api.ID) []row) error {
+// revise replaces rows with what judge makes of them. It runs between passes.
+func (s *sender) revise(ctx context.Context, source func(t *tx, after api.ID) []row, judge func(context.Context, []row) ([]row, error)) error {
 	for after := (api.ID{}); ; {
 		var old []row
-		if err := r.store.do(func(t *tx) { old = source(t, after) }); err != nil || len(old) == 0 {
+		if err := s.store.do(func(t *tx) { old = source(t, after) }); err != nil || len(old) == 0 {
 			return err
 		}
 		after = old[len(old)-1].ID
-		next, err := r.judge(ctx, old)
+		next, err := judge(ctx, old)
 		if err != nil {
 			return err
 		}
-		err = r.store.do(func(t *tx) {
+		err = s.store.do(func(t *tx) {
 			for i := range old {
 				// A caller may have put it again, or pruned it, meanwhile.
 				if now, _ := t.find(old[i].Reference); next[i] != old[i] && now.ID == old[i].ID && now.State == old[i].State {

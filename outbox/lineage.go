@@ -40,6 +40,8 @@ type lineage struct {
 	Converted bool `json:"converted,omitempty"`
 	// DoubtThrough is the last transfer that may have been sent, whatever its row says.
 	DoubtThrough api.ID `json:"doubt_through,omitzero"`
+	// LacksRenewals means that some of those may have committed under a renewed ID, whatever their rows say.
+	LacksRenewals bool `json:"lacks_renewals,omitempty"`
 }
 
 func (t *tx) noteStart(born time.Time) {
@@ -96,6 +98,7 @@ func (s *sender) checkLineage(ctx context.Context) error {
 			if later(l.Unchecked, t.Lineage.DoubtThrough) { // those taken since then have surely not left
 				t.Lineage.DoubtThrough = l.Unchecked
 			}
+			t.Lineage.LacksRenewals = true
 			t.newTag()
 		}
 		t.Lineage.Unchecked, t.Lineage.Copied, t.Lineage.Converted = api.ID{}, false, false

@@ -51,6 +51,26 @@ func TestAnOldCopyOfTheFolderPaysNothingTwice(t *testing.T) {
 	}
 }
 
+func TestAnOldCopyFindsTheIDsThatWereRenewedSince(t *testing.T) {
+	disk, old := memdisk.New(), memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.log.SetDown(true)
+	s.put("a")
+	must(t, s.Still(func() { old = disk.Clone() }))
+	s.forgetAll()
+	s.log.SetDown(false)
+	s.drain()
+	s.log.Judge(nil)
+	s.commit("b")
+
+	s.restartOn(old)
+	waitFor(t, "the notice", func() bool { return s.Status().Forgot })
+	must(t, old.Remove("OUTDATED"))
+	if s.await("a", outbox.Committed).Position != 1 {
+		t.Errorf("the log holds %q", s.log.Payloads())
+	}
+}
+
 func TestACopyCannotCancelWhatTheOriginalMayHaveSent(t *testing.T) {
 	disk, old := memdisk.New(), memdisk.New()
 	s := newShop(t, outbox.Config{}.On(disk))

@@ -119,8 +119,8 @@ func (t *tx) adopt(text []byte, names []string) error {
 
 // replay applies the journals from the catalog's own on.
 func (t *tx) replay(first uint32, journals []uint32) {
-	s, wasHeld := t.store, t.store.notices.holdsSending()
-	if s.journalNumber = first; !slices.Contains(journals, first) {
+	s, lacks := t.store, !slices.Contains(journals, first)
+	if s.journalNumber = first; lacks {
 		t.post(outdated, "Both copies of %s are missing. It held the outbox's latest changes.", journalName(first))
 	}
 	for _, number := range journals {
@@ -135,6 +135,7 @@ func (t *tx) replay(first uint32, journals []uint32) {
 		}
 		for _, frame := range frames {
 			if frame.Number != t.Frames+1 {
+				lacks = true
 				t.post(outdated, "Both copies of %s lack some changes, which were made after the transfer with ID %s.", journalName(number), t.LastID)
 			}
 			if len(frame.Note) == 0 {
@@ -147,7 +148,8 @@ func (t *tx) replay(first uint32, journals []uint32) {
 			t.Frames = frame.Number
 		}
 	}
-	if t.findOldest(); !wasHeld && s.notices.holdsSending() {
-		t.doubtAll() // the changes that are gone may have claimed any of them
+	if t.findOldest(); lacks { // the changes that are gone may have claimed or renewed any of them
+		t.doubtAll()
+		t.Lineage.LacksRenewals = true
 	}
 }

@@ -102,6 +102,9 @@ func (s *sender) pass(ctx context.Context) error {
 	if err == nil {
 		err = s.checkLineage(ctx)
 	}
+	if err == nil {
+		err = s.findRenewals(ctx)
+	}
 	if client.HasReason(err, api.RetiredKey) && s.store.summary().Waiting > 0 {
 		// Only a write tells the operators what waits here. An ordered one
 		// keeps to this epoch, in which nothing can commit under this key.

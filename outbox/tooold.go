@@ -1,6 +1,11 @@
 package outbox
 
 import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
@@ -32,3 +37,33 @@ func rowID(id api.ID) api.ID {
 }
 
 func (c *claim) tooOld() bool { return c.Result.Reason == api.TooOld }
+
+// findRenewals is for a store that has lost changes. The log would take a transfer's first ID
+// beside its renewed one, so it is asked for that, which it never forgets.
+func (s *sender) findRenewals(ctx context.Context) error {
+	if !s.store.summary().Lineage.LacksRenewals {
+		return nil
+	}
+	for _, state := range []State{Waiting, Lost} {
+		if err := s.revise(ctx, func(t *tx, after api.ID) []row { return t.inState(state, after, stepRows) }, s.withRenewals); err != nil {
+			return err
+		}
+	}
+	return s.store.do(func(t *tx) { t.Lineage.LacksRenewals = false })
+}
+
+func (s *sender) withRenewals(ctx context.Context, old []row) ([]row, error) {
+	next := slices.Clone(old)
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for i := range next {
+		lookups.Go(func() error {
+			_, err := s.gateway.Lookup(ctx, client.RenewedID(next[i].ID))
+			if next[i].renewed = next[i].renewed || err == nil; client.HasReason(err, api.NotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	return next, lookups.Wait()
+}
