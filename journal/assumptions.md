@@ -1,7 +1,8 @@
 # What Weir relies on
 
 Before the first release we read the code against the documents or source of what it builds on, and ran each suspicion on the network side against real servers.
-What release 0.2.0 added was read in the same way, and is in [the last section](#added-in-020).
+What releases [0.2.0](#added-in-020) and [0.3.0](#added-in-030) added was read in the same way.
+A row that a later release made needless has been removed.
 When one of these versions rises, read its rows again.
 
 ## The network
@@ -72,10 +73,7 @@ Manual pages are those of Linux man-pages 6.03.
 | Decompressing a batch takes no more memory than its header states | klauspost/compress 1.20.4: `WithDecodeAllCapLimit` and `WithDecoderMaxMemory`, and `DecodeAll` in `decoder.go` | `TestTheUnpackedSizeIsCapped` | None |
 | A frame decompresses to what went in | Not taken on trust: the leader decompresses each frame before it proposes it | `TestRecordsComeBackUnchangedFromEveryFormat` | None |
 | `EncodeAll` and `DecodeAll` keep no state between calls | The same library. Empty input gives no frame, and we never compress under 128 bytes | The same test | None |
-| The outbox's store tells damage from an unfinished write | Pebble 2.1.7, `FormatWALSyncChunks`. But `readAheadForCorruption` looks only in later blocks of 32 KiB | `TestAnOutboxDoesNotOpenWithoutTransfersThatItAccepted` | Mended: damage in the last block dropped transfers with no message. [A count beside the store](outbox.md#one-writer-and-reads-go-through-it) now shows it. |
-| A merge that the store wants is started without a timer | Pebble's `CompactionScheduler`, which is experimental and advises polling. But a merge waits only after a call of `TrySchedule` or behind one that will call `Done`, and both wake ours | `TestARestartDoesNotWaitForTheStoreToMergeItsFiles` | None |
-| A failure of that store comes back as an error | Not promised: a failed write of its manifest calls `Logger.Fatalf`, on any goroutine | No test | Left: the process ends. Nothing is lost. |
-| One outbox has a folder at a time | Pebble's `vfs.Lock`: an `fcntl` lock between processes, and a map of path names within one | `TestTheCommandGuardsItsFolderAndItsAddress`, `TestOneProcessCannotOpenAFolderAgainThroughALink` | Mended: one Go process could open a folder twice, through a symbolic link. |
+| One outbox has a folder at a time | flock(2): the lock belongs to an open file, so it also holds within one process | `TestTheCommandGuardsItsFolderAndItsAddress`, `TestOneProcessCannotOpenAFolderAgainThroughALink` | Mended: with Pebble's lock, one Go process could open a folder twice, through a symbolic link. |
 
 ### Certificates
 
@@ -84,7 +82,6 @@ Manual pages are those of Linux man-pages 6.03.
 | A client that trusts an old CA follows the endorsements to the present one | Observed in curl, HAProxy 2.6, nginx 1.22 and Java 17 | `TestEndorsementsStayWithinWhatClientsFollow` | Mended: nginx follows one by default, and answered 502 after a second replacement. Its file now sets `proxy_ssl_verify_depth`. |
 | Endorsements do a client that trusts the present CA no harm | Not so in Java, which refuses a chain of over ten certificates | The same test | Mended: a port shows the last four. After ten replacements, every Java client would have been cut off. |
 | A name constraint permits only that name | Not so: it permits every name under it too | `TestTheBrowsersCASpeaksOnlyForTheCluster` | Mended: with a host called `app`, the browser's CA could sign for `bank.app`. Those names are now excluded, and Chromium and curl still accept the cluster's own. |
-| A validator of 0.1.0 completes a handshake that offers our protocol for inquiries, and chooses none | Go 1.26.8: `negotiateALPN` and `checkALPN` | `live_test.go`, with a stand-in | None |
 
 ### Proxies, clients and alerts
 
@@ -93,13 +90,58 @@ Manual pages are those of Linux man-pages 6.03.
 | With `proxy_next_upstream http_503 non_idempotent`, nginx moves a write on after a 503 and after nothing else | `ngx_http_upstream_next`, which requires every bit of the failure to be listed | `TestAnUnansweredWriteIsNeverResentUnmarked` | None |
 | `$upstream_bytes_sent` ends in 0 only if the last attempt sent nothing | The same function, and `ngx_http_upstream_finalize_request` | The same test, without TLS | None |
 | HAProxy gives a check `inter` to connect, and not the shorter `fastinter` | Its manual, `timeout check`, and its source | `TestACutOffOrPausedUpstreamLeavesTheRotation` | None |
-| A proxy's own 3xx or 4xx, other than 408 and 429, means that no validator saw the write | True of both shipped files. Not promised by a firewall that blocks answers | `TestOnlyAValidatorsWordMakesARefusal` | Left: behind one, a write that committed could be called `refused`. Its retry is still a duplicate. |
 | A backed-up position of 0 means that a log never had a backup | Not so after a restore, when retention waits for a new one | `alerts_test.yaml` | Mended: `WeirBackupStopped` stayed silent. |
 
 ### Linux
 
 | We rely on | Promised in | Held by | Mismatch |
 | --- | --- | --- | --- |
-| `POLLRDHUP` shows that a command's sender has gone | poll(2). It also shows a sender that has closed only its sending half | `TestALateCommandChangesNothing` | Such a sender worked in 0.1.0, so the changelog lists it. |
 | Go raises the limit on open files at start-up | Go 1.26.8, `syscall/rlimit.go`: to one less than the hard limit | `TestIdleConnectionsLeaveAValidatorItsFiles` | None, since we read the limit afterwards |
 | The systemd unit allows the calls that the release added: `poll`, `fadvise64` and `prlimit64` | `systemd-analyze syscall-filter @system-service` | No test; the unit was not run again | None |
+
+## Added in 0.3.0
+
+Line numbers are those of Go 1.26.8, `go.etcd.io/raft/v3` 3.7.0, fasthttp 1.80.0 and gRPC-Go 1.85.0.
+
+### The log's syncs and Raft
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| Bytes that are appended during a sync are not called durable until the next | Our duty: fsync(2) promises nothing for them, so the size is noted before the call | `TestAPowerLossTakesNothingThatWasCalledDurable` | None for the data. But the file itself now lacks proof of its last two syncs, where it lacked proof of one. The counter's file and the peers' notes cover both. |
+| The rename that announces the counter keeps up with the syncs | Not promised: rename(2) can wait for the file system's journal | `TestJobsDoNotPileUpBehindASlowRename` | Mended: each sync queued two more jobs behind it. At 256 the validator's loop would have blocked. |
+| A follower learns of a commit though the append that carried only that was not sent | `raft.go` 702–709: each heartbeat carries the commit index, up to what the follower holds | `TestSeeds` | None |
+| Raft does not wait for an answer to such an append | `raft.go` 660 and 1555, and `tracker/progress.go` 189–194: it notes what it sent, and expects nothing | `TestSeeds` | None |
+| A follower that has given up on its leader may vote at once | `raft.go` 1103–1104 and 1749: `ForgetLeader` ends the lease. It is ignored only under reads by lease, which we do not use | `TestASteadyLeaderIsSoonReplacedAndAnUnsteadyOneIsNot` | None |
+
+### Go's runtime and sockets
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| `entersyscallblock` and `exitsyscall` can be linked to, and keep their signatures | `runtime/proc.go` 4781–4791 and 4872–4883 | `TestCallsWorkWhileTheCollectorRuns` | None |
+| The stack does not move between the two | `runtime/proc.go` 4888 checks the frame. Our caller is `nosplit`, and so is `RawSyscall6`, in `syscall/syscall_linux.go` 59–63 | The same test | None |
+| A raw read or write on a socket of the `net` package never blocks, and is repeated once the socket is ready | `internal/poll/fd_unix.go` 698–714 | `TestBytesArriveWholeHoweverTheyAreWritten`, `TestErrorsAreThoseOfTheNetPackage` | None |
+| A raw write to a closed socket gives an error, and does not end the process | `os/signal/doc.go` 96–101, for descriptors other than 1 and 2 | No test | None |
+| Closing a connection takes it from the runtime's poller, though a copy of its descriptor is open | epoll(7) says that closing alone does not. The runtime removes it first: `runtime/netpoll_epoll.go` 57–60 | `TestEachAnswerReachesItsOwnRequestHoweverRequestsAreCutOrMixed` | None |
+| `os.NewFile` gives such a copy back to the poller, with deadlines | `os/file_unix.go` 88–101, for a descriptor that does not block | `TestAClientThatReadsLateHoldsUpNobodyAndLosesNoAnswer` | None |
+| A short read has emptied the socket, and one epoll instance can watch another | epoll(7), in its questions and answers | The last two tests | None. The end of a stream can come with its last bytes, so after `EPOLLRDHUP` we read on. |
+| A TLS connection carries on after a read that found nothing, even in the middle of a record | Not documented. `crypto/tls/conn.go` 633 and 678 keep no temporary error, 828–839 keep the bytes, and `EAGAIN` is temporary by `syscall/syscall_unix.go` 134–140 | `TestTheRoundsReadATLSRecordThatComesInParts` | None |
+| The systemd unit allows `epoll_pwait`, `epoll_ctl` and the raw reads, writes and syncs | `systemd-analyze syscall-filter @system-service`, in systemd 252 | No test; the unit was not run again | None |
+
+### HTTP and gRPC
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| fasthttp holds no bytes of a connection that it has called idle, and reports it active before it reads on | Not documented: `server.go` 2612, 2653 and 3136 | `TestEachAnswerReachesItsOwnRequestHoweverRequestsAreCutOrMixed` | None |
+| Its shutdown closes only connections that it still serves | `server.go` 3175–3181 and 3642–3675 | `TestShutdownAnswersTheRoundsWritesAndClosesTheRest` | None |
+| The rounds frame a request as fasthttp does | They use its parser, and answer only a plain write whose length matches the bytes in hand. All else goes to its server | `TestARequestGetsTheSameAnswerInTheRoundsAsFromFasthttp` | None |
+| gRPC runs the tap for a stream before it reads the next frame, and with no read buffer it reads nothing ahead | Not documented: `internal/transport/http2_server.go` 572–574 and 652, and `http_util.go` 427–430 | `TestMeterAgreesWithAModel` holds our side | None |
+
+### Signatures and payloads
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| The standard check has no cofactor, and compares the encoding of R byte for byte | `crypto/internal/fips140/ed25519/ed25519.go` 290–328 | `TestEveryVerdictIsTheStandardLibrarys`, `FuzzCheck` | None |
+| It accepts keys that are not in canonical form | `crypto/internal/fips140/edwards25519/edwards25519.go` 145–152 | The same tests | None |
+| No limb overflows the 52 bits that the vector instructions multiply | Our duty | `TestArithmeticHoldsAtTheLimbsBounds` | None |
+| Split payloads join to what went in | Not taken on trust: the leader joins and compares them before it proposes | `TestAnyPayloadsAreJoinedAsTheyWere`, `TestPayloadsThatFailTheirCheckAreStoredAsTheyAre` | None |
+| A damaged split takes bounded memory | Our duty | `TestASmallSplitCannotTakeMuchMemory`, `FuzzJoin` | None |

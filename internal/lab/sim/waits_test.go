@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/figure"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // These hold the limits that test/faults can hold only on a quiet machine.
@@ -110,4 +111,35 @@ func TestSlowSyncsEverywhereCauseNoElection(t *testing.T) {
 		needless += len(w.ledger.leaders) - elections
 	}, slowDisks)
 	figure.AtMost(t, "needless elections", needless, 0)
+}
+
+// Each validator stops gracefully and comes back on the new release, and then the level rises.
+func TestAnUpgradeHardlyInterruptsWrites(t *testing.T) {
+	t.Parallel()
+	foundOld := func(w *world) {
+		w.beginOnOldRelease(record.Level2)
+		w.found()
+	}
+	var longest time.Duration
+	scheduleFrom(t, foundOld, 3, func(w *world, _ *machine, _ []*machine) {
+		position, movedAt := w.ledger.last, w.now
+		offerUntil := func(done func() bool) {
+			w.offerUntil(0.6*slowCapacity, w.machines, func() bool {
+				if longest = max(longest, w.now-movedAt); w.ledger.last > position {
+					position, movedAt = w.ledger.last, w.now
+				}
+				return done()
+			})
+		}
+		for _, m := range w.machines {
+			old := m.process
+			m.installed = record.NewestLevel
+			old.onLoop(old.node.Shutdown)
+			offerUntil(func() bool { return m.process != nil && m.process != old && m.process.node.Current() })
+		}
+		offerUntil(func() bool { return w.ledger.state.Level() == record.NewestLevel })
+		risenAt := position
+		offerUntil(func() bool { return position > risenAt+slowCapacity })
+	}, slowDisks)
+	figure.AtMost(t, "the longest gap between commits", longest, 2*time.Second)
 }
