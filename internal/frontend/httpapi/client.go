@@ -32,7 +32,10 @@ type client struct {
 
 func conn(ctx *fasthttp.RequestCtx) *client { return ctx.Conn().(*client) }
 
-type clientListener struct{ *limits.Listener }
+type clientListener struct {
+	*limits.Listener
+	cores Cores
+}
 
 func (l clientListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
@@ -40,7 +43,9 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &client{Conn: accepted.(*limits.Conn)}
-	c.socket, _ = c.Socket().(*sockets.Socket)
+	if c.socket, _ = c.Socket().(*sockets.Socket); c.socket != nil && l.cores != nil {
+		l.cores.Accepted(c.socket.Silence())
+	}
 	return c, nil
 }
 

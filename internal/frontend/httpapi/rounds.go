@@ -25,6 +25,8 @@ type Cores interface {
 	Yield()
 	// Behind is told at each round how many requests wait, and how long the first has waited.
 	Behind(requests int, wait time.Duration)
+	// Accepted is told how long each new connection waited for that, even if its client has given up.
+	Accepted(wait time.Duration)
 }
 
 // rounds serves single writes on connections that have no goroutine. In each round it
@@ -199,6 +201,9 @@ func (r *rounds) poll(now time.Time) (arrivals int) {
 }
 
 func (r *rounds) answer(answered []*client, now time.Time) {
+	if len(answered) == 0 {
+		return
+	}
 	for _, c := range answered {
 		r.gather.note(&c.batch.Results[0], now.Sub(c.since))
 	}

@@ -152,7 +152,7 @@ func (s *Server) Serve(l net.Listener) error {
 	if s.TLS != nil {
 		l = tls.NewListener(l, s.TLS)
 	}
-	limited := clientListener{s.Budget.Listen(l, surplusConnections)}
+	limited := clientListener{s.Budget.Listen(l, surplusConnections), s.Cores}
 	// fasthttp forgets a Shutdown that comes before Serve.
 	defer context.AfterFunc(s.running, func() { limited.Close() })()
 	return s.http.Serve(limited)

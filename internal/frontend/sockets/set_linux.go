@@ -135,3 +135,16 @@ func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
 	}
 	return int(n), nil
 }
+
+// Silence is the time since an attached socket was connected, or since bytes last reached it,
+// whether or not they were read. It is zero if the system does not say.
+func (s *Socket) Silence() (silence time.Duration) {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				silence = time.Duration(info.Last_data_recv) * time.Millisecond
+			}
+		})
+	}
+	return silence
+}

@@ -5,6 +5,7 @@ package sockets
 import (
 	"errors"
 	"iter"
+	"time"
 )
 
 // Set exists only on Linux. Elsewhere, every socket stays with the runtime.
@@ -23,3 +24,6 @@ func (*Set[T]) Close()               {}
 
 func receive(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
 func send(int, []byte) (int, error)    { return 0, errors.ErrUnsupported }
+
+// Silence is not known.
+func (*Socket) Silence() time.Duration { return 0 }

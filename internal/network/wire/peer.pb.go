@@ -865,20 +865,22 @@ func (x *Close) GetSession() uint64 {
 // Forward carries accepted writes, if any, and the ingress's report.
 // A session numbers its writes 0, 1, 2 and so on.
 type Forward struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Session        uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	First          uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Records        []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
-	GrantSeen      uint64                 `protobuf:"varint,4,opt,name=grant_seen,json=grantSeen,proto3" json:"grant_seen,omitempty"`
-	WantedBytes    int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`    // passed the fairness gate since the last report
-	StarvedBytes   int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
-	Held           *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
-	Fullness       float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
-	FollowingBytes int64                  `protobuf:"varint,9,opt,name=following_bytes,json=followingBytes,proto3" json:"following_bytes,omitempty"`     // the part of wanted_bytes from gateways that write at about the fair rate
-	WantedByRank   []uint32               `protobuf:"varint,10,rep,packed,name=wanted_by_rank,json=wantedByRank,proto3" json:"wanted_by_rank,omitempty"` // wanted_bytes, by how much their gateways have written lately
-	Chains         []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                                           // in the order of the records; only at level 2
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Session         uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	First           uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Records         []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	GrantSeen       uint64                 `protobuf:"varint,4,opt,name=grant_seen,json=grantSeen,proto3" json:"grant_seen,omitempty"`
+	WantedBytes     int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`    // passed the fairness gate since the last report
+	StarvedBytes    int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
+	Held            *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
+	Fullness        float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
+	FollowingBytes  int64                  `protobuf:"varint,9,opt,name=following_bytes,json=followingBytes,proto3" json:"following_bytes,omitempty"`     // the part of wanted_bytes from gateways that write at about the fair rate
+	WantedByRank    []uint32               `protobuf:"varint,10,rep,packed,name=wanted_by_rank,json=wantedByRank,proto3" json:"wanted_by_rank,omitempty"` // wanted_bytes, by how much their gateways have written lately
+	CoreWaitMicros  int64                  `protobuf:"varint,11,opt,name=core_wait_micros,json=coreWaitMicros,proto3" json:"core_wait_micros,omitempty"`  // how long requests are waiting for a core
+	RefusedRequests uint32                 `protobuf:"varint,12,opt,name=refused_requests,json=refusedRequests,proto3" json:"refused_requests,omitempty"` // those of which nothing was accepted, for any reason, since the last report
+	Chains          []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                                           // in the order of the records; only at level 2
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Forward) Reset() {
@@ -979,6 +981,20 @@ func (x *Forward) GetWantedByRank() []uint32 {
 		return x.WantedByRank
 	}
 	return nil
+}
+
+func (x *Forward) GetCoreWaitMicros() int64 {
+	if x != nil {
+		return x.CoreWaitMicros
+	}
+	return 0
+}
+
+func (x *Forward) GetRefusedRequests() uint32 {
+	if x != nil {
+		return x.RefusedRequests
+	}
+	return 0
 }
 
 func (x *Forward) GetChains() []*Chain {
@@ -1948,7 +1964,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xf6\x02\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\xcb\x03\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -1962,6 +1978,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ffollowing_bytes\x18\t \x01(\x03R\x0efollowingBytes\x12$\n" +
 	"\x0ewanted_by_rank\x18\n" +
 	" \x03(\rR\fwantedByRank\x12(\n" +
+	"\x10core_wait_micros\x18\v \x01(\x03R\x0ecoreWaitMicros\x12)\n" +
+	"\x10refused_requests\x18\f \x01(\rR\x0frefusedRequests\x12(\n" +
 	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\"a\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x14\n" +

@@ -1,6 +1,9 @@
 package flow
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // capacity is what commits have shown of the cluster. It rests on one line,
 //
@@ -14,9 +17,10 @@ type capacity struct {
 	fixed  float64 // what a sync takes however little it holds
 	gap    float64 // between syncs, on a throttled disk
 	rate   float64 // bytes a second, at the wait that is worth having
+	cores  cores
 	slack  bool
-	// beforeSlack is the rate when slack began.
-	beforeSlack float64
+	// usual is the mean rate over the last queuedFor seconds with a queue, before any slack.
+	usual, queuedFor float64
 	// earned is the most burst room that commits have shown to be safe, in bytes.
 	earned float64
 
@@ -43,12 +47,14 @@ func (c *capacity) horizon() float64 { return c.trip + longestWaits*c.wait() }
 // quick is the shortest time over which anything is averaged.
 func (c *capacity) quick() float64 { return quickWaits * c.wait() }
 
-// usable is the rate, less any slack.
+// usable is the rate, or less if the cores or slack allow no more. Slack is a part of the usual
+// rate, since the catch-up that it is for has slowed the cluster already.
 func (c *capacity) usable() float64 {
+	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate))
 	if c.slack {
-		return slackRate * c.rate
+		return min(rate, slackRate*cmp.Or(c.usual, c.rate))
 	}
-	return c.rate
+	return rate
 }
 
 // work is the bytes that commit in so many waits.
@@ -65,9 +71,6 @@ func (c *capacity) used(delay float64) float64 {
 
 func (c *capacity) learn(s sample) {
 	wait := c.wait()
-	if !c.slack {
-		c.beforeSlack = c.rate
-	}
 	c.earned += earnedRoom * s.bytes
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, c.quick()))
@@ -87,10 +90,14 @@ func (c *capacity) learn(s sample) {
 	byLittle := c.recent.byteSeconds / max(c.trip+delay, timerNoise/10) / c.service
 	least, most := min(byCommits, byLittle), max(byCommits, byLittle)
 	c.steady = max(most, c.rate) < dipChange*min(least, c.rate)
+	if !c.slack {
+		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
+		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
+	}
 	switch {
 	case c.slack && delay < wait:
 		// The leader is holding back, so commits cannot show that a fall, as from a checkpoint, is over.
-		c.rate = max(c.rate, toward(c.rate, c.beforeSlack, s.busy, slackRecovery))
+		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
 	case least > c.rate:
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
 	case most < c.rate && delay > 2*c.fixed+timerNoise:

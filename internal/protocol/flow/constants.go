@@ -19,14 +19,16 @@ const (
 	slowSyncWait = 0.185 // seconds beyond two fixed delays, at most
 
 	// Capacity.
-	startRate     = 6291456.0 // bytes a second, until commits say otherwise
-	earnedRoom    = 2.0       // bytes of burst room, for each byte committed in the term
-	leastRate     = 65536.0   // bytes a second
-	mostHeadroom  = 8.0       // times the present rate, that capacity may be taken to be
-	timerNoise    = 0.001     // seconds
-	commitMemory  = 3.0       // commit delays
-	stallSpacing  = 4.0       // times a long gap; another that begins sooner after it counts against capacity
-	slackRecovery = 1.0       // seconds of quick commits, in which it makes up most of a fall during slack
+	startRate    = 6291456.0 // bytes a second, until commits say otherwise
+	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
+	leastRate    = 65536.0   // bytes a second
+	mostHeadroom = 8.0       // times the present rate, that capacity may be taken to be
+	timerNoise   = 0.001     // seconds
+	commitMemory = 3.0       // commit delays
+	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
+	usualMemory  = 10.0      // seconds
+	refusalWork  = 0.3       // of the cores' work for a request that commits
+	coresDoubt   = 5.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
 
 	// The dip.
 	dipDepth   = 0.2  // of the bytes at the disks, that it leaves

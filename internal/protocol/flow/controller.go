@@ -164,6 +164,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 // OnReport takes an ingress's report.
 func (c *Controller) OnReport(from *Claim, f *wire.Forward) {
 	from.demand, from.fullness = from.demand+float64(f.WantedBytes), float64(f.Fullness)
+	from.coreWait = (time.Duration(f.CoreWaitMicros) * time.Microsecond).Seconds()
 	c.load.onReport(f)
 }
 
@@ -216,7 +217,8 @@ func (c *Controller) steer(step float64, s Situation) {
 	capacity, load := &c.capacity, &c.load
 	// Where commits are quick, a long queue only shows that capacity is more than was thought.
 	slow := max(s.Oldest, c.lastDelay).Seconds() > capacity.trip+shortWaits*capacity.wait()
-	overloaded := slow && load.waits > 1 && load.fits(capacity, load.waits) < overloadFits || load.fullness > targetFullness
+	overloaded := slow && load.waits > 1 && load.fits(capacity, load.waits) < overloadFits || load.fullness > targetFullness ||
+		capacity.cores.standing() && capacity.cores.waits > 1
 	switch {
 	case overloaded && !c.pace.limiting():
 		c.pace.start(capacity, load)

@@ -18,6 +18,8 @@ type Demand struct {
 	// Starved is the part that was refused, and Following the part from gateways that write at about the fair rate.
 	Starved, Following int64
 	ByRank             []uint32
+	// RefusedRequests had nothing accepted, whatever the reason, and took the cores' time all the same.
+	RefusedRequests uint32
 }
 
 // Accept counts a write that was taken.
@@ -46,5 +48,6 @@ func (d *Demand) Refuse(o Offer, bytes int) {
 // Report moves the demand into a Forward.
 func (d *Demand) Report(f *wire.Forward) {
 	f.WantedBytes, f.StarvedBytes, f.FollowingBytes, f.WantedByRank = d.Wanted, d.Starved, d.Following, d.ByRank
+	f.RefusedRequests = d.RefusedRequests
 	*d = Demand{}
 }

@@ -79,14 +79,16 @@ type Room struct {
 	Held, Fullness float64
 	// Idle is the bytes that it may hold whatever its credit, since the cluster was idle.
 	Idle float64
+	// CoreWait is how long requests are waiting for a core.
+	CoreWait time.Duration
 }
 
 // Judge decides on a gateway's write. ahead is what the gateway is about to be
 // charged for earlier writes of the same request.
 func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
-	b := g.faded(gateway)
+	b, fullness := g.faded(gateway), max(r.Fullness, float64(r.CoreWait)/float64(max(g.figures.Horizon, 1)))
 	if fill := g.fill(b) + ahead; g.Limiting() && fill > g.depth() {
-		if fill < mostDebt*g.depth() && r.Held < g.credit.Short && r.Fullness < shortWaits*targetFullness {
+		if fill < mostDebt*g.depth() && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
 			return Offer{Verdict: Admit} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}
@@ -97,7 +99,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
 	}
 	switch {
-	case r.Held < max(g.credit.Open, r.Idle) && (r.Fullness < targetFullness || !g.Limiting()):
+	case r.Held < max(g.credit.Open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
 	case r.Held < g.credit.Most && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
 	case g.Limiting() && use > g.figures.FairRate*useMemory/2:
 		o.Verdict = OverShare
@@ -106,9 +108,6 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	}
 	return o
 }
-
-// Following reports whether its gateway writes at about the fair rate.
-func (o Offer) Following() bool { return o.following }
 
 func (g *Gate) depth() float64 {
 	return bucketWrites*g.figures.WriteBytes + g.figures.FairRate*g.figures.Horizon.Seconds()

@@ -25,17 +25,19 @@ func (l *load) onReport(f *wire.Forward) {
 	l.reported.Wanted += f.WantedBytes
 	l.reported.Starved += f.StarvedBytes
 	l.reported.Following += f.FollowingBytes
+	l.reported.RefusedRequests += f.RefusedRequests
 	l.byRank.add(f.WantedByRank)
 }
 
 // measure takes the reports of some seconds.
 func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	// Fullness is averaged over the demand, so idle ingresses do not count.
-	var demand, fullness float64
+	var demand, fullness, coreWait float64
 	l.queue = 0
 	for _, claim := range claims {
 		l.queue += float64(claim.Held)
 		demand, fullness = demand+claim.demand, fullness+claim.demand*claim.fullness
+		coreWait += (claim.demand + 1) * claim.coreWait // swamped cores may have read no demand at all
 		claim.demand *= kept(elapsed, c.wait())
 	}
 	// A rate needs enough writes to be more than chance.
@@ -45,6 +47,8 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	r := l.reported
 	l.reported = Demand{}
 	wanted, starved := float64(r.Wanted)/elapsed, float64(r.Starved)/elapsed
+	refusals := refusalWork * float64(r.RefusedRequests) * l.writeBytes / elapsed
+	c.cores.learn(elapsed, wanted-starved+refusals, coreWait/max(demand+float64(len(claims)), 1), c)
 	l.burst.watch(elapsed, memory, c, wanted, wanted-starved)
 	l.wanted = toward(l.wanted, l.burst.spread(elapsed, c, wanted, l.wanted, l.queue), elapsed, memory)
 	l.starved = toward(l.starved, starved, elapsed, memory)
@@ -55,6 +59,10 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
 	// One write is no queue, however large it is.
 	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1), elapsed, quick)
+	if c.cores.rate > 0 && c.cores.rate < c.rate {
+		// Cores have hardly a queue until they are full, so a short one is no sign of room.
+		l.waits = max(l.waits, c.cores.waits, 1)
+	}
 }
 
 // measureSizes keeps the sizes of the last thousand writes or so, and of the last second's bytes.

@@ -14,6 +14,7 @@ type Claim struct {
 
 	demand   float64 // faded bytes
 	fullness float64
+	coreWait float64 // seconds
 }
 
 // Credit is the bytes that an ingress may hold.

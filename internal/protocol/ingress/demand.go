@@ -19,6 +19,9 @@ func (in *Ingress) reportRefused(s *scratch, genuine float64) {
 	if in.session == nil {
 		return
 	}
+	if !s.waiting {
+		in.session.demand.RefusedRequests++
+	}
 	for _, r := range s.refused {
 		in.session.demand.Refuse(r.offer, int(genuine*float64(r.size)))
 	}

@@ -58,7 +58,6 @@ type Ingress struct {
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
 	checks      checkLoad
-	crowding    crowding
 	tally       tally
 	finished    []*request // to call once mu is released
 }

@@ -51,9 +51,6 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	defer in.unlock()
 	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
 	in.tally.refused.age(now)
-	if in.CoreWait != nil {
-		in.crowding.advance(now, in.CoreWait())
-	}
 
 	s := in.session
 	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout || s.clogged()) {
@@ -64,9 +61,12 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 		in.askForSession(now, situation)
 		return time.Time{}
 	}
+	if in.CoreWait != nil {
+		s.coreWait = in.CoreWait()
+	}
 	for !now.Before(s.sendAt()) {
 		message, writes := s.forward(now)
-		message.Fullness = max(message.Fullness, float32(in.checks.at(now).used()), float32(in.crowding.fullness(now)))
+		message.Fullness = max(message.Fullness, float32(in.checks.at(now).used()))
 		in.tally.forwarded += uint64(writes)
 		in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: message})
 	}

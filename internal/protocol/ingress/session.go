@@ -42,6 +42,8 @@ type session struct {
 
 	idleCredit float64 // until the next Forward goes
 
+	coreWait time.Duration
+
 	lastForward int // bytes
 	// expecting is set while the loop will come back for the next Forward unasked.
 	expecting bool
@@ -85,7 +87,7 @@ func (s *session) considerRequest(writes int) {
 // room is how full the ingress is, counting those ahead. The credit may be passed by
 // one write, so that the largest fits the smallest credit.
 func (s *session) room(ahead record.Amount) flow.Room {
-	return flow.Room{Held: float64(s.creditUsed() + ahead.Bytes), Fullness: s.fullness(ahead), Idle: s.idleCredit}
+	return flow.Room{Held: float64(s.creditUsed() + ahead.Bytes), Fullness: s.fullness(ahead), Idle: s.idleCredit, CoreWait: s.coreWait}
 }
 
 // underCeiling reports whether one more write may be accepted after those ahead.
@@ -141,9 +143,9 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	}
 	message = &wire.Forward{
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records, Chains: next.chains,
-		GrantSeen: s.grant.Number,
-		Held:      wire.AmountOf(s.held),
-		Fullness:  float32(s.fullness(record.Amount{})),
+		GrantSeen: s.grant.Number, CoreWaitMicros: s.coreWait.Microseconds(),
+		Held:     wire.AmountOf(s.held),
+		Fullness: float32(s.fullness(record.Amount{})),
 	}
 	s.forwarded += next.count
 	s.sentAt = now

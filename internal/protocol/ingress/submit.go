@@ -77,7 +77,6 @@ func (in *Ingress) admit(order *api.Order, requests []Request, hasTurn bool) {
 func (in *Ingress) beforeCheck(s *scratch) int {
 	in.screenOrder(s, s.Results)
 	in.screen(s, s.Results)
-	in.shed(s, s.Results, s.identified)
 	s.keepPrefix(s.Results)
 	s.screened = len(s.candidates)
 	return s.screened

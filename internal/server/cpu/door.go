@@ -21,8 +21,8 @@ type Door struct {
 	checks *Checks
 	// polls is for Yield.
 	polls *pollWaiter
-	// alone is of requests that have a goroutine, and inRounds of those that do not.
-	alone, inRounds latestWait
+	// alone is of requests that have a goroutine, and inRounds of those that do not. unaccepted is of connections.
+	alone, inRounds, unaccepted latestWait
 }
 
 // latestWait is the latest request's wait, and when that ended.
@@ -72,8 +72,11 @@ func (d *Door) Behind(requests int, wait time.Duration) {
 	d.inRounds.set(wait)
 }
 
-// Wait is how long requests are waiting for their turns.
-func (d *Door) Wait() time.Duration { return max(d.alone.get(), d.inRounds.get()) }
+// Accepted takes the time for which a new connection waited in the kernel.
+func (d *Door) Accepted(wait time.Duration) { d.unaccepted.set(wait) }
+
+// Wait is how long requests are waiting for their turns, or for their connections to be accepted.
+func (d *Door) Wait() time.Duration { return max(d.alone.get(), d.inRounds.get(), d.unaccepted.get()) }
 
 // Close lets every request in without a turn.
 func (d *Door) Close() {
