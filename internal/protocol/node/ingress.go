@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
@@ -23,10 +24,10 @@ func (n *Node) knownLeader() ingress.Leader {
 func (n *Node) situation() ingress.Situation {
 	situation := ingress.Situation{
 		Leader: n.knownLeader(), Reason: api.NoLeader, Timeout: n.peers.Timeout(),
-		Behind: n.progress.behind(n.applied.Index), Refusing: !n.stopping.IsZero() || n.congestion.congested,
+		Behind: n.progress.behind(n.applied.Index), Refusing: !n.stopping.IsZero() || n.congestion.Congested(),
 		Scope: n.scope,
 	}
-	if !n.running() || n.identity.wantsIn || n.congestion.congested {
+	if !n.running() || n.identity.wantsIn || n.congestion.Congested() {
 		situation.Reason = api.CatchingUp
 	}
 	return situation
@@ -34,11 +35,28 @@ func (n *Node) situation() ingress.Situation {
 
 // refusalScope says whether other validators may be taking writes while this one cannot.
 func (n *Node) refusalScope(now time.Time) api.Scope {
-	alone := !n.running() || n.identity.wantsIn || !n.stopping.IsZero() || n.congestion.congested ||
+	alone := !n.running() || n.identity.wantsIn || !n.stopping.IsZero() || n.congestion.Congested() ||
 		n.progress.behind(n.applied.Index) || n.peers.Roster().Member(n.options.Name) == nil ||
 		!n.peers.Reachable(now, n.peers.Named(n.knownLeader().Name)) && n.intactVoters(now) < n.peers.Roster().Majority()
 	if alone {
 		return api.ScopeValidator
 	}
 	return api.ScopeCluster
+}
+
+func (n *Node) watchLink(now time.Time) {
+	leader := n.knownLeader().Name
+	peer := n.peers.Named(leader)
+	lag, known := n.peers.BulkLag(now, peer)
+	behind := n.progress.behind(n.applied.Index)
+	// If the leader has stopped, every follower's lag grows.
+	leaderLives := n.peers.Reachable(now, peer) || behind
+	commitDelay := time.Duration(n.Ingress.RecentGrant(now).GetCommitDelayMicros()) * time.Microsecond
+	if peer != nil {
+		// A far validator is not congested. The cap keeps a queue from passing for distance.
+		lag -= min(peer.RoundTrip, n.peers.Timeout())
+	}
+	n.congestion.Observe(now, flow.Link{
+		Leader: leader, Known: known && leaderLives, Behind: behind, Lag: lag, Timeout: n.peers.Timeout(), CommitDelay: commitDelay,
+	})
 }

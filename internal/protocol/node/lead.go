@@ -59,7 +59,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTrip(),
 		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Reads: n.options.Reads,
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(),
-		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.wantsSlack,
+		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Wanted(),
 		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),
 		IndexFull: n.upkeep.IndexFullFor(now), LogDamaged: n.upkeep.LogDamagedFor(now),
 		Links: n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),

@@ -115,7 +115,7 @@ type Node struct {
 	upkeep     *upkeep.Upkeep
 	retention  *retention.Keeper
 	progress   progress
-	congestion congestion
+	congestion flow.Congestion
 	outboxes   *outboxes.Table
 
 	// Decided at each tick.

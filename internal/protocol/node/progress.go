@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -24,12 +25,7 @@ type progress struct {
 	// bestLinkedAt is when no peer last had more.
 	bestLinkedAt time.Time
 
-	// catchUps holds the validators that are behind, this one included, by name.
-	catchUps   map[string]*catchUp
-	slack      slack
-	wantsSlack bool
-	// restartedAt is when this validator started, if its log had records by then.
-	restartedAt time.Time
+	slack flow.Slack
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
@@ -49,7 +45,7 @@ func (n *Node) measureProgress(now time.Time) {
 		return
 	}
 	if p.sampledAt.IsZero() && n.log.Last().Position > 0 {
-		p.restartedAt = now
+		p.slack.RestartedAt = now
 	}
 	p.sampledAt = now
 	members := n.peers.Members(now)
@@ -68,56 +64,39 @@ func (n *Node) measureProgress(now time.Time) {
 	n.followCatchUps(now, members)
 }
 
-// followCatchUps measures those that are behind, and wants slack for them while no
-// current voter is to spare, or if this validator has just restarted. Only a leader's
-// wish counts, and one that has just restarted is the sign that all of them have.
 func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	p := &n.progress
-	earlier, current := p.catchUps, 0
-	p.catchUps = map[string]*catchUp{}
-	follow := func(name string, run uint64, applied record.Mark) *catchUp {
-		c := earlier[name]
-		if c == nil || c.run != run {
-			c = &catchUp{run: run, latest: step{position: applied.Position}}
-		}
-		c.observe(step{now, applied.Position, p.lag(applied)})
-		p.catchUps[name] = c
-		return c
-	}
+	var (
+		behind  []flow.Laggard
+		current int
+		matches map[uint64]uint64
+	)
 	if p.behind(n.applied.Index) {
-		follow(n.options.Name, n.peers.Self.Run, n.applied)
+		behind = append(behind, flow.Laggard{Name: n.options.Name, Run: n.peers.Self.Run, Position: n.applied.Position, Lag: p.lag(n.applied)})
 	} else if n.votes() {
 		current++
 	}
-	var matches map[uint64]uint64
 	if n.running() {
 		matches = n.raft.Matches()
 	}
-	var needed []*catchUp
 	for _, peer := range members {
 		switch applied := peer.Pulse.Applied.Value(); {
 		case p.behind(applied.Index):
-			c := follow(peer.Name, peer.Pulse.Run, applied)
-			if c.stored = !p.behind(matches[peer.Pulse.RaftId]); !n.peers.Roster().Member(peer.Name).Replica {
-				needed = append(needed, c)
-			}
+			behind = append(behind, flow.Laggard{
+				Name: peer.Name, Run: peer.Pulse.Run, Position: applied.Position, Lag: p.lag(applied),
+				Stored: !p.behind(matches[peer.Pulse.RaftId]), Helpable: !n.peers.Roster().Member(peer.Name).Replica,
+			})
 		case n.peers.Votes(peer.Name, peer.Pulse.RaftId):
 			current++
 		}
 	}
-	if current > n.peers.Roster().Majority() {
-		needed = stragglers(now, p.restartedAt, needed)
-	}
-	p.slack.decide(now, needed)
-	p.wantsSlack = p.slack.helped != nil
+	p.slack.Observe(now, behind, current > n.peers.Roster().Majority())
 }
 
 // describeCatchUp fills in how a validator that is behind is doing.
 func (p *progress) describeCatchUp(now time.Time, status *api.PeerStatus) {
-	if c := p.catchUps[status.Name]; c != nil {
-		intake, gain := c.rates(now)
-		if status.CatchUpPerSecond = math.Round(intake); gain > 0 {
-			status.CatchUpSeconds = math.Ceil(float64(status.Lag) / gain)
-		}
+	intake, gain := p.slack.Rates(now, status.Name)
+	if status.CatchUpPerSecond = math.Round(intake); gain > 0 {
+		status.CatchUpSeconds = math.Ceil(float64(status.Lag) / gain)
 	}
 }

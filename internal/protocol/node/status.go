@@ -150,7 +150,7 @@ func (n *Node) obstacle(now time.Time) string {
 	case n.knownLeader().Name == "" && earlier > 0 && earlierIntact <= earlier/2:
 		return fmt.Sprintf("a change of members is half done, and only %d of the %d earlier voters are in reach with their data intact; %d are needed",
 			earlierIntact, earlier, earlier/2+1)
-	case n.congestion.congested:
+	case n.congestion.Congested():
 		return "its link to the leader is too slow to answer writes in time, so it refuses them"
 	case n.knownLeader().Name == "":
 		return "there is no leader yet"

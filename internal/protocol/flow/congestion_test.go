@@ -1,4 +1,4 @@
-package node
+package flow
 
 import (
 	"testing"
@@ -7,20 +7,20 @@ import (
 
 // linkRig samples a link at every tick.
 type linkRig struct {
-	congestion
+	Congestion
 	now    time.Time
-	sample linkSample
+	sample Link
 }
 
 func newLinkRig() *linkRig {
-	return &linkRig{now: time.Unix(1e9, 0), sample: linkSample{leader: "v1", known: true, timeout: 400 * time.Millisecond}}
+	return &linkRig{now: time.Unix(1e9, 0), sample: Link{Leader: "v1", Known: true, Timeout: 400 * time.Millisecond}}
 }
 
 // changesAfter returns how long a lag takes to change the verdict, or zero if a minute does not.
 func (r *linkRig) changesAfter(lag time.Duration) time.Duration {
-	r.sample.lag = lag
+	r.sample.Lag = lag
 	for before, began := r.congested, r.now; r.now.Sub(began) < time.Minute; r.now = r.now.Add(tick) {
-		if r.observe(r.now, r.sample); r.congested != before {
+		if r.Observe(r.now, r.sample); r.congested != before {
 			return r.now.Sub(began)
 		}
 	}
@@ -42,16 +42,16 @@ func TestALinkThatRefusingClearsIsTriedLessAndLessOften(t *testing.T) {
 
 func TestALagNearTheLimitChangesNothing(t *testing.T) {
 	r := newLinkRig()
-	near := r.sample.timeout * 3 / 4
+	near := r.sample.Timeout * 3 / 4
 	if r.changesAfter(near) != 0 || r.changesAfter(time.Second) == 0 || r.changesAfter(near) != 0 {
 		t.Error("the verdict changed without cause")
 	}
-	r.sample.leader, r.sample.known = "", false
+	r.sample.Leader, r.sample.Known = "", false
 	if r.changesAfter(0) != 0 {
 		t.Error("a link that broke passed for a clear one")
 	}
-	r.sample.leader = "v2"
-	if r.observe(r.now, r.sample); r.congested {
+	r.sample.Leader = "v2"
+	if r.Observe(r.now, r.sample); r.congested {
 		t.Error("a new leader's link inherited the verdict")
 	}
 }
@@ -59,7 +59,7 @@ func TestALagNearTheLimitChangesNothing(t *testing.T) {
 func TestAStallOfCommitsClearsNoLink(t *testing.T) {
 	r := newLinkRig()
 	r.changesAfter(time.Second)
-	r.sample.commitDelay = 3 * time.Second
+	r.sample.CommitDelay = 3 * time.Second
 	if back := r.changesAfter(time.Second); !r.congested {
 		t.Errorf("it came back after %v, with the same lag", back)
 	}
@@ -68,7 +68,7 @@ func TestAStallOfCommitsClearsNoLink(t *testing.T) {
 func TestAValidatorThatIsBehindTriesANewLeadersLinkFirst(t *testing.T) {
 	r := newLinkRig()
 	r.changesAfter(time.Second)
-	r.sample.leader, r.sample.behind = "v2", true
+	r.sample.Leader, r.sample.Behind = "v2", true
 	if back := r.changesAfter(0); back != leastClear {
 		t.Errorf("it came back after %v", back)
 	}

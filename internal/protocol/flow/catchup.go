@@ -1,25 +1,28 @@
-package node
+package flow
 
-import (
-	"time"
-)
+import "time"
 
-const (
-	// A catch-up is measured over one to two windows, and says nothing before leastSpan.
-	catchUpWindow = 5 * time.Second
-	leastSpan     = 2 * time.Second
-)
+// Laggard is a validator that is behind.
+type Laggard struct {
+	Name string
+	// Run tells its restarts apart, since each begins a new catch-up.
+	Run uint64
+	// Position is how far it has applied, and Lag how many writes the front is ahead of that.
+	Position, Lag uint64
+	// Stored is set while its log is current, so that only applying is behind. It waits for the ID
+	// index, whose every sync queues behind the log's, and is several times faster once that queue is short.
+	Stored bool
+	// Helpable is set if it may be given slack at all.
+	Helpable bool
+}
 
 // catchUp measures a validator that is behind. Its position rises in steps, one for
 // each sync, and on a slow disk those are many seconds apart. So it is measured
 // from one step to another, and never across a part of one.
 type catchUp struct {
-	run uint64 // the validator's, since a restart begins a new catch-up
+	Laggard
 	// The span from older to latest is measured. newer is the next older.
 	older, newer, latest step
-	// stored is set while its log is current, so that only applying is behind. It waits for the ID
-	// index, whose every sync queues behind the log's, and is several times faster once that queue is short.
-	stored bool
 }
 
 // step is a moment at which a validator was seen to have advanced. The time is
@@ -29,10 +32,11 @@ type step struct {
 	position, lag uint64
 }
 
-func (c *catchUp) observe(seen step) {
-	if seen.position <= c.latest.position {
+func (c *catchUp) observe(now time.Time, l Laggard) {
+	if c.Laggard = l; l.Position <= c.latest.position {
 		return
 	}
+	seen := step{now, l.Position, l.Lag}
 	switch c.latest = seen; {
 	case c.older.at.IsZero():
 		c.older, c.newer = seen, seen

@@ -1,4 +1,4 @@
-package node
+package flow
 
 import (
 	"math"
@@ -6,11 +6,13 @@ import (
 	"time"
 )
 
+const sampleEvery = 100 * time.Millisecond
+
 // race plays a rush of 1,000 writes a second, of which slack gives up a fifth, and
 // a validator that starts 50,000 behind and syncs once in a period.
 type race struct {
-	catchUp
-	slack
+	Slack
+	laggard         Laggard
 	now             time.Time
 	front, position float64
 	changes         int // of the slack
@@ -20,7 +22,7 @@ func runRace(span, period time.Duration, intake func(elapsed time.Duration) floa
 	r := &race{now: time.Unix(1e9, 0), front: 50_000}
 	var synced float64
 	for elapsed := sampleEvery; elapsed <= span && r.position < r.front; elapsed += sampleEvery {
-		slackened, rate := r.helped != nil, 1000.0
+		slackened, rate := r.Wanted(), 1000.0
 		if slackened {
 			rate = 800
 		}
@@ -28,12 +30,19 @@ func runRace(span, period time.Duration, intake func(elapsed time.Duration) floa
 		if r.position += intake(elapsed) * sampleEvery.Seconds(); elapsed%period == 0 {
 			synced = min(r.position, r.front)
 		}
-		r.observe(step{r.now, uint64(synced), uint64(r.front - synced)})
-		if r.decide(r.now, []*catchUp{&r.catchUp}); (r.helped != nil) != slackened {
+		r.laggard = Laggard{Name: "v2", Position: uint64(synced), Lag: uint64(r.front - synced), Helpable: true}
+		if r.Observe(r.now, []Laggard{r.laggard}, false); r.Wanted() != slackened {
 			r.changes++
 		}
 	}
 	return r
+}
+
+// wantedAfterRestart reports whether there would be slack now, with a voter to spare.
+func (r *race) wantedAfterRestart(age time.Duration) bool {
+	r.RestartedAt = r.now.Add(-age)
+	r.Observe(r.now, []Laggard{r.laggard}, true)
+	return r.Wanted()
 }
 
 func steady(rate float64) func(time.Duration) float64 {
@@ -43,7 +52,7 @@ func steady(rate float64) func(time.Duration) float64 {
 func TestSlackHoldsHoweverRarelyTheValidatorSyncs(t *testing.T) {
 	for _, period := range []time.Duration{sampleEvery, 3 * time.Second, 13 * time.Second, 40 * time.Second} {
 		r := runRace(200*time.Second, period, steady(1000))
-		if intake, gain := r.rates(r.now); r.changes != 1 || math.Abs(intake-1000) > 10 || math.Abs(gain-200) > 10 {
+		if intake, gain := r.Rates(r.now, "v2"); r.changes != 1 || math.Abs(intake-1000) > 10 || math.Abs(gain-200) > 10 {
 			t.Errorf("with a sync each %v, slack changed %d times, and it takes in %.0f a second and gains %.0f", period, r.changes, intake, gain)
 		}
 	}
@@ -92,18 +101,17 @@ func TestOnlyANearValidatorJustAfterARestartIsAStraggler(t *testing.T) {
 		name string
 		race *race
 		age  time.Duration
-		want int
-	}{{"near", near, 10 * time.Second, 1}, {"near, but later", near, 2 * time.Minute, 0}, {"far", far, 10 * time.Second, 0}} {
-		if got := stragglers(c.race.now, c.race.now.Add(-c.age), []*catchUp{&c.race.catchUp}); len(got) != c.want {
-			t.Errorf("%s, at a lag of %d: %d stragglers, want %d", c.name, c.race.latest.lag, len(got), c.want)
+		want bool
+	}{{"near", near, 10 * time.Second, true}, {"near, but later", near, 2 * time.Minute, false}, {"far", far, 10 * time.Second, false}} {
+		if got := c.race.wantedAfterRestart(c.age); got != c.want {
+			t.Errorf("%s, at a lag of %d: slack is %v", c.name, c.race.laggard.Lag, got)
 		}
 	}
 }
 
 func TestAValidatorWhoseLogIsCurrentGetsSlackHoweverSlowlyItApplies(t *testing.T) {
 	r := runRace(10*time.Second, time.Second, steady(500))
-	r.stored = true
-	if r.decide(r.now, stragglers(r.now, r.now.Add(-10*time.Second), []*catchUp{&r.catchUp})); r.helped == nil {
-		t.Errorf("it has none, at a lag of %d", r.latest.lag)
+	if r.laggard.Stored = true; !r.wantedAfterRestart(10 * time.Second) {
+		t.Errorf("it has none, at a lag of %d", r.laggard.Lag)
 	}
 }

@@ -1,0 +1,80 @@
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+// Slack follows the validators that are behind, and decides whether the cluster should hold back
+// for one. Once begun, it lasts until that one is current, or has shown that it does not gain.
+type Slack struct {
+	// RestartedAt is when this validator started, if its log had records by then.
+	// Only a leader's wish counts, and one that has just restarted is the sign that all have.
+	RestartedAt time.Time
+
+	catchUps           []*catchUp
+	helped             *catchUp // nil while there is no slack
+	leastLag           uint64
+	gainedAt, notUntil time.Time
+}
+
+// Wanted reports whether the cluster should hold back.
+func (s *Slack) Wanted() bool { return s.helped != nil }
+
+// Rates is how many writes a second a validator that is behind takes in, and by how many its lag falls.
+func (s *Slack) Rates(now time.Time, name string) (intake, gain float64) {
+	return s.catchUpOf(name).rates(now)
+}
+
+func (s *Slack) catchUpOf(name string) *catchUp {
+	if i := slices.IndexFunc(s.catchUps, func(c *catchUp) bool { return c.Name == name }); i >= 0 {
+		return s.catchUps[i]
+	}
+	return &catchUp{}
+}
+
+// Observe takes all the validators that are behind, and whether a current voter is to spare.
+func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
+	var all, needed []*catchUp
+	for _, l := range behind {
+		c := s.catchUpOf(l.Name)
+		if c.Name != l.Name || c.Run != l.Run {
+			c = &catchUp{latest: step{position: l.Position}}
+		}
+		c.observe(now, l)
+		if all = append(all, c); l.Helpable && (!spare || s.straggles(now, c)) {
+			needed = append(needed, c)
+		}
+	}
+	s.catchUps = all
+	s.decide(now, needed)
+}
+
+// straggles reports whether a validator is worth slack though the cluster can spare it.
+// After a power cut they come back seconds apart, and on equal disks that a rush keeps
+// full, the last would stay behind for as long as it lasts.
+func (s *Slack) straggles(now time.Time, c *catchUp) bool {
+	intake, _ := c.rates(now)
+	return now.Sub(s.RestartedAt) <= afterRestart && (c.Stored || float64(c.latest.lag) <= intake*stragglerLag.Seconds())
+}
+
+func (s *Slack) decide(now time.Time, needed []*catchUp) {
+	switch c := s.helped; {
+	case !slices.Contains(needed, c):
+		s.helped = nil
+	case c.latest.lag < s.leastLag:
+		s.leastLag, s.gainedAt = c.latest.lag, now
+	// A catch-up's first syncs are small, and say nothing of how long the next will take.
+	case c.latest.at.Sub(s.gainedAt) > catchUpWindow+2*c.span(), now.Sub(c.latest.at) > longestSync+2*c.span():
+		s.helped, s.notUntil = nil, now.Add(slackPause)
+	}
+	if s.helped != nil || now.Before(s.notUntil) {
+		return
+	}
+	for _, c := range needed {
+		intake, gain := c.rates(now)
+		if intake > 0 && (c.Stored || intake > worthSlack*(intake-gain)) && (s.helped == nil || c.latest.lag < s.leastLag) {
+			s.helped, s.leastLag, s.gainedAt = c, c.latest.lag, now
+		}
+	}
+}
