@@ -60,7 +60,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	defer checks.Close()
-	door, err := cpu.NewDoor(checks)
+	door, err := cpu.NewDoor()
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,10 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -33,7 +35,8 @@ const (
 // passes through its methods is checked against the OpenAPI file, and when the
 // test ends the whole budget must have been given back.
 type door struct {
-	t testing.TB
+	cores watchedCores
+	t     testing.TB
 	*Server
 	fake   *servicetest.Fake
 	addr   string
@@ -62,7 +65,7 @@ func openWith(t testing.TB, l config.Limits, secure *tls.Config) *door {
 		Connections: cmp.Or(l.Connections, 1000), BufferedBytes: cmp.Or(l.BufferedBytes, 64<<20), Readers: cmp.Or(l.Readers, 1000),
 	})
 	d.Server = New(d.fake, Options{
-		Budget: budget, Metrics: metrics.New(d.fake), TLS: secure,
+		Budget: budget, Metrics: metrics.New(d.fake), TLS: secure, Cores: &d.cores,
 		Page: fstest.MapFS{"index.html": {Data: []byte("<p>page")}, "app.js": {Data: []byte("export {}")}},
 		Log:  slog.New(slog.NewTextHandler(&d.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	})
@@ -179,4 +182,21 @@ func readAnswer(t testing.TB, c net.Conn) answer {
 // rawWrite is the text of a request for one write. Each header ends its own line.
 func rawWrite(body string, headers ...string) string {
 	return fmt.Sprintf("POST /v1/write HTTP/1.1\r\nHost: weir\r\n%sContent-Length: %d\r\n\r\n%s", strings.Join(headers, ""), len(body), body)
+}
+
+// watchedCores keeps the longest waits of which it was told, and counts answers.
+type watchedCores struct{ yields, behind, unaccepted, answers, unheard atomic.Int64 }
+
+func (w *watchedCores) Accepted(wait time.Duration) {
+	w.unaccepted.Store(max(w.unaccepted.Load(), int64(wait)))
+}
+
+func (w *watchedCores) Answered(answers, unheard int) {
+	w.unheard.Add(int64(unheard))
+	w.answers.Add(int64(answers))
+}
+
+func (w *watchedCores) Yield() { w.yields.Add(1) }
+func (w *watchedCores) Behind(wait time.Duration) {
+	w.behind.Store(max(w.behind.Load(), int64(wait)))
 }

@@ -23,10 +23,12 @@ const (
 type Cores interface {
 	// Yield returns once what else was ready has had the chance to run.
 	Yield()
-	// Behind is told at each round how many requests wait, and how long the first has waited.
-	Behind(requests int, wait time.Duration)
+	// Behind is told at each round how long its first request has waited.
+	Behind(wait time.Duration)
 	// Accepted is told how long each new connection waited for that, even if its client has given up.
 	Accepted(wait time.Duration)
+	// Answered is told how many answers a round has, and for how many of them the client has hung up.
+	Answered(answers, unheard int)
 }
 
 // rounds serves single writes on connections that have no goroutine. In each round it
@@ -204,8 +206,14 @@ func (r *rounds) answer(answered []*client, now time.Time) {
 	if len(answered) == 0 {
 		return
 	}
+	unheard := 0
 	for _, c := range answered {
-		r.gather.note(&c.batch.Results[0], now.Sub(c.since))
+		if r.gather.note(&c.batch.Results[0], now.Sub(c.since)); c.socket.HungUp() {
+			unheard++
+		}
+	}
+	if r.server.Cores != nil {
+		r.server.Cores.Answered(len(answered), unheard)
 	}
 	r.share(answered, (*desk).answer)
 	r.settle(answered, now)
@@ -217,7 +225,7 @@ func (r *rounds) read(now time.Time) {
 	}
 	taken := r.queue[:min(len(r.queue), groupSize*r.coresFor(len(r.queue)))]
 	if r.server.Cores != nil {
-		r.server.Cores.Behind(len(r.queue)-len(taken), now.Sub(taken[0].since))
+		r.server.Cores.Behind(now.Sub(taken[0].since))
 	}
 	r.share(taken, (*desk).submit)
 	r.settle(taken, now)

@@ -252,7 +252,7 @@ func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
 	check(t, err)
 	defer listener.Close()
 	budget := limits.New(config.Limits{Connections: 3})
-	accepting := clientListener{budget.Listen(sockets.Listen(listener), 0)}
+	accepting := clientListener{budget.Listen(sockets.Listen(listener), 0), nil}
 	r, err := newRounds(&Server{})
 	check(t, err)
 	defer r.set.Close()
@@ -276,24 +276,47 @@ func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
 	}
 }
 
-// watchedCores keeps the longest queue of which it was told.
-type watchedCores struct{ yields, behind atomic.Int64 }
+func TestAConnectionsWaitToBeAcceptedCountsAsLoad(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	var cores watchedCores
+	accepting := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), &cores}
+	(&door{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
+	time.Sleep(100 * time.Millisecond)
+	accepted, err := accepting.Accept()
+	check(t, err)
+	defer accepted.Close()
+	if wait := time.Duration(cores.unaccepted.Load()); wait < 80*time.Millisecond || wait > time.Minute {
+		t.Errorf("after 100 ms, the cores were told of %v", wait)
+	}
+}
 
-func (w *watchedCores) Yield() { w.yields.Add(1) }
-func (w *watchedCores) Behind(requests int, _ time.Duration) {
-	w.behind.Store(max(w.behind.Load(), int64(requests)))
+func TestTheCoresAreToldOfAnAnswerThatCameTooLate(t *testing.T) {
+	d := open(t, config.Limits{})
+	gone, patient := d.callInRounds(), d.callInRounds()
+	release := d.fake.Hold()
+	gone.send(rawWrite(goodWrite))
+	gone.Close()
+	time.Sleep(100 * time.Millisecond) // for the rounds to see that
+	patient.send(rawWrite(goodWrite))
+	release()
+	servicetest.Eventually(t, "all four answers", func() bool { return d.cores.answers.Load() == 4 })
+	if got := d.cores.unheard.Load(); got != 1 {
+		t.Errorf("%d answers were said to be unheard", got)
+	}
 }
 
 func TestRoundsThatFallBehindSaySoAndYield(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const crowd = 3 * groupSize
 	var (
-		cores   watchedCores
 		stall   atomic.Bool
 		proceed = make(chan struct{})
 	)
 	d := open(t, config.Limits{})
-	d.Cores, d.fake.OnSubmit = &cores, func() {
+	cores := &d.cores
+	d.fake.OnSubmit = func() {
 		if stall.CompareAndSwap(true, false) {
 			<-proceed
 			time.Sleep(longestRun)
@@ -316,7 +339,7 @@ func TestRoundsThatFallBehindSaySoAndYield(t *testing.T) {
 			t.Fatalf("got %d %s", a.status, a.body)
 		}
 	}
-	if cores.behind.Load() < groupSize || cores.yields.Load() == yields {
-		t.Errorf("it was told of %d requests unread, and of %d yields", cores.behind.Load(), cores.yields.Load()-yields)
+	if cores.behind.Load() == 0 || cores.yields.Load() == yields {
+		t.Errorf("it was told of a wait of %v, and of %d yields", time.Duration(cores.behind.Load()), cores.yields.Load()-yields)
 	}
 }

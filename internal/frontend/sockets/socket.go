@@ -88,6 +88,9 @@ func (s *Socket) Attach(deadline time.Time) error {
 // Readable reports whether a detached socket may have something to read.
 func (s *Socket) Readable() bool { return s.readable }
 
+// HungUp reports whether a Set has seen the other end close.
+func (s *Socket) HungUp() bool { return s.hungUp }
+
 // Blocked reports whether a detached socket holds bytes that only Attach can send.
 func (s *Socket) Blocked() bool { return len(s.unsent) > 0 }
 

@@ -28,7 +28,7 @@ const (
 	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
 	usualMemory  = 10.0      // seconds
 	refusalWork  = 0.3       // of the cores' work for a request that commits
-	coresDoubt   = 5.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
+	coresDoubt   = 4.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
 
 	// The dip.
 	dipDepth   = 0.2  // of the bytes at the disks, that it leaves

@@ -98,9 +98,11 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		rank: uint8(min(rankOf(use+amount), ranks-1)), withinShare: true,
 		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
 	}
+	// Requests that have waited so long are about to be given up, and only a prompt answer reaches their gateways.
+	swamped := g.Limiting() && fullness > slowedHorizons
 	switch {
 	case r.Held < max(g.credit.Open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
-	case r.Held < g.credit.Most && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
+	case r.Held < g.credit.Most && !swamped && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
 	case g.Limiting() && use > g.figures.FairRate*useMemory/2:
 		o.Verdict = OverShare
 	default:

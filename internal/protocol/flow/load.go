@@ -59,7 +59,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
 	// One write is no queue, however large it is.
 	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1), elapsed, quick)
-	if c.cores.rate > 0 && c.cores.rate < c.rate {
+	if c.cores.rate > 0 {
 		// Cores have hardly a queue until they are full, so a short one is no sign of room.
 		l.waits = max(l.waits, c.cores.waits, 1)
 	}

@@ -31,6 +31,7 @@ type script struct {
 	uncommitted        []time.Time // when each entry was proposed
 	slack, stopped     bool
 	claim              Claim
+	door               door
 	waiting            int // at the leader
 	received, syncing  []Commit
 	syncEnds           time.Time
@@ -74,16 +75,19 @@ func (s *script) offer(bytesPerSecond float64, length time.Duration) float64 {
 func (s *script) admit() {
 	wanted := min(s.offered, s.gateways*cmp.Or(s.Figures().FairRate, math.Inf(1))) * tick.Seconds()
 	wanted = clamp(cmp.Or(s.mostHeld, math.Inf(1))-float64(s.claim.Held), 0, wanted)
+	offered := wanted
+	wanted = s.door.read(wanted)
 	credit := s.Credit(&s.claim)
 	taken := clamp(credit.Most-float64(s.claim.Held), 0, wanted)
 	// All the gateways are in one rank, so chance decides.
-	rank := int(rankOf(wanted / tick.Seconds() / s.gateways * useMemory))
-	if float64(s.claim.Held) > credit.Open {
+	rank := int(rankOf(offered / tick.Seconds() / s.gateways * useMemory))
+	if float64(s.claim.Held) > credit.Open || s.door.wait().Seconds() > targetFullness*s.capacity.horizon() {
 		taken = min(taken, wanted*clamp(credit.Cut-float64(rank), 0, 1))
 	}
 	report := &wire.Forward{WantedBytes: int64(wanted), StarvedBytes: int64(wanted - taken), WantedByRank: make([]uint32, ranks)}
 	report.WantedByRank[rank] = uint32(wanted)
-	if wanted < s.offered*tick.Seconds() {
+	s.door.report(report)
+	if offered < s.offered*tick.Seconds() {
 		report.FollowingBytes = report.WantedBytes
 	}
 	s.OnReport(&s.claim, report)

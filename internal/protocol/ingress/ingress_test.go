@@ -93,6 +93,32 @@ func TestATimeoutFreesNoCredit(t *testing.T) {
 	want(t, r.write(nil), "", "")
 }
 
+func TestInARushTheWaitForACoreDecidesWhoIsRefused(t *testing.T) {
+	const horizon, everybody, nobody = 100 * time.Millisecond, 1e9, 64
+	for _, c := range []struct {
+		wait             time.Duration
+		fairRate, cutUse float32
+		refused          uint32
+	}{
+		{horizon / 2, 1e6, nobody, 0}, {horizon, 1e6, nobody, 1},
+		{horizon, 1e6, everybody, 0}, {3 * horizon, 1e6, everybody, 1},
+		{3 * horizon, 0, everybody, 0},
+	} {
+		r := newRig(t, 100)
+		r.CoreWait = func() time.Duration { return c.wait }
+		r.grant.HorizonMicros, r.grant.FairRate, r.grant.CutUse = horizon.Microseconds(), float64(c.fairRate), c.cutUse
+		r.give()
+		r.advance(0)
+		got := r.write(nil)
+		r.sent = nil
+		r.advance(time.Second)
+		report := r.sent[0].Forward
+		if (got.Reason == api.OverCapacity) != (c.refused > 0) || report.RefusedRequests != c.refused || report.CoreWaitMicros != c.wait.Microseconds() {
+			t.Errorf("%+v: the write got %+v, and the leader %v", c, got, report)
+		}
+	}
+}
+
 // On a very slow disk an ingress's credit is a dozen writes, which heavy gateways fill.
 func TestALightGatewayMayGoBeyondTheCredit(t *testing.T) {
 	for cutUse, wantReason := range map[float32]api.Reason{5_000: "", 500: api.OverCapacity} {

@@ -31,8 +31,6 @@ type Checks struct {
 	// Requests of one piece have their own queue, so that no number of batches
 	// shuts out a single write.
 	small, large queue
-	// unread is how many single writes wait for a caller that takes its own turns.
-	unread atomic.Int64
 
 	mu sync.Mutex
 	// open is the latest shared pass, until its turn comes.
@@ -73,13 +71,11 @@ func NewChecks() (*Checks, error) {
 
 // Run checks the claims, on several cores if there are many, and waits for that. It reports
 // how full their queue was, and at 1 or more it checks none. A caller that has a turn of
-// its own does not wait, and its queue is the requests that it has yet to read.
+// its own does not wait: its queue is at the Door.
 func (c *Checks) Run(claims []*signature.Claim, hasTurn bool) (fullness float64) {
 	if hasTurn {
-		if fullness = float64(passes(int(c.unread.Load()))) / float64(c.limit); fullness < 1 {
-			signature.Check(claims)
-		}
-		return fullness
+		signature.Check(claims)
+		return 0
 	}
 	q, work := &c.small, passes(len(claims))
 	if work > piece {

@@ -67,7 +67,7 @@ func TestEachCheckRunsOrItsRequestIsRefused(t *testing.T) {
 func TestAFullQueueRefusesOnlyItsOwnKind(t *testing.T) {
 	c := open(t)
 	batch := piece*signature.Together() + 1
-	for full, gauge := range []*atomic.Int64{&c.large.waiting, &c.small.waiting, &c.unread} {
+	for full, gauge := range []*atomic.Int64{&c.large.waiting, &c.small.waiting} {
 		gauge.Store(int64(c.limit * signature.Together()))
 		for kind, fullness := range []float64{run(t, c, batch, false), run(t, c, 1, false), run(t, c, batch, true)} {
 			if (fullness >= 1) != (kind == full) {

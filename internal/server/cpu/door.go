@@ -1,6 +1,7 @@
 package cpu
 
 import (
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -11,18 +12,21 @@ const (
 	requestsPerMillisecond = 64
 	// waitMemory is how long a request's wait says something of the cores.
 	waitMemory = 50 * time.Millisecond
+	// The part of answers that were heard is averaged over answerMemory of them, and is taken to be at least leastHeard.
+	answerMemory, leastHeard = 256, 1.0 / 8
 )
 
 // Door gives new requests the time that the protocol and accepted writes leave.
 // Each connection has one request at a time, so the limit on connections bounds
 // its queue.
 type Door struct {
-	turns  *turns
-	checks *Checks
+	turns *turns
 	// polls is for Yield.
 	polls *pollWaiter
 	// alone is of requests that have a goroutine, and inRounds of those that do not. unaccepted is of connections.
 	alone, inRounds, unaccepted latestWait
+	// unheard is the part of the rounds' answers that came too late, as the bits of a float64.
+	unheard atomic.Uint64
 }
 
 // latestWait is the latest request's wait, and when that ended.
@@ -43,7 +47,7 @@ func (l *latestWait) get() time.Duration {
 }
 
 // NewDoor returns a Door for all the process's cores.
-func NewDoor(checks *Checks) (*Door, error) {
+func NewDoor() (*Door, error) {
 	polls, err := newPollWaiter()
 	if err != nil {
 		return nil, err
@@ -53,7 +57,7 @@ func NewDoor(checks *Checks) (*Door, error) {
 		polls.close()
 		return nil, err
 	}
-	return &Door{turns: turns, checks: checks, polls: polls}, nil
+	return &Door{turns: turns, polls: polls}, nil
 }
 
 // Enter waits for a request's turn.
@@ -66,17 +70,25 @@ func (d *Door) Enter() {
 // Yield is the turn of the one goroutine that serves requests in rounds.
 func (d *Door) Yield() { _ = d.polls.await() } // without turns, work is merely unordered
 
-// Behind takes that goroutine's queue: its length, and the wait at its front.
-func (d *Door) Behind(requests int, wait time.Duration) {
-	d.checks.unread.Store(int64(requests))
-	d.inRounds.set(wait)
-}
+// Behind takes that goroutine's longest wait.
+func (d *Door) Behind(wait time.Duration) { d.inRounds.set(wait) }
 
 // Accepted takes the time for which a new connection waited in the kernel.
 func (d *Door) Accepted(wait time.Duration) { d.unaccepted.set(wait) }
 
+// Answered takes the number of a round's answers, and of those whose clients had hung up.
+func (d *Door) Answered(answers, unheard int) {
+	part := math.Float64frombits(d.unheard.Load())
+	d.unheard.Store(math.Float64bits((part*answerMemory + float64(unheard)) / float64(answerMemory+answers)))
+}
+
 // Wait is how long requests are waiting for their turns, or for their connections to be accepted.
-func (d *Door) Wait() time.Duration { return max(d.alone.get(), d.inRounds.get(), d.unaccepted.get()) }
+// A client that gave up will wait again, and it waited in a proxy too, where that cannot be seen.
+// So this is the wait for each answer that is heard. With idle cores it is short, whatever clients do.
+func (d *Door) Wait() time.Duration {
+	wait := max(d.alone.get(), d.inRounds.get(), d.unaccepted.get())
+	return time.Duration(float64(wait) / max(1-math.Float64frombits(d.unheard.Load()), leastHeard))
+}
 
 // Close lets every request in without a turn.
 func (d *Door) Close() {

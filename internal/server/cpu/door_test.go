@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // A pipe stands for a peer's socket. The runtime by itself would look at it only
@@ -13,7 +14,7 @@ import (
 func TestAPeersMessageOvertakesACrowdOfRequests(t *testing.T) {
 	const crowd = 5000
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	door, err := NewDoor(open(t))
+	door, err := NewDoor()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,4 +47,17 @@ func TestAPeersMessageOvertakesACrowdOfRequests(t *testing.T) {
 	ready.Wait()
 	close(arrive)
 	done.Wait()
+}
+
+func TestAnswersThatGoUnheardLengthenAWaitButMakeNone(t *testing.T) {
+	var d Door
+	d.Answered(100*answerMemory, 75*answerMemory)
+	if got := d.Wait(); got != 0 {
+		t.Errorf("with idle cores, the wait is %v", got)
+	}
+	d.Accepted(time.Second)
+	d.unaccepted.endedAfter.Add(int64(time.Hour)) // so that a slow host does not forget it
+	if got := d.Wait(); got < 3500*time.Millisecond || got > 4*time.Second {
+		t.Errorf("a second's wait counts as %v, with three answers in four unheard", got)
+	}
 }
