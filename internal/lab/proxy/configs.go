@@ -52,7 +52,7 @@ func haproxyConfig(listen string, upstreams []string, threads int) string {
 	return apply(deploy.HAProxy,
 		edit{`(?:^ *server \S+ \S+\.example\.com:7401\n)+`, servers.String()},
 		edit{`bind :443 ssl .*`, "bind " + listen},
-		edit{`^ *default-server ssl .*\n`, ""},
+		edit{`default-server ssl .* ssl-max-ver \S+`, "default-server"},
 		edit{`^global$`, fmt.Sprintf("global\n    nbthread %d", threads)},
 	)
 }
