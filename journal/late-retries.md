@@ -35,7 +35,7 @@ An ingress cannot know that a write needs a lookup, so the leader tells it how m
 
 A fixed number of places does not work. Random IDs need thousands of cached lookups in a burst, and a cold disk can serve a few dozen in the same time. So the limit is a wait, 250 ms, worked out from the measured time of a lookup.
 
-The hint was 100 ms when the figures below were taken, because a gateway written for 0.1.0 pauses all its writes for it. That brought a write back before the queue that refused it had cleared. It is now 800 ms, and clients double it three times in place of six, so the longest wait is still 6.4 s. The change has not been measured on separate machines.
+The hint is 100 ms, and clients double it six times for the one write, to 6.4 s. That can bring a write back before the queue that refused it has cleared, so 800 ms with three doublings was tried (`9999c17`). But a gateway of 0.2.0 still doubles six times, to 51 s. With that release's TypeScript client, 2,000 writes through a leader's death took 20 s or more in 3 runs of 13, against 4 to 6 s in all ten runs with that release's validators. With the short hint back, the slowest of 13 took 12 s.
 
 ## Measured
 

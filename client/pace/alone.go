@@ -6,8 +6,11 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// mostDoublingsAlone keeps the longest wait of one write to some seconds.
-const mostDoublingsAlone = 3
+// These keep the longest wait of one write to some seconds.
+const (
+	mostDoublingsAlone = 6
+	longestAlone       = 8 * time.Second
+)
 
 // ProxyLimit is the reason of a write whose request a proxy found too large.
 const ProxyLimit api.Reason = "proxy_limit"
@@ -20,7 +23,7 @@ func Alone(result *api.Result, earlierAttempts int) (wait time.Duration, alone b
 		return 0, false
 	}
 	hint := time.Duration(min(max(result.RetryAfterMS, 1), longestPause.Milliseconds())) * time.Millisecond
-	return min(hint<<min(earlierAttempts, mostDoublingsAlone), longestPause), true
+	return min(hint<<min(earlierAttempts, mostDoublingsAlone), max(hint, longestAlone)), true
 }
 
 // Skip ends the flight of a write whose result says nothing of the gateway's others.

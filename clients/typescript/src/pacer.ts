@@ -36,8 +36,9 @@ const SLOWEST_PACE = 0.01;
  */
 const DETOURS = 3;
 
-/** Keeps the longest wait of one write to some seconds. */
-const MAX_DOUBLINGS_ALONE = 3;
+/** These keep the longest wait of one write to some seconds. */
+const MAX_DOUBLINGS_ALONE = 6;
+const LONGEST_ALONE_MS = 8000;
 
 /**
  * How long a result holds back its own write, if it says nothing of the gateway's others, and
@@ -45,7 +46,8 @@ const MAX_DOUBLINGS_ALONE = 3;
  */
 export function waitAloneMs({ reason, retryAfterMs = 0 }: Result, earlierAttempts = 0): number {
   if (reason !== "lookups_busy" && reason !== "proxy_limit") return 0;
-  return Math.min(Math.max(retryAfterMs, 1) * 2 ** Math.min(earlierAttempts, MAX_DOUBLINGS_ALONE), LONGEST_PAUSE_MS);
+  const hint = Math.min(Math.max(retryAfterMs, 1), LONGEST_PAUSE_MS);
+  return Math.min(hint * 2 ** Math.min(earlierAttempts, MAX_DOUBLINGS_ALONE), Math.max(hint, LONGEST_ALONE_MS));
 }
 
 type Phase =

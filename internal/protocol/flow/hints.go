@@ -12,8 +12,8 @@ func usualHint(reason api.Reason) time.Duration {
 	switch reason {
 	case api.OutOfOrder: // the write that failed first has the hint that matters
 		return 10 * time.Millisecond
-	case api.LookupsBusy: // outlasts the queue of lookups that the write has just met
-		return 800 * time.Millisecond
+	case api.LookupsBusy: // gateways double it six times, so it must be short
+		return 100 * time.Millisecond
 	case api.NoSpace, api.UpgradeNeeded:
 		return 2 * time.Second
 	}
