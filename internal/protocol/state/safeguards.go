@@ -13,8 +13,9 @@ import (
 func CheckLeftOut(c *api.Command, cluster *wire.Cluster) error {
 	var field string
 	r, v, level := cmp.Or(c.SetRetention, c.PreviewRetention), c.AddValidator, cluster.Level()
+	limited := cluster.GetRetainBytes() > 0 || cluster.GetRetainSeconds() > 0
 	switch {
-	case level >= record.Level3 && c.SetRetention != nil && *r == api.RetentionChange{}: // which is how release 0.2.0 removes both limits
+	case level >= record.Level3 && limited && c.SetRetention != nil && *r == api.RetentionChange{}: // which is how release 0.2.0 removes both limits
 		return api.Errorf(api.Rejected, "the command names no setting: to remove a limit, give it as 0, which the weir of release 0.2.0 cannot do")
 	case level >= record.Level3:
 		return nil

@@ -39,10 +39,12 @@ func TestACommandNeverClearsASettingThatItLeavesOut(t *testing.T) {
 }
 
 // Release 0.2.0 sends this for `weir retention --max-age 0`, and would say that every record is kept.
-func TestARetentionThatNamesNothingIsRefused(t *testing.T) {
-	cluster := &wire.Cluster{RaisedLevel: uint32(record.Level3), RetainSeconds: 8}
-	if CheckLeftOut(&api.Command{SetRetention: &api.RetentionChange{}}, cluster) == nil {
-		t.Error("the command is allowed")
+func TestARetentionThatNamesNothingIsRefusedWhileThereIsALimit(t *testing.T) {
+	for _, limit := range []int64{0, 8} {
+		cluster := &wire.Cluster{RaisedLevel: uint32(record.Level3), RetainSeconds: limit}
+		if err := CheckLeftOut(&api.Command{SetRetention: &api.RetentionChange{}}, cluster); (err == nil) != (limit == 0) {
+			t.Errorf("with a limit of %d s, the command gets %v", limit, err)
+		}
 	}
 }
 
