@@ -35,8 +35,10 @@ type capacity struct {
 // A longer wait spreads each sync's fixed cost over more bytes, so slow syncs are
 // worth a longer one. A gap between syncs looks like such a cost, but leaves the disk free.
 func (c *capacity) wait() float64 {
+	// Rationed syncs are nearly all gap. A wait too close to that would pass for a queue at any load.
+	worth := max(3*c.fixed, syncsOfWait*(c.fixed-c.gap-hostNoise))
 	// The slowest syncs get no more than they need, since gateways stop waiting at last.
-	return max(waitOfTarget*c.target, 2*c.fixed, min(syncsOfWait*(c.fixed-c.gap-hostNoise), slowSyncWait+2*c.fixed))
+	return max(waitOfTarget*c.target, min(worth, slowSyncWait+2*c.fixed))
 }
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }

@@ -22,7 +22,7 @@ const (
 	startRate    = 6291456.0 // bytes a second, until commits say otherwise
 	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
 	leastRate    = 65536.0   // bytes a second
-	mostHeadroom = 8.0       // times the present rate, that capacity may be taken to be
+	mostHeadroom = 4.0       // times the present rate, that capacity may be taken to be
 	timerNoise   = 0.001     // seconds
 	commitMemory = 3.0       // commit delays
 	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
@@ -74,7 +74,7 @@ const (
 	silentPart     = 0.1  // of the time in which nobody writes, that counts toward that
 
 	// The gate.
-	bucketWrites = 7.0 // a bucket's depth, beyond one horizon at the fair rate
+	bucketWrites = 7.0 // a bucket's depth, beyond two horizons at the fair rate
 	mostDebt     = 2.0 // times its share, that is held against a gateway
 	useMemory    = 2.0 // seconds
 

@@ -111,8 +111,9 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	return o
 }
 
+// depth allows for two commits: one that is charged all at once, and the next, which is in flight.
 func (g *Gate) depth() float64 {
-	return bucketWrites*g.figures.WriteBytes + g.figures.FairRate*g.figures.Horizon.Seconds()
+	return bucketWrites*g.figures.WriteBytes + 2*g.figures.FairRate*g.figures.Horizon.Seconds()
 }
 
 func (g *Gate) bucket(gateway uint32) *bucket {
