@@ -13,8 +13,11 @@ func TestAFolderChangesItsGatewayOnlyIfNothingCanHaveCommitted(t *testing.T) {
 		s.log.Judge(always(result))
 		s.put("a")
 		waitFor(s.t, "an attempt", func() bool {
-			attempts := s.Status().Attempts
-			return attempts.Unknown > 0 || result.Outcome == api.Invalid && len(s.Status().Problems) > 0
+			status := s.Status()
+			if result.Outcome == api.Invalid { // a log that was down a moment ago is a problem too
+				return strings.Contains(strings.Join(status.Problems, "\n"), "rejects")
+			}
+			return status.Attempts.Unknown > 0
 		})
 	}
 	restart := func(s *shop) { must(s.t, s.Close()); s.open() }
