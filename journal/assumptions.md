@@ -125,6 +125,7 @@ Line numbers are those of Go 1.26.8, `go.etcd.io/raft/v3` 3.7.0, fasthttp 1.80.0
 | `os.NewFile` gives such a copy back to the poller, with deadlines | `os/file_unix.go` 88–101, for a descriptor that does not block | `TestAClientThatReadsLateHoldsUpNobodyAndLosesNoAnswer` | None |
 | A short read has emptied the socket, and one epoll instance can watch another | epoll(7), in its questions and answers | The last two tests | None. The end of a stream can come with its last bytes, so after `EPOLLRDHUP` we read on. |
 | A TLS connection carries on after a read that found nothing, even in the middle of a record | Not documented. `crypto/tls/conn.go` 633 and 678 keep no temporary error, 828–839 keep the bytes, and `EAGAIN` is temporary by `syscall/syscall_unix.go` 134–140 | `TestTheRoundsReadATLSRecordThatComesInParts` | None |
+| A socket that has just been accepted tells how long it waited in the kernel | Not documented: tcp(7) only names `tcp_info`, and `linux/tcp.h` its field `tcpi_last_data_recv`. Where the call fails, the wait counts as zero | `TestAConnectionsWaitToBeAcceptedCountsAsLoad` | None |
 | The systemd unit allows `epoll_pwait`, `epoll_ctl` and the raw reads, writes and syncs | `systemd-analyze syscall-filter @system-service`, in systemd 252 | No test; the unit was not run again | None |
 
 ### HTTP and gRPC
