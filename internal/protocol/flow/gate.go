@@ -87,11 +87,15 @@ type Room struct {
 // charged for earlier writes of the same request.
 func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	b, fullness := g.faded(gateway), max(r.Fullness, float64(r.CoreWait)/float64(max(g.figures.Horizon, 1)))
-	if fill := g.fill(b) + ahead; g.Limiting() && fill > g.depth() {
+	fill, open := g.fill(b)+ahead, g.credit.Open
+	if g.Limiting() && fill > g.depth() {
 		if fill < mostDebt*g.depth() && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
 			return Offer{Verdict: Admit} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}
+	}
+	if g.Limiting() && fill > g.depth()/2 {
+		open = g.credit.Short // it is ahead of its pace, and must not fill the queue for which others would be cut
 	}
 	use := float64(b.use+b.inFlight) + ahead
 	o := Offer{
@@ -101,7 +105,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	// Requests that have waited so long are about to be given up, and only a prompt answer reaches their gateways.
 	swamped := g.Limiting() && fullness > slowedHorizons
 	switch {
-	case r.Held < max(g.credit.Open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
+	case r.Held < max(open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
 	case r.Held < g.credit.Most && !swamped && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
 	case g.Limiting() && use > g.figures.FairRate*useMemory/2:
 		o.Verdict = OverShare
