@@ -32,8 +32,10 @@ type gateway struct {
 	lastTurn    instant
 }
 
-// newGateways offers about 300 light writes a second, and 6,500 × scale others.
-func newGateways(log uuid, scale int) map[string]*gateway {
+// load is about 300 light writes a second from 150 × spread gateways, and 6,500 × scale others.
+type load struct{ scale, spread int }
+
+func newGateways(log uuid, l load) map[string]*gateway {
 	run := fmt.Sprintf("%x", randomBytes(3))
 	gateways := map[string]*gateway{}
 	add := func(count int, h habit) {
@@ -46,9 +48,9 @@ func newGateways(log uuid, scale int) map[string]*gateway {
 			gateways[g.name] = g
 		}
 	}
-	add(150, habit{classLight, 500 * time.Millisecond, 1})
-	add(6, habit{classHeavy, 20 * time.Millisecond, 10 * scale})
-	add(1, habit{classFlood, 10 * time.Millisecond, 35 * scale})
+	add(150*l.spread, habit{classLight, time.Duration(l.spread) * 500 * time.Millisecond, 1})
+	add(6, habit{classHeavy, 20 * time.Millisecond, 10 * l.scale})
+	add(1, habit{classFlood, 10 * time.Millisecond, 35 * l.scale})
 	add(1, habit{classFlood, 2 * time.Millisecond, 1})
 	return gateways
 }

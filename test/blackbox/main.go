@@ -141,7 +141,7 @@ func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file s
 	if p.outboxes {
 		play.outboxes = h
 	}
-	return h.out.file.Name(), record(ctx, h.api, h.out, 1, play)
+	return h.out.file.Name(), record(ctx, h.api, h.out, load{1, 1}, play)
 }
 
 func recordCommand(ctx context.Context, args []string) error {
@@ -153,7 +153,8 @@ func recordCommand(ctx context.Context, args []string) error {
 	deploy := flags.String("deploy", "", "also send through nginx and HAProxy, started here with the files of this `folder`")
 	weir := flags.String("weir", "", "also run two outboxes with this `program`, in the folder of the CA's file, which must have profile.yaml")
 	scale := flags.Int("scale", 1, "multiplies the rush of about 6,500 writes a second")
-	if err := flags.Parse(args); err != nil || *endpoints == "" || *scale < 1 || flags.NArg() > 0 {
+	spread := flags.Int("spread", 1, "spreads the light writes over so many times the gateways, to keep each under half of a low fair rate")
+	if err := flags.Parse(args); err != nil || *endpoints == "" || *scale < 1 || *spread < 1 || flags.NArg() > 0 {
 		return errors.New(usage)
 	}
 	api, err := newClient(strings.Split(*endpoints, ","), *ca, os.Getenv("WEIR_TOKEN"))
@@ -180,7 +181,7 @@ func recordCommand(ctx context.Context, args []string) error {
 	if *weir != "" {
 		play.outboxes = &host{weir: *weir, dir: filepath.Dir(*ca), api: api}
 	}
-	return errors.Join(record(ctx, api, out, *scale, play), out.close())
+	return errors.Join(record(ctx, api, out, load{*scale, *spread}, play), out.close())
 }
 
 func checkFiles(files []string, p plan) (int, error) {

@@ -50,9 +50,9 @@ type recorder struct {
 	kept []write // some acknowledged writes, to send again
 }
 
-func record(ctx context.Context, api client, out *historyWriter, scale int, play script) error {
+func record(ctx context.Context, api client, out *historyWriter, l load, play script) error {
 	r := &recorder{api: api, out: out, applied: make([]atomic.Uint64, len(api.endpoints))}
-	if err := r.register(scale); err != nil {
+	if err := r.register(l); err != nil {
 		return err
 	}
 	watchers, quiet, loud := newCrew(ctx), newCrew(ctx), newCrew(ctx)
@@ -121,7 +121,7 @@ func record(ctx context.Context, api client, out *historyWriter, scale int, play
 	return ctx.Err()
 }
 
-func (r *recorder) register(scale int) error {
+func (r *recorder) register(l load) error {
 	leader, ok := r.api.leader()
 	if !ok {
 		_, err := r.api.do(0, "/healthz", nil, nil)
@@ -133,7 +133,7 @@ func (r *recorder) register(scale int) error {
 	}
 	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status, len(r.api.proxies)}})
 	r.log, r.epoch = log, leader.Status.Epoch
-	r.gateways, r.orderly = newGateways(log, scale), newOrderlyGateways(log)
+	r.gateways, r.orderly = newGateways(log, l), newOrderlyGateways(log)
 	var signers []signer
 	for _, g := range slices.AppendSeq(slices.Clone(r.orderly), maps.Values(r.gateways)) {
 		signers = append(signers, g.signer)
