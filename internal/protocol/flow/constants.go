@@ -28,6 +28,7 @@ const (
 	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
 	usualMemory  = 10.0      // seconds
 	refusalWork  = 0.3       // of the cores' work for a request that commits
+	swampedPart  = 0.25      // of the writes under the cut, that are taken however long they have waited for a core
 	coresDoubt   = 4.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
 
 	// The dip.

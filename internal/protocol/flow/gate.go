@@ -103,7 +103,8 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
 	}
 	// Requests that have waited so long are about to be given up, and only a prompt answer reaches their gateways.
-	swamped := g.Limiting() && fullness > slowedHorizons
+	// Some are still taken, or gateways that ignore hints could keep anything from committing.
+	swamped := g.Limiting() && fullness > slowedHorizons && g.random.Float64() > swampedPart
 	switch {
 	case r.Held < max(open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
 	case r.Held < g.credit.Most && !swamped && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in

@@ -30,13 +30,13 @@ func (p *pace) start(c *capacity, l *load) {
 // All the gateways together have a weight.
 func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	p.following = max(l.following, toward(p.following, l.following, step, useMemory))
-	if c.cores.rate > 0 {
-		p.following = 1 // which steers most gently, since a rate that is too high costs the cores their goodput
-	}
 	// A gateway learns of a new rate as its next write commits, and shows it with the one after.
 	// Disks with hardly a queue need not wait for that. The queue is surer than capacity, which errs low.
 	fits, care := l.fits(c, l.waits), math.Pow(min(l.waits/shortWaits, 1), 2)
 	lag := lagRounds * (c.horizon() + care*l.heavyBytes/p.rate)
+	if c.cores.rate > 0 && fits > 1 {
+		p.following = 1 // the gentlest rise, since refusals cost the cores their goodput
+	}
 	// No fair share is under an even share among all gateways, however slowly their buckets fill.
 	least, most := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, 1), mostFairRate*c.usable()
 	p.rate *= math.Exp(clamp(math.Log(fits), -1, 1) * step / lag / max(p.following, leastFollowing))

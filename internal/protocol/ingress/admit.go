@@ -72,7 +72,11 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 	case session.grant.Stop != "":
 		in.refuse(c, api.Reason(session.grant.Stop), results)
 	default:
-		c.offer = in.gate.Judge(c.gateway.Number, passed.own, float64(c.charge), session.room(passed.all))
+		room := session.room(passed.all)
+		if s.screened == 0 { // after its check, a write has had most of its time on a core
+			room.CoreWait = session.coreWait
+		}
+		c.offer = in.gate.Judge(c.gateway.Number, passed.own, float64(c.charge), room)
 		reason := api.OverCapacity
 		if c.offer.Verdict == flow.OverShare {
 			reason = api.OverShare

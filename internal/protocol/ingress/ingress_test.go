@@ -98,23 +98,28 @@ func TestInARushTheWaitForACoreDecidesWhoIsRefused(t *testing.T) {
 	for _, c := range []struct {
 		wait             time.Duration
 		fairRate, cutUse float32
-		refused          uint32
+		least, most      uint32 // refused, of 200
 	}{
-		{horizon / 2, 1e6, nobody, 0}, {horizon, 1e6, nobody, 1},
-		{horizon, 1e6, everybody, 0}, {3 * horizon, 1e6, everybody, 1},
-		{3 * horizon, 0, everybody, 0},
+		{horizon / 2, 1e6, nobody, 0, 0}, {horizon, 1e6, nobody, 200, 200},
+		{horizon, 1e6, everybody, 0, 0}, {3 * horizon, 1e6, everybody, 130, 170},
+		{3 * horizon, 0, everybody, 0, 0},
 	} {
-		r := newRig(t, 100)
+		r := newRig(t, 1000)
 		r.CoreWait = func() time.Duration { return c.wait }
 		r.grant.HorizonMicros, r.grant.FairRate, r.grant.CutUse = horizon.Microseconds(), float64(c.fairRate), c.cutUse
 		r.give()
 		r.advance(0)
-		got := r.write(nil)
+		var refused uint32
+		for range 200 {
+			if r.write(nil).Reason == api.OverCapacity {
+				refused++
+			}
+		}
 		r.sent = nil
 		r.advance(time.Second)
 		report := r.sent[0].Forward
-		if (got.Reason == api.OverCapacity) != (c.refused > 0) || report.RefusedRequests != c.refused || report.CoreWaitMicros != c.wait.Microseconds() {
-			t.Errorf("%+v: the write got %+v, and the leader %v", c, got, report)
+		if refused < c.least || refused > c.most || report.RefusedRequests != refused || report.CoreWaitMicros != c.wait.Microseconds() {
+			t.Errorf("%+v: %d were refused, and the leader was told of %d, and of %d µs", c, refused, report.RefusedRequests, report.CoreWaitMicros)
 		}
 	}
 }

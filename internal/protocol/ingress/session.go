@@ -87,7 +87,7 @@ func (s *session) considerRequest(writes int) {
 // room is how full the ingress is, counting those ahead. The credit may be passed by
 // one write, so that the largest fits the smallest credit.
 func (s *session) room(ahead record.Amount) flow.Room {
-	return flow.Room{Held: float64(s.creditUsed() + ahead.Bytes), Fullness: s.fullness(ahead), Idle: s.idleCredit, CoreWait: s.coreWait}
+	return flow.Room{Held: float64(s.creditUsed() + ahead.Bytes), Fullness: s.fullness(ahead), Idle: s.idleCredit}
 }
 
 // underCeiling reports whether one more write may be accepted after those ahead.
