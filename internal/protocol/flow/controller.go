@@ -194,7 +194,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	elapsed := now.Sub(c.steppedAt).Seconds()
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
 	c.steppedAt, c.writes = now, 0
-	c.paced = min(c.paced+c.capacity.usable()*elapsed, 2*c.capacity.usable()*stepEvery.Seconds())
+	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
 	c.load.measure(elapsed, &c.capacity, c.claims)
 	if c.load.queue == 0 {
 		c.dip.limit = 0 // the load has gone, so no commit would end a dip
