@@ -70,3 +70,25 @@ func TestABriefWaitForTheCoresLimitsNobody(t *testing.T) {
 		s.wantNobodyLimited()
 	}
 }
+
+func TestTheBusiestOfNineLimitsTheClusterUnlessItIsFarWeaker(t *testing.T) {
+	for share, want := range map[int64]bool{1000: true, 400: false} {
+		now := time.Unix(1e9, 0)
+		c := New(now, DefaultTarget, time.Millisecond, Figures{})
+		var claims []*Claim
+		for range 9 {
+			claims = append(claims, new(Claim))
+		}
+		for range 100 {
+			c.OnReport(claims[0], &wire.Forward{WantedBytes: share, CoreWaitMicros: 1e6})
+			for _, claim := range claims[1:] {
+				c.OnReport(claim, &wire.Forward{WantedBytes: 1000})
+			}
+			now = now.Add(stepEvery)
+			c.Advance(now, Situation{Claims: claims, Weight: 1000})
+		}
+		if got := c.Figures().OverCapacity(); got != want {
+			t.Errorf("when it reads %d bytes for each other's 1000, over capacity is %v", share, got)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -22,6 +23,11 @@ type Gate struct {
 	clockAt time.Time
 	step    uint32   // of useStep
 	buckets []bucket // by gateway number
+
+	// coreWait is in horizons. It was last short at coresClearAt.
+	coreWait     float64
+	coresClearAt time.Time
+	swamped      bool
 
 	forCredit, forService returns
 	outageBegan           time.Time // zero while there is none
@@ -60,6 +66,18 @@ func (g *Gate) Advance(now time.Time) {
 	}
 }
 
+// SetCoreWait takes how long requests are waiting for a core. After a long wait they are about to be
+// given up, and only a prompt answer reaches their gateways, so most are refused whatever their rank.
+// Not all are, or gateways that ignore hints could keep anything from committing.
+func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
+	before := g.coreWait
+	if g.coreWait = float64(wait) / float64(cmp.Or(g.figures.Horizon, DefaultTarget)); min(before, g.coreWait) <= slowedHorizons {
+		g.coresClearAt = now
+	}
+	// Outside a rush, a burst or a pause of the process is given time to clear.
+	g.swamped = g.coreWait > slowedHorizons && (g.Limiting() || now.Sub(g.coresClearAt).Seconds() > firstBurst)
+}
+
 // Limiting reports whether any gateway is being held to a share.
 func (g *Gate) Limiting() bool { return g.figures.OverCapacity() }
 
@@ -79,14 +97,17 @@ type Room struct {
 	Held, Fullness float64
 	// Idle is the bytes that it may hold whatever its credit, since the cluster was idle.
 	Idle float64
-	// CoreWait is how long requests are waiting for a core.
-	CoreWait time.Duration
+	// Checked is set once the write's signature has been checked, and so it has had most of its time on a core.
+	Checked bool
 }
 
 // Judge decides on a gateway's write. ahead is what the gateway is about to be
 // charged for earlier writes of the same request.
 func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
-	b, fullness := g.faded(gateway), max(r.Fullness, float64(r.CoreWait)/float64(max(g.figures.Horizon, 1)))
+	b, fullness := g.faded(gateway), r.Fullness
+	if !r.Checked {
+		fullness = max(fullness, g.coreWait)
+	}
 	fill, open := g.fill(b)+ahead, g.credit.Open
 	if g.Limiting() && fill > g.depth() {
 		if fill < mostDebt*g.depth() && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
@@ -102,12 +123,11 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		rank: uint8(min(rankOf(use+amount), ranks-1)), withinShare: true,
 		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
 	}
-	// Requests that have waited so long are about to be given up, and only a prompt answer reaches their gateways.
-	// Some are still taken, or gateways that ignore hints could keep anything from committing.
-	swamped := g.Limiting() && fullness > slowedHorizons && g.random.Float64() > swampedPart
 	switch {
+	case g.swamped && !r.Checked && g.random.Float64() > swampedPart:
+		o.Verdict = NoCredit
 	case r.Held < max(open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
-	case r.Held < g.credit.Most && !swamped && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
+	case r.Held < g.credit.Most && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
 	case g.Limiting() && use > g.figures.FairRate*useMemory/2:
 		o.Verdict = OverShare
 	default:

@@ -1,6 +1,10 @@
 package flow
 
-import "github.com/weirlog/weir/internal/network/wire"
+import (
+	"math"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
 
 // load is what the leader has heard of late, and how much of it fits.
 type load struct {
@@ -37,7 +41,9 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	for _, claim := range claims {
 		l.queue += float64(claim.Held)
 		demand, fullness = demand+claim.demand, fullness+claim.demand*claim.fullness
-		coreWait += (claim.demand + 1) * claim.coreWait // swamped cores may have read no demand at all
+		// Squares let the busiest validator count most. One that is far weaker than the rest reads
+		// little, and refuses by itself, so it does not set their pace. Swamped cores may read nothing.
+		coreWait += (claim.demand + 1) * math.Pow(min(claim.coreWait, slowedHorizons*c.horizon()), 2)
 		claim.demand *= kept(elapsed, c.wait())
 	}
 	// A rate needs enough writes to be more than chance.
@@ -48,7 +54,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	l.reported = Demand{}
 	wanted, starved := float64(r.Wanted)/elapsed, float64(r.Starved)/elapsed
 	refusals := refusalWork * float64(r.RefusedRequests) * l.writeBytes / elapsed
-	c.cores.learn(elapsed, wanted-starved+refusals, coreWait/max(demand+float64(len(claims)), 1), c)
+	c.cores.learn(elapsed, wanted-starved+refusals, math.Sqrt(coreWait/max(demand+float64(len(claims)), 1)), c)
 	l.burst.watch(elapsed, memory, c, wanted, wanted-starved)
 	l.wanted = toward(l.wanted, l.burst.spread(elapsed, c, wanted, l.wanted, l.queue), elapsed, memory)
 	l.starved = toward(l.starved, starved, elapsed, memory)

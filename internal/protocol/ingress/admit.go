@@ -73,9 +73,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 		in.refuse(c, api.Reason(session.grant.Stop), results)
 	default:
 		room := session.room(passed.all)
-		if s.screened == 0 { // after its check, a write has had most of its time on a core
-			room.CoreWait = session.coreWait
-		}
+		room.Checked = s.screened > 0
 		c.offer = in.gate.Judge(c.gateway.Number, passed.own, float64(c.charge), room)
 		reason := api.OverCapacity
 		if c.offer.Verdict == flow.OverShare {

@@ -124,6 +124,23 @@ func TestInARushTheWaitForACoreDecidesWhoIsRefused(t *testing.T) {
 	}
 }
 
+func TestOutsideARushOnlyAWaitThatLastsRefusesAnything(t *testing.T) {
+	r := newRig(t, 1000)
+	r.CoreWait = func() time.Duration { return time.Second }
+	for step := range 6 {
+		r.advance(60 * time.Millisecond)
+		refused := 0
+		for range 20 {
+			if r.write(nil).Reason == api.OverCapacity {
+				refused++
+			}
+		}
+		if (refused > 0) != (step >= 4) {
+			t.Errorf("%d ms into the wait, %d were refused", 60*step, refused)
+		}
+	}
+}
+
 // On a very slow disk an ingress's credit is a dozen writes, which heavy gateways fill.
 func TestALightGatewayMayGoBeyondTheCredit(t *testing.T) {
 	for cutUse, wantReason := range map[float32]api.Reason{5_000: "", 500: api.OverCapacity} {

@@ -61,12 +61,15 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 		in.askForSession(now, situation)
 		return time.Time{}
 	}
+	var coreWait time.Duration
 	if in.CoreWait != nil {
-		s.coreWait = in.CoreWait()
+		coreWait = in.CoreWait()
 	}
+	in.gate.SetCoreWait(now, coreWait)
 	for !now.Before(s.sendAt()) {
 		message, writes := s.forward(now)
 		message.Fullness = max(message.Fullness, float32(in.checks.at(now).used()))
+		message.CoreWaitMicros = coreWait.Microseconds()
 		in.tally.forwarded += uint64(writes)
 		in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: message})
 	}

@@ -42,8 +42,6 @@ type session struct {
 
 	idleCredit float64 // until the next Forward goes
 
-	coreWait time.Duration
-
 	lastForward int // bytes
 	// expecting is set while the loop will come back for the next Forward unasked.
 	expecting bool
@@ -143,9 +141,9 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 	}
 	message = &wire.Forward{
 		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records, Chains: next.chains,
-		GrantSeen: s.grant.Number, CoreWaitMicros: s.coreWait.Microseconds(),
-		Held:     wire.AmountOf(s.held),
-		Fullness: float32(s.fullness(record.Amount{})),
+		GrantSeen: s.grant.Number,
+		Held:      wire.AmountOf(s.held),
+		Fullness:  float32(s.fullness(record.Amount{})),
 	}
 	s.forwarded += next.count
 	s.sentAt = now
