@@ -6,7 +6,7 @@
 | --- | --- |
 | [Hold the derived index in memory](a-horizon-for-ids.md#the-derived-index-in-a-rush) | Kept: 6% |
 | A dictionary | Not built. [A rush's batches](packed-batches.md) hold hundreds of records, so they are their own dictionary, and an entry would be unreadable by itself. |
-| A stronger level of Zstandard | The leader already used the strongest that it has time for. |
+| A stronger level of Zstandard | Not tried. The leader already used the second strongest of four. |
 | **Put each field's values side by side, and then compress** | Kept: 123 bytes became 113, and 77,000 to 80,000 a second became 82,000 to 84,000 by itself. |
 
 With both, and no gap between syncs, one run on the reference disk took 90,852 a second at a p99 of 98 ms.
