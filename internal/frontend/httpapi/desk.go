@@ -44,6 +44,7 @@ type desk struct {
 	source   bytes.Reader
 	reader   *bufio.Reader
 	header   fasthttp.RequestHeader
+	uri      fasthttp.URI
 	writer   *bufio.Writer
 	response fasthttp.Response
 }
@@ -92,7 +93,8 @@ func (d *desk) take(c *client, text []byte) bool {
 	s, h := d.server, &d.header
 	d.source.Reset(text)
 	d.reader.Reset(&d.source)
-	if h.Read(d.reader) != nil || !isPlainWrite(h) || d.reader.Buffered() != h.ContentLength() || s.checkLog(h, true) != nil {
+	if h.Read(d.reader) != nil || !isPlainWrite(h) || d.reader.Buffered() != h.ContentLength() ||
+		d.uri.Parse(h.Host(), h.RequestURI()) != nil || s.checkLog(h, true) != nil {
 		return false
 	}
 	body, batch := text[len(text)-h.ContentLength():], submit.New(1)

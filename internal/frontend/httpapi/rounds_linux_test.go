@@ -104,7 +104,7 @@ func TestARequestGetsTheSameAnswerInTheRoundsAsFromFasthttp(t *testing.T) {
 			rawWrite(goodWrite, "Long: "+strings.Repeat("x", maxHeaderBytes)+"\r\n"), rawWrite(goodWrite, "bad header\r\n"),
 			rawWrite("\ufeff" + goodWrite), rawWrite(goodWrite + strings.Repeat(" ", maxPlainBody)), rawWrite(""), rawWrite("{}"), rawWrite("{"),
 			changed("HTTP/1.1", "HTTP/1.0"), changed("POST", "PUT"), changed("/write", "/writes"), changed("/write", "/write?x"),
-			changed("Host: weir\r\n", ""), changed("Host: ", "Host: a@"), healthCheck,
+			changed("Host: weir\r\n", ""), changed("Host: ", "Host: a@"), changed("Host: weir", "Host: weir:port"), healthCheck,
 		} {
 			inRounds[other] = false
 		}
