@@ -110,7 +110,8 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	}
 	fill, open := g.fill(b)+ahead, g.credit.Open
 	if g.Limiting() && fill > g.depth() {
-		if fill < mostDebt*g.depth() && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
+		// The debt must keep room for a write at each other ingress, or a flooder that tries them all is forgiven those.
+		if fill < mostDebt*g.depth()-bucketWrites*g.figures.WriteBytes && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
 			return Offer{Verdict: Admit} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}

@@ -47,6 +47,8 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	}
 	// The less of the demand fits, the more closely the queue keeps to its limit, and so the lower that is.
 	open := 1 + (openWaits-1)*min(c.load.fits(&c.capacity, c.load.waits), 1)
+	// Spaced syncs make the queue swing about its mean, and a cut at each peak would pause obedient gateways.
+	open += c.capacity.gap / 2 / c.capacity.wait()
 	return Credit{
 		Short: limit(c.capacity.queue(shortWaits)), Open: limit(c.capacity.queue(open) + c.load.heavyBytes + c.load.burst.bytes),
 		// The last wait is reached only after a burst has overflowed, when the cut keeps it for light gateways.
