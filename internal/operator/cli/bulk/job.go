@@ -54,7 +54,7 @@ type Job struct {
 	report      func(line int, entry *client.Entry) error
 	file        io.Seeker   // the Input, unless that is a pipe
 	fingerprint fingerprint // of a file
-	held        *os.File    // what has been read ahead from a pipe
+	held        []*os.File  // what has been read ahead from a pipe
 	run         *run        // nil if the IDs are the caller's
 }
 
@@ -77,7 +77,11 @@ func (j *Job) OwnIDs() bool { return j.Format == JSONLines || j.FirstID != api.I
 // that being killed before that is said is still an interruption.
 func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err error) {
 	j.file = seekable(j.Input)
-	defer func() { j.held.Close() }()
+	defer func() {
+		for _, file := range j.held {
+			file.Close()
+		}
+	}()
 	if j.OwnIDs() {
 		_, err = j.recognize(ctx, nil)
 	} else if j.run, err = j.beginRun(ctx); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -87,6 +88,32 @@ func TestARunThatOutgrowsItsNoteTakesNoOtherInput(t *testing.T) {
 	} {
 		if _, err := r.write(c.lines, false, 0, c.resume...); r.log.tried > 0 || !strings.Contains(fmt.Sprint(err), "unchanged") {
 			t.Errorf("%s, it sent %d lines and ended with %v", name, r.log.tried, err)
+		}
+	}
+}
+
+func TestAChangeAmongTheLinesThatANoteLacksSendsNothing(t *testing.T) {
+	for _, c := range []struct{ firstPipe, thenPipe bool }{{true, true}, {true, false}, {false, true}} {
+		r := newLongRun(t)
+		run := r.interrupt(r.lines, c.firstPipe, int(maxNoted)+20)
+		r.interrupt(r.lines, c.thenPipe, 1) // which must not shorten what is checked
+		for name, changed := range map[string][]string{
+			"added":   slices.Insert(slices.Clone(r.lines), int(maxNoted)+10, "late"),
+			"removed": slices.Delete(slices.Clone(r.lines), int(maxNoted)+10, int(maxNoted)+11),
+			"cut off": r.lines[:maxNoted+10],
+		} {
+			for _, resume := range [][]api.ID{nil, {run}} {
+				if _, err := r.write(changed, c.thenPipe, 0, resume...); r.log.tried > 0 || err == nil {
+					t.Fatalf("%+v, %s, resuming %v: it sent %d lines and ended with %v", c, name, resume, r.log.tried, err)
+				}
+			}
+		}
+		job, err := r.write(r.lines, c.thenPipe, 0)
+		if err != nil || len(r.log.payloads) != len(r.lines) {
+			t.Fatalf("%+v: the log has %d records for %d lines: %v", c, len(r.log.payloads), len(r.lines), err)
+		}
+		if left, err := os.ReadDir(string(job.folder())); err != nil || len(left) > 0 {
+			t.Errorf("%+v: it left %v: %v", c, left, err)
 		}
 	}
 }

@@ -2,11 +2,13 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -15,11 +17,13 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/atomicfile"
 )
 
 const (
 	noteVersion = 2
 	noteSuffix  = ".run"
+	reachSuffix = ".reach"
 	hashBytes   = 8
 )
 
@@ -44,7 +48,7 @@ type heading struct {
 	fingerprint
 }
 
-// fingerprint describes a whole input. A pipe has none, since it cannot be read ahead.
+// fingerprint describes the first lines of an input. In a heading it is of a whole file.
 type fingerprint struct {
 	Lines  int    `json:"lines,omitempty"`
 	Digest string `json:"digest,omitempty"`
@@ -59,6 +63,9 @@ type note struct {
 	path string
 	// sent is the hashes that earlier runs left.
 	sent []lineHash
+	// reach covers every line of its input that a run with a full note may have sent. It is
+	// in a file beside the note, which release 0.2.0 did not write.
+	reach fingerprint
 	// active is when a run last worked on it.
 	active time.Time
 	// going is whether another process is working on it now.
@@ -101,6 +108,14 @@ func readNote(path string) (*note, error) {
 		n.sent[i] = lineHash(binary.BigEndian.Uint64(hashes[i*hashBytes:]))
 	}
 	n.next, n.size = uint64(len(n.sent)), int64(len(first)+1+len(n.sent)*hashBytes)
+	if !n.full() {
+		return n, nil
+	}
+	if text, err = os.ReadFile(path + reachSuffix); errors.Is(err, fs.ErrNotExist) {
+		n.reach = n.fingerprint
+	} else if err = cmp.Or(err, json.Unmarshal(text, &n.reach)); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path+reachSuffix, err)
+	}
 	return n, nil
 }
 
@@ -128,9 +143,16 @@ func createNote(dir string, h heading) (*note, error) {
 	return n, nil
 }
 
-// add gives the next IDs to payloads, and returns the first one's number. They
-// may be sent once the file has been synced.
-func (n *note) add(hashes []lineHash) (number uint64, err error) {
+// add gives the next IDs to payloads, which are among the lines that reach covers, and
+// returns the first one's number. They may be sent once the file has been synced.
+func (n *note) add(hashes []lineHash, reach fingerprint) (number uint64, err error) {
+	if n.next+uint64(len(hashes)) >= maxNoted && reach.Lines > n.reach.Lines {
+		text, err := json.Marshal(reach)
+		if err = cmp.Or(err, atomicfile.Write(n.path+reachSuffix, text, 0o600), syncDir(filepath.Dir(n.path))); err != nil {
+			return 0, err
+		}
+		n.reach = reach
+	}
 	number = n.next
 	var text []byte
 	for _, h := range hashes {
@@ -153,7 +175,11 @@ func (n *note) full() bool { return uint64(len(n.sent)) >= maxNoted }
 // forget ends a run for good: the same input will be new writes. A note that
 // came back after a power cut would swallow those, so its removal is synced.
 func (n *note) forget() error {
-	return errors.Join(os.Remove(n.path), syncDir(filepath.Dir(n.path)), n.file.Close())
+	err := errors.Join(os.Remove(n.path), syncDir(filepath.Dir(n.path)), n.file.Close())
+	if err == nil {
+		os.Remove(n.path + reachSuffix) // most runs have none
+	}
+	return err
 }
 
 // release leaves the note for a later run.

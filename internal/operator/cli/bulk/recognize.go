@@ -38,6 +38,11 @@ func (c *comparison) add(h lineHash) {
 			return true
 		case n.Digest != "":
 			return c.lines > n.Lines
+		case n.sent == nil && n.reach.Lines > 0: // from beginsWith
+			if c.lines == n.reach.Lines && c.sum() == n.reach {
+				c.match = n
+			}
+			return c.lines >= n.reach.Lines
 		case c.lines == len(n.sent):
 			c.match = n
 		}
@@ -45,9 +50,14 @@ func (c *comparison) add(h lineHash) {
 	})
 }
 
+// sum describes the lines so far.
+func (c *comparison) sum() fingerprint {
+	return fingerprint{Lines: c.lines, Digest: hex.EncodeToString(c.digest.Sum(nil))}
+}
+
 // end takes the end of the input.
 func (c *comparison) end() fingerprint {
-	whole := fingerprint{Lines: c.lines, Digest: hex.EncodeToString(c.digest.Sum(nil))}
+	whole := c.sum()
 	for _, n := range c.open {
 		if n.fingerprint == whole && (c.match == nil || len(n.sent) >= len(c.match.sent)) {
 			c.match = n
@@ -71,6 +81,15 @@ func (j *Job) recognize(ctx context.Context, notes []*note) (*note, error) {
 	return c.match, err
 }
 
+// beginsWith reports whether the input begins with the lines that a fingerprint describes.
+func (j *Job) beginsWith(ctx context.Context, lines fingerprint) (bool, error) {
+	if lines.Lines == 0 || lines == j.fingerprint {
+		return true, nil
+	}
+	match, err := j.recognize(ctx, []*note{{reach: lines}})
+	return match != nil, err
+}
+
 // recognizePipe reads only as far as it must, and holds what it has read in a file.
 func (j *Job) recognizePipe(ctx context.Context, c *comparison) (*note, error) {
 	if len(c.open) == 0 {
@@ -81,7 +100,7 @@ func (j *Job) recognizePipe(ctx context.Context, c *comparison) (*note, error) {
 		return nil, cannotKeepNotes(err)
 	}
 	os.Remove(held.Name())
-	j.held = held
+	j.held = append(j.held, held)
 
 	// The reader is left behind if it is blocked on the pipe.
 	pipe, done := j.Input, make(chan error, 1)

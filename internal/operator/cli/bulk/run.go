@@ -31,6 +31,8 @@ type run struct {
 	own *note
 	// known names the runs that it has met, or been told to leave alone.
 	known map[string]bool
+	// read follows the lines that have been given IDs.
+	read *comparison
 	// begun is whether any line has been given its ID.
 	begun bool
 }
@@ -62,7 +64,7 @@ func (e *unfinishedError) Error() string {
 // beginRun works out which unfinished runs the job continues. The caller ends
 // the run even if there is an error.
 func (j *Job) beginRun(ctx context.Context) (*run, error) {
-	r, dir := &run{job: j, known: map[string]bool{}}, j.folder()
+	r, dir := &run{job: j, known: map[string]bool{}, read: newComparison(nil)}, j.folder()
 	if err := dir.create(); err != nil {
 		return r, cannotKeepNotes(err)
 	}
@@ -96,7 +98,7 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		}
 		r.others = slices.DeleteFunc(r.others, func(p *pool) bool { return p.note == match })
 	}
-	if err := r.checkUnlisted(); err != nil {
+	if err := r.checkUnlisted(ctx); err != nil {
 		return r, err
 	}
 	if j.file != nil && len(r.others) > 0 { // a file gets its question before anything is sent
@@ -135,11 +137,14 @@ func (r *run) resume(name api.ID) error {
 }
 
 // checkUnlisted stops a job that would give other IDs to the lines that a full note knows
-// only by their number. A changed pipe cannot be told in advance, and ends in a conflict.
-func (r *run) checkUnlisted() error {
+// only by their number.
+func (r *run) checkUnlisted(ctx context.Context) error {
 	for _, p := range r.resumed {
-		changed := p.Digest != "" && r.job.file != nil && p.fingerprint != r.job.fingerprint
-		if p.full() && (changed || p.note != r.own) {
+		same, err := r.job.beginsWith(ctx, p.reach)
+		if err != nil {
+			return err
+		}
+		if p.full() && (!same || p.note != r.own) {
 			return cli.Usagef("run %s sent more than the %s lines that its note lists, so only its own input can finish it.\n"+
 				"Run that input again unchanged, and name this run first in --resume", p.First, cli.Number(maxNoted))
 		}
@@ -195,6 +200,7 @@ func (r *run) giveIDs(items []item) ([]*client.Entry, error) {
 	)
 	for _, next := range items {
 		h := hashOf(next.payload)
+		r.read.add(h)
 		if err := r.checkOthers(next, h); err != nil {
 			return nil, err
 		}
@@ -212,7 +218,7 @@ func (r *run) giveIDs(items []item) ([]*client.Entry, error) {
 			return nil, cannotKeepNotes(err)
 		}
 	}
-	first, err := r.own.add(hashes)
+	first, err := r.own.add(hashes, cmp.Or(r.job.fingerprint, r.read.sum()))
 	if err != nil {
 		return nil, cannotKeepNotes(err)
 	}
