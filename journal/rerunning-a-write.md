@@ -38,6 +38,7 @@ A note lists a hash of each line, synced before the line is sent. A line that an
 - A lock on the note tells a live run from a dead one. Locks are tried under a lock on the folder, or a command that was only looking would make a dead run seem live.
 - A run that is still going counts like an unfinished one, but cannot be resumed. At first it was ignored, and a second run beside a stuck one doubled every line. A run makes its note under the folder's lock, so that of two which begin together, one sees the other.
 - A resumed run sends every line again, which also restores what a forced recovery lost.
+- Past the lines that a note lists, IDs follow line numbers, so a changed pipe could double lines. Refusing pipes would not have been enough, since a run that began from a pipe has no digest to check a file against. Such a run now keeps the digest of its input so far, and a rerun is read that far before it sends anything. The digest has a file of its own, because release 0.2.0 would read it in the note as more lines.
 
 ## Evidence
 
