@@ -21,6 +21,9 @@ const (
 	// So a short queue stays, and the disk's load is even.
 	sealingPace, pacePerSpan = 28, 6
 
+	// A load that has only just fitted would tip over again, if the index were written beside it.
+	holdAfterRush = 2 * time.Minute
+
 	// The next trim is counted on for so long after the last, while entries keep coming.
 	trimPatience, quietPatience = 30 * time.Second, time.Second
 )
@@ -34,7 +37,7 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 	}
 	plan := ids.Plan{
 		Horizon: min(s.Horizon, s.Applied.Position), HorizonMilli: cluster.GetHorizon().GetUnixMilli(),
-		Hold:       rush && cluster.Level() >= record.Level3, // release 0.2.0 would leave outlines behind in a recovery
+		Hold:       now.Sub(u.rushedAt) < holdAfterRush && cluster.Level() >= record.Level3, // release 0.2.0 would leave outlines behind in a recovery
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
 	}
