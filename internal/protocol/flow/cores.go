@@ -33,7 +33,7 @@ func (k *cores) learn(elapsed, work, wait float64, c *capacity) {
 	switch k.calmFor += step; {
 	case k.standing():
 		// The longer the queue, the more of their time goes to new connections, which end with it.
-		memory := useMemory * math.Pow(max(k.waits, 1), 2)
+		memory := useMemory * math.Pow(max(k.waits, 1), 4)
 		k.rate, k.calmFor = max(toward(cmp.Or(k.rate, k.peak), k.work, step, memory), leastRate), 0
 	case k.calmFor > usualMemory:
 		k.rate = 0
