@@ -1,5 +1,8 @@
 # The flow controller
 
+The capacity line, the dip and the yardstick still stand. The steered fair rate, the pressure and the mends for few gateways were replaced by [refusal by rank](refusal-by-rank.md),
+which outdates what is said of them here, above all in "The swing in the fair rate", "A flooder among few gateways" and "Still weak".
+
 ## The problem
 
 Release 0.1.0 reached 92% of the one disk that it was tuned on. With 50 ms syncs and no limit on bytes it took 4,424 writes a second, where a fixed window of 8 MB took 90,100.

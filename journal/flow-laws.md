@@ -1,6 +1,6 @@
 # The flow laws of release 0.1.0
 
-These laws were replaced. [The flow controller](flow-controller.md) says why, and what took their place.
+These laws were replaced. [The flow controller](flow-controller.md) says why, and what took their place. Its fair rate was later replaced by [refusal by rank](refusal-by-rank.md).
 
 ## The problem
 

@@ -114,3 +114,34 @@ func TestAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
 		}
 	}
 }
+
+// Each ingress admits a write before it hears of the others', and idle disks take more still.
+func TestAFlooderAtEveryIngressKeepsToALowFairRate(t *testing.T) {
+	const pace, length, commitDelay = 3, 100 * second, 100 * ms
+	now := time.Unix(1_800_000_000, 0)
+	gates := make([]*Gate, 9)
+	for i := range gates {
+		gates[i] = NewGate(rand.New(rand.NewPCG(1, 2)))
+		gates[i].Set(now, Figures{Horizon: commitDelay, FairRate: pace * TypicalWrite, WriteBytes: TypicalWrite}, Credit{Short: mib, Open: mib, Cut: ranks})
+	}
+	committed := 0
+	for range length / commitDelay {
+		now = now.Add(commitDelay)
+		taken := 0
+		for _, g := range gates {
+			g.Advance(now)
+			for ahead := 0.0; g.Judge(flooder, ahead, TypicalWrite, Room{}).Verdict == Admit; ahead += TypicalWrite {
+				taken++
+			}
+		}
+		for _, g := range gates {
+			for range taken {
+				g.Charge(flooder, TypicalWrite)
+			}
+		}
+		committed += taken
+	}
+	if shares := float64(committed) / length.Seconds() / pace; shares < 1 || shares > 1.5 {
+		t.Errorf("it got %.2f shares", shares)
+	}
+}
