@@ -134,7 +134,7 @@ Line numbers are those of Go 1.26.8, `go.etcd.io/raft/v3` 3.7.0, fasthttp 1.80.0
 | --- | --- | --- | --- |
 | fasthttp holds no bytes of a connection that it has called idle, and reports it active before it reads on | Not documented: `server.go` 2612, 2653 and 3136 | `TestEachAnswerReachesItsOwnRequestHoweverRequestsAreCutOrMixed` | None |
 | Its shutdown closes only connections that it still serves | `server.go` 3175–3181 and 3642–3675 | `TestShutdownAnswersTheRoundsWritesAndClosesTheRest` | None |
-| The rounds frame a request as fasthttp does | They use its parser, and answer only a plain write whose length matches the bytes in hand. All else goes to its server | `TestARequestGetsTheSameAnswerInTheRoundsAsFromFasthttp` | None |
+| The rounds frame a request as fasthttp does | They use its parser, and answer only a plain write whose length matches the bytes in hand. All else goes to its server | `TestARequestGetsTheSameAnswerInTheRoundsAsFromFasthttp` | Mended: its server also checks the `Host`, at `server.go` 2755. The rounds did not, and committed a write that it calls invalid. |
 | gRPC runs the tap for a stream before it reads the next frame, and with no read buffer it reads nothing ahead | Not documented: `internal/transport/http2_server.go` 572–574 and 652, and `http_util.go` 427–430 | `TestMeterAgreesWithAModel` holds our side | None |
 
 ### Signatures and payloads
