@@ -24,7 +24,9 @@ The aims were a smaller node, each thing written once, and 2,000 fewer lines of 
 - **A layer `base` holds what several layers had each written:** sleeping under a context, replacing a small file, scanning protobuf, and the fixed hints of requests that are refused whole. The hints of writes depend on the load, and stay in `flow`.
 - **Words have one meaning.** A *chain* is an ordered request's writes, and a *level* is a log's format. The ID index has a *tiling*, *heights*, *size classes* and *staged* runs.
 
-The 2,000 lines were missed by far: all the deletions together came to about 300. The guess was that a tree which had grown by a third held much dead and doubled code. `deadcode` found no unreachable function outside tests, a search by types found no option that nothing sets, and the longest repeats were of a dozen lines. What is large serves a documented behaviour or a measured figure. These were weighed, and kept:
+At `1c629b6` the node had 87 methods in 1,978 lines, against 106 in 2,381 at `62ed64f`, where this work began.
+
+The 2,000 lines were missed by far. The commits that shortened the source took out about 320 lines of Go, and the moves and new helpers put back about 160. The release as a whole grew from 72,080 lines to 80,990, without tests and generated code. The guess was that a tree which had grown by a third held much dead and doubled code. `deadcode` found no unreachable function outside tests, a search by types found no option that nothing sets, and the longest repeats were of a dozen lines. What is large serves a documented behaviour or a measured figure. These were weighed, and kept:
 
 | Candidate | Lines, about | Why it stays |
 | --- | ---: | --- |
