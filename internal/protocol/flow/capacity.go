@@ -36,7 +36,8 @@ type capacity struct {
 // worth a longer one. A gap between syncs looks like such a cost, but leaves the disk free.
 func (c *capacity) wait() float64 {
 	// Rationed syncs are nearly all gap. A wait too close to that would pass for a queue at any load.
-	worth := max(4*c.fixed, syncsOfWait*(c.fixed-c.gap-hostNoise))
+	// But a gap that stays wide shows a disk that is full anyway.
+	worth := max(4*c.fixed-0.75*c.gap, syncsOfWait*(c.fixed-c.gap-hostNoise))
 	// The slowest syncs get no more than they need, since gateways stop waiting at last.
 	return max(waitOfTarget*c.target, min(worth, slowSyncWait+2*c.fixed))
 }
