@@ -18,3 +18,57 @@ One gateway alone got 26,600 writes a second from disks that take 44,000. Each m
 A write's *rank* is the logarithm of what its gateway has written lately. Every 10 ms the leader sums the demand by rank, and finds the *cut* below which it fits. The cut has no memory and no gain, so it is right at the first step. The fair rate remains as advice, steered by one plain loop.
 
 The capacity line and the dip of [the flow controller](flow-controller.md) stayed.
+
+## Lulls and stalls
+
+Gateways fall silent when their proxies fail or their writes time out, and come back with more waiting than before. When demand falls under a quarter of the rush's, the leader now keeps the fair rate: for 5 s of light traffic, or 50 s of none.
+It goes by demand alone. Reports of outboxes were the first idea, but they ride on writes that commit, and some gateways send none. While a commit is overdue, the rate is not steered at all.
+
+With every proxy killed for 4 s, twice in each of three runs on one host, and no reports, no write timed out after a return. Goodput was 45,000 to 46,200 in the second second, against 45,100 before. Its lowest after that was 42,300, or 94%.
+
+A stall of every disk for 2 s first seemed unmended on separate machines, with hundreds of timeouts a second. **That was partly the mean of a phase.** Counted by the second, the timeouts are those of the writes that were in flight as the disks stopped.
+On 2-core machines goodput did stay at 70 to 90% for ten seconds. There the virtual network took about half the cores, and the steady p99 was over 200 ms with no stall at all. With 4 cores, 0.2.0 also recovered in its one run, so those runs do not show what the change gains.
+
+## What each later mend gave
+
+| Fault | Cause and mend | Before | After |
+| --- | --- | --- | --- |
+| A disk becomes four times faster (model, the next 2 s, five seeds) | Gateways at one write in three seconds learn of a pace late, and the loop waited for them unless demand was under half of capacity. But capacity errs low on idle disks. It now goes by the queue. | 15,600 to 17,700 in four seeds, and 33,400 in one | 32,100 to 33,100 |
+| Records of 256 KiB (model) | Two of them were a long queue. One write no longer counts as a queue. | 9.9 MiB/s | 10.35 |
+| A flooder among seven obedient gateways (capped) | Buckets were one commit deep, and a commit is charged in one lump. They are now two. | 1.77 shares | 1.53 and 1.69 |
+| The same | With spaced syncs the queue swings about its mean. Each peak cut and paused the obedient gateways, so the pace settled at nearly twice their share, and the flooder took it. The cut now applies half a gap later. | 1.61 and 1.77 | 1.28 and 1.37 |
+| A flooder at a pace of 3 a second (unit test) | Idle disks took its writes up to the most debt, at nine ingresses at once, and the excess was forgiven. They now stop short of it. | 7.95 shares | 1.38 |
+| 23 syncs a second (model, six seeds) | A write took longer than the usual wait at any load, so capacity fell to a third. The wait now has a floor of four fixed delays. | 7,600 in one seed | 25,200 in all six |
+
+The half gap has a price. Month-end's p99 on capped disks rose from 106 to 116 ms, while its refusals fell from about 1,400 to 490 a second. A whole gap gave 1.11 and 1.16 shares, but a p99 of 141 ms.
+
+The floor of four fixed delays also lengthened the wait under a cap on bytes, which is the commoner disk. So three quarters of the gap are taken off it, and one seed in six collapses again, to 6,700. A floor of 2.5 (`63adc30`) or 3 left it to chance. `TestRationedSyncsAreNotTakenForAQueue` runs a seed that recovers.
+
+## What gained little or nothing
+
+- **Cutting a gateway sooner once its bucket is half full.** In the model a flooder fell from 1.13 to 1.29 shares to 1.01 to 1.10, and on capped disks not at all. It stayed. The model had shown 1.2 shares where real machines gave 1.8.
+- **Taking capacity to be at most four times the present rate,** not eight. At normal load on capped disks, that nearly halved the window. But a rush's first 3 s kept their p99 of 360 to 400 ms: a throttle passes the first 100 ms at full speed, and then nothing commits that could correct the estimate.
+- **A burst is now three times capacity,** not 2.5. Month-end's onset was 2.45 times the estimate in the model. On one host its p99 was 100 ms against 103, which is within the noise.
+
+## Against 0.2.0, in the model
+
+| Case | 0.2.0 | Now |
+| --- | --- | --- |
+| Month-end: goodput and p99, ms | 44,700 and 87 | 44,300 and 76 |
+| Bursts in a rush: goodput, refusals a second, light first tries | **45,000**, 10,000 and 0.988 | 43,300, 2,000 and 0.9995 |
+| Records of 256 KiB: MiB/s | **10.45** | 10.35 |
+| Tenfold flood: goodput and p99, ms | 11,200, and 84 or 103 | 11,400, and 85 or 89 |
+| The 2 s after a disk quadruples | **36,800** | 32,200 |
+| Light first tries at 6 MiB/s and 150 syncs a second | 0.967 | 0.991 |
+| Seeds 5,001 to 5,200 at the same p99: worst, fifth percentile, how many reach 0.9 | 0.29, 0.85, 182 | 0.54, 0.89, 187 |
+| The same at any p99: worst, fifth percentile, median | 0.28, 0.74, **0.965** | 0.48, 0.74, 0.959 |
+
+The other rows are two to five seeds. Seeds 1,000 to 1,199 showed the fault with rationed syncs, so they no longer count as unseen.
+
+Between bursts the disks idle for about a third of each second, which 0.2.0 filled by refusing five times as many writes. After a disk quadruples, the new pace takes about a third of a second longer to arrive. Neither lasts as long as the last hour of a month-end, when one gateway is left.
+
+## Still weak
+
+- `constants.go` has 56 numbers for steering, two defaults, and ten limits for catch-up and congestion that were in `node`. The aim was 55. None is a case for few gateways.
+- A dip is made only when capacity has changed, or every 50 s. A disk whose syncs become slower while its commit rate stays the same keeps too short a wait until then.
+- The onset on a throttled disk, as above.
