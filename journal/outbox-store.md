@@ -88,10 +88,12 @@ The third command kills the outbox or cuts its power 100 times under load, kills
 
 ## The check from outside
 
-`test/outbox` was written from the manual, before its author had read the package. It runs the real daemon, built with a `time.Now` that a file can shift, on a small disk of its own and behind a proxy that lies, stalls and drops headers. Release 0.2.0 failed all four seeds that it was given, by starting without its store or not noticing an old copy. In this store it found no fault. What the checks from outside found lies where IDs are forgotten:
+`test/outbox` was written from the manual, before its author had read the package. It runs the real daemon, built with a `time.Now` that a file can shift, on a small disk of its own and behind a proxy that lies, stalls and drops headers. Release 0.2.0 failed all four seeds that it was given, by starting without its store or not noticing an old copy. In this store's files it found no fault. What the checks from outside found lies where IDs are forgotten:
 
 - **A paced outbox did not send its oldest first.** The drill of `test/blackbox` ended with 289 of 179,641 transfers `too_old` and not in the log. The sixteen calls took turns at the pace, a kill put them all in doubt, and the log then forgot a later ID. Calls now wait in the order of their IDs. In simulated time the most that one transfer overtook fell from 2,133 to 256, which is the opening burst. The order is not every gateway's default, because a long call would then hold back a short one. What is in flight at a kill can still become `too_old`.
-- **`too_old` is final only within its epoch, and that is not mended.** A proxy held a request while the outbox timed out, was told that the ID had never committed and never would, and renewed it. A restore then undid the trim, the request arrived, and both IDs committed. Runs aimed at this doubled transfers in 14 of 24 seeds, and in none of 24 once the proxy dropped what it held at the restore, as the test's now does. The mend is for unordered requests to name their epoch. Never renewing a transfer that was in doubt would also do, but would strand transfers after an ordinary kill.
+- **`too_old` is final only within its epoch.** A proxy held a request while the outbox timed out, was told that the ID had never committed and never would, and renewed it. A restore then undid the trim, the request arrived, and both IDs committed. Writes now name their epoch, and a later one refuses them. Runs aimed at this doubled transfers in 14 of 24 seeds before, and in none after. Never renewing a transfer that was in doubt would also have done, but would strand transfers after an ordinary kill. The epoch travels in a header, since older validators refuse unknown fields. So a proxy that drops it must not hold requests across a restore, and the test's does not.
+- **A restore sent `too_old` transfers again,** although the merchant may by then have put them under new references. They now stay `too_old` unless the restored log holds them.
+- **A store that had lost changes forgot which IDs it had renewed,** and paid those again under their first IDs once its notice was deleted. It now asks the log for each renewed ID first. An old copy whose later IDs were all renewed is still not noticed.
 - **A trim can hide a salvage's disorder.** The outbox learns that a later transfer survived only by sending it again. If the log has forgotten it by then, it becomes `too_old`, and `out_of_order` stays empty.
 
 Over a line of 2 Mbit/s, the daemon's payloads in base64 filled 57% to 100% of seconds 10 to 30. That is one run each of transfers from 250 bytes to 200 KiB, ordered and not, and up to 32 KiB also behind a proxy's limit of 64 KiB.

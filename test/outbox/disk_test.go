@@ -126,7 +126,7 @@ func (s *site) spoilBothCopies() {
 		var now answer
 		s.call(http.MethodGet, "/v1/outbox/"+t.reference, nil, patience, &now)
 		_, barred := t.first(answer.barred)
-		t.uncancelled = barred && now.State == outbox.Waiting && s.outdated
+		t.uncancelled = barred && (now.State == outbox.Waiting || now.State == outbox.Lost) && s.outdated
 		t.forgotten = now.Reason == outbox.Forgot || t.uncancelled
 	})
 	s.t.Logf("  the notices are %v", s.notices())

@@ -67,6 +67,11 @@ func (s *site) trim() {
 	s.backUp()
 	if through := len(s.logs[s.epoch]); through > 0 {
 		allow(&s.mayAge)
+		for _, e := range s.logs[s.epoch] {
+			if s.trimmedAt[e.reference].IsZero() {
+				s.trimmedAt[e.reference] = time.Now()
+			}
+		}
 		s.run("trim", "--through", fmt.Sprint(through), "--yes", "--profile", s.cluster.ProfilePath())
 	}
 	s.linger()
@@ -75,7 +80,7 @@ func (s *site) trim() {
 // restore goes back to the backup that retention follows, and sometimes to the same one again.
 func (s *site) restore() {
 	args := []string{"restore", s.backup(), "--config", s.cluster.ConfigPath(0)}
-	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.random.IntN(5) == 0 && len(files) > 0 {
+	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.coin() && len(files) > 0 && s.mayAge.IsZero() { // no read could show a loss among trimmed records
 		data, err := os.ReadFile(files[len(files)-1])
 		if must(s.t, err); len(data) > 16<<10 { // so that the bit is in a merchant's record
 			s.t.Log("  with a salvage")

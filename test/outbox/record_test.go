@@ -22,8 +22,9 @@ type record struct {
 	outdated  bool // the outbox has said that it lost changes
 	salvaged  bool
 	transfers []*transfer
-	logs      map[uint64][]entry // each epoch's whole log, trimmed records included
-	epoch     uint64             // the last
+	logs      map[uint64][]entry   // each epoch's whole log, trimmed records included
+	epoch     uint64               // the last
+	trimmedAt map[string]time.Time // by reference
 	hangs     []string
 
 	// When a fault first gave the outbox cause to answer lost, and too_old.
@@ -155,6 +156,7 @@ func (r *record) judge(t *transfer, position uint64) string {
 	accepted, wasAccepted := t.accepted()
 	barred, wasBarred := t.first(answer.barred)
 	aged, hasAged := t.first(func(a answer) bool { return a.State == outbox.TooOld })
+	hasAged = hasAged && !r.outdated && !since(r.trimmedAt[t.reference], aged) // so the merchant would put it under a new reference
 	mayBeStored := false
 	for _, a := range t.answers {
 		log := r.logs[a.Epoch]
@@ -168,7 +170,7 @@ func (r *record) judge(t *transfer, position uint64) string {
 		case wasAccepted && a.began.After(accepted.ended) && a.status == http.StatusNotFound:
 			return "silently forgotten"
 		case wasBarred && a.began.After(barred.ended) && a.State != "" && a.State != outbox.Cancelled,
-			hasAged && a.began.After(aged.ended) && (a.State == outbox.Waiting || a.State == outbox.Lost) && !r.outdated:
+			hasAged && a.began.After(aged.ended) && (a.State == outbox.Waiting || a.State == outbox.Lost):
 			return "revived"
 		}
 		mayBeStored = mayBeStored || a.method == http.MethodPut && (a.status != http.StatusServiceUnavailable || a.Reason == outbox.Stopped)

@@ -85,7 +85,11 @@ func (s *site) tryCommit() bool {
 	}
 	var a answer
 	s.call(http.MethodGet, "/v1/outbox/"+t.reference+"?wait=2s", nil, patience, &a)
-	return a.State == outbox.Committed && a.ID.Version() == 7 // the search for an old copy passes over renewed IDs
+	if a.ID.Version() == 4 { // renewed, as all are while the clock is behind a second writer's. No such ID shows up an old copy.
+		s.setClock(0)
+		return false
+	}
+	return a.State == outbox.Committed
 }
 
 // commitOne gets a new transfer into the log.
