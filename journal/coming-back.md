@@ -77,6 +77,34 @@ Measured again with the new flow controller, the cluster gave up 73% of its rate
 
 The last is still 68% and not 80%. The estimate accounts for 22 of those 32 points, and we did not trace the rest.
 
+## Four that return in a rush
+
+Four of nine validators are killed for 8 s in a rush. When they return no voter is to spare, so the cluster gives slack, which should cost a fifth. It cost up to three fifths.
+
+We had blamed an estimate that is learnt while holding back. The seconds showed something else. A catch-up is measured for 2 s before it gets slack, and in those seconds the leader sends each returning validator 16 MiB at full speed. That halved the estimate of capacity. Slack then took its fifth from what was left, and froze it: goodput stood at 26,000 of 41,000 for 14 s, with a commit delay of 20 ms.
+
+- Slack is now four fifths of the mean rate over the last ten seconds with a queue, and takes nothing from a cluster that is already slower than that (`c6b462e`). Alone, this gave about 30,000 in two runs, but of 44,000 and 46,000.
+- The pacing under slack kept only 20 ms of unused bytes, so a busy leader lost more at every late step. It now keeps one wait's worth (`020d381`). This was not measured alone.
+
+These are alternating runs on nine separate 2-core machines, with disks capped at 11 MiB/s, Ed25519, and 70,000 writes a second offered. Parts are of the rate in the ten seconds before the loss.
+
+| Build | Rate before | The first 12 s after the return | Worst second |
+| --- | --- | --- | --- |
+| `23c4400` | 42,041 | 60% | 47% |
+| | 33,737 | 66% | 40% |
+| `5992e40` | 41,356 | 80% | 70% |
+| | 38,572 | 69% | 62% |
+| | 37,586 | 62% | 57% |
+
+The last run of each build was stopped during its final check of the log, so its figures come from the bench's live lines. The others were valid, and every promise held.
+
+**The aim of 78% in every second is missed.** The worst second is better, but the mean of the third run is not. Two things remain.
+
+- These leaders are short of CPU, since the network's tunnel and the host take over half of their two cores. Before anything was killed, single seconds fell to 76% of the mean, and the runs lost 10% to 16% while the four were down. We expect that this lowers the mean from which slack is taken, but did not trace it.
+- The first two seconds come before any slack. Only a smaller window for a validator that is catching up would soften them. That was not tried, because the same window carries a far follower's ordinary load.
+
+Slack, the measure of a catch-up and congestion moved from `node` to `flow` unchanged in their rules (`a9404b1`). Slack now keeps the catch-ups itself, so the node only lists who is behind. The move saved one constant and no lines.
+
 ## Stragglers after a power cut
 
 The power-cut test waits for all nine voters to be current in a rush. Release 0.1.0 passed because it left a third of that disk idle. With the disk full, a voter that came back a second late was still 6,200 writes behind a minute later, in one run of four on a loaded host.

@@ -51,7 +51,7 @@ It helps only once all is lost. Refusing a request costs nearly as much as accep
 
 ## Turns for whole requests, with a way to send gateways away
 
-That loser kept the protocol quick, but then nothing told gateways to send less, because the disks had room. The door (`cpu/door.go`) is the same idea with that half added (`ingress/crowding.go`).
+That loser kept the protocol quick, but then nothing told gateways to send less, because the disks had room. The door (`cpu/door.go`) is the same idea with that half added. That half was a controller of its own in each ingress, until [the leader learnt the limit](#the-cores-as-a-second-limit).
 A refusal costs [nearly as much as an acceptance](front-door.md#the-roofline-for-a-refusal), so refusals are rationed: 12% are shed at once, and the fair rate stops falling at 20%.
 
 `scenarios/one-core.yaml`, with each validator pinned to one core of an 8-core machine and the load on the other five. Six machines each ran both builds, in alternating order. Figures are the median goodput, with the range.
@@ -102,7 +102,62 @@ A shed gateway now also stays away for one step of its pace, and a refusal count
 | Shedding everything for at most 3 s | The same short onset, and then 69% and 78%, against 86% and 93%. |
 | Dropping a request whose sender has hung up | No gain that the runs could show. The dead connections wait before the door. |
 
-**Not solved.** Behind proxies the collapse comes back every ten seconds or so. The door cannot see the accept queue, so we expect that a swamped validator reports idle cores and lets the fair rate rise. Counting connections that close unheard as crowding is the next thing to try.
+Behind proxies the collapse still came back every ten seconds or so. The door could not see the accept queue, so a swamped validator reported idle cores and let the fair rate rise.
+
+## The cores as a second limit
+
+The ingress's controller reported a fullness that it made up, shed one write in eight, and had 13 constants. Refusal by rank made it needless. What replaced it has three constants in `flow`, shares a fourth with slack, and has two in the door.
+
+- An ingress reports how long requests wait for a core, and how many it refused. The wait includes a new connection's time in the accept queue, which the kernel knows.
+- That wait is divided by the part of the answers that were heard, down to an eighth. A client that gave up has also waited in a proxy, where we cannot see. A product stays small while the cores are idle, so impatient clients alone cannot slow the cluster.
+- While the queue stands, the leader takes the work being done as a limit on capacity (`flow/cores.go`). The cut, the pace and the hints then follow as they do for a disk.
+- A validator whose own wait passes two horizons refuses three writes in four, whatever their rank.
+
+### The set-up
+
+Three validators with Ed25519, each pinned to one core of its own 4-core machine. Three 8-core machines ran the gateways and two or three proxies each, with no TLS. The flood is 300,000 a second from 35,000 gateways that obey hints.
+"Best" is the highest goodput of a phase before the flood, 24,000 to 36,000. The figures are for the time after the flood's first ten seconds: the mean as a part of the best, and in brackets the worst second.
+The hosts were shared, and one core's rate varied by up to a factor of two within a run. That is why some figures pass 100%, and why single runs decide little.
+
+We began on machines that have only one core. There the network's tunnel and the host took 84% of it in a flood, and the old controller gave under 10 writes a second behind all three proxies, for a best of 4,000 to 7,000. That measures the tunnel, so we gave it other cores. The new design was not run there.
+
+### Options
+
+Each row adds to the one above it. Each figure is one run.
+
+| Step | Built-in | nginx | HAProxy | What it showed |
+| --- | --- | --- | --- | --- |
+| The limit rises with any work done, and a short queue means room, as for disks | 30% (0%) | 147% (115%) | 72% (0%) | Cores have hardly a queue until they are full, and then it forms in the proxy. In one second the pace rose ten thousand times. |
+| The pace aims at the limit, which rises only by trial | 58% (29%) | 102% (34%) | 116% (97%) | Steady, once there. But the onset's storm of connections taught a limit of a third, and every write that was read was committed for a gateway that had left. |
+| Unheard answers lengthen the wait, and a swamped validator refuses everything | 107% (72%) | | 66% (2%) | The storm ended in under 3 s. But the queue of signature checks counted the same requests again, and drove the pace to a tenth of what it should be. |
+| That count is removed, a storm hardly lowers the limit, and the pace moves gently (`0bd0d4c`) | 77% (53%) | 108% (83%) | 113% (41%) | HAProxy's health checks failed in a storm, and it closed every connection. |
+| The lab keeps the shipped limit of 512 connections for each server | | | 111% (79%) | |
+| A quarter is always taken (`e069273`) | 113% (91%) | | | By arithmetic, clients that ignore hints could otherwise keep a validator refusing everything. |
+| Waits are capped, and averaged by their squares (`b54c634`) | 110% (80%), 86% (36%) | 128% (75%) | 106% (82%) | With a plain mean, the leader's own queue stood where it refuses by chance, and the cut hardly applied. |
+| The limit's memory in a storm is longer (`7e49529`) | 144% (112%), 107% (87%), 50% (28%) | | | |
+
+Two side branches were dropped. Turns for accepting connections gave 80% (55%), 97% (50%) and 82% (70%), which is no gain. Letting unheard answers count 32 times gave 48% (26%) behind the built-in proxy.
+
+### The result
+
+Three runs of `7e49529` behind each proxy, and then one of the old controller (`23c4400`, which has the rounds and refusal by rank). This is `scenarios/one-core.yaml`.
+
+| Proxy | Goodput, and its part of the best | Worst second | p99, ms | The old controller |
+| --- | --- | --- | --- | --- |
+| Built-in | 29,299 (82%), 37,812 (130%), **14,881 (52%)** | 60%, 103%, **32%** | 246 to 283 | 20,015 (61%), worst 44%, p99 770 |
+| nginx | 29,456 (87%), 31,997 (97%), 31,768 (92%) | 75%, 68%, 81% | 229 to 250 | 39,135 (119%), worst 91%, p99 451 |
+| HAProxy | 34,368 (113%), 30,006 (101%), 31,677 (106%) | 78%, 79%, 52% | 244 to 328 | 21,708 (73%), worst 0%, p99 999 |
+
+The aim was 80%, with no second under 50%. Eight runs of nine meet it. Behind nginx the old controller's one run had more goodput, at twice the wait.
+The generator kept up after the first ten seconds in all nine. But it was late during the onset in all but the second and third built-in runs, so the bench calls only those two valid. A process may hold 20,000 connections there, and the onset asks for ten times that.
+
+`scenarios/flood-10x.yaml` was not run on single cores. On the three validators, gateways that ignore hints were run once for each build (`020d381` against `23c4400`). At 50,000 a second, goodput was 44,854 against 21,628, and at 75,000 it was 24,833 against 13,842. When that flood ended, the pace was [held](refusal-by-rank.md) for the five seconds that remained, and half of a load of 20,000 was refused; the old build refused an eighth.
+
+### Not solved
+
+- **The first ten seconds** give 8,000 to 23,000 a second, and behind the built-in proxy up to four of them give nothing.
+- **One run in three behind the built-in proxy** keeps about 5,000 timeouts a second for over ten seconds. That proxy serves its waiting requests oldest first, so we expect that each reaches the validator just as it is given up. The pace falls until that queue drains, and takes the goodput with it.
+- **Forgeries over HTTP** are load like any other, and lower the pace. With 10,000 genuine writes a second and 30,000 forged, goodput was 7,130 against the old controller's 4,886. With 60,000 forged it was 429 against 1,896, and nearly all attempts timed out, where none had. Each is one run (`b54c634`). The rounds no longer refuse writes unchecked when their queue is full, which may be the cause.
 
 ## Not tried
 
