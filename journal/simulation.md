@@ -113,6 +113,11 @@ The checks were wrong eight times:
 - A mended byte counted as damaged again when a new checkpoint happened to hold the same value.
 - A power loss could land just after the majority was chosen.
 
+Once IDs could be forgotten, the check of service was wrong too, in one seed of 10,000 (3880, at commit 5c7cbe0). It sends one write through each healthy validator, all from one gateway, and resent each under its first ID.
+One validator lost its leader for 3 s with its write in hand. The other two writes had later IDs. They committed, and a retention of 1 s had them forgotten. The first was then `too_old`, which is final and [as documented](../docs/ids.md#the-horizon), and the check resent it for 60 s.
+Now such a write gets a new ID, but only if it has not committed and a later one of the same check is behind the horizon. Any other `too_old` still fails the run, and the 60 s do not start again. `TestAVoterIsServedAfterItsWriteBecameTooOld` fails with the old check.
+Random IDs would also have passed, but would no longer show that a new UUIDv7 commits after the heal.
+
 ## Planted bugs
 
 Each was planted alone in a copy of the tree, and the quick set was run. "Seeds" is how many of its 100 failed.

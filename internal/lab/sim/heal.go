@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -144,7 +145,7 @@ func (w *world) awaitService(group func() []*machine) {
 		}
 		var why string
 		for _, m := range members {
-			if probes[m] == nil {
+			if probes[m] == nil || w.overtaken(probes[m], probes) {
 				probes[m] = &probe{content: w.newWrite(w.load.gateways[0])}
 			}
 			why = cmp.Or(probes[m].advance(m.process), why)
@@ -175,6 +176,22 @@ func (p *process) undrained() string {
 type probe struct {
 	*content
 	read bool
+}
+
+// overtaken reports whether a probe was rightly called too old: the probes share a gateway, and
+// the log has forgotten a later one. That answer is final, so only a new ID can commit.
+func (w *world) overtaken(pr *probe, probes map[*machine]*probe) bool {
+	if pr.tooOld == nil || pr.position != 0 {
+		return false
+	}
+	horizon := w.ledger.state.Cluster().GetHorizon().GetPosition()
+	for _, other := range probes {
+		if other.position != 0 && other.position <= horizon && bytes.Compare(other.id[:], pr.id[:]) > 0 {
+			w.reach("probe overtaken by a forgotten one")
+			return true
+		}
+	}
+	return false
 }
 
 func (pr *probe) advance(p *process) (obstacle string) {

@@ -47,6 +47,26 @@ func TestAStrandedVoterWithALongTimeoutIsServed(t *testing.T) {
 	})
 }
 
+// While a voter is cut off, the log forgets a later ID of the gateway whose write it had taken.
+func TestAVoterIsServedAfterItsWriteBecameTooOld(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		retention := api.Retention{MaxSeconds: 1, RememberIDSeconds: new(int64(0))}
+		w.insist(&api.Command{SetRetention: retention.Change()})
+		w.await("the retention is set", w.operator.busy)
+		w.awaitServiceOf(w.machines...)
+		w.cut(followers[:1], without(w.machines, followers[0]), w.now+10*time.Second, wire.Control, wire.Bulk)
+		// The load has IDs forgotten on disk. The restarts drop the filters that still show the write to be new.
+		w.after(time.Second, func() { w.startLoad(w.now + 2*time.Second) })
+		for _, m := range without(w.machines, followers[0]) {
+			w.after(8*time.Second, func() { m.kill(); m.start() })
+		}
+		w.awaitServiceOf(followers[0], leader)
+		if w.report.Reached["probe overtaken by a forgotten one"] == 0 {
+			w.failf("the schedule missed its mark: no probe was too old")
+		}
+	})
+}
+
 // Raft learns of commits from a leader alone. Here that dies having told only those
 // with shorter logs, and the voter with the longest cannot win under the old members.
 func TestAChangeOfMembersOutlivesItsLeader(t *testing.T) {
