@@ -15,10 +15,11 @@ const MaxDateSteps = 1024
 // The Cluster that is read afterwards holds every step that came before the date.
 func (s *State) Date() record.Date { return record.Date{UnixMilli: s.date.Load()} }
 
-// takeDate follows the dates of the batches, and notes each step.
+// takeDate follows the dates of the batches, and notes each step. A batch with no known
+// date counts too, since the one that it repeats may be of a batch that was in rows or never proposed.
 func (s *State) takeDate(d *record.Description) {
 	step := &wire.DateStep{Position: d.First, From: s.date.Load(), To: d.Date.UnixMilli}
-	if !d.Date.Known || step.To == step.From || step.To < step.From && s.Level() < record.Level3 {
+	if step.To == 0 || step.To == step.From || step.To < step.From && s.Level() < record.Level3 {
 		return
 	}
 	if steps := s.Cluster().GetDateSteps(); step.To < step.From || len(steps) > 0 && undoes(step, steps[len(steps)-1]) {
