@@ -31,6 +31,23 @@ Dates now go back, and the state lists the positions at which they did.
 
 The guess is that the later clock is right, unless the dates afterwards leap forward as far as they went back. The present time counts as the latest clock, so a log or a backup of 0.2.0 that ends in wrong dates reads rightly before anything is written to it.
 
+## What 10,000 seeds found
+
+Four seeds of the simulation failed on dates, from two causes.
+
+**A reader with no agreed time believed the dates** (seeds 3867, 8276 and 9106). Four clocks came right together, and the log ended in dates that were ten minutes ahead. Two followers exchange a pulse only every 150 ms, so each held two old readings and two new ones, which is no majority. It then left the wrongly dated records out and called the range complete. A validator that had just started, or was cut off, would have done the same. A directed test showed a second form with five and seven voters, where the old readings still made a majority.
+
+| When only a validator's own clock contradicts the last date | Why not, or why |
+| --- | --- |
+| Believe the dates | This was the fault. |
+| Believe its own clock, as a read of a backup does | A clock that boots years behind would put every date in doubt, and the reader would take trimmed records to be older than the range. |
+| Always refuse | One wrong clock would stop that validator's reads by time, though a majority knows better. |
+| **Refuse while no majority agrees, and for a second after its own clock was set back** | The reader asks again or asks another. With the refusal alone, the directed test still failed with five and seven voters, which is why the second was added. |
+
+**The state forgot a date that only undated batches carried** (seed 2724). A leader took a date for a batch in rows, which has no room for it. The log then moved up a level while the clocks disagreed, so its undated batches repeated that date. The state followed only known dates, and the next leader began again from zero, which broke the order that bisection needs. Release 0.2.0 followed every batch's date field, and the state now does so again.
+
 ## What is left
 
 The log shows a wrong spell only through a step back. So records keep being found by their wrong dates alone if the clocks were behind from the founding, or if they were wrong for longer than they were off by. In the second case the error is at most that offset.
+
+A validator whose own clock is still wrong learns from its peers' pulses that theirs have come right, so for that moment it still believes the wrong dates.

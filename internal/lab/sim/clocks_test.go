@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -182,6 +183,20 @@ func TestDatesComeRightAfterEveryClockWasWrong(t *testing.T) {
 				w.misleadClocks(spell)
 			})
 		})
+	}
+}
+
+// Followers seldom tell each other the time, so for a moment each holds old and new readings.
+func TestReadsByTimeMissNothingJustAsTheClocksComeRight(t *testing.T) {
+	for _, validators := range []int{3, 4, 5, 7} {
+		for _, phase := range []time.Duration{0, 50 * ms, 100 * ms} {
+			t.Run(fmt.Sprint(validators, "/", phase), func(t *testing.T) {
+				t.Parallel()
+				schedule(t, validators, func(w *world, _ *machine, _ []*machine) {
+					w.misleadClocks(clockSpell{offset: 10 * time.Minute, lasts: 2*time.Second + phase, atBoot: true})
+				})
+			})
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/peers"
@@ -8,8 +9,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// clockPatience outlasts the wait for a jump of the clocks to be believed.
-const clockPatience = 2 * time.Minute
+const (
+	// clockPatience outlasts the wait for a jump of the clocks to be believed.
+	clockPatience = 2 * time.Minute
+	// clockNews is how long it may take to hear that the peers' clocks have been set too.
+	clockNews = time.Second
+)
 
 // timeOfDay is what this validator makes of the voters' clocks. Read gives no time
 // while too few are in reach, or too few agree.
@@ -21,12 +26,20 @@ type timeOfDay struct {
 	// agreedAt is when it last had the time that it needed, and warned whether it has said so since.
 	agreedAt time.Time
 	warned   bool
+	// own is the last reading of this machine's clock, and setBackAt is when that last jumped back.
+	own       time.Time
+	setBackAt atomic.Pointer[time.Time]
 }
 
 // shown is for readers, which doubt a date that the clocks have not reached. Any goroutine may call it.
 func (c *timeOfDay) shown() (time.Time, bool) {
-	span, ok := c.Shown(c.options.Now())
-	return span.Latest, ok
+	now, own := c.options.Now(), c.options.TimeOfDay().Round(0)
+	span, ok := c.Shown(now)
+	setBackAt := c.setBackAt.Load()
+	if !ok || setBackAt != nil && now.Sub(*setBackAt) < clockNews && span.Latest.Sub(own) > peers.ClockTolerance {
+		return own, false
+	}
+	return span.Latest, true
 }
 
 // compare is told whether the state is recent enough to judge the clocks by.
@@ -34,11 +47,16 @@ func (c *timeOfDay) compare(now time.Time, caughtUp bool) {
 	if caughtUp {
 		c.Expect(now, c.state.Date().UnixMilli)
 	}
+	own := c.options.TimeOfDay().Round(0)
+	if c.own.Sub(own) > peers.ClockTolerance {
+		c.setBackAt.Store(new(now))
+	}
+	c.own = own
 	var clocks []peers.Span
 	// After a recovery the one voter is no majority of the cluster.
 	if cluster := c.state.Cluster(); cluster != nil && !cluster.Regrowing {
 		clocks = c.peers.Clocks(now)
-		if own := c.options.TimeOfDay().Round(0); c.peers.Votes(c.options.Name, c.peers.Self.RaftID) {
+		if c.peers.Votes(c.options.Name, c.peers.Self.RaftID) {
 			clocks = append(clocks, peers.Span{Earliest: own, Latest: own})
 		}
 	}

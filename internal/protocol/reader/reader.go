@@ -20,8 +20,9 @@ import (
 
 // Reader reads what the loop has published as applied.
 type Reader struct {
-	// TimeOfDay gives the present time, if that is known. It must be set before the first read.
-	TimeOfDay func() (time.Time, bool)
+	// TimeOfDay gives the present time. One that is not agreed is this machine's own, or
+	// zero. It must be set before the first read.
+	TimeOfDay func() (now time.Time, agreed bool)
 
 	log     *logstore.Log
 	batches *batches.Store

@@ -49,7 +49,11 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 		recordsLeft: limit,
 	}
 	if filter.HasRange() {
-		if from, s.stretch, err = r.enter(from, last, &filter); err != nil {
+		all, err := r.stretches()
+		if err != nil {
+			return api.Page{}, err
+		}
+		if from, s.stretch, err = r.enter(all, from, last, &filter); err != nil {
 			return api.Page{}, r.explain(err)
 		}
 	}
@@ -73,12 +77,12 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 }
 
 // enter returns the stretch in which a scan goes on. One that has come to a new stretch seeks anew.
-func (r *Reader) enter(from, last uint64, filter *api.Filter) (start uint64, s stretch, err error) {
-	if s = r.stretchesFrom(from)[0]; from != s.first || from == 1 || filter.Since.IsZero() {
+func (r *Reader) enter(all stretches, from, last uint64, filter *api.Filter) (start uint64, s stretch, err error) {
+	if s = all.from(from)[0]; from != s.first || from == 1 || filter.Since.IsZero() {
 		return from, s, nil
 	}
-	start, _, err = r.seekRange(from, last, filter)
-	return start, r.stretchesFrom(start)[0], err
+	start, _, err = r.seekRange(all, from, last, filter)
+	return start, all.from(start)[0], err
 }
 
 func (r *Reader) numberOf(gateway string) (uint32, error) {

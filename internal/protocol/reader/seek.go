@@ -25,8 +25,12 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 	start = max(from, first)
 	missesNone := max(from, 1) >= first
 	if !filter.Since.IsZero() {
+		all, err := r.stretches()
+		if err != nil {
+			return 0, err
+		}
 		var afterEarlier bool
-		if start, afterEarlier, err = r.seekRange(start, last, &filter); err != nil {
+		if start, afterEarlier, err = r.seekRange(all, start, last, &filter); err != nil {
 			return 0, r.explain(err)
 		}
 		missesNone = missesNone || afterEarlier
@@ -41,9 +45,9 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 
 // seekRange skips the records that are known to be earlier than the filter's range. It
 // reports whether the trimmed records are so too, if the first of them precede from.
-func (r *Reader) seekRange(from, last uint64, filter *api.Filter) (start uint64, afterEarlier bool, err error) {
+func (r *Reader) seekRange(all stretches, from, last uint64, filter *api.Filter) (start uint64, afterEarlier bool, err error) {
 	start = from
-	for _, s := range r.stretchesFrom(from) {
+	for _, s := range all.from(from) {
 		through := min(s.last, last)
 		afterEarlier = afterEarlier || start <= last && s.doubtAfter != endless && !s.behind && filter.Since.After(time.UnixMilli(s.doubtAfter))
 		switch {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -28,6 +29,9 @@ type stretch struct {
 
 const endless = math.MaxInt64
 
+var errDatesInDoubt = hint.Errorf(api.CatchingUp, hint.CatchUp,
+	"the log's last time is ahead of this validator's clock, and it cannot tell which is right until a majority of the clocks agree; ask another")
+
 func (s *stretch) isLast() bool { return s.last == endless }
 
 func (s *stretch) doubts(d record.Date) bool { return d.UnixMilli > s.doubtAfter }
@@ -43,13 +47,17 @@ func (s *stretch) endsBefore(t time.Time) bool { return t.UnixMilli() > s.latest
 
 // stretches divides the log. The later of two dates that contradict each other is
 // believed, and the present time most of all, unless a leap forward has undone it.
-func (r *Reader) stretches() []stretch {
+func (r *Reader) stretches() (stretches, error) {
 	floor := int64(endless) // the earliest date that is believed, among those of later stretches
-	if now, ok := r.TimeOfDay(); ok && r.state.Date().WellAfter(now) {
+	if now, agreed := r.TimeOfDay(); !now.IsZero() && r.state.Date().WellAfter(now) {
+		if !agreed {
+			// To believe the dates may hide records, and to believe one clock may hide a trim.
+			return nil, errDatesInDoubt
+		}
 		floor = now.UnixMilli()
 	}
 	steps := r.state.Cluster().GetDateSteps()
-	all := make([]stretch, len(steps)+1)
+	all := make(stretches, len(steps)+1)
 	for i := len(steps); i >= 0; i-- {
 		s := &all[i]
 		*s = stretch{first: 1, last: endless, latest: endless}
@@ -72,12 +80,14 @@ func (r *Reader) stretches() []stretch {
 			}
 		}
 	}
-	return all
+	return all, nil
 }
 
-// stretchesFrom returns the stretch that holds a position, and those after it.
-func (r *Reader) stretchesFrom(position uint64) []stretch {
-	all := r.stretches()
+// stretches is those of a log, in order.
+type stretches []stretch
+
+// from returns the stretch that holds a position, and those after it.
+func (all stretches) from(position uint64) stretches {
 	i, _ := slices.BinarySearchFunc(all, position, func(s stretch, position uint64) int { return cmp.Compare(s.last, position) })
 	return all[min(i, len(all)-1):]
 }

@@ -109,3 +109,34 @@ func TestARangeHoldsEveryRecordDatedInItWhateverTheClocksDid(t *testing.T) {
 		}
 	}
 }
+
+func TestOneClockThatContradictsTheDatesSettlesNothing(t *testing.T) {
+	s := newScript(t)
+	s.commitOn(400, 402, 900)
+	s.TimeOfDay = func() (time.Time, bool) { return day(404), false }
+	for _, filter := range []api.Filter{{Since: day(403), Until: day(405)}, {Until: day(405)}} {
+		if got, page, err := s.search(10, filter); api.ReasonOf(err) != api.CatchingUp {
+			t.Errorf("%+v gave %v, %+v and %v", filter, got, page, err)
+		}
+	}
+	if got, _, err := s.search(10, api.Filter{Gateway: "shop"}); err != nil || len(got) != 3 {
+		t.Errorf("a read with no range gave %v and %v", got, err)
+	}
+	s.TimeOfDay = func() (time.Time, bool) { return day(901), false }
+	if got, _, err := s.search(10, api.Filter{Since: day(401)}); err != nil || !slices.Equal(got, []uint64{2, 3}) {
+		t.Errorf("with a clock that fits the dates it gave %v and %v", got, err)
+	}
+}
+
+// A leader also takes a date for a batch in rows, which has no room for it.
+func TestADateThatOnlyUndatedBatchesCarryOutlivesItsLeader(t *testing.T) {
+	s := newScript(t)
+	s.commitAt(record.Level3, record.Date{UnixMilli: day(400).UnixMilli()}, 40, 1)
+	s.commitOn(0, 0, 0, 402)
+	if got, _, err := s.search(10, api.Filter{Since: day(400), Until: day(401)}); err != nil || !slices.Equal(got, []uint64{1, 2, 3, 4}) {
+		t.Errorf("it gave %v and %v", got, err)
+	}
+	if next, err := s.describe(2); err != nil || next.Date.UnixMilli != day(400).UnixMilli() {
+		t.Errorf("the next batch is %+v: %v", next, err)
+	}
+}
