@@ -118,6 +118,9 @@ One validator lost its leader for 3 s with its write in hand. The other two writ
 Now such a write gets a new ID, but only if it has not committed and a later one of the same check is behind the horizon. Any other `too_old` still fails the run, and the 60 s do not start again. `TestAVoterIsServedAfterItsWriteBecameTooOld` fails with the old check.
 Random IDs would also have passed, but would no longer show that a new UUIDv7 commits after the heal.
 
+The check of the bound was wrong in one of 10,000 restores (seed 9744, at the same commit). It allows an old bound for 2 s after a validator last held it, since [a lower one holds only once it is confirmed](../docs/guarantees.md). But it looked at the validators only when a request came.
+In that seed the bound fell from 50 to 5 before the first request, which came 15 ms later and met a grant of the old bound. The check now also notes a bound as held when the log replaces it. `TestABoundLoweredInAnIdleClusterHoldsOnceItsGrantsAreGone` holds both the start and the end of those 2 s.
+
 ## Planted bugs
 
 Each was planted alone in a copy of the tree, and the quick set was run. "Seeds" is how many of its 100 failed.

@@ -277,6 +277,9 @@ func (l *ledger) onCluster() {
 		l.quorum = min(l.quorum, cluster.Roster.Majority())
 	}
 	l.configs = append(l.configs, config{l.state.Index(), cluster.Conf})
+	if n := len(l.bounds); n > 0 { // it was held until now, even if no request came to see that
+		l.bounds[n-1].heldAt = l.w.now
+	}
 	l.bounds = append(l.bounds, boundChange{index: l.state.Index(), writes: cluster.MaxBacklog})
 }
 
