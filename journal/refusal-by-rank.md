@@ -26,7 +26,7 @@ It goes by demand alone. Reports of outboxes were the first idea, but they ride 
 
 With every proxy killed for 4 s, twice in each of three runs on one host, and no reports, no write timed out after a return. Goodput was 45,000 to 46,200 in the second second, against 45,100 before. Its lowest after that was 42,300, or 94%.
 
-A stall of every disk for 2 s first seemed unmended on separate machines, with hundreds of timeouts a second. **That was partly the mean of a phase.** Counted by the second, the timeouts are those of the writes that were in flight as the disks stopped.
+A stall of every disk for 2 s first seemed unmended on separate machines, with up to 685 timeouts a second. Later runs did not repeat that: their only timeouts were of writes that were in flight as the disks stopped.
 On 2-core machines goodput did stay at 70 to 90% for ten seconds. There the virtual network took about half the cores, and the steady p99 was over 200 ms with no stall at all. With 4 cores, 0.2.0 also recovered in its one run, so those runs do not show what the change gains.
 
 ## What each later mend gave
@@ -47,7 +47,7 @@ The floor of four fixed delays also lengthened the wait under a cap on bytes, wh
 ## What gained little or nothing
 
 - **Cutting a gateway sooner once its bucket is half full.** In the model a flooder fell from 1.13 to 1.29 shares to 1.01 to 1.10, and on capped disks not at all. It stayed. The model had shown 1.2 shares where real machines gave 1.8.
-- **Taking capacity to be at most four times the present rate,** not eight. At normal load on capped disks, that nearly halved the window. But a rush's first 3 s kept their p99 of 360 to 400 ms: a throttle passes the first 100 ms at full speed, and then nothing commits that could correct the estimate.
+- **Taking capacity to be at most four times the present rate,** not eight. At normal load on capped disks, that nearly halved the window. But a rush's first 3 s kept their p99 of 360 to 400 ms. The likely cause is that a throttle passes the first 100 ms at full speed, and then nothing commits that could correct the estimate.
 - **A burst is now three times capacity,** not 2.5. Month-end's onset was 2.45 times the estimate in the model. On one host its p99 was 100 ms against 103, which is within the noise.
 
 ## Against 0.2.0, in the model
