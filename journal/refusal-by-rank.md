@@ -50,6 +50,25 @@ The floor of four fixed delays also lengthened the wait under a cap on bytes, wh
 - **Taking capacity to be at most four times the present rate,** not eight. At normal load on capped disks, that nearly halved the window. But a rush's first 3 s kept their p99 of 360 to 400 ms. The likely cause is that a throttle passes the first 100 ms at full speed, and then nothing commits that could correct the estimate.
 - **A burst is now three times capacity,** not 2.5. Month-end's onset was 2.45 times the estimate in the model. On one host its p99 was 100 ms against 103, which is within the noise.
 
+## On capped disks
+
+These ran `5992e40` with synthetic signatures over gRPC, and count 12 to 15 s of rush after its onset. Unequal disks were run only in the model, where light first tries were 0.9999.
+
+| Load | Runs | Goodput | p99, ms | Also |
+| --- | --- | --- | --- | --- |
+| Month-end | 2 | 47,301 and 47,444 | 116 and 122 | Its first 3 s had a p99 of 319 and 389 ms. |
+| One gateway left | 2 | 47,584 and 47,537 | 112 and 117 | |
+| One gateway alone | 2 | 48,367 and 48,267 | 133 and 135 | |
+| Three gateways | 2 | 48,103 and 48,080 | 131 and 122 | |
+| Eight | 1 | 48,066 | 113 | 159 writes timed out in one second, for a cause that was not traced. |
+| 200 | 1 | 48,016 | 108 | |
+| Seven, and a flooder | 1 | 48,340 | 129 | The flooder got 1.26 shares. |
+| Month-end at 6 MiB/s and 500 IOPS | 2 | 25,470 and 25,415 | 112 and 107 | Light first tries were 0.983 and 0.993. |
+| Month-end over three sites, 40 to 70 ms apart | 1 | 47,338 | 299 | Light first tries were 0.999. |
+
+Three stalls of every disk for 2 s were measured behind nginx or HAProxy, the latter with no reports of outboxes. Goodput in the second second after each was 50,000 or more, and never under 96% of the rush's from then on. No write timed out after a return. The generator was late at those runs' onsets, so the bench called them not valid for speed.
+Five more runs were stopped during their last check of the log, and are not counted.
+
 ## Against 0.2.0, in the model
 
 | Case | 0.2.0 | Now |
@@ -72,3 +91,4 @@ Between bursts the disks idle for about a third of each second, which 0.2.0 fill
 - `constants.go` has 56 numbers for steering, two defaults, and ten limits for catch-up and congestion that were in `node`. The aim was 55. None is a case for few gateways.
 - A dip is made only when capacity has changed, or every 50 s. A disk whose syncs become slower while its commit rate stays the same keeps too short a wait until then.
 - The onset on a throttled disk, as above.
+- At a pace of 3 a second on separate machines, flooders got 1.1 to 1.2 shares in a steady rush, but 2.2 to 4.6 just after faults. That was at most 12 writes a second.
