@@ -57,6 +57,14 @@ func (t *tx) noteStart(born time.Time) {
 	}
 }
 
+// unsure refuses to call a reference unknown while the folder may be an old copy.
+func (t *tx) unsure() error {
+	if t.Lineage.Copied {
+		return api.Errorf(Forgot, "this folder has been copied or moved, and the log has not yet shown that it lacks no reference")
+	}
+	return nil
+}
+
 func (t *tx) newTag() { t.Lineage.Tag = rand.Uint32() | 1<<31 }
 
 func (t *tx) doubtAll() { t.Lineage.DoubtThrough = t.LastID }

@@ -86,6 +86,20 @@ func TestACopyCannotCancelWhatTheOriginalMayHaveSent(t *testing.T) {
 	s.wantLog("a")
 }
 
+func TestACopyCallsNoReferenceUnknownUntilTheLogHasVouchedForIt(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("a")
+	must(t, s.Close())
+	s.log.SetDown(true)
+	s.restartOn(disk.Copy())
+	wantRefusal(t, outbox.Forgot)(s.Get("b"))
+	wantRefusal(t, outbox.Forgot)(s.Cancel("b"))
+	s.log.SetDown(false)
+	s.commit("c")
+	wantRefusal(t, api.NotFound)(s.Cancel("b"))
+}
+
 func TestAMovedFolderGoesOnBesideAnotherOutboxOfItsGateway(t *testing.T) {
 	disk := memdisk.New()
 	s := newShop(t, outbox.Config{}.On(disk))

@@ -253,6 +253,9 @@ func (o *Outbox) barIfUnknown(reference string) error {
 		if _, found := t.find(reference); found {
 			return row{}, nil
 		}
+		if err := t.unsure(); err != nil {
+			return row{}, err
+		}
 		bar := row{Transfer: Transfer{Reference: reference, State: Cancelled}}
 		if err := o.admit(t, &bar); err != nil {
 			return row{}, err
@@ -283,6 +286,8 @@ func (o *Outbox) askOf(reference string, run func(*tx, row) (row, error)) (Trans
 	return o.ask(func(t *tx) (row, error) {
 		if r, found := t.find(reference); found && !r.barred() {
 			return run(t, r)
+		} else if err := t.unsure(); err != nil && !found {
+			return row{}, err
 		}
 		return row{}, cmp.Or[error](o.store.notices.refusal(), api.Errorf(api.NotFound, "the outbox has no reference %q", reference))
 	})
