@@ -121,7 +121,11 @@ func (f *folder) complete(s *store, dir string, stamped, used bool) error {
 	if err != nil {
 		return err
 	}
-	if err := s.do(func(t *tx) { t.noteStart(born) }); err != nil || used {
+	tag, err := tagOfPlace(dir)
+	if err != nil {
+		return err
+	}
+	if err := s.do(func(t *tx) { t.noteStart(born, tag) }); err != nil || used {
 		return err
 	}
 	return markUsed(dir, true)

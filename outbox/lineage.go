@@ -2,10 +2,14 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -44,16 +48,30 @@ type lineage struct {
 	LacksRenewals bool `json:"lacks_renewals,omitempty"`
 }
 
-func (t *tx) noteStart(born time.Time) {
+// beforeAll is the lowest UUIDv7.
+var beforeAll = api.ID{6: 0x70, 8: 0x80}
+
+// tagOfPlace is a folder's first tag. An empty folder where a disk failed to mount gets
+// the tag of the one that it hides, and so finds that one's IDs in the log.
+func tagOfPlace(path string) (uint32, error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return 0, err
+	}
+	path, err = filepath.Abs(path)
+	return crc32.ChecksumIEEE([]byte(host+"\x00"+path)) | 1<<31, err
+}
+
+func (t *tx) noteStart(born time.Time, firstTag uint32) {
 	l := &t.Lineage
 	if l.Tag == 0 {
-		t.newTag()
+		l.Tag = firstTag
 	} else if !born.Equal(l.Born) {
 		l.Copied = t.Taken > 0
 		t.doubtAll()
 	}
 	if l.Born = born.UTC(); l.Unchecked == (api.ID{}) {
-		l.Unchecked = t.LastID
+		l.Unchecked = cmp.Or(t.LastID, beforeAll)
 	}
 }
 
@@ -101,7 +119,7 @@ func (s *sender) checkLineage(ctx context.Context) error {
 	}
 	return s.store.do(func(t *tx) {
 		if proof != nil {
-			t.post(outdated, "This folder is an old copy: at position %d the log holds its later transfer %s. It knows none that was accepted between %s and this start.",
+			t.post(outdated, "This folder is an old copy, or a new one in the place of another: at position %d the log holds its later transfer %s. It knows none that was accepted between %s and this start.",
 				proof.Position, proof.ID, l.Unchecked)
 			if later(l.Unchecked, t.Lineage.DoubtThrough) { // those taken since then have surely not left
 				t.Lineage.DoubtThrough = l.Unchecked
@@ -118,7 +136,7 @@ func (s *sender) findLater(ctx context.Context, l *lineage, from uint64) (*api.R
 	if l.Copied {
 		tries = othersToPassInACopy
 	}
-	for range tries {
+	for tries > 0 {
 		record, err := s.gateway.FindLater(ctx, l.Unchecked, from)
 		switch {
 		case client.HasReason(err, api.NotFound), client.HasReason(err, api.UnknownGateway):
@@ -131,8 +149,13 @@ func (s *sender) findLater(ctx context.Context, l *lineage, from uint64) (*api.R
 			return nil, nil
 		case err != nil:
 			return nil, err
-		case l.mayHaveGiven(record.ID):
-			return &record, nil
+		case !l.mayHaveGiven(record.ID):
+			tries--
+		default: // a copy made before the original had asked may hold that transfer too
+			var held bool
+			if err := s.store.do(func(t *tx) { _, r := t.locate(record.ID); held = r != nil }); err != nil || !held {
+				return &record, err
+			}
 		}
 		from = record.Position + 1
 	}

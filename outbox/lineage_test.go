@@ -3,6 +3,8 @@ package outbox_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +50,23 @@ func TestAnOldCopyOfTheFolderPaysNothingTwice(t *testing.T) {
 				t.Errorf("the log holds %q", got)
 			}
 		})
+	}
+}
+
+func TestAnEmptyFolderInThePlaceOfAnotherPaysNothingTwice(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.commit("a")
+	must(t, s.Close())
+	must(t, os.Rename(s.cfg.Dir, filepath.Join(t.TempDir(), "unmounted")))
+	must(t, os.Mkdir(s.cfg.Dir, 0o700))
+	s.log.SetDown(true)
+	s.open()
+	s.put("a")
+	s.log.SetDown(false)
+	waitFor(t, "the notice", func() bool { return s.Status().Forgot })
+	wantRefusal(t, outbox.Forgot)(s.Put("b", []byte("b")))
+	if _, err := s.Cancel("a"); err != nil || len(s.log.Payloads()) != 1 {
+		t.Fatalf("cancelling the repeat gave %v, and the log holds %q", err, s.log.Payloads())
 	}
 }
 
