@@ -38,6 +38,8 @@ The next six or so take 2 ms each, hold 2 ms of records, and spend the rest of t
 
 ## Spacing
 
+This is the first rule, which [a later one](#a-gap-that-widens-by-steps) replaced.
+
 The writer leaves a gap from one sync's start to the next: twice the sum of the squared deviations of the last second's sync times, over one second, and at most 50 ms.
 That sum is how much longer than the mean is the sync that a write typically arrives in. It is near zero on a disk that is steady, however slow, so such a disk is left alone.
 A lone stall of 100 ms on a fast disk does cost something: a gap of 20 ms that fades over a few seconds. A megabyte that is waiting is never held.
@@ -74,3 +76,40 @@ What the lab lacked was the throttle, so `syncs_per_s`, `cap_mib_per_s` and `syn
 | --- | --- | --- |
 | Capped at 300 IOPS: 6.3 to 8.9 device writes a sync | 7,100 a second, p50 57 ms | 90,100, p50 75 ms, p99 178 ms |
 | `{sync: 2ms, syncs_per_s: 33}` | 5,500 a second, p50 63 ms | 90,000, p50 73 ms, p99 133 ms |
+
+## A gap that widens by steps
+
+A probe showed that the throttle works in slices of 100 ms, and that even writes just under the cap never stall. The first rule needed steady stalls to keep its gap open, so it could not get there.
+With `61ea529`, each stall that follows another within a second widens the gap by 10 ms, up to 60, and the gap halves in 4 s without them.
+
+Nine 4-core validators ran on separate machines capped at 11 MiB/s, with Ed25519 and single HTTP writes. The folder was in a loop file, where a sync costs 39 KB besides.
+
+| Rule | Goodput | p99, ms |
+| --- | --- | --- |
+| Variance | 42,601 | 180 |
+| A fixed gap of 55 ms | 43,711 | 131 |
+| **Steps** | About 43,600 | 119 to 143 |
+
+In a rush the cluster offers the disk all that it can take, so it still meets the cap, and the stalls do not end. They are shorter, since the journal no longer spends the quota.
+
+## How long to queue on a throttled disk
+
+A queue buys goodput by spreading each sync's cost. Where the gap sets the number of syncs, it buys almost none. So a shorter wait was tried, which on the reference disk is 59 ms. Each cell is one run of 30 s on the same kind of machine.
+
+| The wait | Plain ext4 | In a loop file |
+| --- | --- | --- |
+| 59 ms | 47,332 at a p99 of 111 ms | 44,315 at 166 |
+| Less 0.3 of the gap | 47,169 at 99 | 43,988 at 91 |
+| Less all of the gap, with a gap of at most 30 ms | 46,776 at 78 | Not run |
+| The same, at most 40 ms | 44,777 at 291 | 40,246 at 166 |
+| The same, at most 60 ms | Not run | 34,054 at 244 |
+
+The second row would have met the aim of 110 ms. The last two show the cliff beside it: a wait under the delay of an empty queue passes for overload at any load, and capacity is lowered for good.
+In the model of a disk that rations 23 to 28 syncs a second, the second row's rule fell over that cliff in about half the seeds, to a third of the rate. **A collapse on some disks is worse than 12 ms on others, so the wait was not shortened.**
+
+The root is the estimate of the fixed delay. It is learnt as about 22 ms before the gap opens, where a write with no queue then takes 49, and no dip corrects it. The floor of four fixed delays, less three quarters of the gap, only works round that. A right estimate would allow the shorter wait.
+
+## Stalls that were not the product's
+
+One run stopped for 3 s after ten minutes. The machines' kernels had just then written out 35 MB of programs that had been copied to them, through the same cap. Later runs synced before the cap was set.
+That may be what made the p50 of an earlier 15-minute rush step up in its eighth minute, but it was not shown.
