@@ -93,6 +93,8 @@ func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
 			_ = s.close()
 			return nil, errors.Join(err, removeFiles(f, storeFile.MatchString))
 		}
+	} else if !used && !stamped {
+		cfg.Log.Warn("making a new, empty outbox; if there was one here, stop this one and see whether its disk is mounted", "folder", f.path)
 	}
 	if err := f.complete(s, cfg.Dir, stamped, used); err != nil {
 		return nil, errors.Join(err, s.close())

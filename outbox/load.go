@@ -75,7 +75,6 @@ func (s *store) load(mayBeNew bool) error {
 	if !mayBeNew {
 		return errNoStore
 	}
-	s.log.Warn("making a new, empty outbox; if there was one here, stop this one and see whether its disk is mounted", "folder", s.notices.folder.path)
 	s.references.secret = [2]uint64{rand.Uint64(), rand.Uint64()}
 	return nil
 }
