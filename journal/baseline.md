@@ -33,7 +33,7 @@ Each table is one fresh 32-core virtual machine, with the runs in the order show
 The baseline's low runs are each the first on their machine. Two earlier series, against `b2b8f54` and `378c335`, had the same pattern and the same result, so it is not a gain either.
 
 Hints work much better, and validators use about a ninth less CPU, some of it because the lab now gives each fewer threads.
-The work since the baseline went into faults, other disks and traffic, and [the peak on fast disks](../docs/throughput.md).
+The work since the baseline went into faults, other disks and traffic, and [the peak on fast disks](figures-of-0.2.0.md#batched-writes-on-nine-machines).
 
 ## Release 0.1.0 beyond month-end
 

@@ -1,5 +1,5 @@
 # Batched writes at a rate that nine separate 8-core machines keep up with, and their checkers too.
-# Run it with --profile and --part, on a lab cluster with retention: see docs/throughput.md.
+# Run it with --profile and --part, on a lab cluster with retention: see docs/performance.md.
 name: steady
 interface: grpc
 gateways:
