@@ -20,6 +20,8 @@ type Demand struct {
 	ByRank             []uint32
 	// RefusedRequests had nothing accepted, whatever the reason, and took the cores' time all the same.
 	RefusedRequests uint32
+	// withdrawn has been reported already, so it comes off what is taken next.
+	withdrawn int64
 }
 
 // Accept counts a write that was taken.
@@ -45,9 +47,20 @@ func (d *Demand) Refuse(o Offer, bytes int) {
 	}
 }
 
+// Withdraw undoes Accept, for a write that the leader has turned back before it reached the disks.
+func (d *Demand) Withdraw(o Offer, bytes int) {
+	if o.withinShare {
+		d.withdrawn += int64(bytes)
+	}
+}
+
 // Report moves the demand into a Forward.
 func (d *Demand) Report(f *wire.Forward) {
+	if less := min(d.withdrawn, d.Wanted-d.Starved); less > 0 {
+		d.Following -= d.Following * less / d.Wanted
+		d.Wanted, d.withdrawn = d.Wanted-less, d.withdrawn-less
+	}
 	f.WantedBytes, f.StarvedBytes, f.FollowingBytes, f.WantedByRank = d.Wanted, d.Starved, d.Following, d.ByRank
 	f.RefusedRequests = d.RefusedRequests
-	*d = Demand{}
+	*d = Demand{withdrawn: d.withdrawn}
 }

@@ -112,7 +112,7 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 		r.holdOutboxReport(c, writes[c.at].Outbox)
 		in.session.demand.Accept(c.offer, c.size)
 		in.gate.Hold(c.gateway.Number, c.charge)
-		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge}) {
+		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge, offer: c.offer}) {
 			in.Wake()
 		}
 		if s.order != nil {

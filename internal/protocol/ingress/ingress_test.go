@@ -235,3 +235,25 @@ func FuzzGrant(f *testing.F) {
 		}
 	})
 }
+
+// Late retries come back many times. As demand, they would keep new writes to a pace that leaves the disks idle.
+func TestAWriteRefusedForLookupsIsNoDemand(t *testing.T) {
+	for verdict, wantWrites := range map[wire.Receipt_Verdict]int64{wire.Receipt_COMMITTED: 3, wire.Receipt_LOOKUPS_BUSY: 2} {
+		r := newRig(t, 100)
+		for i := range uint64(3) {
+			r.write(nil)
+			r.advance(time.Second)
+			if i == 0 {
+				r.give(&wire.Receipt{Count: 1, Verdict: verdict, Position: 1})
+				r.advance(time.Second) // a report with nothing to take it from
+			}
+		}
+		var wanted, sent int64
+		for _, m := range r.sent {
+			wanted, sent = wanted+m.Forward.GetWantedBytes(), sent+int64(len(m.Forward.GetRecords()))
+		}
+		if sent == 0 || wanted != wantWrites*sent/3 {
+			t.Errorf("after %v: %d bytes of demand for three writes of %d in all, want that of %d", verdict, wanted, sent, wantWrites)
+		}
+	}
+}

@@ -21,6 +21,9 @@ func (in *Ingress) settle(receipt *wire.Receipt) {
 		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
 			in.gate.Charge(w.gateway, w.charge) // the log will not show it, or not in time
 		}
+		if receipt.Verdict == wire.Receipt_LOOKUPS_BUSY {
+			s.demand.Withdraw(w.offer, int(w.size)) // or its many attempts would lower the pace of new writes
+		}
 		in.answer(w, in.result(receipt.Verdict, receipt.Position+i, w))
 	}
 }

@@ -59,6 +59,7 @@ type slot struct {
 	size    int32
 	charge  float32
 	settled bool
+	offer   flow.Offer
 }
 
 // unsentForward is the accepted writes that will go to the leader in one message.
