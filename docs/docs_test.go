@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,6 +72,8 @@ func TestTheFirstWriteSurvivesKillingAllNine(t *testing.T) {
 		t.Fatal("the page no longer reads its first write back")
 	}
 	term := newTerminal(t)
+	// Between two runs of weir dev nothing reserves its ports, so these lie below those that other tests pick.
+	term.port = 10100 + 300*rand.IntN(3) + 10*rand.IntN(10)
 	term.run(blocks[:i+1]...)
 	if len(term.validators) != 9 {
 		t.Fatalf("weir dev listed %d validators", len(term.validators))
@@ -92,6 +95,7 @@ type terminal struct {
 	t          *testing.T
 	dir, weir  string
 	dev        *exec.Cmd
+	port       int   // for weir dev; zero is any
 	validators []int // process IDs
 	addresses  *strings.Replacer
 }
@@ -129,7 +133,7 @@ func (term *terminal) run(blocks ...block) {
 }
 
 func (term *terminal) startDev() {
-	dev := term.command(term.weir, "dev", "--port", "0")
+	dev := term.command(term.weir, "dev", "--port", strconv.Itoa(term.port))
 	output, err := dev.StdoutPipe()
 	if err == nil {
 		dev.Stderr = dev.Stdout
