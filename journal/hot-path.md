@@ -1,7 +1,7 @@
 # The hot path
 
 **Problem.** Once the leader's link was [out of the way](spreading-the-bytes.md), nine 8-core virtual machines stopped near 620,000 writes a second, with swings to 390,000.
-CPU profiles, an execution trace and a log of slow turns, all taken under that load, gave the list below. [Throughput](figures-of-0.2.0.md#batched-writes-on-nine-machines) has the current figures.
+CPU profiles, an execution trace and a log of slow turns, all taken under that load, gave the list below. [The figures of release 0.2.0](figures-of-0.2.0.md#batched-writes-on-nine-machines) show the result.
 
 ## Mended
 
