@@ -52,19 +52,27 @@ The floor of four fixed delays also lengthened the wait under a cap on bytes, wh
 
 ## On capped disks
 
-These ran `5992e40` with synthetic signatures over gRPC, and count 12 to 15 s of rush after its onset. Unequal disks were run only in the model, where light first tries were 0.9999.
+These ran `5992e40` with synthetic signatures over gRPC. Each figure is the median of three runs, with the worst in brackets. The onset is the first 3 s of the rush, or the 5 s in which the last gateway's outbox fills. The other columns count the 12 to 15 s after it.
+The runs were made on two sets of machines, with five load machines in one and three in the other.
 
-| Load | Runs | Goodput | p99, ms | Also |
+| Load | Goodput | p99, ms | p99 of the onset, ms | Light first tries |
 | --- | --- | --- | --- | --- |
-| Month-end | 2 | 47,301 and 47,444 | 116 and 122 | Its first 3 s had a p99 of 319 and 389 ms. |
-| One gateway left | 2 | 47,584 and 47,537 | 112 and 117 | |
-| One gateway alone | 2 | 48,367 and 48,267 | 133 and 135 | |
-| Three gateways | 2 | 48,103 and 48,080 | 131 and 122 | |
-| Eight | 1 | 48,066 | 113 | 159 writes timed out in one second, for a cause that was not traced. |
-| 200 | 1 | 48,016 | 108 | |
-| Seven, and a flooder | 1 | 48,340 | 129 | The flooder got 1.26 shares. |
-| Month-end at 6 MiB/s and 500 IOPS | 2 | 25,470 and 25,415 | 112 and 107 | Light first tries were 0.983 and 0.993. |
-| Month-end over three sites, 40 to 70 ms apart | 1 | 47,338 | 299 | Light first tries were 0.999. |
+| Month-end | 47,337 (47,301) | 118 (123) | 389 (401) | 0.9996 (0.9996) |
+| One gateway left | 47,537 (47,328) | 115 (118) | 385 (426) | 1.0000 (1.0000) |
+| One gateway alone | 48,288 (48,267) | 133 (135) | 307 (381) | |
+| Three gateways | 48,104 (48,080) | 123 (131) | 291 (328) | |
+| Eight | 48,066 (47,999) | 114 (118) | 307 (315) | |
+| 200 | 47,926 (47,861) | 108 (109) | 397 (401) | |
+| Seven, and a flooder | 48,069 (47,999) | 129 (129) | 410 (426) | |
+| Month-end at 6 MiB/s and 500 IOPS | 25,425 (25,416) | 108 (113) | 573 (737) | 0.9881 (0.9833) |
+| Month-end on unequal disks | 47,249 (45,224) | 133 (307) | 410 (410) | 0.9969 (0.9590) |
+| Month-end over three sites, 40 to 70 ms apart | 47,302 (47,261) | 299 (303) | 647 (705) | 0.9987 (0.9981) |
+
+The flooder got 1.25 (1.26) shares. In one run with eight gateways, 159 writes timed out in one second, for a cause that was not traced.
+
+The unequal disks were three at 11 MiB/s and two each at 6, 8 and 22. One of their three runs missed the aim of 0.98 for light first tries: its fair rate swung up to fourfold from second to second, all through the rush. The leader had an 11 MiB/s disk in all three, and the cause was not traced.
+
+Normal load before the rush was 25,000 writes a second, but 15,000 on unequal disks and in two of the runs at 6 MiB/s. In the third, 25,000 already filled the disks, and its onset had a p99 of only 145 ms.
 
 Three stalls of every disk for 2 s were measured behind nginx or HAProxy, the latter with no reports of outboxes. Goodput in the second second after each was 50,000 or more, and never under 96% of the rush's from then on. No write timed out after a return. The generator was late at those runs' onsets, so the bench called them not valid for speed.
 Five more runs were stopped during their last check of the log, and are not counted.
@@ -90,5 +98,5 @@ Between bursts the disks idle for about a third of each second, which 0.2.0 fill
 
 - `constants.go` has 56 numbers for steering, two defaults, and ten limits for catch-up and congestion that were in `node`. The aim was 55. None is a case for few gateways.
 - A dip is made only when capacity has changed, or every 50 s. A disk whose syncs become slower while its commit rate stays the same keeps too short a wait until then.
-- The onset on a throttled disk, as above.
+- The onset on a throttled disk, and one run in three on unequal disks, as above.
 - At a pace of 3 a second on separate machines, flooders got 1.1 to 1.2 shares in a steady rush, but 2.2 to 4.6 just after faults. That was at most 12 writes a second.
