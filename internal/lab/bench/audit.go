@@ -104,6 +104,8 @@ func (r *run) reread(ctx context.Context) {
 				var count int64
 				checker := r.log.Reader("the last read", max(first, stretch*rereadStretch))
 				r.readers.read(ctx, checker, turn, min(last, (stretch+1)*rereadStretch-1), func(uint64) { count++ })
+				// To ask for each trimmed stretch in turn would look like no progress.
+				stretch = max(stretch+1, checker.Next()/rereadStretch) - 1
 				checker.Flush()
 				records.Add(count)
 			}
