@@ -77,6 +77,20 @@ Holding gains for as long as the retention fits in about 10 million records, and
 
 With 1 GiB of JSON retained and three validators committing some 160,000 a second, the smaller tables took a follower's live heap from 134 to 115 MB, and the worst validator's peak from 324 to 287 MiB. The index was 72 MB of the 115: 46 of held runs, 20 of filters and 6 of tables.
 
+## The whole month-end
+
+Release 0.2.0's runs had modelled disks and synthetic signatures. Those of `5c7cbe0` had really capped disks and Ed25519, on which 30 s of 0.2.0 gives 46,120 a second where its modelled minute gives 43,270. So the first two rows overstate the horizon's own gain by about that much.
+
+| Writes a second | Random payloads | JSON transfers |
+| --- | --- | --- |
+| 0.2.0, 40 minutes with 1 GiB of retention | 38,646 | 61,018 to 65,000 |
+| **Now, the same** | **46,919** | **89,560** |
+| 0.2.0, with a retention that outlasts the rush (a minute or less) | 43,270 modelled, 46,120 capped | 79,163 modelled |
+| Now, with no retention (15 minutes) | 46,092 | 88,841, with one validator lost |
+
+Against a long retention, then, random payloads gain almost nothing during the rush, and what is saved is the sealing afterwards. A short retention is now the faster one, because the whole derived index fits in memory. With none, it is written again after the first 10 million records.
+The median wait showed no step in the 40 minutes: each minute's stayed between 70 and 83 ms.
+
 ## What was deleted
 
 Sealing ahead had five modes. Holding sealed entries in memory for a rush's first minute cost 96 MiB, and a mode for trims that overtook sealing was reached only after another mode had left a gap. Both now concern only logs that remember IDs, and went with `42d4d21`.

@@ -146,6 +146,16 @@ In the final run nginx carried its sixth of the rush from the start, and HAProxy
 - **Light gateways at full size.** On `6858487` they got 93.8% at the first attempt. Each asked for about 3 writes a second, which was the whole fair rate, and the manual calls a gateway light under half of it. The same writes now come from three times the gateways. The limit of 98% is unchanged, and a second model reviewed the change.
 - **Shares when nobody is short.** With the proxies collapsed, the cluster was barely over capacity. The obedient gateways got 99% of their attempts, a flooder six times as much, and the check called that unfair. The rule was left as it is.
 
+### After the freeze
+
+Five faults were mended after `5c7cbe0`, on which the figures were measured.
+
+- Four of 10,000 seeds of the simulation found two faults in [dates](wrong-dates.md). A fifth, and one of 10,000 restores, were [wrong checks](simulation.md). On `0081ab8`, 10,000 seeds of each pass.
+- A reading of the manual found that an outbox paid twice when its whole folder was an empty mount point, and that a known copy called a committed reference unknown. A folder's first tag now comes from its host and path, so the check for old copies covers the first case too. To ask the log for any ID of the gateway was the other option, but it would have stopped every second outbox of a name.
+- A benchmark found that retries refused with `lookups_busy` counted as demand, and slowed new writes by up to a fifth.
+
+The 40-minute JSON run ended with the bench's violation `unreadable`. Its last read began at position 1, and asked for each of the trimmed stretches in turn, beside a lost machine, so it read nothing for too long. All eight validators then gave the same 8,876,876 retained records. The bench now skips what is trimmed; that was not tried at this size.
+
 ### What is still open
 
 - **An election can choose a validator on a thin link.** In seed 821 the links of three validators were capped at 0.5 Mbit/s, and each of the three led in turn. Almost nothing committed in the fault's 3 s, though six healthy voters were connected. Both proxies' misses are this outage.
