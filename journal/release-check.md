@@ -154,6 +154,8 @@ Five faults were mended after `5c7cbe0`, on which the figures were measured.
 - A reading of the manual found that an outbox paid twice when its whole folder was an empty mount point, and that a known copy called a committed reference unknown. A folder's first tag now comes from its host and path, so the check for old copies covers the first case too. To ask the log for any ID of the gateway was the other option, but it would have stopped every second outbox of a name.
 - A benchmark found that retries refused with `lookups_busy` counted as demand, and slowed new writes by up to a fifth.
 
+The black-box check was then repeated on one host, on `0081ab8`, with seeds 831 and 832 and the drill's seed 931. Every promise that they exercised held, over 300,989 acknowledged writes; two were not exercised. The outbox's own check passed 24 seeds.
+
 The 40-minute JSON run ended with the bench's violation `unreadable`. Its last read began at position 1, and asked for each of the trimmed stretches in turn, beside a lost machine, so it read nothing for too long. All eight validators then gave the same 8,876,876 retained records. The bench now skips what is trimmed; that was not tried at this size.
 
 ### What is still open
