@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/base/threads"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/pki"
 	"github.com/weirlog/weir/internal/operator/cli"
@@ -46,6 +47,7 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 			slog.SetDefault(log)
 			go pki.WarnOfExpiry(cmd.Context(), log, cfg)
 			aimCollector(validatorHeap)
+			go threads.FollowLoad(cmd.Context())
 			return server.Run(cmd.Context(), cfg, log)
 		},
 	}

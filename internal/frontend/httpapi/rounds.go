@@ -2,10 +2,10 @@ package httpapi
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/threads"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/sockets"
 )
@@ -75,7 +75,7 @@ const (
 )
 
 func newRounds(s *Server) (r *rounds, err error) {
-	r = &rounds{server: s, cores: runtime.GOMAXPROCS(0), wake: make(chan struct{}, 1), finished: make(chan struct{})}
+	r = &rounds{server: s, cores: threads.Most(), wake: make(chan struct{}, 1), finished: make(chan struct{})}
 	if r.set, err = sockets.NewSet[*client](r.ring); err != nil {
 		return nil, err
 	}

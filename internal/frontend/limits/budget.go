@@ -4,12 +4,12 @@ package limits
 
 import (
 	"math"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/base/threads"
 	"github.com/weirlog/weir/internal/config"
 )
 
@@ -44,7 +44,7 @@ const briskSearch = 2 * time.Millisecond
 
 // New returns a Budget for limits whose defaults have been filled in.
 func New(l config.Limits) *Budget {
-	cores := runtime.GOMAXPROCS(0)
+	cores := threads.Most()
 	slots := max(1, cores/4)
 	searchSlots := max(1, cores/historyShare)
 	search := newLane(searchSlots, max(0, historyShare*searchSlots/cores-1))

@@ -7,11 +7,11 @@
 package cpu
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/weirlog/weir/internal/base/threads"
 	"github.com/weirlog/weir/internal/signature"
 )
 
@@ -54,7 +54,7 @@ func passes(claims int) int64 {
 
 // NewChecks returns Checks for all the process's cores.
 func NewChecks() (*Checks, error) {
-	cores := runtime.GOMAXPROCS(0)
+	cores := threads.Most()
 	c := &Checks{limit: cores * waitingMilliseconds * passesPerMillisecond}
 	// Rounds follow one another, so on many cores each must be longer.
 	round := passesPerMillisecond * max(1, cores/2)

@@ -2,9 +2,10 @@ package cpu
 
 import (
 	"math"
-	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/weirlog/weir/internal/base/threads"
 )
 
 const (
@@ -52,7 +53,7 @@ func NewDoor() (*Door, error) {
 	if err != nil {
 		return nil, err
 	}
-	turns, err := newTurns(requestsPerMillisecond * max(1, runtime.GOMAXPROCS(0)/2))
+	turns, err := newTurns(requestsPerMillisecond * max(1, threads.Most()/2))
 	if err != nil {
 		polls.close()
 		return nil, err
