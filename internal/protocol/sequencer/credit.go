@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// idleGrant is the longest gap between grants.
-	idleGrant  = 50 * time.Millisecond
-	weighEvery = 2 * time.Second
+	// A grant with no receipts goes only if none has gone for this long.
+	idleGrant, busyGrant = 50 * time.Millisecond, 10 * time.Millisecond
+	weighEvery           = 2 * time.Second
 )
 
 // credit is the leader's flow control, and what it is told.
@@ -75,13 +75,17 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 	})
 	stopChanged := c.stop != string(situation.Stop)
 	c.stop = string(situation.Stop)
+	gap := idleGrant
+	if stepped && (s.backlog().Writes > 0 || c.Figures().OverCapacity()) {
+		gap = busyGrant
+	}
 
 	for _, a := range s.accounts {
 		session := a.session
 		if session == nil {
 			continue
 		}
-		regular := stepped && (s.backlog().Writes > 0 || c.Figures().OverCapacity() || now.Sub(session.grantedAt) >= idleGrant)
+		regular := stepped && now.Sub(session.grantedAt) >= gap
 		if regular || stopChanged || session.grants == 0 || len(session.receipts) > 0 {
 			s.Send(a.name, wire.Control, &wire.Message{Grant: s.nextGrant(now, session)})
 		}
