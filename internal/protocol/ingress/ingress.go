@@ -59,7 +59,8 @@ type Ingress struct {
 	lastGrantAt time.Time
 	checks      checkLoad
 	tally       tally
-	finished    []*request // to call once mu is released
+	finished    []*request    // to call once mu is released
+	charges     []flow.Charge // Committed's
 }
 
 // request is one call of Submit that has accepted writes.
@@ -101,12 +102,14 @@ func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 		return
 	}
 	in.gate.Advance(now)
+	in.charges = in.charges[:0]
 	for i := range batch.Heads {
 		head := &batch.Heads[i]
 		if g := in.State.Gateways.OnLoop(head.Gateway); g != nil {
-			in.gate.Charge(head.Gateway, weighted(head.Size(), g))
+			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: weighted(head.Size(), g)})
 		}
 	}
+	in.gate.ChargeAll(in.charges)
 }
 
 func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(bytes) / g.Weight) }
