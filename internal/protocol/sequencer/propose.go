@@ -14,7 +14,9 @@ const (
 	// Each entry costs some 32 messages and a frame on every disk, so while the
 	// disks are busy the leader gathers writes for the next.
 	entryCost            = 250 * time.Microsecond
-	minGather, maxGather = 500 * time.Microsecond, 4 * time.Millisecond
+	minGather, maxGather = 500 * time.Microsecond, 8 * time.Millisecond
+	// Where syncs are long, this many entries in a commit's time keep every one of them full.
+	gatherParts = 8
 )
 
 // entry is a proposed entry that has not been applied.
@@ -51,7 +53,8 @@ func (s *Sequencer) room() int {
 }
 
 func (s *Sequencer) gatherUntil() time.Time {
-	return s.cutAt.Add(min(max(flow.Gather(entryCost, s.credit.Delay()), minGather), maxGather))
+	delay := s.credit.Delay()
+	return s.cutAt.Add(min(max(flow.Gather(entryCost, delay), delay/gatherParts, minGather), maxGather))
 }
 
 // proposePacked proposes the entries that are ready, in the order of their cutting.
