@@ -8,8 +8,6 @@ import (
 
 const (
 	tick = 10 * time.Millisecond
-	// earlyTick lets a busy validator tick when it is awake anyway.
-	earlyTick = 8 * time.Millisecond
 	// A longer gap between ticks is a pause of this process, not silence from others.
 	longestTick = 75 * time.Millisecond
 )
@@ -20,7 +18,7 @@ func (n *Node) Advance() (next time.Time) {
 	if n.Err() != nil {
 		return now.Add(tick)
 	}
-	if now.Sub(n.tickedAt) >= earlyTick {
+	if now.Sub(n.tickedAt) >= tick {
 		n.tick(now)
 	}
 	if !n.running() {
