@@ -76,7 +76,8 @@ type Raft struct {
 	// candidates holds the end of the log with which each peer last asked for a vote.
 	candidates map[string]record.Mark
 
-	lastAppend map[uint64]sentAppend // by follower
+	// toldCommit is the commit index in Raft's last append to each follower.
+	toldCommit map[uint64]uint64
 
 	election election
 	silences silences
@@ -88,7 +89,7 @@ func Start(o Options) (*Raft, error) {
 	w, now := o.Writer, o.Writer.now()
 	hard := w.State()
 	r := &Raft{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
-	r.candidates, r.lastAppend = map[string]record.Mark{}, map[uint64]sentAppend{}
+	r.candidates, r.toldCommit = map[string]record.Mark{}, map[uint64]uint64{}
 	r.storage = &storage{
 		log: w.log, host: w.host, now: w.now, conf: o.Conf,
 		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
@@ -319,7 +320,7 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	switch peer := r.Peers.WithID(m.GetTo()); {
 	case peer == nil || r.regretsVote(peer, m):
 	case m.GetType() == raftpb.MsgApp:
-		if r.needless(m) {
+		if r.onlyNewsOfCommit(m) {
 			return
 		}
 		m.Entries = readableAt(peer.Pulse.Reads(), m.Entries)
@@ -329,19 +330,13 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	}
 }
 
-// sentAppend is an append as Raft gave it, whether or not it went.
-type sentAppend struct {
-	commit uint64
-	empty  bool
-}
-
-// needless reports whether an append can be left out. Raft sends a follower an empty one
-// at each commit, and another to probe it at each heartbeat. While more is to commit, the next
-// entry or commit brings the same news, and an append that has just gone was itself a probe.
-func (r *Raft) needless(m *raftpb.Message) bool {
-	before, this := r.lastAppend[m.GetTo()], sentAppend{m.GetCommit(), len(m.GetEntries()) == 0}
-	r.lastAppend[m.GetTo()] = this
-	return this.empty && m.GetIndex() == r.last.Index && this.commit < r.last.Index && (this.commit > before.commit || !before.empty)
+// onlyNewsOfCommit reports whether an append can be left out. Raft sends every follower
+// an empty one at each commit, and gets an answer. While more is to commit, the next entry
+// or commit brings the same news. An empty append with no news is a probe, and must go.
+func (r *Raft) onlyNewsOfCommit(m *raftpb.Message) bool {
+	news := m.GetCommit() > r.toldCommit[m.GetTo()]
+	r.toldCommit[m.GetTo()] = m.GetCommit()
+	return news && len(m.GetEntries()) == 0 && m.GetIndex() == r.last.Index && m.GetCommit() < r.last.Index
 }
 
 // UnappliedBytes is the size of the entries held in memory until they are
