@@ -22,6 +22,8 @@ const (
 	leastCompressibleBytes = 128
 	// A harder search for repeats seldom saves one part in mostSearchSaving.
 	mostSearchSaving = 7
+	// The quick way seldom beats its figure for the first sampleBytes by one part in clearSaving.
+	sampleBytes, clearSaving = 16 << 10, 4
 )
 
 // Effort is how hard to try to compress. Readers need not know it.
@@ -85,21 +87,8 @@ func (c *compressor) compress(level Level, payloads []byte, lengths []uint64, ef
 	if len(payloads) < leastCompressibleBytes {
 		return payloads, 0
 	}
-	// This passes over noise at little cost, and sets the size for the rest to beat.
-	if c.fast = fastEncoders.encode(c.fast, payloads); !saves(c.fast, payloads, leastSaving) {
+	if stored, flags = c.smallest(level, payloads, lengths, effort); flags == 0 {
 		return payloads, 0
-	}
-	stored, flags = c.fast, flagCompressed
-	if effort == Thorough {
-		isSplit := level >= Level3 && c.compressSplit(payloads, lengths) && saves(c.split.Bytes(), c.fast, leastSaving)
-		if !isSplit || !saves(c.split.Bytes(), stored, mostSearchSaving) {
-			if c.harder = harderEncoders.encode(c.harder, payloads); len(c.harder) < len(stored) {
-				stored = c.harder
-			}
-		}
-		if isSplit && c.split.Len() < len(stored) {
-			stored, flags = c.split.Bytes(), flagCompressed|flagSplit
-		}
 	}
 	// Every copy in the cluster will be these bytes, and no validator decompresses
 	// them before the writes are acknowledged. So the encoder is not taken on trust.
@@ -110,9 +99,36 @@ func (c *compressor) compress(level Level, payloads []byte, lengths []uint64, ef
 	return stored, flags
 }
 
-func saves(after, before []byte, onePartIn int) bool {
-	return len(after) < len(before)-len(before)/onePartIn
+// smallest tries the forms that are worth the effort.
+func (c *compressor) smallest(level Level, payloads []byte, lengths []uint64, effort Effort) (stored []byte, flags byte) {
+	maySplit, isSplit := effort == Thorough && level >= Level3, false
+	if maySplit && len(payloads) > 2*sampleBytes {
+		// A sample shows well enough what the quick way would leave, when splitting is far ahead of it.
+		c.fast = fastEncoders.encode(c.fast, payloads[:sampleBytes])
+		if quick := len(c.fast) * len(payloads) / sampleBytes; saves(quick, len(payloads), leastSaving) {
+			if maySplit, isSplit = false, c.compressSplit(payloads, lengths); isSplit && saves(c.split.Len(), quick, clearSaving) {
+				return c.split.Bytes(), flagCompressed | flagSplit
+			}
+		}
+	}
+	// This passes over noise at little cost, and sets the size for the rest to beat.
+	if c.fast = fastEncoders.encode(c.fast, payloads); !saves(len(c.fast), len(payloads), leastSaving) {
+		return payloads, 0
+	}
+	stored = c.fast
+	isSplit = (isSplit || maySplit && c.compressSplit(payloads, lengths)) && saves(c.split.Len(), len(c.fast), leastSaving)
+	if effort == Thorough && (!isSplit || !saves(c.split.Len(), len(stored), mostSearchSaving)) {
+		if c.harder = harderEncoders.encode(c.harder, payloads); len(c.harder) < len(stored) {
+			stored = c.harder
+		}
+	}
+	if isSplit && c.split.Len() < len(stored) {
+		return c.split.Bytes(), flagCompressed | flagSplit
+	}
+	return stored, flagCompressed
 }
+
+func saves(after, before, onePartIn int) bool { return after < before-before/onePartIn }
 
 // compressSplit fills c.split with the size of the split payloads, and their frame.
 func (c *compressor) compressSplit(payloads []byte, lengths []uint64) (ok bool) {
