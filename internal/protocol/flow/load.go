@@ -95,3 +95,6 @@ func (l *load) cut(c *capacity) float64 {
 	light := l.byRank.cut(lightFits*min(l.fits(c, 1), 1)) - ranksToDouble
 	return max(l.byRank.cut(l.fits(c, l.waits)), light)
 }
+
+// rateAt is how fast the heaviest gateways in a part of the demand have been writing.
+func (l *load) rateAt(part float64) float64 { return useAt(l.byRank.cut(part)) / useMemory }

@@ -10,6 +10,8 @@ type pace struct {
 	// following is the part of the load that follows the rate. It falls slowly, since
 	// gateways that were just refused are missing from the demand.
 	following float64
+	// heaviest is the most that gateways have been writing lately, over the age seconds of limiting.
+	heaviest, age float64
 	// idleFor is the seconds since the cluster was last busy.
 	idleFor float64
 	hold    hold
@@ -23,7 +25,18 @@ func (p *pace) limiting() bool { return p.rate > 0 && !p.lull() }
 
 // start begins a rush, or resumes one. The cut says roughly where the rate should be.
 func (p *pace) start(c *capacity, l *load) {
-	*p = pace{rate: max(p.rate, min(startAbove*useAt(l.byRank.cut(l.fits(c, l.waits)))/useMemory, c.usable())), following: p.following}
+	waits := l.waits
+	if c.steady {
+		waits = 1 // the queue has crept up, so the load nearly fits
+	}
+	rate := min(startAbove*l.rateAt(l.fits(c, waits)), c.usable())
+	*p = pace{rate: max(rate, min(p.rate, p.inUse())), following: p.following}
+}
+
+// inUse is the highest rate that gateways are near. Beyond it the rate would tell them nothing, and
+// one that came back from a pause would send its whole outbox at once. Use takes time to build up.
+func (p *pace) inUse() float64 {
+	return mostFairRate * p.heaviest / (1 - kept(max(p.age, timerNoise), useMemory))
 }
 
 // steer takes a step of some seconds, toward the rate at which gateways ask for just what fits.
@@ -39,6 +52,10 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	}
 	// No fair share is under an even share among all gateways, however slowly their buckets fill.
 	least, most := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, 1), mostFairRate*c.usable()
+	if !p.lull() {
+		p.heaviest, p.age = max(p.heaviest*kept(step, useMemory), l.rateAt(nearlyAll)), p.age+step
+		most = clamp(p.inUse(), least, most)
+	}
 	p.rate *= math.Exp(clamp(math.Log(fits), -1, 1) * step / lag / max(p.following, leastFollowing))
 	p.rate = clamp(p.rate, least, most)
 
@@ -48,7 +65,7 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 		p.idleFor = 0
 	}
 	p.rate = p.hold.limit(step, p.rate, l.wanted, c.usable())
-	if p.rate == most && p.lull() {
+	if p.rate == mostFairRate*c.usable() && p.lull() {
 		*p = pace{}
 	}
 }
