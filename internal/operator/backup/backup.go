@@ -226,9 +226,8 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 			return snapshot, err
 		}
 		had := f.Log.Last()
-		if had.Index > end.Index {
-			return snapshot, fmt.Errorf("the backup reaches entry %d, but the cluster only entry %d, so the cluster's disks have gone back in time; "+
-				"keep this backup as it is", had.Index, end.Index)
+		if err := r.checkJoin(ctx, had, end); err != nil {
+			return snapshot, err
 		}
 		err = f.FillLog(ctx, r.cluster, end, r.progress)
 		gap, isGap := errors.AsType[*gapError](err)
@@ -247,6 +246,25 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 			return snapshot, err
 		}
 	}
+}
+
+// checkJoin fails unless the cluster's log goes on from the backup's last entry.
+func (r *run) checkJoin(ctx context.Context, had record.Mark, end *wire.Mark) error {
+	const wentBack = "so the cluster's disks have gone back in time; keep this backup as it is"
+	if had.Index > end.Index {
+		return fmt.Errorf("the backup reaches entry %d, but the cluster only entry %d, %s", had.Index, end.Index, wentBack)
+	}
+	if had.Index == r.folder.Log.Base().Index {
+		return nil
+	}
+	entries, err := r.cluster.Entries(ctx, had.Index)
+	switch {
+	case errors.Is(err, folder.ErrGone):
+		return nil // copying tells whether that leaves a gap
+	case err == nil && entries[0].GetTerm() != had.Term:
+		return fmt.Errorf("the backup's entry %d is of term %d, but the cluster's of term %d, %s", had.Index, had.Term, entries[0].GetTerm(), wentBack)
+	}
+	return err
 }
 
 // fetchSnapshot also returns the place in the log that the snapshot is of.

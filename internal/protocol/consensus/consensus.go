@@ -160,6 +160,12 @@ func (r *Raft) Holds(m record.Mark) bool {
 	return err == nil && term == m.Term
 }
 
+// Contradicts reports whether the entry on disk at a mark's index is of another term.
+func (r *Raft) Contradicts(m record.Mark) bool {
+	term, err := r.storage.Term(m.Index)
+	return err == nil && term != m.Term
+}
+
 // Trimmed moves the start of the log.
 func (r *Raft) Trimmed(base record.Mark) { r.storage.base = base }
 

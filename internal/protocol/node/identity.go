@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -36,10 +35,6 @@ type identity struct {
 	// forked is set if the folder has gone back to when it held the only vote.
 	forked bool
 }
-
-// ErrForked stops a validator, and keeps it from starting again on the same folder.
-var ErrForked = errors.New("this folder has gone back to a time when it held the only vote, so it may differ from the log: " +
-	"if the other validators have a leader, move it aside and start with an empty one; if they have none, keep it and see `weir recover`")
 
 func (n *Node) loadIdentity(found logstore.Recovery) error {
 	local, err := wire.DecodeLocal(found.State.Local)

@@ -35,6 +35,9 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 		return
 	}
 	from, forgot := n.peers.OnMessage(now, peer, lane, m)
+	if from != nil && n.checkFork(from) {
+		return
+	}
 	if forgot || from != nil && n.running() && n.raft.ProvesLoss(from, m.Raft) {
 		n.onForgot()
 	}

@@ -148,6 +148,9 @@ func (n *Node) recover(now time.Time) {
 		n.enter(resuming)
 	default:
 		n.enter(running)
+		for _, p := range n.peers.Members(now) {
+			n.checkFork(p)
+		}
 	}
 }
 
@@ -242,6 +245,9 @@ func (n *Node) resumeAtHighestTerm(now time.Time) {
 	term := max(hard.Term, n.log.Last().Term)
 	for _, p := range n.peers.Members(now) {
 		term = max(term, p.Pulse.Term)
+	}
+	if term > 0 && n.soleVoter() {
+		term += n.options.Random.Uint64N(termLeap)
 	}
 	if term != hard.Term || hard.Vote == 0 {
 		hard.Vote = n.peers.Self.RaftID
