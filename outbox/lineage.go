@@ -8,7 +8,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -18,11 +17,14 @@ import (
 
 // An old copy of a folder lacks the references that were put after it was made, and would pay
 // them again. So an outbox's IDs end in a tag, and each start asks the log for a later ID with it.
+// An empty folder where a disk failed to mount knows nothing of the one that it hides but its
+// path. So the IDs name that too, and not the host, which a container may change at each start.
 
-// The last five bytes of an ID are these two, and three that stand for the folder.
+// An ID ends in two bytes for the folder's present path, these two, and three for the folder.
 const (
 	outboxTag = "\x0b\x0c"
 	tagAt     = len(api.ID{}) - 5
+	placeAt   = tagAt - 2
 )
 
 // Others may write in the gateway's name. The search ends after so many of their later IDs.
@@ -35,6 +37,10 @@ const (
 type lineage struct {
 	// Tag is the folder's. It changes once it has shown up a copy, which then goes its own way.
 	Tag uint32 `json:"tag"`
+	// Place stands for the folder's path at the last start.
+	Place uint16 `json:"place,omitempty"`
+	// Warned means that it has been shown up, and so someone has chosen to go on with it.
+	Warned bool `json:"warned,omitempty"`
 	// Born is the birth time of a file, which copying does not preserve.
 	Born time.Time `json:"born"`
 	// Unchecked was the last ID at a start since which the log has not been asked. Until it has, nothing is sent.
@@ -51,21 +57,15 @@ type lineage struct {
 // beforeAll is the lowest UUIDv7.
 var beforeAll = api.ID{6: 0x70, 8: 0x80}
 
-// tagOfPlace is a folder's first tag. An empty folder where a disk failed to mount gets
-// the tag of the one that it hides, and so finds that one's IDs in the log.
-func tagOfPlace(path string) (uint32, error) {
-	host, err := os.Hostname()
-	if err != nil {
-		return 0, err
-	}
-	path, err = filepath.Abs(path)
-	return crc32.ChecksumIEEE([]byte(host+"\x00"+path)) | 1<<31, err
+func placeOf(path string) (uint16, error) {
+	path, err := filepath.Abs(path)
+	return uint16(crc32.ChecksumIEEE([]byte(path))), err
 }
 
-func (t *tx) noteStart(born time.Time, firstTag uint32) {
+func (t *tx) noteStart(born time.Time, place uint16) {
 	l := &t.Lineage
-	if l.Tag == 0 {
-		l.Tag = firstTag
+	if l.Place = place; l.Tag == 0 {
+		t.newTag()
 	} else if !born.Equal(l.Born) {
 		l.Copied = t.Taken > 0
 		t.doubtAll()
@@ -92,13 +92,19 @@ func (t *tx) nextID() api.ID {
 	id := idAfter(t.LastID)
 	binary.BigEndian.PutUint32(id[len(id)-4:], t.Lineage.Tag)
 	copy(id[tagAt:], outboxTag)
+	binary.BigEndian.PutUint16(id[placeAt:], t.Lineage.Place)
 	return id
 }
 
-// mayHaveGiven reports whether another copy of the folder gave an ID. A copy of a
-// folder from before there were tags cannot know its own.
+// mayHide reports whether the folder started empty, and so may lie in the place of another.
+func (l *lineage) mayHide() bool { return l.Unchecked == beforeAll && !l.Warned }
+
+// mayHaveGiven reports whether an ID is from another copy of the folder, or from one that it
+// hides. A copy of a folder from before there were tags cannot know its own.
 func (l *lineage) mayHaveGiven(id api.ID) bool {
-	return bytes.HasPrefix(id[tagAt:], []byte(outboxTag)) && (l.Converted || binary.BigEndian.Uint32(id[len(id)-4:])<<8 == l.Tag<<8)
+	sameTag := binary.BigEndian.Uint32(id[len(id)-4:])<<8 == l.Tag<<8
+	samePlace := binary.BigEndian.Uint16(id[placeAt:]) == l.Place
+	return bytes.HasPrefix(id[tagAt:], []byte(outboxTag)) && (l.Converted || sameTag || samePlace && l.mayHide())
 }
 
 // checkLineage returns nil once the log has been asked whether the folder is an old copy.
@@ -124,7 +130,7 @@ func (s *sender) checkLineage(ctx context.Context) error {
 			if later(l.Unchecked, t.Lineage.DoubtThrough) { // those taken since then have surely not left
 				t.Lineage.DoubtThrough = l.Unchecked
 			}
-			t.Lineage.LacksRenewals = true
+			t.Lineage.LacksRenewals, t.Lineage.Warned = true, true
 			t.newTag()
 		}
 		t.Lineage.Unchecked, t.Lineage.Copied, t.Lineage.Converted = api.ID{}, false, false
@@ -158,6 +164,31 @@ func (s *sender) findLater(ctx context.Context, l *lineage, from uint64) (*api.R
 			}
 		}
 		from = record.Position + 1
+	}
+	if l.mayHide() {
+		return s.findNewest(ctx, l, from)
+	}
+	return nil, nil
+}
+
+// findNewest closes in on the gateway's newest ID by halving the span of dates. The oldest say
+// little of a hidden folder: they may be from before it was moved here, or before there were tags.
+func (s *sender) findNewest(ctx context.Context, l *lineage, from uint64) (*api.Record, error) {
+	const dateBytes = 6 // a UUIDv7 begins with its milliseconds
+	for low, high := uint64(0), uint64(1)<<(8*dateBytes); low < high; {
+		middle, after := (low+high)/2, beforeAll
+		copy(after[:dateBytes], binary.BigEndian.AppendUint64(nil, middle<<16))
+		record, err := s.gateway.FindLater(ctx, after, from)
+		switch {
+		case client.HasReason(err, api.NotFound):
+			high = middle
+		case err != nil:
+			return nil, err
+		case l.mayHaveGiven(record.ID):
+			return &record, nil
+		default:
+			low, from = binary.BigEndian.Uint64(record.ID[:])>>16+1, record.Position+1
+		}
 	}
 	return nil, nil
 }
