@@ -38,3 +38,15 @@ It reads the whole log first (0.5 s for 128 MiB), because every other validator 
 ## What verify leaves out
 
 Looking an ID up in an unsealed run reads up to 1,024 records, so `weir verify` looks up one record in 256, and checks the structure of every run. Signatures dominate as it is: 89 s of CPU for 1.1 million records.
+
+## A sole voter that is rolled back
+
+A sole voter commits without asking anyone, so a snapshot of its disk starts a second log under the same ID and epoch. Its peers' notes caught that only while its counter was below them. In `TestAForkedSoleVoterIsShownUpByABackupAndByAReplica` it writes alone and is restarted. Before the mend, a replica that held 40 records followed them with 600 of the other log, and `weir backup` did the same and reported success.
+
+Raft takes two entries with one index and term to be the same, and both starts from the snapshot led in the same term. A sole voter now skips up to a million terms at random when it starts again. Every validator compares the last applied entry in a peer's pulse with its own log, and distrusts a peer that differs. A sole voter stops for good, as it also does if the peer is ahead of it. A backup compares the term of its last entry before it copies more. No message or stored format changed. Keeping a list of past runs beside the counter was rejected, since a note can be overwritten or lost and a log cannot.
+
+Three cases remain:
+
+- **Only clients hold the evidence.** They know positions and the epoch, and both logs have the same. A `min_position` beyond the end is refused until the second log has grown that far, but cannot stop the validator, since any reader could send any number. A new epoch at each start would tell them, and would make every restart look like a recovery.
+- **The snapshot includes memory.** The validator then goes on in its old term. It is caught only while a peer or a backup is ahead of it.
+- **The second log has been trimmed past the peer's last entry,** so there is no term to compare.
