@@ -21,8 +21,8 @@ func newTailCommand() *cobra.Command {
 at another from the same position, so no record is missed or repeated.
 
 To resume later, give the next position as --from, and the last record's epoch as
---epoch. The tail stops if a forced recovery has given out again a position before
---from.
+--epoch. The tail stops if a restore or a forced recovery has given out again a
+position before --from.
 
 ` + cli.TimesHelp + `
 With --since, the tail starts at that time. With --until, it ends once the log holds a

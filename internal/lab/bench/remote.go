@@ -2,10 +2,13 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -59,6 +62,23 @@ func (r *run) join(ctx context.Context) error {
 	s.token, s.part = cfg.Token, r.Remote.Part
 	s.register = func(ctx context.Context, gateways []api.NewGateway) error { return register(ctx, cfg, gateways) }
 	return nil
+}
+
+// checkCertificates fails for a target that no gateway would trust. The load would only count
+// its writes as unsent. Other failures may pass, or be what the run is meant to show.
+func checkCertificates(ctx context.Context, targets []*validator) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var checks errgroup.Group
+	for _, target := range targets {
+		checks.Go(func() error {
+			if _, err := target.Call(ctx, api.PathInfo, nil, new(api.Info)); errors.As(err, new(*tls.CertificateVerificationError)) {
+				return err
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
 }
 
 // register keeps trying, since all parts register at once and the cluster

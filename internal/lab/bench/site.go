@@ -109,6 +109,11 @@ func (r *run) route(ctx context.Context) (err error) {
 	if s.direct = len(targets) == 0; s.direct {
 		targets = s.validators.all()
 	}
+	if r.Remote != nil {
+		if err := checkCertificates(ctx, targets); err != nil {
+			return err
+		}
+	}
 	for _, target := range targets {
 		if s.direct && overGRPC {
 			s.endpoints = append(s.endpoints, target.grpc)

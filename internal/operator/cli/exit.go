@@ -35,7 +35,7 @@ const ExitCodes = `Exit codes:
   5    the cluster rejected it; trying again cannot help
   6    not found, or trimmed
   7    the token is missing, wrong or of too low a role
-  8    a forced recovery has changed the log under the command
+  8    a restore or a forced recovery has changed the log under the command
   130  interrupted`
 
 type codedError struct {

@@ -35,7 +35,7 @@ func (s *Start) InPresentEpoch(ctx context.Context, c *client.Client, notes io.W
 		if !s.Rewind {
 			return WithCode(ExitRecovered, s.lost(kept, now))
 		}
-		fmt.Fprintf(notes, "a forced recovery began epoch %d; going back from position %d to %d\n", now, s.From, kept+1)
+		fmt.Fprintf(notes, "a restore or a forced recovery began epoch %d; going back from position %d to %d\n", now, s.From, kept+1)
 		s.From = kept + 1
 	}
 	s.Epoch = now
@@ -44,7 +44,7 @@ func (s *Start) InPresentEpoch(ctx context.Context, c *client.Client, notes io.W
 }
 
 func (s *Start) lost(kept, now uint64) error {
-	text := fmt.Sprintf("a forced recovery began epoch %d, so positions from %d on may hold other records than before.\n"+
+	text := fmt.Sprintf("a restore or a forced recovery began epoch %d, so positions from %d on may hold other records than before.\n"+
 		"Undo what was read there, and go on with --from %[2]d --epoch %[1]d", now, kept+1)
 	if s.Epoch == 0 {
 		text += fmt.Sprintf("\nIf position %d dates from after the recovery, give --from %[1]d --epoch %d", s.From, now)
