@@ -32,6 +32,9 @@ const (
 // On a request of writes it names the epoch that is meant, and a later one gives WrongEpoch.
 const HeaderEpoch = "Weir-Epoch"
 
+// ParamEpoch is HeaderEpoch as a query parameter of writes, which passes a proxy that drops headers.
+const ParamEpoch = "epoch"
+
 // Limits on what a client may send or ask for.
 const (
 	MaxPayloadBytes  = 256 << 10

@@ -18,7 +18,7 @@ security:
 
 paths:
   /v1/write:
-    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/epoch"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/epoch"}, {$ref: "#/components/parameters/epochInQuery"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
     post:
       operationId: write
       summary: Submit one signed write
@@ -37,7 +37,7 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
   /v1/writes:
-    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/epoch"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
+    parameters: [{$ref: "#/components/parameters/log"}, {$ref: "#/components/parameters/epoch"}, {$ref: "#/components/parameters/epochInQuery"}, {$ref: "#/components/parameters/proxy"}, {$ref: "#/components/parameters/outbox"}]
     post:
       operationId: writeBatch
       summary: Submit many signed writes
@@ -333,6 +333,11 @@ components:
       name: Weir-Epoch
       in: header
       description: The epoch that the writes are meant for. A validator in a later one answers 503 with the reason wrong_epoch.
+      schema: {type: integer, minimum: 1}
+    epochInQuery:
+      name: epoch
+      in: query
+      description: The same as Weir-Epoch, for a proxy that drops headers.
       schema: {type: integer, minimum: 1}
     outbox:
       name: Weir-Outbox

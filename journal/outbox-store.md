@@ -41,7 +41,19 @@ Few callers wait for the sync, and lose a fifth. The likely cause is that two gr
 | Each gateway's newest ID in replicated state | Not built. It costs every commit, and a second writer would hide the ID. |
 | A search of the log for a later ID with the folder's tag | Kept. The ID index's watermarks nearly always show that there is none, with no read. |
 
-A new, empty folder is not held back although the log has IDs from an earlier one, because two outboxes may share a gateway's name.
+## An empty mount point
+
+A new folder where a disk failed to mount would pay repeated references again, and it knows nothing of the folder that it hides.
+
+| Hold a new folder if the log has | Verdict |
+| --- | --- |
+| An ID with a tag made from its host name and path | Built first. It missed a container's new host name, and a folder that had been moved there. |
+| An ID of any outbox of the gateway | Not built. It is the safest, but release 0.2.0 let two processes write as one gateway, and every second outbox would be held. |
+| An ID that was given at the same path | Kept. A failed mount cannot change the path. Two bytes of each ID stand for the present one, and the folder's tag is random again. |
+
+The price is that a gateway's second outbox at the same path on another host is held once. Nothing tells it from a container that has lost its volume. The first outbox is never held for the second, because only a folder that starts empty goes by the path.
+
+The search used to end after the gateway's 16 oldest IDs, which missed a folder that had been moved after more transfers than that. It now goes on to the newest ID by halving the span of dates, in at most 48 more lookups. It still misses a folder that has had no transfer accepted and committed since it was moved or upgraded, one whose records have all been trimmed, and perhaps one that another writer has outlasted.
 
 ## Wrong clocks
 
@@ -91,7 +103,7 @@ The third command kills the outbox or cuts its power 100 times under load, kills
 `test/outbox` was written from the manual, before its author had read the package. It runs the real daemon, built with a `time.Now` that a file can shift, on a small disk of its own and behind a proxy that lies, stalls and drops headers. Release 0.2.0 failed all four seeds that it was given, by starting without its store or not noticing an old copy. In this store's files it found no fault. What the checks from outside found lies where IDs are forgotten:
 
 - **A paced outbox did not send its oldest first.** The drill of `test/blackbox` ended with 289 of 179,641 transfers `too_old` and not in the log. The sixteen calls took turns at the pace, a kill put them all in doubt, and the log then forgot a later ID. Calls now wait in the order of their IDs. In simulated time the most that one transfer overtook fell from 2,133 to 256, which is the opening burst. The order is not every gateway's default, because a long call would then hold back a short one. What is in flight at a kill can still become `too_old`.
-- **`too_old` is final only within its epoch.** A proxy held a request while the outbox timed out, was told that the ID had never committed and never would, and renewed it. A restore then undid the trim, the request arrived, and both IDs committed. Writes now name their epoch, and a later one refuses them. Runs aimed at this doubled transfers in 14 of 24 seeds before, and in none after. Never renewing a transfer that was in doubt would also have done, but would strand transfers after an ordinary kill. The epoch travels in a header, since older validators refuse unknown fields. So a proxy that drops it must not hold requests across a restore, and the test's does not.
+- **`too_old` is final only within its epoch.** A proxy held a request while the outbox timed out, was told that the ID had never committed and never would, and renewed it. A restore then undid the trim, the request arrived, and both IDs committed. Writes now name their epoch, and a later one refuses them. Runs aimed at this doubled transfers in 14 of 24 seeds before, and in none after. Never renewing a transfer that was in doubt would also have done, but would strand transfers after an ordinary kill. Older validators refuse unknown fields of JSON, so the epoch first travelled in a header alone. Behind a proxy that dropped `Weir-*` headers, both clients then committed a write in an epoch that it was not meant for. It now travels in the query too, which older validators ignore on writes, and over gRPC in the message. The test's proxy holds requests across a restore whether or not it drops headers.
 - **A restore sent `too_old` transfers again,** although the merchant may by then have put them under new references. They now stay `too_old` unless the restored log holds them.
 - **A store that had lost changes forgot which IDs it had renewed,** and paid those again under their first IDs once its notice was deleted. It now asks the log for each renewed ID first. An old copy whose later IDs were all renewed is still not noticed.
 - **A trim can hide a salvage's disorder.** The outbox learns that a later transfer survived only by sending it again. If the log has forgotten it by then, it becomes `too_old`, and `out_of_order` stays empty.

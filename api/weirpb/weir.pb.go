@@ -374,8 +374,10 @@ func (x *Write) GetOutboxOldestMs() uint32 {
 type WriteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any number that the client likes. The answer repeats it.
-	Tag           uint64   `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Tag    uint64   `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Writes []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// If set, a validator in a later epoch refuses the writes as wrong_epoch.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,13 @@ func (x *WriteRequest) GetWrites() []*Write {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type OrderedWriteRequest struct {
@@ -1434,10 +1443,11 @@ const file_weir_proto_rawDesc = "" +
 	"keyVersion\x12*\n" +
 	"\x0eoutbox_waiting\x18\x06 \x01(\rH\x00R\routboxWaiting\x88\x01\x01\x12(\n" +
 	"\x10outbox_oldest_ms\x18\a \x01(\rR\x0eoutboxOldestMsB\x11\n" +
-	"\x0f_outbox_waiting\"H\n" +
+	"\x0f_outbox_waiting\"^\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
-	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\"\x99\x01\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x99\x01\n" +
 	"\x13OrderedWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\x12\x1a\n" +

@@ -2,32 +2,27 @@ package grpctransport
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"strconv"
 	"sync"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/client"
 )
 
 // streamHolder keeps one write stream open, and replaces it once it breaks.
 type streamHolder struct {
 	mu      sync.Mutex
 	current *stream
-	epoch   string // that it names
 }
 
-// get takes the log to name, which is the same for all of a client's writes, and the epoch.
-func (h *streamHolder) get(weir weirpb.WeirClient, log, epoch string) *stream {
+// get takes the log to name, which is the same for all of a client's writes.
+func (h *streamHolder) get(weir weirpb.WeirClient, log string) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.current != nil && h.epoch != epoch {
-		h.current.fail(errors.New("the client is in another epoch"))
-	}
 	if h.current == nil || h.current.ctx.Err() != nil {
-		h.current, h.epoch = openStream(weir, log, epoch), epoch
+		h.current = openStream(weir, log)
 	}
 	return h.current
 }
@@ -44,8 +39,8 @@ type stream struct {
 	waiting map[uint64]chan *weirpb.WriteResponse
 }
 
-func openStream(weir weirpb.WeirClient, log, epoch string) *stream {
-	ctx, fail := context.WithCancelCause(metadata.AppendToOutgoingContext(naming(context.Background(), log), api.HeaderEpoch, epoch))
+func openStream(weir weirpb.WeirClient, log string) *stream {
+	ctx, fail := context.WithCancelCause(naming(context.Background(), log))
 	s := &stream{
 		ctx:      ctx,
 		fail:     fail,
@@ -91,6 +86,7 @@ func (s *stream) exchange(ctx context.Context, writes []api.Write) (*weirpb.Writ
 	tag, answered := s.expect()
 	defer s.forget(tag)
 	request := weirpb.FromWrites(tag, writes)
+	request.Epoch, _ = strconv.ParseUint(client.EpochOf(ctx), 10, 64) // zero for none
 	for requests := s.requests; ; {
 		select {
 		case requests <- request:

@@ -126,7 +126,7 @@ func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result
 	if err := t.connect(ctx); err != nil {
 		return nil, 0, err
 	}
-	answer, err := t.writes.get(t.weir, client.LogOf(ctx), client.EpochOf(ctx)).exchange(ctx, writes)
+	answer, err := t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, writes)
 	if err != nil {
 		return nil, 0, err
 	}

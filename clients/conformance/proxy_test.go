@@ -91,6 +91,7 @@ func recoveryBehindAProxyThatDropsHeaders(f *fixture) {
 	writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)})
 	reader.want(epochRose, request{Op: opRead, From: 3})
 	asker.want(epochRose, request{Op: opLookup, ID: lost[0].ID})
+	f.wantLog(kept) // a request that was meant for the old epoch commits nothing
 }
 
 func proxyWithASizeLimit(f *fixture) {

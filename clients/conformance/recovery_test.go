@@ -5,8 +5,10 @@ package conformance
 import (
 	"os/exec"
 	"slices"
+	"testing"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
@@ -33,10 +35,18 @@ func (f *fixture) saveLog() (recover func()) {
 	}
 }
 
-func resendAfterRecovery(f *fixture) {
+func resendAfterRecovery(f *fixture) { resendThrough(f, request{}) }
+
+func TestAWriteSentAgainAfterARecoveryOverGRPC(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newGoDriver, cluster.Options{Validators: 1, GRPC: true}, client.GenerateKey())
+	resendThrough(f, request{GRPC: f.cluster.GRPCAddrs()})
+}
+
+func resendThrough(f *fixture, way request) {
 	kept := f.open(request{}).write(transfers(2)...)
 	forceRecovery := f.saveLog()
-	s := f.open(request{})
+	s := f.open(way)
 	lost := s.write(transfers(2)...)
 	forceRecovery()
 	others := f.open(request{}).write(transfers(3)...)

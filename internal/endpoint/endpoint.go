@@ -209,6 +209,9 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	}
 	if epoch := EpochOf(ctx); epoch != "" {
 		request.Header.Set(api.HeaderEpoch, epoch)
+		if target == api.PathWrites { // in both ways, since a proxy may drop either
+			request.URL.RawQuery = api.ParamEpoch + "=" + epoch
+		}
 	}
 	if report := outboxOf(ctx); report.Given {
 		request.Header.Set(api.HeaderOutbox, string(report.AppendHeader(nil)))

@@ -96,7 +96,6 @@ func (s *site) restore() {
 		must(s.t, s.cluster.Wipe(0, 1, 2))
 		s.proxy.mute.Store(false)
 		s.run(args...)
-		s.proxy.restarts.Add(1)
 		must(s.t, s.cluster.Restart(0, 1, 2))
 		s.readLog()
 		if again = s.random.IntN(3) == 0; again {

@@ -31,8 +31,7 @@ type proxy struct {
 	server     *http.Server
 	transport  http.Transport
 	mischief   atomic.Pointer[mischief]
-	mute       atomic.Bool  // passes on no answer
-	restarts   atomic.Int64 // of the cluster, in a new epoch
+	mute       atomic.Bool // passes on no answer
 }
 
 func (p *proxy) listen() {
@@ -72,10 +71,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		maps.DeleteFunc(h, func(name string, _ []string) bool { return m.bare && strings.HasPrefix(name, "Weir-") })
 		return h
 	}
-	restarts := p.restarts.Load()
-	if dally(); m.bare && p.restarts.Load() != restarts { // only a header can keep it out of the new epoch
-		panic(http.ErrAbortHandler)
-	}
+	dally()
 	ctx, cancel := context.WithTimeout(p.t.Context(), patience) // a request goes on though its sender has left
 	defer cancel()
 	out := r.Clone(ctx)

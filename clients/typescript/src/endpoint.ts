@@ -123,6 +123,7 @@ export class Endpoint {
   #send({ path, query = {}, body, token, logId, epoch, outbox, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
     const url = new URL(this.#base + path);
     for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
+    if (epoch) url.searchParams.set("epoch", String(epoch)); // beside the header, since a proxy may drop either
     const headers: http.OutgoingHttpHeaders = {};
     if (token) headers["Authorization"] = `Bearer ${token}`;
     if (logId) headers["Weir-Log"] = logId;

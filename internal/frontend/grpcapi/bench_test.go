@@ -58,7 +58,7 @@ func BenchmarkParse1000(b *testing.B) {
 	b.Run("handwritten", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			_, n, err := surveyRequest(message)
+			_, _, n, err := surveyRequest(message)
 			check(b, err)
 			parseRequest(message, n).Release()
 		}

@@ -21,6 +21,13 @@ func namedLog(ctx context.Context) service.Named {
 // its log after the stream has opened.
 func (c *call) checkLog(writes bool) *api.Error { return service.CheckLog(c.svc, c.log, writes) }
 
+func (c *call) checkWrites(r request) *api.Error {
+	if cause := c.checkLog(true); cause != nil || r.epoch == 0 {
+		return cause
+	}
+	return service.CheckEpoch(c.svc, r.epoch)
+}
+
 // epoch is zero for a caller that means another log, to whom it would look like a recovery.
 func (c *call) epoch() uint64 {
 	if c.checkLog(false) != nil {

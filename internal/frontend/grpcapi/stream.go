@@ -97,7 +97,7 @@ func (w *writeStream) receive() {
 
 // take queues r for a worker, or says why it cannot.
 func (w *writeStream) take(r request) *api.Error {
-	if cause := w.checkLog(true); cause != nil {
+	if cause := w.checkWrites(r); cause != nil {
 		return cause
 	}
 	now := time.Now()

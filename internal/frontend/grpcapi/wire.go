@@ -16,9 +16,9 @@ import (
 
 // The field numbers of weir.proto. Tests hold this file to the generated code.
 const (
-	requestTag, requestWrites = 1, 2
+	requestTag, requestWrites, requestEpoch = 1, 2, 5
 	// An OrderedWriteRequest has these as well.
-	orderSequence, orderOffset, orderEpoch = 3, 4, 5
+	orderSequence, orderOffset = 3, 4
 
 	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion = 1, 2, 3, 4, 5
 	writeOutboxWaiting, writeOutboxOldest                                = 6, 7
@@ -39,24 +39,26 @@ const (
 
 var errNotProtobuf = api.Errorf(api.Malformed, "the message is not valid protobuf")
 
-// surveyRequest finds a WriteRequest's tag and counts its writes, which is all
+// surveyRequest finds a WriteRequest's tag and epoch and counts its writes, which is all
 // that a refusal needs.
-func surveyRequest(message []byte) (tag uint64, writes int, err error) {
+func surveyRequest(message []byte) (tag, epoch uint64, writes int, err error) {
 	f := protofields.Scanner{Rest: message}
 	for f.Next() {
 		switch {
 		case f.IsVarint(requestTag):
 			tag = f.Varint
+		case f.IsVarint(requestEpoch):
+			epoch = f.Varint
 		case f.IsBytes(requestWrites):
 			if writes++; writes > api.MaxRequestWrites {
-				return 0, 0, submit.ErrTooMany
+				return 0, 0, 0, submit.ErrTooMany
 			}
 		}
 	}
 	if f.Broken {
-		return 0, 0, errNotProtobuf
+		return 0, 0, 0, errNotProtobuf
 	}
-	return tag, writes, nil
+	return tag, epoch, writes, nil
 }
 
 // parseRequest parses a message that surveyRequest has passed. The writes point
@@ -82,7 +84,7 @@ func parseOrder(message []byte) (order *api.Order, cause *api.Error) {
 			order.Sequence, cause = weirpb.ParseID("sequence", f.Bytes)
 		case f.IsVarint(orderOffset):
 			order.Offset = uint32(f.Varint)
-		case f.IsVarint(orderEpoch):
+		case f.IsVarint(requestEpoch):
 			order.Epoch = f.Varint
 		}
 	}

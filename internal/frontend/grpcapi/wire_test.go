@@ -28,7 +28,7 @@ func FuzzParseRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var want weirpb.WriteRequest
 		valid := proto.Unmarshal(message, &want) == nil
-		tag, n, err := surveyRequest(message)
+		tag, epoch, n, err := surveyRequest(message)
 		if err != nil {
 			if valid && !errors.Is(err, submit.ErrTooMany) {
 				t.Fatalf("a valid message failed: %v", err)
@@ -40,7 +40,7 @@ func FuzzParseRequest(f *testing.F) {
 		if !valid {
 			return // one bad write spoils the message for the generated code only
 		}
-		if tag != want.GetTag() || len(batch.Writes) != len(want.GetWrites()) {
+		if tag != want.GetTag() || epoch != want.GetEpoch() || len(batch.Writes) != len(want.GetWrites()) {
 			t.Fatalf("got tag %d and %d writes for %v", tag, len(batch.Writes), &want)
 		}
 		for i, w := range want.GetWrites() {

@@ -14,6 +14,7 @@ type request struct {
 	// message is a pooled buffer, until the service is finished with the writes.
 	message *[]byte
 	tag     uint64
+	epoch   uint64 // zero if it names none
 	writes  int
 }
 
@@ -22,12 +23,12 @@ func (c *call) receiveWrites(raw *rawMessage) (request, error) {
 		return request{}, err
 	}
 	c.link.measure(func(m *meter) { m.add(c.metered, &c.metered.untaken, -(prefixBytes + len(*raw.bytes))) })
-	tag, writes, err := surveyRequest(*raw.bytes)
+	tag, epoch, writes, err := surveyRequest(*raw.bytes)
 	if err != nil {
 		limits.PutBuffer(raw.bytes)
 		return request{}, err
 	}
-	return request{raw.bytes, tag, writes}, nil
+	return request{raw.bytes, tag, epoch, writes}, nil
 }
 
 // receiveOnly takes in the request of a call that has one.
@@ -67,12 +68,13 @@ func (c *call) writeOrdered() error {
 		limits.PutBuffer(r.message)
 		return cause
 	}
+	r.epoch = 0 // the ingress judges an order's
 	return c.submit(r, order)
 }
 
 // submit answers a call of one request.
 func (c *call) submit(r request, order *api.Order) error {
-	if cause := c.checkLog(true); cause != nil {
+	if cause := c.checkWrites(r); cause != nil {
 		limits.PutBuffer(r.message)
 		return c.refuse(r, cause)
 	}

@@ -252,6 +252,11 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 			return cause
 		}
 	}
+	if r.writes {
+		if cause := service.CheckLog(s.svc, service.Named{Epoch: ctx.QueryArgs().Peek(api.ParamEpoch)}, true); cause != nil {
+			return cause
+		}
+	}
 	if r.role == "" {
 		return nil
 	}

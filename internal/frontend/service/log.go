@@ -31,10 +31,16 @@ func CheckLog(svc Service, named Named, writes bool) *api.Error {
 	if cause := checkLogID(svc, named.Log, writes); cause != nil || !writes || len(named.Epoch) == 0 {
 		return cause
 	}
-	switch epoch, err := strconv.ParseUint(string(named.Epoch), 10, 64); {
-	case err != nil:
+	epoch, err := strconv.ParseUint(string(named.Epoch), 10, 64)
+	if err != nil {
 		return errBadEpoch
-	case epoch < svc.Info().Epoch:
+	}
+	return CheckEpoch(svc, epoch)
+}
+
+// CheckEpoch turns away writes that are meant for an earlier epoch.
+func CheckEpoch(svc Service, epoch uint64) *api.Error {
+	if epoch < svc.Info().Epoch {
 		return errWrongEpoch
 	}
 	return nil
