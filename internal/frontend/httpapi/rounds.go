@@ -23,7 +23,7 @@ const (
 type Cores interface {
 	// Yield returns once what else was ready has had the chance to run.
 	Yield()
-	// Behind is told at each round how long its first request has waited.
+	// Behind is told at each round how long the oldest request has waited.
 	Behind(wait time.Duration)
 	// Accepted is told how long each new connection waited for that, even if its client has given up.
 	Accepted(wait time.Duration)
@@ -39,9 +39,10 @@ type Cores interface {
 type rounds struct {
 	server *Server
 	set    *sockets.Set[*client]
-	// queue is the connections that have something to read, oldest first.
-	queue []*client
-	// seated is how many of them have come from fasthttp with a request since the last poll.
+	queue queue
+	// taken is the part of it that the present round reads.
+	taken []*client
+	// seated is how many connections have come from fasthttp with a request since the last poll.
 	seated int
 	// desks is one for each core that a round has used.
 	desks    []*desk
@@ -223,15 +224,13 @@ func (r *rounds) read(now time.Time) {
 	if len(r.queue) == 0 {
 		return
 	}
-	taken := r.queue[:min(len(r.queue), groupSize*r.coresFor(len(r.queue)))]
 	if r.server.Cores != nil {
-		r.server.Cores.Behind(now.Sub(taken[0].since))
+		r.server.Cores.Behind(now.Sub(r.queue[0].since))
 	}
-	r.share(taken, (*desk).submit)
-	r.settle(taken, now)
-	left := copy(r.queue, r.queue[len(taken):])
-	clear(r.queue[left:])
-	r.queue = r.queue[:left]
+	r.taken = r.queue.take(r.taken[:0], groupSize*r.coresFor(len(r.queue)), now, r.end)
+	r.share(r.taken, (*desk).submit)
+	r.settle(r.taken, now)
+	clear(r.taken)
 }
 
 // coresFor uses another core only for a whole group, since waking one is costly.
