@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -49,5 +50,21 @@ func TestForgeriesThatOutrunTheCoresDoNot(t *testing.T) {
 	report := overrun(t, func(n int) bool { return n%11 != 10 })
 	if report.Fullness > 0.5 || report.StarvedBytes > report.WantedBytes/4 {
 		t.Errorf("the leader was told of a fullness of %v, and %d of %d bytes starved", report.Fullness, report.StarvedBytes, report.WantedBytes)
+	}
+}
+
+func TestOnlyTheGenuinePartOfAWaitForTheCoresIsReported(t *testing.T) {
+	r := newRigWith(t, api.Ed25519, 1000)
+	r.CoreWait = func() time.Duration { return time.Second }
+	r.RunChecks = func(claims []*signature.Claim, _ bool) float64 {
+		signature.Check(claims)
+		return 0
+	}
+	for n := range 200 {
+		r.write(func(w *api.Write) { w.Signature[0] += byte(n % 10) })
+	}
+	r.advance(0)
+	if wait := r.sent[len(r.sent)-1].Forward.CoreWaitMicros; wait < 90_000 || wait > 110_000 {
+		t.Errorf("with nine forgeries in ten, a wait of a second was reported as %d µs", wait)
 	}
 }
