@@ -47,6 +47,8 @@ type conn struct {
 	busy      bool // from a whole request until its answer
 	wantsBody bool // the request is not a HEAD
 	closing   bool // once unsent has gone
+	// leftAt is set if it has closed, and that upstream's answer is to be thrown away.
+	leftAt *upstream
 
 	// A trunk has calls, by tag. Each is a client for one request, on the trunk's socket.
 	calls map[uint32]*conn

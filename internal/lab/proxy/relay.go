@@ -77,12 +77,15 @@ func (l *loop) takeAnswer(b *conn, data []byte) {
 
 // answer ends a client's request. The caller then moves it on with takeRequests.
 func (l *loop) answer(c *conn, message []byte, thenClose bool) {
-	if c.trunk != nil {
+	switch {
+	case c.leftAt != nil:
+		c.leftAt.abandoned--
+	case c.trunk != nil:
 		l.answerCall(c, message)
-		return
+	default:
+		l.write(c, message)
+		c.peer, c.busy, c.closing = nil, false, thenClose
 	}
-	l.write(c, message)
-	c.peer, c.busy, c.closing = nil, false, thenClose
 }
 
 // fail answers 502. The answer has a body, so after a HEAD nothing may follow it.
@@ -90,15 +93,19 @@ func (l *loop) fail(c *conn, why error) {
 	l.answer(c, failure(http.StatusBadGateway, why), !c.wantsBody)
 }
 
-// drop closes a connection and ends its request. A client that leaves takes its
-// upstream connection along, so a stalled upstream holds no more than there are clients.
+// drop closes a connection and ends its request. A client that leaves takes its upstream
+// connection along, unless others wait for one. They may be about to give up too, and if
+// each cost a connection, their queue would never shorten. nginx and HAProxy keep it as well.
 func (l *loop) drop(c *conn, why error) {
 	for _, call := range c.calls {
 		l.drop(call, why)
 	}
-	peer, u := c.peer, c.upstream
+	peer, u, wantsBody := c.peer, c.upstream, c.wantsBody
 	l.close(c)
 	switch {
+	case u == nil && peer != nil && len(peer.upstream.waiting) > 0 && peer.upstream.abandoned < maxAbandoned:
+		c.leftAt, c.wantsBody = peer.upstream, wantsBody
+		c.leftAt.abandoned++
 	case u == nil && peer != nil:
 		l.close(peer)
 	case u != nil && peer != nil:

@@ -21,14 +21,14 @@ const (
 	// outFor is how long one is left alone after it said that another would do better.
 	outFor = time.Second
 	// longWait is how long a request may wait for a connection before later ones go elsewhere.
-	// A queue as old as the clients' timeout would never end: each request that left it
-	// would be given up at once, and take its new connection along.
 	longWait = 100 * time.Millisecond
 	// maxDials bounds one loop's dials in progress to one upstream. A dial costs
 	// several requests' worth of CPU at both ends. With no bound, one stall sets
 	// off thousands, which delay every answer, which calls for more.
 	maxDials = 2
 	maxIdle  = 2048
+	// maxAbandoned bounds the connections that a stalled upstream holds for clients that have left.
+	maxAbandoned = 512
 )
 
 // upstream is one loop's pool of connections to one validator. The loop reads
@@ -38,6 +38,7 @@ type upstream struct {
 	idle      []*conn  // the last one used is used next, while it is in the CPU's cache
 	waiting   []waiter // oldest first, at most one for each client
 	dialing   int
+	abandoned int // connections whose clients have left
 	skipUntil time.Time
 	outUntil  time.Time // zero while it is in the rotation
 }
