@@ -39,7 +39,7 @@ type Cores interface {
 type rounds struct {
 	server *Server
 	set    *sockets.Set[*client]
-	queue queue
+	queue  queue
 	// taken is the part of it that the present round reads.
 	taken []*client
 	// seated is how many connections have come from fasthttp with a request since the last poll.
