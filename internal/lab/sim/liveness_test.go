@@ -53,15 +53,19 @@ func TestAVoterIsServedAfterItsWriteBecameTooOld(t *testing.T) {
 		retention := api.Retention{MaxSeconds: 1, RememberIDSeconds: new(int64(0))}
 		w.insist(&api.Command{SetRetention: retention.Change()})
 		w.await("the retention is set", w.operator.busy)
-		w.awaitServiceOf(w.machines...)
-		w.cut(followers[:1], without(w.machines, followers[0]), w.now+10*time.Second, wire.Control, wire.Bulk)
-		// The load has IDs forgotten on disk. The restarts drop the filters that still show the write to be new.
-		w.after(time.Second, func() { w.startLoad(w.now + 2*time.Second) })
-		for _, m := range without(w.machines, followers[0]) {
-			w.after(8*time.Second, func() { m.kill(); m.start() })
+		// About half of the rounds hit the mark.
+		missed := func() bool { return w.report.Reached["probe overtaken by a forgotten one"] == 0 }
+		for round := 0; round < 20 && missed(); round++ {
+			w.awaitServiceOf(w.machines...)
+			w.cut(followers[:1], without(w.machines, followers[0]), w.now+10*time.Second, wire.Control, wire.Bulk)
+			// The load has IDs forgotten on disk. The restarts drop the filters that still show the write to be new.
+			w.after(time.Second, func() { w.startLoad(w.now + 2*time.Second) })
+			for _, m := range without(w.machines, followers[0]) {
+				w.after(8*time.Second, func() { m.kill(); m.start() })
+			}
+			w.awaitServiceOf(followers[0], leader)
 		}
-		w.awaitServiceOf(followers[0], leader)
-		if w.report.Reached["probe overtaken by a forgotten one"] == 0 {
+		if missed() {
 			w.failf("the schedule missed its mark: no probe was too old")
 		}
 	})
