@@ -39,6 +39,9 @@ var faults = []fault{
 		w.onPaths(victims, w.machines, disturb)
 		w.onPaths(w.machines, victims, disturb)
 	}},
+	{"thin links", func(w *world, victims []*machine, until time.Duration) {
+		w.thin(victims, pick(w.random, 1<<10, 16<<10), until)
+	}},
 	{"closed links", eachRunning(func(p *process, _ time.Duration) {
 		for _, peer := range p.others(nil) {
 			p.sockets[peer.number].close()

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
@@ -19,6 +20,10 @@ type path struct {
 	// A cut loses what is sent on a lane. A stall delivers it afterwards, as TCP does.
 	cutUntil   [2]time.Duration
 	stallUntil time.Duration
+
+	// While a path is thin, its bulk lane queues. Its control lane does not, so no silence gives it away.
+	thinUntil      time.Duration
+	bytesPerSecond int
 
 	noiseUntil time.Duration
 	noise      noise
@@ -128,6 +133,12 @@ func (p *process) Send(peer string, lane wire.Lane, m *wire.Message) {
 	if p.plan.distant[p.number] != p.plan.distant[to.number] {
 		arrival += detour
 	}
+	if start := max(arrival, s.lastArrival[lane]); lane == wire.Bulk && start < path.thinUntil {
+		arrival = min(start+time.Duration(proto.Size(m))*time.Second/time.Duration(path.bytesPerSecond), path.thinUntil)
+		for at := start + transport.TrickleEvery; at < arrival; at += transport.TrickleEvery {
+			p.at(at, func() { s.far.receive(lane, &wire.Message{}) })
+		}
+	}
 	noisy := p.now < path.noiseUntil
 	if noisy {
 		if p.chance(path.noise.loss) {
@@ -173,6 +184,13 @@ func (w *world) separate(group []*machine, until time.Duration) {
 	rest := without(w.machines, group...)
 	w.cut(group, rest, until, wire.Control, wire.Bulk)
 	w.cut(rest, group, until, wire.Control, wire.Bulk)
+}
+
+// thin caps each path to and from a group.
+func (w *world) thin(group []*machine, bytesPerSecond int, until time.Duration) {
+	narrow := func(p *path) { p.bytesPerSecond, p.thinUntil = bytesPerSecond, until }
+	w.onPaths(group, w.machines, narrow)
+	w.onPaths(w.machines, group, narrow)
 }
 
 func (w *world) onPaths(senders, receivers []*machine, change func(*path)) {

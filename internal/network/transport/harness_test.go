@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,10 +55,20 @@ type end struct {
 	*Transport[message]
 	t      testing.TB
 	events chan Event[message]
+	// trickles counts the empty messages, which are left out of events.
+	trickles atomic.Int64
 }
 
 func listen(t testing.TB, ca *pki.Authority, name string, deliver func(Event[message])) *Transport[message] {
-	return listenAt(t, ca, name, anyPort, deliver)
+	return listenAt(t, ca, name, anyPort, func(event Event[message]) {
+		if !isTrickle(event) {
+			deliver(event)
+		}
+	})
+}
+
+func isTrickle(event Event[message]) bool {
+	return event.Kind == Received && len(event.Message.Value) == 0
 }
 
 func listenAt(t testing.TB, ca *pki.Authority, name, address string, deliver func(Event[message])) *Transport[message] {
@@ -85,6 +96,10 @@ func newEndAt(t testing.TB, ca *pki.Authority, name, address string) *end {
 		}
 		up[event.Peer] = event.Kind != Down
 		mu.Unlock()
+		if isTrickle(event) {
+			e.trickles.Add(1)
+			return
+		}
 		select {
 		case e.events <- event:
 		case <-t.Context().Done():

@@ -130,8 +130,10 @@ func (l *link[M]) run(newMessage func() M, receive func(wire.Lane, M)) error {
 }
 
 func (l *link[M]) readLoop(lane wire.Lane, newMessage func() M, receive func(wire.Lane, M)) error {
-	frames := frameReader{from: l.conns[lane]}
+	frames, arrivals := frameReader{from: l.conns[lane]}, &l.conns[lane].socket.arrivals
+	arrivals.trickle = func() { receive(lane, newMessage()) }
 	for l.ctx.Err() == nil {
+		arrivals.since = time.Time{}
 		m := newMessage()
 		if err := frames.read(m); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"sync"
+	"time"
 )
 
 // socketBytes is about the most that one system call reads or writes.
@@ -13,7 +14,8 @@ const socketBytes = 256 << 10
 // Its buffers come only once the connection is part of a link.
 type socket struct {
 	cappedConn
-	in io.Reader
+	in       io.Reader
+	arrivals arrivals
 
 	mu       sync.Mutex // TLS also writes from the reading goroutine, to send an alert
 	buffered bool
@@ -24,7 +26,30 @@ type socket struct {
 func (s *socket) buffer() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.in, s.buffered = bufio.NewReaderSize(s.cappedConn, socketBytes), true
+	s.arrivals.from = s.cappedConn
+	s.in, s.buffered = bufio.NewReaderSize(&s.arrivals, socketBytes), true
+}
+
+// TrickleEvery is how often an empty message is delivered while a slow one is coming in.
+// Otherwise a thin link would pass for a dead one, and never get a large message across.
+const TrickleEvery = 200 * time.Millisecond
+
+// arrivals reports that bytes are coming, when they have long made no whole message.
+type arrivals struct {
+	from    io.Reader
+	trickle func()
+	since   time.Time // zero between messages
+}
+
+func (a *arrivals) Read(p []byte) (int, error) {
+	n, err := a.from.Read(p)
+	if now := time.Now(); a.since.IsZero() {
+		a.since = now
+	} else if n > 0 && now.Sub(a.since) >= TrickleEvery {
+		a.since = now
+		a.trickle()
+	}
+	return n, err
 }
 
 func (s *socket) Read(p []byte) (int, error) { return s.in.Read(p) }

@@ -33,7 +33,8 @@ const (
 )
 
 // Event is one thing that happened on the link to Peer. Lane and Message are
-// set for Received, and the message then belongs to the consumer.
+// set for Received, and the message then belongs to the consumer. It may be
+// an empty one that nobody sent; see TrickleEvery.
 type Event[M proto.Message] struct {
 	Peer    string
 	Kind    EventKind

@@ -157,6 +157,15 @@ func TestASlowedLinkIsNeverEarly(t *testing.T) {
 	}
 }
 
+func TestASlowMessageIsHeardBeforeItIsWhole(t *testing.T) {
+	a, b := linked(t, must(pki.NewAuthority()))
+	a.SetFaults(Faults{BytesPerSecond: 20_000})
+	a.Send("b", wire.Bulk, numbered(1, 26_000))
+	if b.expectNumber(1); b.trickles.Load() == 0 {
+		t.Error("the lane was silent for a second")
+	}
+}
+
 func TestMuteIsOneWayAndLeavesNoGap(t *testing.T) {
 	a, b := linked(t, must(pki.NewAuthority()))
 	a.SetFaults(Faults{Mute: []string{"b"}})

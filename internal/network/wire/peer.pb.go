@@ -449,6 +449,7 @@ type Pulse struct {
 	WantsIn         bool                   `protobuf:"varint,10,opt,name=wants_in,json=wantsIn,proto3" json:"wants_in,omitempty"` // its Raft ID is new, and not yet in the roster
 	Term            uint64                 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	ResignedTerm    uint64                 `protobuf:"varint,12,opt,name=resigned_term,json=resignedTerm,proto3" json:"resigned_term,omitempty"` // the last term in which it stopped leading
+	LaggingTerm     uint64                 `protobuf:"varint,27,opt,name=lagging_term,json=laggingTerm,proto3" json:"lagging_term,omitempty"`    // the term of a leader whose bulk lane to it lags now
 	CanLead         bool                   `protobuf:"varint,13,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	Unfit           bool                   `protobuf:"varint,14,opt,name=unfit,proto3" json:"unfit,omitempty"`   // it would rather not lead
 	Links           uint32                 `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`   // voters that it can reach
@@ -588,6 +589,13 @@ func (x *Pulse) GetTerm() uint64 {
 func (x *Pulse) GetResignedTerm() uint64 {
 	if x != nil {
 		return x.ResignedTerm
+	}
+	return 0
+}
+
+func (x *Pulse) GetLaggingTerm() uint64 {
+	if x != nil {
+		return x.LaggingTerm
 	}
 	return 0
 }
@@ -1920,7 +1928,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
-	"echoMicros\"\xbc\a\n" +
+	"echoMicros\"\xdf\a\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -1936,7 +1944,8 @@ const file_peer_proto_rawDesc = "" +
 	"\bwants_in\x18\n" +
 	" \x01(\bR\awantsIn\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12#\n" +
-	"\rresigned_term\x18\f \x01(\x04R\fresignedTerm\x12\x19\n" +
+	"\rresigned_term\x18\f \x01(\x04R\fresignedTerm\x12!\n" +
+	"\flagging_term\x18\x1b \x01(\x04R\vlaggingTerm\x12\x19\n" +
 	"\bcan_lead\x18\r \x01(\bR\acanLead\x12\x14\n" +
 	"\x05unfit\x18\x0e \x01(\bR\x05unfit\x12\x14\n" +
 	"\x05links\x18\x0f \x01(\rR\x05links\x12\x16\n" +

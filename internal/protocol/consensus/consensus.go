@@ -78,9 +78,12 @@ type Raft struct {
 
 	// toldCommit is the commit index in Raft's last append to each follower.
 	toldCommit map[uint64]uint64
+	// sentAfter is the term of the last append with entries to each follower, and the index before them.
+	sentAfter map[uint64]record.Mark
 
 	election election
 	silences silences
+	thin     thinLinks
 	reads    reads
 }
 
@@ -89,7 +92,7 @@ func Start(o Options) (*Raft, error) {
 	w, now := o.Writer, o.Writer.now()
 	hard := w.State()
 	r := &Raft{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
-	r.candidates, r.toldCommit = map[string]record.Mark{}, map[uint64]uint64{}
+	r.candidates, r.toldCommit, r.sentAfter = map[string]record.Mark{}, map[uint64]uint64{}, map[uint64]record.Mark{}
 	r.storage = &storage{
 		log: w.log, host: w.host, now: w.now, conf: o.Conf,
 		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
@@ -329,8 +332,13 @@ func (r *Raft) deliver(m *raftpb.Message) {
 		if r.onlyNewsOfCommit(m) {
 			return
 		}
+		if r.repeatsProbe(m) {
+			m.Entries = nil
+		}
 		m.Entries = readableAt(peer.Pulse.Reads(), m.Entries)
 		r.spread.Send(r.Writer.now(), peer.Name, m)
+	case m.GetType() == raftpb.MsgPreVote:
+		r.sendPreVote(r.Writer.now(), peer, m)
 	default:
 		r.Peers.Send(peer.Name, wire.Control, &wire.Message{Raft: m})
 	}
@@ -343,6 +351,23 @@ func (r *Raft) onlyNewsOfCommit(m *raftpb.Message) bool {
 	news := m.GetCommit() > r.toldCommit[m.GetTo()]
 	r.toldCommit[m.GetTo()] = m.GetCommit()
 	return news && len(m.GetEntries()) == 0 && m.GetIndex() == r.last.Index && m.GetCommit() < r.last.Index
+}
+
+// repeatsProbe reports whether an append's entries can be left out. Raft sends a probe again
+// at each heartbeat until it is answered, so on a thin link the copies would queue for minutes.
+// If the first was lost, the answer to an empty one makes Raft send the entries.
+func (r *Raft) repeatsProbe(m *raftpb.Message) (repeats bool) {
+	if len(m.GetEntries()) == 0 {
+		return false
+	}
+	after := record.Mark{Index: m.GetIndex(), Term: m.GetTerm()}
+	if r.sentAfter[m.GetTo()] == after {
+		r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			repeats = repeats || id == m.GetTo() && p.State == tracker.StateProbe
+		})
+	}
+	r.sentAfter[m.GetTo()] = after
+	return repeats
 }
 
 // UnappliedBytes is the size of the entries held in memory until they are

@@ -44,8 +44,9 @@ type election struct {
 
 	// turnsFrom is when the voter with the best log may campaign.
 	turnsFrom time.Time
-	yielded   bool // to a pre-vote, since the last campaign
-	terms     int  // that have begun without a leader
+	askedAt   time.Time // when this validator first asked for a pre-vote
+	yielded   bool      // to a pre-vote, since the last campaign
+	terms     int       // that have begun without a leader
 
 	// timeInReach is how long each voter has been in reach without a leader, over all
 	// its links: one that flaps must not put an election off for ever.
@@ -56,6 +57,7 @@ type election struct {
 func (r *Raft) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
 	r.countTimeInReach(now)
+	r.watchLeadersLinks(now)
 	if r.candidacy.Unfit {
 		e.unfitAt = now
 	} else {
@@ -70,7 +72,7 @@ func (r *Raft) keepTime(now time.Time) {
 		}
 	case r.leader != raft.None:
 		leader := r.Peers.WithID(r.leader)
-		if leader == nil || leader.Pulse.ResignedTerm >= r.term || now.Sub(e.heardLeader) > r.patience(now) {
+		if leader == nil || leader.Pulse.ResignedTerm >= r.term || r.shuns(now, r.term) || now.Sub(e.heardLeader) > r.patience(now) {
 			r.silences.note(now, now.Sub(e.heardLeader)) // if that was a mistake, it is not made again
 			_ = r.node.ForgetLeader()                    // it cannot fail on a follower
 		}
@@ -198,6 +200,7 @@ func (r *Raft) onLeaderChange(now time.Time, newTerm bool) {
 	switch {
 	case r.leader != raft.None:
 		*e = election{heardLeader: now, beatAt: now}
+		r.thin.leader, r.thin.term = r.leader, r.term
 	case newTerm:
 		// An election is under way. It takes a sync at the candidate and one at the voters.
 		// That part is not doubled, or a stall's wait would outlast the stall by minutes.

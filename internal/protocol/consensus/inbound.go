@@ -18,6 +18,9 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 	if !r.takes(from, m) || r.ProvesLoss(from, m) {
 		return
 	}
+	if kind := m.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && r.shuns(now, m.GetTerm()) {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		r.hearLeader(now, m)

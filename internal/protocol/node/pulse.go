@@ -23,15 +23,15 @@ type pulseSummary struct {
 }
 
 type urgent struct {
-	raftID, leader, resignedTerm uint64
-	phase                        api.Phase
-	shortOfSpace                 bool
+	raftID, leader, resignedTerm, laggingTerm uint64
+	phase                                     api.Phase
+	shortOfSpace                              bool
 }
 
 func (n *Node) sendPulses(now time.Time) {
 	news := urgent{raftID: n.peers.Self.RaftID, phase: n.reportedPhase(), shortOfSpace: n.shortOfSpace()}
 	if n.running() {
-		news.leader, news.resignedTerm = n.raft.Leader(), n.raft.ResignedTerm()
+		news.leader, news.resignedTerm, news.laggingTerm = n.raft.Leader(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
 	}
 	if news == n.said.urgent && now.Sub(n.said.at) < pulseEvery {
 		return
@@ -76,7 +76,7 @@ func (n *Node) pulse() *wire.Pulse {
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 	}
 	if n.running() {
-		last, pulse.ResignedTerm = n.raft.Last(), n.raft.ResignedTerm()
+		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
 	return pulse

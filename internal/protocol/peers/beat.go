@@ -20,3 +20,16 @@ func (t *Table) BulkLag(now time.Time, p *Peer) (lag time.Duration, known bool) 
 	}
 	return now.Sub(t.origin) - time.Duration(p.lastBeat.EchoMicros)*time.Microsecond, true
 }
+
+// Lagging reports whether a peer is heard, but its bulk lane is late by more than
+// distance and any pause that the election timeout allows.
+func (t *Table) Lagging(now time.Time, p *Peer) bool {
+	if !t.Reachable(now, p) {
+		return false
+	}
+	lag, known := t.BulkLag(now, p)
+	if !known {
+		lag = now.Sub(p.LinkedAt)
+	}
+	return lag-min(p.RoundTrip, t.timeout) > t.timeout*3/2
+}
