@@ -135,6 +135,9 @@ func (s *scan) take(batch *record.Batch) (stoppedAt uint64, err error) {
 func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint64, err error) {
 	var committed api.Time
 	committed.Time, _ = batch.Date.Time()
+	if s.only == 0 && s.page.Next <= through {
+		s.gateways.Prefetch(batch.Heads[s.page.Next-batch.First : through+1-batch.First])
+	}
 	for position := s.page.Next; position <= through; position++ {
 		head := &batch.Heads[position-batch.First]
 		if s.only != 0 && head.Gateway != s.only {

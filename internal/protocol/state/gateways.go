@@ -2,11 +2,13 @@ package state
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // pageGateways is the unit in which gateways are copied, saved and fetched, so
@@ -94,6 +96,20 @@ func (t *Gateways) ByNumber(number uint32) *Gateway {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.OnLoop(number)
+}
+
+// Prefetch brings some records' gateways into the processor's cache. A loop that
+// only reads them waits for many at once. Any goroutine may call it.
+func (t *Gateways) Prefetch(heads []record.Head) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var fetched byte
+	for i := range heads {
+		if g := t.OnLoop(heads[i].Gateway); g != nil && g.Name != "" {
+			fetched += g.Name[0]
+		}
+	}
+	runtime.KeepAlive(fetched)
 }
 
 // OnLoop is ByNumber without the lock, for the validator's loop.
