@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 const (
@@ -22,7 +24,10 @@ const (
 	loadMemory              = 16
 )
 
-var most atomic.Int64
+var (
+	most   atomic.Int64
+	wanted = make(chan struct{}, 1)
+)
 
 // Most is how many threads can run Go code at once when the process is busy. Whatever is sized by the cores uses it.
 func Most() int {
@@ -41,16 +46,27 @@ func FollowLoad(ctx context.Context) {
 	most.Store(int64(all))
 	defer runtime.GOMAXPROCS(all)
 	var g gauge
-	for at, used := time.Now(), cpuTime(); ctx.Err() == nil; {
-		time.Sleep(lookEvery)
-		elapsed, busy := time.Since(at), cpuTime()-used
-		if at, used = at.Add(elapsed), used+busy; g.oneIsEnough(elapsed, busy) {
-			runtime.GOMAXPROCS(1)
-		} else {
-			runtime.GOMAXPROCS(all)
+	look := time.NewTimer(lookEvery)
+	for at, used := time.Now(), cpuTime(); ; {
+		threads := all
+		select {
+		case <-ctx.Done():
+			return
+		case <-wanted:
+			g.mean = max(g.mean, 1)
+		case <-look.C:
+			elapsed, busy := time.Since(at), cpuTime()-used
+			if at, used = at.Add(elapsed), used+busy; g.oneIsEnough(elapsed, busy) {
+				threads = 1
+			}
+			look.Reset(lookEvery)
 		}
+		runtime.GOMAXPROCS(threads)
 	}
 }
+
+// WantAll is for a caller that is about to share out more than a millisecond's work.
+func WantAll() { pause.Wake(wanted) }
 
 type gauge struct{ mean float64 }
 

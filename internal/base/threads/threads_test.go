@@ -58,6 +58,8 @@ func TestThreadsFollowTheLoadAndMostDoesNot(t *testing.T) {
 	await(1, rest)
 	await(all, func() {})
 	await(1, rest)
+	await(all, func() { WantAll(); rest() })
+	await(1, rest)
 	stop()
 	following.Wait()
 	await(all, rest)

@@ -90,6 +90,7 @@ func (c *Checks) Run(claims []*signature.Claim, hasTurn bool) (fullness float64)
 		q.run(claims)
 	default:
 		// All the pieces queue at once. One at a time, each would go to the back.
+		threads.WantAll()
 		var pieces sync.WaitGroup
 		for part := range slices.Chunk(claims, piece*signature.Together()) {
 			pieces.Go(func() { q.run(part) })
