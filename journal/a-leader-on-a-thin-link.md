@@ -38,6 +38,8 @@ These ran the black-box check's cluster and load on one busy host, once each, wi
 | Before | 0.8 s | Not within the fault's 3 s |
 | After | 0.6 s | 1.0 s |
 
+The whole check then passed with seed 821, which had found the fault, and so did 2,000 seeds of the simulation, which now has thin links among its faults.
+
 With all nine capped for 10 s, these are the commits after the first second, in two faults each (four at 0.5 Mbit/s). At the lowest cap the pulses alone nearly fill a leader's link.
 
 | Cap, Mbit/s | Before | After |

@@ -137,5 +137,5 @@ The model has no ID index, checkpoints or handovers, and no limit on CPU.
 
 - There are 81 constants, where 0.1.0 had 33 and some unnamed. The window is now a model, but the fair rate and the pressure are still tuned feedback.
 - Long reads by upkeep look like slow syncs, and lengthen the wait until the next dip.
-- A dip lifts the p99 of its second to about 160 ms on the reference disk. One comes every 50 s of a rush.
+- A dip lifts the p99 of its second to about 160 ms on the reference disk. That is 0.3% of the writes at one dip in 50 s, so it sets a rush's p99.9. With dips forced every 4 s, at 0.3 of month-end, their 14 seconds had a p99.9 of 137 to 184 ms, and the others about 84. Runs without that timer misled: a stall of the host causes both a dip and long waits.
 - If the sync time and the byte rate change together and capacity stays alike, that goes unnoticed until the next dip.

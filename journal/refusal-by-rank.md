@@ -68,7 +68,7 @@ The runs were made on two sets of machines, with five load machines in one and t
 | Month-end on unequal disks | 47,249 (45,224) | 133 (307) | 410 (410) | 0.9969 (0.9590) |
 | Month-end over three sites, 40 to 70 ms apart | 47,302 (47,261) | 299 (303) | 647 (705) | 0.9987 (0.9981) |
 
-The flooder got 1.25 (1.26) shares. In one run with eight gateways, 159 writes timed out in one second, for a cause that was not traced.
+The flooder got 1.25 (1.26) shares. In one run with eight gateways, 159 writes timed out in one second, for a cause that was not traced. It did not recur in 4 million writes on one host, and a reading of the gRPC front end found no wait that the stream's next request would not end. A short stall of a machine looks the same, though. Pausing the load generator for 0.55 to 0.85 s gave 38 to 82 timeouts, because it gives up a request that is half a timeout late. Pausing a validator for 0.96 s gave 161.
 
 The unequal disks were three at 11 MiB/s and two each at 6, 8 and 22. One of their three runs missed the aim of 0.98 for light first tries: its fair rate swung up to fourfold from second to second, all through the rush. The leader had an 11 MiB/s disk in all three, and the cause was not traced.
 
