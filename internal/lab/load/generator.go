@@ -91,10 +91,13 @@ func New(options Options) (*Generator, error) {
 // start of a rush does not measure handshakes.
 func (g *Generator) Warm() {
 	poll.GrowTable()
-	inFlight := g.options.Population.requestsInFlight() / len(g.shards)
+	inFlight := g.options.Population.requestsInFlight(typicalWait)
+	if !g.options.Direct {
+		inFlight = max(inFlight, min(g.options.Population.requestsInFlight(proxyWait), mostWarm*len(g.options.Endpoints)))
+	}
 	var shards sync.WaitGroup
 	for _, shard := range g.shards {
-		shards.Go(func() { shard.transport.warm(inFlight) })
+		shards.Go(func() { shard.transport.warm(inFlight / len(g.shards)) })
 	}
 	shards.Wait()
 }

@@ -19,7 +19,10 @@ const (
 	shardLoad = 0.45
 	// burstFactor is how much faster than its mean rate a burst is to be sent.
 	burstFactor = 4
-	typicalWait = 50 * time.Millisecond
+	// A request waits about so long at a validator, and at a proxy as a flood begins.
+	typicalWait, proxyWait = 50 * time.Millisecond, 500 * time.Millisecond
+	// mostWarm is the connections opened ahead to one proxy. With 20,000 open files, HAProxy takes under 10,000.
+	mostWarm = 9000
 )
 
 // requestRate guesses how many requests a second carry a group's writes.
@@ -29,9 +32,9 @@ func requestRate(g *scenario.Group, rate float64) float64 {
 }
 
 // requestsInFlight guesses how many the busiest phase has.
-func (p *Population) requestsInFlight() int {
+func (p *Population) requestsInFlight(wait time.Duration) int {
 	return int(p.scenario.Peak(func(g *scenario.Group, rate float64) float64 {
-		return requestRate(g, rate) * max(typicalWait, g.Arrivals.Every).Seconds()
+		return requestRate(g, rate) * max(wait, g.Arrivals.Every).Seconds()
 	})) / p.part.Of
 }
 
