@@ -19,7 +19,6 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/limits"
-	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 var errNotReading = status.Error(codes.Aborted, "the client stopped reading what it was sent")
@@ -30,7 +29,7 @@ type call struct {
 	stream  grpc.ServerStream
 	link    *link
 	metered *stream
-	log     service.Named // the one that the caller names, if any
+	log     []byte // the one that the caller names, if any
 
 	sendMu sync.Mutex
 	// sends is raised before and after each send, so it is odd during one.

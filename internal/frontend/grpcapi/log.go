@@ -10,11 +10,8 @@ import (
 	"github.com/weirlog/weir/internal/frontend/service"
 )
 
-func namedLog(ctx context.Context) service.Named {
-	value := func(header string) []byte {
-		return []byte(strings.Join(metadata.ValueFromIncomingContext(ctx, strings.ToLower(header)), ","))
-	}
-	return service.Named{Log: value(api.HeaderLog), Epoch: value(api.HeaderEpoch)}
+func namedLog(ctx context.Context) []byte {
+	return []byte(strings.Join(metadata.ValueFromIncomingContext(ctx, strings.ToLower(api.HeaderLog)), ","))
 }
 
 // checkLog is repeated for each request of a stream, since a validator may get

@@ -3,7 +3,9 @@ package httpapi
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -43,6 +45,27 @@ func TestAnAnswerStatesTheEpochOfItsRecords(t *testing.T) {
 		check(t, response.Body.Close())
 		if got := response.Header.Get(api.HeaderEpoch); response.StatusCode != http.StatusOK || got != fmt.Sprint(servicetest.Epoch) {
 			t.Errorf("%s answered %d in epoch %q", path, response.StatusCode, got)
+		}
+	}
+}
+
+// The clients name the epoch in both ways at once, so their tests would miss the loss of one.
+func TestAWriteThatNamesAnEndedEpochInEitherWayIsRefused(t *testing.T) {
+	for way, naming := range map[string]func(epoch any) string{
+		"header": func(epoch any) string { return rawWrite(goodWrite, fmt.Sprintf("%s: %v\r\n", api.HeaderEpoch, epoch)) },
+		"query": func(epoch any) string {
+			return strings.Replace(rawWrite(goodWrite), api.PathWrite, fmt.Sprintf("%s?%s=%v", api.PathWrite, api.ParamEpoch, epoch), 1)
+		},
+	} {
+		d := open(t, config.Limits{})
+		for epoch, want := range map[any]api.Reason{servicetest.Epoch - 1: api.WrongEpoch, servicetest.Epoch: "", "last": api.Malformed} {
+			c := d.dial(rawWrite(goodWrite)) // so that the rounds see the next request first
+			readAnswer(t, c)
+			_, err := io.WriteString(c, naming(epoch))
+			check(t, err)
+			if got := decode[api.Result](t, readAnswer(t, c).body); got.Reason != want {
+				t.Errorf("the epoch %v in the %s gave %+v", epoch, way, got)
+			}
 		}
 	}
 }

@@ -253,7 +253,7 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 		}
 	}
 	if r.writes {
-		if cause := service.CheckLog(s.svc, service.Named{Epoch: ctx.QueryArgs().Peek(api.ParamEpoch)}, true); cause != nil {
+		if cause := service.CheckNamedEpoch(s.svc, ctx.QueryArgs().Peek(api.ParamEpoch)); cause != nil {
 			return cause
 		}
 	}
@@ -264,7 +264,10 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 }
 
 func (s *Server) checkLog(h *fasthttp.RequestHeader, writes bool) *api.Error {
-	return service.CheckLog(s.svc, service.Named{Log: h.Peek(api.HeaderLog), Epoch: h.Peek(api.HeaderEpoch)}, writes)
+	if cause := service.CheckLog(s.svc, h.Peek(api.HeaderLog), writes); cause != nil || !writes {
+		return cause
+	}
+	return service.CheckNamedEpoch(s.svc, h.Peek(api.HeaderEpoch))
 }
 
 func authorization(ctx *fasthttp.RequestCtx) string {

@@ -18,35 +18,10 @@ var (
 	errBadLogID   = &api.Error{Reason: api.Malformed, Field: api.HeaderLog, Message: "must be the log_id from " + api.PathInfo}
 )
 
-// Named is a request's api.HeaderLog and api.HeaderEpoch. Either may be empty.
-type Named struct{ Log, Epoch []byte }
-
-// CheckLog turns a request away if this validator holds another log. One that holds
-// none yet can still be founded or asked for its status, but takes no writes that
-// name a log: it could join any while they are on their way in.
-//
-// Writes are also turned away in a later epoch. A restore can undo the limit under which
-// an ID was api.TooOld, and a request that was held up would then commit beside its successor.
-func CheckLog(svc Service, named Named, writes bool) *api.Error {
-	if cause := checkLogID(svc, named.Log, writes); cause != nil || !writes || len(named.Epoch) == 0 {
-		return cause
-	}
-	epoch, err := strconv.ParseUint(string(named.Epoch), 10, 64)
-	if err != nil {
-		return errBadEpoch
-	}
-	return CheckEpoch(svc, epoch)
-}
-
-// CheckEpoch turns away writes that are meant for an earlier epoch.
-func CheckEpoch(svc Service, epoch uint64) *api.Error {
-	if epoch < svc.Info().Epoch {
-		return errWrongEpoch
-	}
-	return nil
-}
-
-func checkLogID(svc Service, named []byte, writes bool) *api.Error {
+// CheckLog turns a request away if its api.HeaderLog names another log than this validator's.
+// One that holds none yet can still be founded or asked for its status, but takes no
+// writes that name a log: it could join any while they are on their way in.
+func CheckLog(svc Service, named []byte, writes bool) *api.Error {
 	if len(named) == 0 {
 		return nil
 	}
@@ -61,4 +36,25 @@ func checkLogID(svc Service, named []byte, writes bool) *api.Error {
 		return errWrongLog
 	}
 	return nil
+}
+
+// CheckEpoch turns away writes that are meant for an earlier epoch. A restore can undo the limit under
+// which an ID was api.TooOld, and a request that was held up would then commit beside its successor.
+func CheckEpoch(svc Service, epoch uint64) *api.Error {
+	if epoch < svc.Info().Epoch {
+		return errWrongEpoch
+	}
+	return nil
+}
+
+// CheckNamedEpoch is CheckEpoch for an api.HeaderEpoch or api.ParamEpoch, which may be empty.
+func CheckNamedEpoch(svc Service, named []byte) *api.Error {
+	if len(named) == 0 {
+		return nil
+	}
+	epoch, err := strconv.ParseUint(string(named), 10, 64)
+	if err != nil {
+		return errBadEpoch
+	}
+	return CheckEpoch(svc, epoch)
 }
