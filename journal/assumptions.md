@@ -146,3 +146,25 @@ Line numbers are those of Go 1.26.8, `go.etcd.io/raft/v3` 3.7.0, fasthttp 1.80.0
 | No limb overflows the 52 bits that the vector instructions multiply | Our duty | `TestArithmeticHoldsAtTheLimbsBounds` | None |
 | Split payloads join to what went in | Not taken on trust: the leader joins and compares them before it proposes | `TestAnyPayloadsAreJoinedAsTheyWere`, `TestPayloadsThatFailTheirCheckAreStoredAsTheyAre` | None |
 | A damaged split takes bounded memory | Our duty | `TestASmallSplitCannotTakeMuchMemory`, `FuzzJoin` | None |
+
+### Changing the number of threads
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| `GOMAXPROCS` may be called at any time, and costs nothing if the number is the same | `runtime/debug.go` 90–104: only a change stops the world | `TestThreadsFollowTheLoadAndMostDoesNot` | A change waits for a running collection to end: `runtime/proc.go` 1573, and `mgc.go` 791 and 1655. With 64 MiB of pointers, a test program waited 51 ms for its threads. |
+| The number that was found at the start stays right | Not promised. The first call ends the runtime's own updates: `runtime/debug.go` 37 and 83 | No test | A validator no longer follows a later change to its container's CPU limit. It needs a restart. |
+| On one thread, a call that blocks holds up nothing else | Only for `fdatasync`, which gives its thread up first. From any other call the runtime takes it at its second look, and looks can be 10 ms apart: `runtime/proc.go` 6498–6506 and 6692–6715 | No test | A rename, write or read that waits for the disk can hold the whole validator for up to 20 ms. In a test program the median was 14.5 ms. That is far below a follower's least patience of 120 ms. A page fault would hold it for longer, but a validator maps no data file. |
+| No library sizes itself by the one thread | zstd is given a concurrency of 1, so `zstd/encoder_options.go` 38 and `decoder_options.go` 34, in 1.20.4, do not count. fasthttp reads the number at start-up, in `workerpool.go` 157–169. `sync/pool.go` 239–240 grows a pool when threads are added | No test | None. A pool that grows drops what it held. |
+
+### Thin links, terms and the epoch
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| Raft ignores the ballast in a pre-vote's context | `raft.go` 1102 only compares it with the word for a handover | `TestAMinorityOnThinLinksNeitherKeepsNorWinsTheLead` | None. Release 0.2.0 takes Raft's messages from either lane, and echoes beats, so it does not seem to lag. |
+| A repeated probe may go without its entries | `tracker/progress.go` 175–181 does not move `Next` for a probe. `log.go` 116 and 129 commit no further than the message reaches. `raft.go` 1527–1530 ends the probing at the answer | `TestAFollowerCatchesUpOverAThinLink` | None |
+| The transport may wait for the validator's loop from inside a TLS read | `crypto/tls/conn.go` 1389 holds only the lock for reading, and a write takes the other, at 1219 | `TestASlowMessageIsHeardBeforeItIsWhole` holds only that it is heard | None |
+| A term may leap by a million | Raft and the log's formats hold terms in 64 bits. The alert on elections counts changes of the term, and not their size | `TestAForkedSoleVoterIsShownUpByABackupAndByAReplica` | None |
+| Release 0.2.0 ignores `?epoch=` on a write, and field 5 of a `WriteRequest` | It routes by the path alone, at `httpapi/server.go` 153 in `62ed64f`, and parses a query only for reads. Its scanner passes over unknown fields | `TestAnUpgradeFromTheLastReleaseLosesNothing`, for the query | None |
+| The shipped proxies route a write with a query as a write | HAProxy 2.6, `configuration.txt` 20900–20902: `path` ends before the question mark. nginx 1.22 was only tried | `TestShippedProxiesTakeAWriteWithItsEpochForAWrite` | None |
+| A write that names its epoch is served in the rounds | Only with the header: `isPlainWrite` compares the whole URI | `TestAWriteThatNamesAnEndedEpochInEitherWayIsRefused` | `/v1/write?epoch=` goes to fasthttp, which answers the same at a higher cost. Both clients post to `/v1/writes`, which was never in the rounds. |
+| `EPOLLRDHUP` means that a stale request's client has gone | Not promised: epoll_ctl(2) gives it for a client that has only shut down its sending side, too | `TestOnceRequestsAreStaleTheNewestGoFirstAndAbandonedOnesAreNotRead` | After 500 ms in the queue, such a client gets a closed connection and no answer. Its write was not read, so sending it again is safe. |

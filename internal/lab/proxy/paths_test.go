@@ -5,6 +5,7 @@ package proxy
 import (
 	"io/fs"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -38,6 +39,26 @@ func TestShippedProxiesPassTheAPIAndThePageOnly(t *testing.T) {
 			if response.StatusCode != status {
 				t.Errorf("%s answers %s with %d, want %d", kind, path, response.StatusCode, status)
 			}
+		}
+	}
+}
+
+func TestShippedProxiesTakeAWriteWithItsEpochForAWrite(t *testing.T) {
+	const target = api.PathWrites + "?" + api.ParamEpoch + "=7"
+	for _, kind := range installed(t, Nginx, HAProxy) {
+		upstream := newFake(t, func(w http.ResponseWriter, r *http.Request) {
+			// Only nginx's route for writes sets this header.
+			if r.RequestURI != target || kind == Nginx && r.Header.Get(api.HeaderProxy) != api.ProxyReroutes {
+				w.WriteHeader(http.StatusBadRequest)
+			}
+		})
+		p := start(t, Options{Kind: kind, Upstreams: []string{upstream.address}})
+		response, err := http.Post("http://"+p.Addr()+target, "application/json", strings.NewReader("{}"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			t.Errorf("%s answers %d", kind, response.StatusCode)
 		}
 	}
 }
