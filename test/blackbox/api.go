@@ -71,6 +71,7 @@ type client struct {
 	proxies   []string // numbered after them
 	token     string
 	log       string // if set, every request names it
+	epoch     string // likewise
 	http      *http.Client
 }
 
@@ -131,6 +132,9 @@ func (c client) open(ctx context.Context, node int, path string, body any, consu
 	}
 	if c.log != "" {
 		req.Header.Set("Weir-Log", c.log)
+	}
+	if c.epoch != "" {
+		req.Header.Set("Weir-Epoch", c.epoch)
 	}
 	exchange.Start = now()
 	resp, err := c.http.Do(req)

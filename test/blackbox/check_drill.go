@@ -3,9 +3,13 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"strings"
 )
 
-const exitEpochChanged = 8 // of weir read
+const (
+	exitEpochChanged = 8       // of weir read
+	latePrefix       = "late-" // of the gateways that write only to an epoch that has ended
+)
 
 // drill is what merchants, readers and the operator saw in a drill.
 type drill struct {
@@ -14,6 +18,7 @@ type drill struct {
 	Archive []held        `json:"archive"` // all that the last backup held
 	Epochs  []epochChange `json:"epochs"`
 	Resends []resend      `json:"resends"`
+	Late    []result      `json:"late"`    // the answers to writes that named the epoch before
 	Removed []call        `json:"removed"` // what a removed validator answered
 	// Log is the whole log at the end. The part below First comes from the backup.
 	Log   []held `json:"log"`
@@ -84,6 +89,7 @@ var drillPromises = []struct {
 	{"a new epoch keeps what it says", checkKept},
 	{"a reader is told of a new epoch", checkReaderStops},
 	{"IDs outlive a restore", checkRestoredIDs},
+	{"a write for an earlier epoch is refused", checkLate},
 	{"a removed validator serves nothing", checkRemoved},
 }
 
@@ -210,6 +216,17 @@ func checkRestoredIDs(d *drill, v *verdict) {
 		}
 	}
 	v.figures = append(v.figures, fmt.Sprintf("%d were of trimmed records, and %d more were too old", trimmed, forgotten))
+}
+
+func checkLate(d *drill, v *verdict) {
+	for _, a := range d.Late {
+		v.expect(a.Outcome == refused && a.Reason == "wrong_epoch", func() string { return fmt.Sprintf("%+v", a) })
+	}
+	for _, h := range d.Log {
+		if strings.HasPrefix(h.Gateway, latePrefix) {
+			v.expect(false, func() string { return fmt.Sprintf("the log holds %+v", h) })
+		}
+	}
 }
 
 func checkRemoved(d *drill, v *verdict) {

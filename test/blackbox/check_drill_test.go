@@ -24,6 +24,7 @@ func soundDrill() *drill {
 			Told: recovery{Epoch: 9, From: 1, Kept: 2}, ReaderExit: exitEpochChanged,
 		}},
 		Resends: []resend{{1, result{Outcome: committed, Duplicate: true, Position: 1}}},
+		Late:    []result{{Outcome: refused, Reason: "wrong_epoch"}},
 		Removed: []call{{HTTP: 503}},
 		Log:     []held{at(1, "a"), at(2, "b"), at(3, "c"), at(4, "d")},
 		First:   2,
@@ -63,6 +64,10 @@ var plantedInDrill = map[string][]func(*drill){
 	"a reader is told of a new epoch":    {func(d *drill) { d.Epochs[0].ReaderExit = 0 }},
 	"IDs outlive a restore":              {func(d *drill) { d.Resends[0].Answer = result{Outcome: committed, Position: 5} }},
 	"a removed validator serves nothing": {func(d *drill) { d.Removed[0].HTTP = 200 }},
+	"a write for an earlier epoch is refused": {
+		func(d *drill) { d.Late[0] = result{Outcome: committed, Position: 5} },
+		func(d *drill) { d.Log = append(d.Log, held{Gateway: latePrefix + "1"}) },
+	},
 }
 
 func verdictsOnDrill(d *drill) []verdict {

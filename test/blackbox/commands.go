@@ -19,7 +19,7 @@ const ticketTries = 6
 // nothing unless the two commands in between are known to have run.
 func (r *recorder) replayCommands() {
 	s := newSigner(r.log, fmt.Sprintf("weighed-%x", randomBytes(8)))
-	if r.addGateways(r.anyNode(), s) != nil {
+	if r.api.addGateways(r.anyNode(), s) != nil {
 		return
 	}
 	held := r.setWeight(s.name, heldWeight, "new")

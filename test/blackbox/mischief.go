@@ -74,7 +74,7 @@ func (r *recorder) makeMischief(c *crew) {
 // comeAndGo registers a gateway and revokes it. Each change must hold at once, through any validator.
 func (r *recorder) comeAndGo(log uuid) {
 	s := newSigner(log, fmt.Sprintf("brief-%x", randomBytes(8)))
-	if r.addGateways(r.anyNode(), s) != nil {
+	if r.api.addGateways(r.anyNode(), s) != nil {
 		return
 	}
 	before := s.sign(timeOrderedID(), randomBytes(32))

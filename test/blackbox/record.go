@@ -138,15 +138,15 @@ func (r *recorder) register(l load) error {
 	for _, g := range slices.AppendSeq(slices.Clone(r.orderly), maps.Values(r.gateways)) {
 		signers = append(signers, g.signer)
 	}
-	return r.addGateways(leader.Node, signers...)
+	return r.api.addGateways(leader.Node, signers...)
 }
 
-func (r *recorder) addGateways(node int, signers ...signer) error {
+func (c client) addGateways(node int, signers ...signer) error {
 	var rows []map[string]any
 	for _, s := range signers {
 		rows = append(rows, map[string]any{"name": s.name, "public_key": s.secret.Public()})
 	}
-	return r.api.command(node, "/v1/admin", map[string]any{"add_gateways": rows})
+	return c.command(node, "/v1/admin", map[string]any{"add_gateways": rows})
 }
 
 func (r *recorder) anyNode() int { return rand.IntN(len(r.api.endpoints)) }
