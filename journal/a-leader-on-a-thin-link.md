@@ -52,5 +52,5 @@ With all nine capped for 10 s, these are the commits after the first second, in 
 
 Any change to an election moves the simulation's later draws, and two scripts then failed. On the code before, they failed for 22 and 1 of 40 seeds.
 
-- `TestAVoterIsServedAfterItsWriteBecameTooOld` reached its case in only half of its seeds, for a cause that was not found. It now repeats the round until it does.
+- `TestAVoterIsServedAfterItsWriteBecameTooOld` reached its case in only half of its seeds, for a cause that was not found. It relied on restarts to make the index forget, and for a while repeated the round until they did. It now keeps the voter cut off until a later write of the same gateway is called too old, which puts a limit in the log. That reached the case in 300 seeds of 300, and the test still fails if the probe keeps its ID.
 - `TestTheScrubLeavesASlowDiskToTheWrites` made the disk ten times slower in the instant of its last large write, so the scrub's lead over that write could land on the slow disk. It now waits half a second first. It keeps its limit, and still fails without the scrub's ceiling.

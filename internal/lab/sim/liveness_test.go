@@ -53,19 +53,24 @@ func TestAVoterIsServedAfterItsWriteBecameTooOld(t *testing.T) {
 		retention := api.Retention{MaxSeconds: 1, RememberIDSeconds: new(int64(0))}
 		w.insist(&api.Command{SetRetention: retention.Change()})
 		w.await("the retention is set", w.operator.busy)
-		// About half of the rounds hit the mark.
-		missed := func() bool { return w.report.Reached["probe overtaken by a forgotten one"] == 0 }
-		for round := 0; round < 20 && missed(); round++ {
-			w.awaitServiceOf(w.machines...)
-			w.cut(followers[:1], without(w.machines, followers[0]), w.now+10*time.Second, wire.Control, wire.Bulk)
-			// The load has IDs forgotten on disk. The restarts drop the filters that still show the write to be new.
-			w.after(time.Second, func() { w.startLoad(w.now + 2*time.Second) })
-			for _, m := range without(w.machines, followers[0]) {
-				w.after(8*time.Second, func() { m.kill(); m.start() })
-			}
-			w.awaitServiceOf(followers[0], leader)
+		w.await("all are drained, so the probes get their IDs at once", func() string { return firstObstacle(w.machines, (*process).undrained) })
+		cutUntil := func(end time.Duration) {
+			w.cut(followers[:1], without(w.machines, followers[0]), end, wire.Control, wire.Bulk)
 		}
-		if missed() {
+		cutUntil(never)
+		// Once a later write is called too old, the log holds a limit above the probe's ID, whatever any index remembers.
+		var resend func(*content)
+		resend = func(later *content) {
+			if later.tooOld != nil {
+				cutUntil(0)
+				return
+			}
+			w.submit(leader.process, later.attempt(), w.newWrite(w.load.gateways[0]).attempt())
+			w.after(50*ms, func() { resend(later) })
+		}
+		w.after(time.Second, func() { resend(w.newWrite(w.load.gateways[0])) })
+		w.awaitServiceOf(followers[0], leader)
+		if w.report.Reached["probe overtaken by a forgotten one"] == 0 {
 			w.failf("the schedule missed its mark: no probe was too old")
 		}
 	})
