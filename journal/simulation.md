@@ -103,6 +103,29 @@ Counting that commit from the two survivors' logs was considered and rejected: a
 The third cannot be closed. A founder with no peer in reach looks just like one that has been recovered a moment ago, which must serve. If it is also restarted while alone, its counter passes the peers' notes.
 Stopping on any peer that claims to vote would catch that, but would also stop a healthy founder that met a removed validator. [The manual](../docs/guarantees.md#lost-and-old-disks) states the limit.
 
+### A split vote after a hung disk
+
+Leaving out some empty appends and ticking 2 ms earlier made `TestVotersThatBecomeFitDoNotSplitTheVote` fail. A voter that had just become fit and one that had waited two turns asked for pre-votes 0.2 ms apart. Raft grants any number of those, so both won, and they split the vote.
+The wait after a new term holds three sync delays, and the disks had just hung for 2 s. So a healthy majority had no leader for over 4.4 s.
+
+Moving the fit voter's start to 2.5 or 2.75 turns failed within a few seeds, even without the change of timing. Each voter counts from its own clock and its own view, so any offset can meet another. Two rules in `consensus/rivals.go` mend it instead.
+
+- **Stand aside.** For a turn after a better-placed voter has asked, a voter leaves its own pre-votes uncounted. The order is the log and then the name, which both see alike. It holds for one timeout, since the better voter may be unable to win.
+- **Retry a lost vote.** Once every voter in reach has answered and one has refused, no disk is being waited for. The candidate tries again after two to three turns.
+
+These are the failures in 40 seeds, with that change of timing applied.
+
+| Rules | `TestVotersThatBecomeFitDoNotSplitTheVote` | `TestOfTwoVotersThatAskTogetherOneGoesOn` | `TestASplitVoteIsSoonRetried` |
+| --- | --- | --- | --- |
+| Neither | 7 | 40 | 40 |
+| Stand aside | 0 | 0 | 40 |
+| Retry, as first built | 7 | 40 | 3 |
+| Both, as first built | 0 | 0 | 3 |
+| Both | 0 | 0 | 0 |
+
+The retry first had no jitter, and left the order expired. Both losers learn of the loss together, so they could split the vote again. A lost vote now renews the order, and the last two tests passed 300 seeds.
+A vote can still split when rivals have asked for over a timeout, or win before they hear each other. That costs a retry. If a voter in reach does not answer, the long wait still applies.
+
 ### Wrong checks
 
 The checks were wrong eight times:

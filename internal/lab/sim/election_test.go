@@ -27,6 +27,47 @@ func TestVotersThatBecomeFitDoNotSplitTheVote(t *testing.T) {
 	})
 }
 
+// askTogether holds back what two voters say to each other until both have asked for
+// a pre-vote, and then delivers it all at once.
+func (w *world) askTogether(pair []*machine) {
+	const hold = 250 * ms // over a round of turns, and under a timeout
+	w.onPaths(pair, pair, func(p *path) { p.stallUntil = w.now + hold })
+	w.pass(hold)
+}
+
+func TestOfTwoVotersThatAskTogetherOneGoesOn(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		term := leader.process.said.Term
+		leader.kill()
+		w.askTogether(followers)
+		w.passUntil("new leader")
+		if w.pass(100 * ms); w.leader().process.said.Term != term+1 {
+			w.failf("the term rose by %d", w.leader().process.said.Term-term)
+		}
+	})
+}
+
+// Two voters have asked for too long to give way, and their disks have just come out of a hang.
+func TestASplitVoteIsSoonRetried(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		term := leader.process.said.Term
+		w.inject(faultNamed("hung disk"), followers, w.now+2*time.Second)
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(100 * ms)
+		w.separate(followers[:1], w.now+2*time.Second)
+		leader.kill()
+		w.pass(2 * time.Second)
+		for followers[0].process.heard[followers[1].number] == nil || followers[1].process.heard[followers[0].number] == nil {
+			w.pass(ms / 10)
+		}
+		w.askTogether(followers)
+		w.pass(500 * ms)
+		if _, ok := w.ledger.leaders[term+2]; !ok {
+			w.failf("nobody won the term after the split:\n%s", w.describe())
+		}
+	})
+}
+
 // A vote waits for its sync. Meanwhile a voter with a better log comes in reach.
 func TestAVoteIsJudgedAgainAsItLeaves(t *testing.T) {
 	schedule(t, 3, func(w *world, best *machine, others []*machine) {

@@ -47,6 +47,7 @@ type election struct {
 	askedAt   time.Time // when this validator first asked for a pre-vote
 	yielded   bool      // to a pre-vote, since the last campaign
 	terms     int       // that have begun without a leader
+	rivals    rivals
 
 	// timeInReach is how long each voter has been in reach without a leader, over all
 	// its links: one that flaps must not put an election off for ever.
@@ -58,6 +59,7 @@ func (r *Raft) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
 	r.countTimeInReach(now)
 	r.watchLeadersLinks(now)
+	r.retryLostVote(now)
 	if r.candidacy.Unfit {
 		e.unfitAt = now
 	} else {
@@ -186,10 +188,16 @@ func (s *silences) note(now time.Time, length time.Duration) {
 }
 
 // hearCandidate gives way, once, to a pre-vote that this node would grant.
-func (r *Raft) hearCandidate(now time.Time, m *raftpb.Message) {
+func (r *Raft) hearCandidate(now time.Time, from *peers.Peer, m *raftpb.Message) {
 	e := &r.election
-	goodLog := cmp.Or(cmp.Compare(m.GetLogTerm(), r.last.Term), cmp.Compare(m.GetIndex(), r.last.Index)) >= 0
-	if r.leader == raft.None && goodLog && !e.yielded {
+	logs := cmp.Or(cmp.Compare(m.GetLogTerm(), r.last.Term), cmp.Compare(m.GetIndex(), r.last.Index))
+	if r.leader != raft.None || logs < 0 {
+		return
+	}
+	if logs > 0 || from.Name < r.Peers.Self.Name {
+		e.rivals.outrankedAt = now
+	}
+	if !e.yielded {
 		e.yielded = true
 		e.turnsFrom = later(e.turnsFrom, now.Add(r.turnLength()+2*r.syncDelay(now)))
 	}
@@ -206,6 +214,7 @@ func (r *Raft) onLeaderChange(now time.Time, newTerm bool) {
 		// That part is not doubled, or a stall's wait would outlast the stall by minutes.
 		e.turnsFrom = now.Add(r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff) + 3*r.syncDelay(now)))
 		e.terms++
+		e.rivals = rivals{}
 	default:
 		e.turnsFrom = now.Add(settleTime + r.Peers.RoundTrip())
 	}

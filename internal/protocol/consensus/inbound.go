@@ -35,7 +35,13 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 			return
 		}
 		r.candidates[from.Name] = record.Mark{Index: m.GetIndex(), Term: m.GetLogTerm()}
-		r.hearCandidate(now, m)
+		r.hearCandidate(now, from, m)
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() && r.standsAside(now) {
+			return
+		}
+	case raftpb.MsgVoteResp:
+		r.hearVote(m)
 	case raftpb.MsgAppResp:
 		if r.Leading() && !m.GetReject() {
 			r.spread.Acknowledged(from.Name, m.GetIndex())
