@@ -78,6 +78,11 @@ func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
 	g.swamped = g.coreWait > slowedHorizons && (g.Limiting() || now.Sub(g.coresClearAt).Seconds() > firstBurst)
 }
 
+// CoreWait is the last wait that was set, up to the longest that the leader takes account of.
+func (g *Gate) CoreWait() time.Duration {
+	return time.Duration(min(g.coreWait, slowedHorizons) * float64(cmp.Or(g.figures.Horizon, DefaultTarget)))
+}
+
 // Limiting reports whether any gateway is being held to a share.
 func (g *Gate) Limiting() bool { return g.figures.OverCapacity() }
 

@@ -118,7 +118,7 @@ func TestInARushTheWaitForACoreDecidesWhoIsRefused(t *testing.T) {
 		r.sent = nil
 		r.advance(time.Second)
 		report := r.sent[0].Forward
-		if refused < c.least || refused > c.most || report.RefusedRequests != refused || report.CoreWaitMicros != c.wait.Microseconds() {
+		if refused < c.least || refused > c.most || report.RefusedRequests != refused || report.CoreWaitMicros != min(c.wait, 2*horizon).Microseconds() {
 			t.Errorf("%+v: %d were refused, and the leader was told of %d, and of %d µs", c, refused, report.RefusedRequests, report.CoreWaitMicros)
 		}
 	}

@@ -71,7 +71,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 		checks := in.checks.at(now)
 		message.Fullness = max(message.Fullness, float32(checks.used()))
 		// Forgers obey no pace, so their part of the wait would only drive the others off the cores.
-		message.CoreWaitMicros = int64(checks.genuinePart() * float64(coreWait.Microseconds()))
+		message.CoreWaitMicros = int64(checks.genuinePart() * float64(in.gate.CoreWait().Microseconds()))
 		in.tally.forwarded += uint64(writes)
 		in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: message})
 	}

@@ -64,7 +64,8 @@ func TestOnlyTheGenuinePartOfAWaitForTheCoresIsReported(t *testing.T) {
 		r.write(func(w *api.Write) { w.Signature[0] += byte(n % 10) })
 	}
 	r.advance(0)
-	if wait := r.sent[len(r.sent)-1].Forward.CoreWaitMicros; wait < 90_000 || wait > 110_000 {
+	// A tenth of two horizons, so that no wait, however long, is taken for a queue of genuine writes.
+	if wait := r.sent[len(r.sent)-1].Forward.CoreWaitMicros; wait < 20_000 || wait > 24_000 {
 		t.Errorf("with nine forgeries in ten, a wait of a second was reported as %d µs", wait)
 	}
 }
