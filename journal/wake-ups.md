@@ -25,7 +25,7 @@ Nine validators shared one quiet 32-core machine, with two threads each.
 | Give up the processor before a sync (`d5829c6`), with a third as many pulses (`8eb81d1`) | The monitor fell from 14% of the CPU to 5.6%, and context switches from 62,000 to 44,000 a second |
 | Gather for the root of the commit delay (`e452ba3`) | 149 and 136 s of CPU became 135 and 122 |
 | No spare thread for the disk (`effd83e`) | No loss on separate 4-core machines, so it went |
-| One thread for each validator | 145 and 126 s became 96 and 104, but the onset's p99 doubled. Not made the default |
+| One thread for each validator | 145 and 126 s became 96 and 104, but the onset's p99 doubled. See [below](#one-thread-while-one-is-enough) |
 
 The first three were kept because the fourth needs the first, and all remove messages or wake-ups that a profile showed.
 
@@ -41,7 +41,30 @@ The ingress and the leader each collect writes for one message. They used to wai
 
 Waiting longer made answers no slower, because a write that misses a sync would have waited for the next one anyway.
 
+## One thread while one is enough
+
+With all of the above, a commit still cost 0.62 of what it did in 0.2.0, and the aim was half. The profile was flat, but a follower made 4,600 context switches a second for 1,000 turns of its loop. Each time that one goroutine woke another, the runtime woke a second thread, which found nothing to do.
+
+`internal/base/threads` looks at the process's CPU time every 20 ms. It sets `GOMAXPROCS` to 1 while the load is under 0.6 of a core, and back as soon as one look passes 0.8, or a large request is about to be checked. In a month-end the followers have one thread for 98% of the time. The leader keeps all of its own.
+
+Each row adds to the one above it. The runs had 4 s of normal load and 17 s of rush, on a quiet 32-core machine. A cell is the median of three, with the worst in brackets. The CPU time includes the start, and the bench's last read of the whole log from each validator, which is about a tenth of it.
+
+| Build | µs a commit | p99 in the rush, ms | p99 in the onset, ms | Refusal p99, ms |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 226 (249) | 92 (95) | 145 (176) | 6.7 (10.0) |
+| All of the above (`c2920b0`) | 138 (144) | 83 (84) | 147 (166) | 7.4 (7.5) |
+| **Threads follow the load** (`8b208e2`) | 116 (126) | 83 (83) | 135 (145) | 8.1 (9.6) |
+| Fewer empty messages (`6246430`), and buckets fetched together (`8236b9e`) | 119 (124) | 83 (84) | 145 (160) | 8.4 (8.8) |
+| **An entry gathers for an eighth of the commit delay, up to 8 ms** (`c821ab7`) | 113 (116) | 82 (84) | 114 (166) | 8.1 (8.4) |
+| The rounds pause for up to 8 ms too; not kept | 114 (121) | 85 (85) | 121 (205) | 11.4 (12.2) |
+
+- **Fewer messages gained nothing that these runs could show,** though a follower got 78 empty appends and 90 empty grants a second, and woke 100 times only to tick. We had expected a tenth. Only the cut in grants was kept, as it is two lines. The changed timing did expose [a split vote](simulation.md).
+- **Each validator waited for memory at every record,** since it sleeps between turns and 35,000 gateways do not stay in its cache. A short loop that only reads them cut the charging of commits from 3.2% of a profile to 1.3%. The same for a reader (`6ecd9fe`) cut that wait from a quarter of a read's time to a tenth.
+- **Letting the goroutine that reads a message run the loop's turn** was the other way to save the wake-ups. It was not built: every timer and every answer would still wake a second thread.
+
+The price is that a change of `GOMAXPROCS` waits for a collection in progress, so a sudden load can have one thread for longer than 20 ms. A validator also no longer follows a change of its container's CPU limit until it restarts.
+
 ## What is left
 
-In a profile of all nine in a rush, system calls take 35% of the CPU, and half of that is writing each answer to its own socket. The scheduler takes 7%. No other function takes over 3%.
-The last row of the first table shows the rest: a quarter goes to threads that wake each other and spin. That shrinks by itself as cores get busy.
+In a profile of all nine with one thread each, answers take 13% of the CPU and requests 7%, both nearly all in the kernel. Appends to the log take 9%, the runtime's monitor 7% and its scheduler 6%.
+Over half of a request's receive is a bare TCP acknowledgement, which Linux sends for any answer that takes over 40 ms. The monitor polls every 20 µs after each file operation, and only a coarser timer for the whole process would slow it.
