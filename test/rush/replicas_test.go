@@ -186,4 +186,4 @@ func byteLimit(machines []machine) float64 {
 
 var unlimited = math.Inf(1)
 
-func (r *replicas) syncGap() time.Duration { return r.disks[0].spacing.Gap() }
+func (r *replicas) syncGap() (gap, sync time.Duration) { return r.disks[0].spacing.Gap() }

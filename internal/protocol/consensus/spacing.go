@@ -6,15 +6,17 @@ import (
 )
 
 const (
-	// A sync has stalled if it follows a quick one, and takes so much longer than is usual for
-	// its size. Slow ones in a row are a slower disk.
+	// A sync has stalled if it takes so much longer than the last, and than its bytes account for,
+	// and the last was quick or within the gap. Slow ones in a row are a slower disk.
 	leastStall = 30 * time.Millisecond
 	// A throttle stalls again and again. A stall with no other so shortly before it says nothing.
 	stallsWithin = time.Second
 	// Each such stall widens the gap by a step. Without them it halves in gapHalfLife.
 	gapStep     = 10 * time.Millisecond
-	widestGap   = 60 * time.Millisecond
+	widestGap   = 55 * time.Millisecond
 	gapHalfLife = 4 * time.Second
+	// Syncs that outlast the gap do not show that it is needless, so it then halves more slowly.
+	untriedHalfLife = 30 * time.Second
 	// usualMemory is how long it takes to forget most of what syncs were like.
 	usualMemory = time.Second
 	// UnspacedBytes is enough that a sync's own cost no longer matters.
@@ -29,13 +31,12 @@ const (
 // See journal/capped-disks.md.
 type Spacing struct {
 	started, finished, stalled time.Time
-	gap                        time.Duration
-	wasQuick                   bool
+	gap, lasted                time.Duration
 
 	bytes    float64
 	bestRate float64 // of late, in bytes a second
-	// These sum over recent syncs. sum is the seconds that their bytes do not account for.
-	count, sum float64
+	// used is the recent mean of the seconds that a sync takes of the gap, if it does not stall.
+	used float64
 }
 
 // Start takes the time and the size of a sync.
@@ -43,25 +44,35 @@ func (s *Spacing) Start(now time.Time, bytes int) { s.started, s.bytes = now, fl
 
 // Finish takes the time at which it ended.
 func (s *Spacing) Finish(now time.Time) {
-	elapsed, took := now.Sub(s.finished).Seconds(), max(now.Sub(s.started), time.Microsecond).Seconds()
+	elapsed, lasted := now.Sub(s.finished).Seconds(), max(now.Sub(s.started), time.Microsecond)
 	kept := math.Exp(-elapsed / usualMemory.Seconds())
 	// Time that its bytes account for is no sign of a throttle, which passes a large sync as quickly as a small one.
-	s.bestRate = max(s.bestRate*kept, s.bytes/took, 1)
-	took -= s.bytes / s.bestRate
-	s.count, s.sum, s.finished = s.count*kept+1, s.sum*kept+took, now
+	s.bestRate = max(s.bestRate*kept, s.bytes/lasted.Seconds(), 1)
+	unexplained := lasted - time.Duration(s.bytes/s.bestRate*float64(time.Second))
+	hasStalled := s.lasted < max(leastStall/2, s.gap) && min(unexplained, lasted-s.lasted) >= leastStall
+	s.finished, s.lasted = now, lasted
 
-	s.gap = time.Duration(float64(s.gap) * math.Exp2(-elapsed/gapHalfLife.Seconds()))
-	if s.wasQuick && took-s.sum/s.count >= leastStall.Seconds() {
+	halfLife := gapHalfLife
+	if lasted > s.gap {
+		halfLife = untriedHalfLife
+	}
+	s.gap = time.Duration(float64(s.gap) * math.Exp2(-elapsed/halfLife.Seconds()))
+	if unexplained < leastStall/2 {
+		s.used += (1 - kept) * (min(lasted, s.gap).Seconds() - s.used)
+	}
+	if hasStalled {
 		if now.Sub(s.stalled) < stallsWithin {
 			s.gap = min(s.gap+gapStep, widestGap)
 		}
 		s.stalled = now
 	}
-	s.wasQuick = now.Sub(s.started) < leastStall/2
 }
 
-// Gap is the least time from the start of one sync to that of the next.
-func (s *Spacing) Gap() time.Duration { return s.gap }
+// Gap is the least time from the start of one sync to that of the next, and how much of it a sync
+// takes that does not stall. A write that meets no queue still waits for half the one, and then the other.
+func (s *Spacing) Gap() (gap, sync time.Duration) {
+	return s.gap, min(time.Duration(s.used*float64(time.Second)), s.gap)
+}
 
 // Next is the earliest that the next sync should start.
 func (s *Spacing) Next() time.Time { return s.started.Add(s.gap) }

@@ -99,8 +99,8 @@ func (w *Writer) Delay() time.Duration {
 	return max(w.lastDelay, min(w.Stalled(), w.now().Sub(w.startedAt)))
 }
 
-// Gap is how far apart the syncs are being kept, for a throttled disk.
-func (w *Writer) Gap() time.Duration {
+// Gap is how far apart the syncs are being kept, for a throttled disk, and how much of that each takes.
+func (w *Writer) Gap() (gap, sync time.Duration) {
 	w.handoff.mu.Lock()
 	defer w.handoff.mu.Unlock()
 	return w.handoff.spacing.Gap()

@@ -7,7 +7,7 @@ import (
 
 // capacity is what commits have shown of the cluster. It rests on one line,
 //
-//	commit delay = round trip + fixed delay + bytes at the disks / the disks' rate
+//	commit delay = round trip + gap/2 + fixed delay + bytes at the disks / the disks' rate
 //
 // from which it takes the wait that is worth having, and the commit rate at that
 // wait. So it does not depend on how much is being admitted. Times are in seconds.
@@ -16,6 +16,7 @@ type capacity struct {
 	trip   float64 // in which a majority can answer
 	fixed  float64 // what a sync takes however little it holds
 	gap    float64 // between syncs, on a throttled disk
+	spaced float64 // what a sync takes of that gap, unless it stalls
 	rate   float64 // bytes a second, at the wait that is worth having
 	cores  cores
 	slack  bool
@@ -33,13 +34,16 @@ type capacity struct {
 
 // wait is the mean delay at the disks beyond which more would add little goodput.
 // A longer wait spreads each sync's fixed cost over more bytes, so slow syncs are
-// worth a longer one. A gap between syncs looks like such a cost, but leaves the disk free.
+// worth a longer one.
 func (c *capacity) wait() float64 {
-	// Rationed syncs are nearly all gap. A wait too close to that would pass for a queue at any load.
-	// But a gap that stays wide shows a disk that is full anyway.
-	worth := max(4*c.fixed-0.75*c.gap, syncsOfWait*(c.fixed-c.gap-hostNoise))
+	// With no queue at all, a write waits for half a gap and then for its sync. A wait too close
+	// to that would pass for a queue at any load. The writer knows at once, and a dip only later.
+	least := c.gap/2 + leastSyncs*max(c.spaced, c.fixed)
+	// A sync that leaves the disk free for part of the gap costs no goodput.
+	worth := max(least, syncsOfWait*(c.fixed-c.gap/2-hostNoise))
+	// The slowest writes wait most of a gap besides, and the target is for them.
 	// The slowest syncs get no more than they need, since gateways stop waiting at last.
-	return max(waitOfTarget*c.target, min(worth, slowSyncWait+2*c.fixed))
+	return max(waitOfTarget*(c.target-gapOfTarget*c.gap), min(worth, slowSyncWait+2*c.fixed))
 }
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
@@ -103,7 +107,7 @@ func (c *capacity) learn(s sample) {
 		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
 	case least > c.rate:
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
-	case most < c.rate && delay > 2*c.fixed+timerNoise:
+	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise:
 		// Only a queue shows a limit, and the longer the queue the more surely.
 		evidence := math.Pow(min(delay/wait, 2), 1.5)
 		c.rate = max(toward(c.rate, most, evidence*s.busy, wait), leastRate)

@@ -13,10 +13,12 @@ const (
 // that is worth having. journal/flow-controller.md says how they were chosen.
 const (
 	// The wait.
-	waitOfTarget = 0.56  // of the target delay, at least
-	syncsOfWait  = 12.0  // fixed delays that a slow sync is worth waiting for
-	hostNoise    = 0.003 // seconds of fixed delay that are worth no longer wait
-	slowSyncWait = 0.185 // seconds beyond two fixed delays, at most
+	waitOfTarget = 0.56   // of the target delay, at least
+	gapOfTarget  = 0.3333 // of the gap between syncs, that is first taken off the target
+	leastSyncs   = 4.0    // beyond half a gap, at least
+	syncsOfWait  = 12.0   // fixed delays that a slow sync is worth waiting for
+	hostNoise    = 0.003  // seconds of fixed delay that are worth no longer wait
+	slowSyncWait = 0.185  // seconds beyond two fixed delays, at most
 
 	// Capacity.
 	startRate    = 6291456.0 // bytes a second, until commits say otherwise

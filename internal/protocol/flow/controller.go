@@ -174,8 +174,8 @@ type Situation struct {
 	Claims []*Claim
 	// RoundTrip is the time in which a majority can answer.
 	RoundTrip time.Duration
-	// SyncGap is how far apart the validators keep their syncs.
-	SyncGap time.Duration
+	// SyncGap is how far apart the validators keep their syncs, and SpacedSync how much of that each takes.
+	SyncGap, SpacedSync time.Duration
 	// Oldest is how long the oldest uncommitted entry has waited.
 	Oldest time.Duration
 	// Weight is that of all the gateways together.
@@ -187,7 +187,7 @@ type Situation struct {
 // Advance takes the situation, and a step if one is due. It reports whether it took one.
 func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	c.claims, c.capacity.slack, c.capacity.trip = s.Claims, s.Slack, s.RoundTrip.Seconds()
-	c.capacity.gap = s.SyncGap.Seconds()
+	c.capacity.gap, c.capacity.spaced = s.SyncGap.Seconds(), s.SpacedSync.Seconds()
 	if now.Sub(c.steppedAt) < stepEvery {
 		return false
 	}
@@ -215,8 +215,8 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 // steer takes a step of some seconds.
 func (c *Controller) steer(step float64, s Situation) {
 	capacity, load := &c.capacity, &c.load
-	// Where commits are quick, a long queue only shows that capacity is more than was thought.
-	slow := max(s.Oldest, c.lastDelay).Seconds() > capacity.trip+shortWaits*capacity.wait()
+	// Where commits are quick, a long queue only shows that capacity is more than was thought. The gap is no slowness.
+	slow := max(s.Oldest, c.lastDelay).Seconds() > capacity.trip+capacity.gap+shortWaits*capacity.wait()
 	overloaded := slow && load.waits > 1 && load.fits(capacity, load.waits) < overloadFits || load.fullness > targetFullness ||
 		capacity.cores.standing() && capacity.cores.waits > 1
 	switch {

@@ -76,7 +76,8 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 	if !(left < 2*dipDepth) {
 		return // one write is much of the queue, so the dip shows little
 	}
-	found := max(delay-left*d.before.delay(), 0) / (1 - left)
+	// The gap is known, and changes by itself, so it is kept out of what is learnt.
+	found := max((delay-left*d.before.delay())/(1-left)-c.gap/2, 0)
 
 	// Each dip can halve the fixed delay, and is then repeated. One that meets other work on
 	// the disks finds too much, so it takes two to raise it, and only beyond their error.

@@ -68,10 +68,11 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 			c.claims = append(c.claims, &session.claim)
 		}
 	}
+	syncGap, sync := s.SyncGap()
 	stepped := c.Advance(now, flow.Situation{
 		Claims: c.claims, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
-		SyncGap: s.SyncGap(),
-		Weight:  c.weigh(now, &s.State.Gateways),
+		SyncGap: syncGap, SpacedSync: sync,
+		Weight: c.weigh(now, &s.State.Gateways),
 	})
 	stopChanged := c.stop != string(situation.Stop)
 	c.stop = string(situation.Stop)

@@ -74,7 +74,7 @@ func newScript(t *testing.T) *script {
 	cluster.Restore(snapshot)
 	c.s = New(c.now, Options{
 		State: cluster, Index: c, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
-		Distances: oneHost{}, SyncGap: func() time.Duration { return 0 },
+		Distances: oneHost{}, SyncGap: func() (gap, sync time.Duration) { return 0, 0 },
 		Go:        func(_ host.Worker, work, done func()) { c.jobs = append(c.jobs, func() { work(); done() }) },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now.Add(c.clockOffset), !c.clocksDisagree },
 	})

@@ -45,8 +45,9 @@ type Options struct {
 	// first entry took to commit.
 	Target, FirstDelay time.Duration
 	Distances          Distances
-	// SyncGap is how far apart the leader keeps its syncs. Its followers' disks are taken to be like its own.
-	SyncGap func() time.Duration
+	// SyncGap is how far apart the leader keeps its syncs, and how much of that each takes.
+	// Its followers' disks are taken to be like its own.
+	SyncGap func() (gap, sync time.Duration)
 	// Inherited is the last grant of an earlier leader, if there was one lately.
 	Inherited *wire.Grant
 }
