@@ -34,7 +34,7 @@ const (
 	coresDoubt   = 4.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
 
 	// The dip.
-	dipDepth   = 0.2  // of the bytes at the disks, that it leaves
+	dipDepth   = 0.3  // of the bytes at the disks, that it leaves
 	dipLength  = 0.11 // seconds, at least: longer than a throttle's slice
 	dipChange  = 1.3  // times; the error of what it finds, and so the least change that calls for another
 	dipSpacing = 5.0  // horizons, at least

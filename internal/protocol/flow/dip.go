@@ -73,7 +73,7 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 	tripRose := c.trip > dipChange*d.trip+hostNoise
 	d.trip = c.trip
 	left := d.during.atDisks(c.trip) / d.before.atDisks(c.trip)
-	if !(left < 2*dipDepth) {
+	if !(left < 0.5) {
 		return // one write is much of the queue, so the dip shows little
 	}
 	// The gap is known, and changes by itself, so it is kept out of what is learnt.
