@@ -19,7 +19,7 @@ Packing costs the leader 3.4 to 4.3 µs a record, off its loop, and only when co
 The splitter was tuned on the lab's JSON. `TestSplittingSavesOnFieldsAndCostsNothingElsewhere` holds it to limits on a dozen other shapes, such as CSV, XML, nested and reordered JSON, and forms. Where splitting does not win, the batch is stored as before.
 The leader expands each batch again and compares it before it proposes it, so a fault in the splitter costs bytes and never a payload.
 
-A large batch was also compressed whole, only to see that splitting beat it. On a real leader compression took 27% of the CPU, and the leader was the limit of a JSON month-end. Now 16 KiB stand for the whole where splitting is a quarter ahead (`985b721`). Every shape in `BenchmarkShapes` kept its size, and the plain pass fell to 5% of packing a JSON batch, from about a quarter.
+A large batch was also compressed whole, only to see that splitting beat it. On a real leader compression took 27% of the CPU, and the leader was the limit of a JSON month-end. Now 16 KiB stand for the whole where splitting is a quarter ahead (`985b721`). Every shape in `BenchmarkShapes` kept its size, and the plain pass is now 5% of packing a JSON batch.
 
 ## Wrong guesses
 
