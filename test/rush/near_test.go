@@ -40,3 +40,11 @@ func TestABacklogDrainsSteadilyNearCapacity(t *testing.T) {
 		})
 	}
 }
+
+// Such a load never fits so badly as to show overload by itself, so the queue must.
+func TestALoadJustOverCapacityIsPacedBeforeTheQueueIsLong(t *testing.T) {
+	t.Parallel()
+	under, over := phase{length: 4 * second, rate: 40_000}, phase{length: 2 * second, rate: 47_000}
+	f := run(t, scenario{seed: 51, obeysHints: true, phases: []phase{normal, under, over, under, over}})
+	figure.AtMost(t, "p99", together(f[1:]...).wait(0.99), 100*time.Millisecond)
+}

@@ -45,6 +45,7 @@ const (
 	shortWaits     = 0.7      // waits, below which even a write over its share is taken
 	openWaits      = 1.3      // waits, above which the cut applies
 	longestWaits   = 1.68     // waits, that the slowest commits of a rush take
+	standingMemory = 4.0      // horizons, over which a queue that is too long on average shows overload
 	slowedHorizons = 2.0      // of delay that no burst explains, which show that the disks have slowed
 	targetFullness = 0.75     // of a validator's ceiling, or of its queue of signature checks
 	leastPart      = 0.015625 // of the demand, that a quiet validator has credit for

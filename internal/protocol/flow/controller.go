@@ -217,7 +217,7 @@ func (c *Controller) steer(step float64, s Situation) {
 	capacity, load := &c.capacity, &c.load
 	// Where commits are quick, a long queue only shows that capacity is more than was thought. The gap is no slowness.
 	slow := max(s.Oldest, c.lastDelay).Seconds() > capacity.trip+capacity.gap+shortWaits*capacity.wait()
-	overloaded := slow && load.waits > 1 && load.fits(capacity, load.waits) < overloadFits || load.fullness > targetFullness ||
+	overloaded := slow && load.waits > 1 && (load.standing > 1 || load.fits(capacity, load.waits) < overloadFits) || load.fullness > targetFullness ||
 		capacity.cores.standing() && capacity.cores.waits > 1
 	switch {
 	case overloaded && !c.pace.limiting():

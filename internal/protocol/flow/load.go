@@ -19,6 +19,8 @@ type load struct {
 
 	// queue is the bytes that wait for the disks, and waits its length without what a burst explains.
 	queue, waits float64
+	// standing is the mean of that length over a few horizons, in which one stall counts for little.
+	standing float64
 	// fullness is that of the ingresses' ceilings or signature checks, from 0 to 1.
 	fullness float64
 	// writeBytes is the mean size of a write, and heavyBytes the same weighted by their bytes.
@@ -65,6 +67,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
 	// One write is no queue, however large it is.
 	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1), elapsed, quick)
+	l.standing = toward(l.standing, min(l.waits, longestWaits), elapsed, standingMemory*c.horizon())
 	if c.cores.rate > 0 {
 		// Cores have hardly a queue until they are full, so a short one is no sign of room.
 		l.waits = max(l.waits, c.cores.waits, 1)
