@@ -70,6 +70,7 @@ const (
 	startAbove     = 4.0  // times the rate of the gateways at the cut
 	mostFairRate   = 2.0  // times capacity, and in a rush times what the heaviest gateways write
 	nearlyAll      = 0.99 // of the demand, whose highest rank is taken for theirs
+	heldBack       = 0.75 // of that, below which the rate is holding them back
 	lagRounds      = 2.0  // of a write and its commit, before a new rate shows in the demand
 	leastFollowing = 0.25 // of the load, that is taken to follow the rate
 	lullAfter      = 0.5  // seconds with room to spare, after which nobody is limited

@@ -17,7 +17,8 @@ type Demand struct {
 	Wanted int64
 	// Starved is the part that was refused, and Following the part from gateways that write at about the fair rate.
 	Starved, Following int64
-	ByRank             []uint32
+	// ByRank also has what idle disks took beyond a share, or the leader would not see its heaviest gateway.
+	ByRank []uint32
 	// RefusedRequests had nothing accepted, whatever the reason, and took the cores' time all the same.
 	RefusedRequests uint32
 	// withdrawn has been reported already, so it comes off what is taken next.
@@ -26,10 +27,11 @@ type Demand struct {
 
 // Accept counts a write that was taken.
 func (d *Demand) Accept(o Offer, bytes int) {
-	if !o.withinShare {
+	if o.withinShare {
+		d.Wanted += int64(bytes)
+	} else if o.rank == 0 {
 		return
 	}
-	d.Wanted += int64(bytes)
 	if o.following {
 		d.Following += int64(bytes)
 	}

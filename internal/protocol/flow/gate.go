@@ -114,19 +114,20 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		fullness = max(fullness, g.coreWait)
 	}
 	fill, open := g.fill(b)+ahead, g.credit.Open
+	use := float64(b.use+b.inFlight) + ahead
+	rank := uint8(min(rankOf(use+amount), ranks-1))
 	if g.Limiting() && fill > g.depth() {
 		// The debt must keep room for a write at each other ingress, or a flooder that tries them all is forgiven those.
 		if fill < mostDebt*g.depth()-bucketWrites*g.figures.WriteBytes && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
-			return Offer{Verdict: Admit} // the disks would be idle, and its gateway repays it later
+			return Offer{Verdict: Admit, rank: rank} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}
 	}
 	if g.Limiting() && fill > g.depth()/2 {
 		open = g.credit.Short // it is ahead of its pace, and must not fill the queue for which others would be cut
 	}
-	use := float64(b.use+b.inFlight) + ahead
 	o := Offer{
-		rank: uint8(min(rankOf(use+amount), ranks-1)), withinShare: true,
+		rank: rank, withinShare: true,
 		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
 	}
 	switch {

@@ -59,8 +59,9 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	p.rate *= math.Exp(clamp(math.Log(fits), -1, 1) * step / lag / max(p.following, leastFollowing))
 	p.rate = clamp(p.rate, least, most)
 
-	// Writes over their share are no demand, but they show in the queue.
-	busy := fits < 1 || p.rate < most && l.waits > shortWaits/2 && l.burst.bytes == 0
+	// Writes over their share are no demand, so room to spare is no lull while the rate holds gateways back.
+	held := p.rate < heldBack*most && !p.hold.holding
+	busy := fits < 1 || (held || l.waits > shortWaits) && l.burst.bytes == 0
 	if p.idleFor += step; busy && !p.lull() {
 		p.idleFor = 0
 	}
