@@ -12,6 +12,8 @@ type load struct {
 	reported Demand
 	// wanted is the demand in bytes a second, with bursts spread out. starved is what was refused of it.
 	wanted, starved float64
+	// heard also counts what idle disks took from gateways beyond their share.
+	heard float64
 	// following is the part of it that follows the fair rate.
 	following float64
 	byRank    histogram
@@ -64,6 +66,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 		l.following = toward(l.following, float64(r.Following)/float64(r.Wanted), elapsed, memory)
 	}
 	l.byRank.fade(kept(elapsed, memory))
+	l.heard = max(l.wanted, l.byRank.total()/memory)
 	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
 	// One write is no queue, however large it is.
 	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1), elapsed, quick)

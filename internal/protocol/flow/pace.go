@@ -65,7 +65,7 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	if p.idleFor += step; busy && !p.lull() {
 		p.idleFor = 0
 	}
-	p.rate = p.hold.limit(step, p.rate, l.wanted, c.usable())
+	p.rate = p.hold.limit(step, p.rate, l.heard, c.usable())
 	if p.rate == mostFairRate*c.usable() && p.lull() {
 		*p = pace{}
 	}

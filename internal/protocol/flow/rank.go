@@ -34,13 +34,16 @@ func (h *histogram) fade(part float64) {
 	}
 }
 
+func (h *histogram) total() (sum float64) {
+	for _, bytes := range h {
+		sum += bytes
+	}
+	return sum
+}
+
 // cut returns the rank below which lies a part of the bytes. For all of them, it is above every rank.
 func (h *histogram) cut(part float64) float64 {
-	var total float64
-	for _, bytes := range h {
-		total += bytes
-	}
-	left := part * total
+	left := part * h.total()
 	for rank, bytes := range h {
 		if part < 1 && left < bytes {
 			return float64(rank) + left/bytes
