@@ -79,7 +79,7 @@ func newShard(g *Generator, index, count int) *shard {
 		if groupLanes != nil {
 			gw.lane = &groupLanes[gw.group.index]
 		} else {
-			gw.heavy = gw.weight > 0.5/float64(count)
+			gw.heavy = gw.weight > 0.5/float64(count*p.part.Of)
 		}
 		gw.unborn.mark = gw.gap(0)
 		gw.unsent = gw.unborn

@@ -57,6 +57,9 @@ func (p *Population) shardCount() int {
 		return cost
 	})
 	const least, most = 2, 16
+	if p.part.Of > 1 {
+		cores *= 2 // the part with the heaviest gateway drains the whole cluster's backlog
+	}
 	wanted := min(max(int(cores/shardLoad)/p.part.Of+1, least), most)
 	return max(min(wanted, runtime.GOMAXPROCS(0)*3/4), 1)
 }
