@@ -34,12 +34,13 @@ const (
 	coresDoubt   = 4.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
 
 	// The dip.
-	dipDepth   = 0.3  // of the bytes at the disks, that it leaves
-	dipLength  = 0.11 // seconds, at least: longer than a throttle's slice
-	dipChange  = 1.3  // times; the error of what it finds, and so the least change that calls for another
-	dipSpacing = 5.0  // horizons, at least
-	dipEvery   = 50.0 // seconds, at most
-	dipCalm    = 1.5  // seconds of short delays, that make one needless where syncs are slow
+	dipDepth   = 0.3   // of the bytes at the disks, that it leaves
+	dipLength  = 0.11  // seconds, at least: longer than a throttle's slice
+	dipChange  = 1.3   // times; the error of what it finds, and so the least change that calls for another
+	dipSpacing = 5.0   // horizons, at least
+	dipEvery   = 50.0  // seconds, at most
+	dipRarely  = 300.0 // the same while none could shorten the wait, so that they delay under a thousandth of the writes
+	dipCalm    = 1.5   // seconds of short delays, that make one needless where syncs are slow
 
 	// The queue.
 	shortWaits     = 0.7      // waits, below which even a write over its share is taken

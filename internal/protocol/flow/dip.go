@@ -51,7 +51,11 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		d.knownRate = c.rate
 	}
 	changed := c.rate > dipChange*d.knownRate || d.knownRate > dipChange*c.rate
-	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > dipEvery {
+	every := dipEvery
+	if c.wait() <= waitOfTarget*c.target {
+		every = dipRarely
+	}
+	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > every {
 		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}
