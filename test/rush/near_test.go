@@ -48,3 +48,10 @@ func TestALoadJustOverCapacityIsPacedBeforeTheQueueIsLong(t *testing.T) {
 	f := run(t, scenario{seed: 51, obeysHints: true, phases: []phase{normal, under, over, under, over}})
 	figure.AtMost(t, "p99", together(f[1:]...).wait(0.99), 100*time.Millisecond)
 }
+
+func TestBurstsLeaveAThrottledDiskBusyInARush(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 52, machine: throttled, burstEvery: 2, obeysHints: true, phases: []phase{steadyNormal, steady, {length: 8 * second, rate: 90_000}}})
+	figure.AtLeast(t, "goodput", f[2].goodput(), 0.9*diskLimit)
+	figure.AtLeast(t, "light first tries", f[2].lightFraction(), 0.95)
+}

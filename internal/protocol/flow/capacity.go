@@ -20,6 +20,8 @@ type capacity struct {
 	rate   float64 // bytes a second, at the wait that is worth having
 	cores  cores
 	slack  bool
+	// bursting is set while a burst counts as demand. The load between bursts is thin, so only a very slow commit shows a limit.
+	bursting bool
 	// usual is the mean rate over the last queuedFor seconds with a queue, before any slack.
 	usual, queuedFor float64
 	// earned is the most burst room that commits have shown to be safe, in bytes.
@@ -107,7 +109,7 @@ func (c *capacity) learn(s sample) {
 		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
 	case least > c.rate:
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
-	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise:
+	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || delay > slowedHorizons*c.horizon()):
 		// Only a queue shows a limit, and the longer the queue the more surely.
 		evidence := math.Pow(min(delay/wait, 2), 1.5)
 		c.rate = max(toward(c.rate, most, evidence*s.busy, wait), leastRate)

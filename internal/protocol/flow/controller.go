@@ -196,6 +196,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	c.steppedAt, c.writes = now, 0
 	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
 	c.load.measure(elapsed, &c.capacity, c.claims)
+	c.capacity.bursting = c.load.burst.bytes > 0
 	if c.load.queue == 0 {
 		c.dip.limit = 0 // the load has gone, so no commit would end a dip
 	}
