@@ -107,7 +107,93 @@ A queue buys goodput by spreading each sync's cost. Where the gap sets the numbe
 The second row would have met the aim of 110 ms. The last two show the cliff beside it: a wait under the delay of an empty queue passes for overload at any load, and capacity is lowered for good.
 In the model of a disk that rations 23 to 28 syncs a second, the second row's rule fell over that cliff in about half the seeds, to a third of the rate. **A collapse on some disks is worse than 12 ms on others, so the wait was not shortened.**
 
-The root is the estimate of the fixed delay. It is learnt as about 22 ms before the gap opens, where a write with no queue then takes 49, and no dip corrects it. The floor of four fixed delays, less three quarters of the gap, only works round that. A right estimate would allow the shorter wait.
+The root is the estimate of the fixed delay. It is learnt as about 22 ms before the gap opens, where a write with no queue then takes 49, and no dip corrects it. The floor of four fixed delays, less three quarters of the gap, only works round that. A right estimate would allow the shorter wait. [The next section](#the-gap-counted-apart-from-the-fixed-delay) replaced that floor.
+
+## The gap, counted apart from the fixed delay
+
+"The model" is `test/rush`. Its rationed disk takes 6 MiB/s, and is offered 2.4 times that.
+
+Traces of the collapse showed three faults, where we had expected only a wrong estimate.
+
+- **The gap faded just when it was needed.** A stall counted only after a sync of under 15 ms, and a busy disk has none. The gap then shrank, every sync met the ration, and the delay stayed over the wait at any load.
+- **Nothing told the controller what an empty queue costs.** The writer now reports how much of the gap an unstalled sync takes. The wait is at least half a gap and four such syncs.
+- **Dips learnt the gap as a fixed delay.** On a disk capped by bytes that made the estimate of capacity swing, and each swing called for another dip. They now take half the gap off what they find.
+
+### What each part gave
+
+The rows are steps, so they are not of one build. Each is two to sixteen seeds of the model.
+
+| Part | Without it | With it |
+| --- | --- | --- |
+| The floor from the writer, and a sync within the gap counts as quick: the worst seed at 23 syncs a second, MiB/s | 3.33 | 4.87, or 3.76 in another series |
+| A gap that syncs outlast fades slowly (then in 16 s, now in 30): the same | 3.76 | 5.63 |
+| An onset does not count the gap as slowness: MiB/s of 21.4 offered, at 33 syncs a second on a fast disk | 18.7 | 21.2 |
+| Dips leave the gap out: the worst p99 after a stall of 2 s, with the shorter wait | 200 ms | 99 ms |
+| A stall is judged against the last sync, not the mean: the onset at 20 syncs a second, MiB/s | 2.7 | 5.1 |
+| The widest gap is 55 ms, not 60: goodput near capacity on noisy capped disks | 43,500 to 45,700 | 45,100 to 45,900 |
+
+The last row mends a loss that the row before it had made. A gap of 50 ms did as well there, but halved the gain at 20 syncs a second.
+
+Eight fresh seeds gave these figures for the whole change, over the 20 s after the onset. The p99 is the mean over the seeds of their last 15 s.
+
+| Syncs a second | MiB/s before (worst) | After | p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| 12 | 5.88 (5.87) | 5.73 (5.64) | 460 | 408 |
+| 20 | 5.85 (5.52) | 5.87 (5.84) | 327 | 201 |
+| 23 | 4.25 (3.46) | 5.86 (5.84) | 256 | 177 |
+| 25 | 4.42 (3.02) | 5.85 (5.83) | 245 | 168 |
+| 28 | 3.77 (3.65) | 5.84 (5.83) | 93 | 156 |
+| 33 | 5.36 (5.17) | 5.80 (5.80) | 148 | 124 |
+
+`TestRationedSyncsAreNotTakenForAQueue` now runs 30 cases, of which nine failed before. Its records are five times as large as they were, to keep it quick.
+
+The unseen environments 7,001 to 7,200 show no gain in goodput, and some longer waits. Goodput rose by over 3% in 8 and fell by as much in 11. The p99 fell by a sixth or more in 5, and rose by a fifth or more in 15.
+The worst rise was from 780 to 2,101 ms, in seed 7,023, and was not traced. The worst score at the same p99 went from 0.50 to 0.62, and 186 reach 0.9 both before and after.
+Seeds 6,001 to 6,200 were spent on a draft, which lifted the worst goodput against any window's from 0.30 to 0.67.
+
+### The shorter wait, on real caps
+
+Three separate 4-core validators had plain ext4 capped at 11 MiB/s. Two more machines sent gRPC writes with synthetic signatures, and each rush was measured for 20 s after an onset of 3 s. The p99 is the worse of the two load machines', and some early runs were read from only one.
+Goodput with random payloads was 47,200 to 47,600 in the runs of this table, but for one with 47,000.
+
+| Taken off the target | Capacity may fall once the delay is over | p99 of each run, ms |
+| --- | --- | --- |
+| Nothing, before this work | Two fixed delays | 126, and on the later build 123 and 127 |
+| Half the gap | Two fixed delays | 104, 105, 116, 104, 106 |
+| Half the gap | Those and two gaps | 135, 113 |
+| Three quarters of the gap | Those and two gaps | 111, 240 |
+| **A third of the gap, chosen** | **Those and one gap** | 126, 126, 119, 168 |
+
+**The aim of 110 ms is missed, and the chosen rule is no better than before on this load.** Its run at 168 ms had two bad seconds just after the onset, which were not traced.
+The second row met the aim in four runs of five, on a build from before entries gathered for longer. But in the model, near capacity on disks with hiccups, it took 42,100 to 43,500 writes a second where the old wait took 45,800. That is the JSON month-end's case, so goodput won. The chosen rule takes 43,900 to 45,300 there.
+The rule of two gaps looked best in the model. On real disks it let the estimate of capacity ratchet up and never fall.
+
+With JSON transfers the cluster took all 90,000 at a p99 of 94 and 103 ms, against 123 in one run before. Under a cap of 300 IOPS it took all 90,000 random writes at 80 ms, and refused none.
+
+### Tried and dropped
+
+- **Counting the gap in the line from which capacity is extrapolated.** A throttle's delay is flat and then a wall, so the estimate swung, and the p99 went from 94 to about 290 ms.
+- **Counting a stall after any shorter sync.** A steady disk with a 50 ms stall each second then opened its gap, and its p99 rose from 101 to 136 ms or more.
+- **Leaving syncs that outlast the gap out of the floor** brought the collapse back. Leaving out only those over 55 ms gave shorter waits, but 4.5 MiB/s at 12 syncs a second.
+
+### Dips and the p99.9
+
+On the reference disk, the worst second of a one-minute rush was the one with the dip. These are nine validators on one 8-core machine, at 0.7 of month-end's scale.
+
+| Dips | p99.9 of each run, ms |
+| --- | --- |
+| To a fifth of the queue, every 50 s | 166, 150 |
+| To three tenths | 127, 125, 118, 152 |
+| The same, but every 300 s while the wait is at its shortest | 95, 88, 99, 91 |
+
+The last row's runs are too short to hold such a dip. By calculation one in 300 s delays 0.07% of the writes, but no long run has shown that.
+The price is that syncs which slow down while capacity stays the same go unnoticed for up to five minutes.
+
+### Still weak
+
+- A gap that is left from a spell of stalls lengthens the wait of a busy, steady disk, by up to four and a half gaps. It then halves only in 30 s.
+- The floor comes from the leader's own disk. If only the followers are rationed, it is still left to the dips.
+- There are four more named constants, where we had wanted fewer. Two unnamed ones and the spacing's running mean are gone.
 
 ## Stalls that were not the product's
 
