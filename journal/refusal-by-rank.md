@@ -94,9 +94,59 @@ The other rows are two to five seeds. Seeds 1,000 to 1,199 showed the fault with
 
 Between bursts the disks idle for about a third of each second, which 0.2.0 filled by refusing five times as many writes. After a disk quadruples, the new pace takes about a third of a second longer to arrive. Neither lasts as long as the last hour of a month-end, when one gateway is left.
 
+## A steady pace near capacity
+
+The JSON month-end only just fits the disks, and had a p99 of 332 ms. A trace of the leader on capped machines showed a cycle. A hiccup lengthened the queue, and the cut paused the heavy gateways for half a second. Their demand was then missing, so the pace rose, to between 30,000 and 280,000 writes a second.
+They came back with their whole outboxes, at up to four times capacity, and were cut again. Such returns also passed for bursts, which earned the longer queue for ten minutes, and they made the load generator late.
+
+The quiet model showed little of this. It took commits that stop for about 25 ms, three times a second, as in `near_test.go`. The figures below are from the model, on throttled disks unless they say otherwise, and each is one seed unless it gives a number.
+
+| Mend | Measure | Before | After |
+| --- | --- | --- | --- |
+| The pace stays within twice what the heaviest gateways write | A backlog at 96% of capacity: p99, and peak attempts a second | 210 ms, 83,000 | 108 ms, 53,000 |
+| A cut pauses a gateway for one horizon at most | The same, by itself: goodput and p99 | 44,200, 210 ms | 45,200, 108 ms |
+| A queue that crept up starts the pace from the load alone | 102% of capacity, with the two above | 43,900, 317 ms | 46,000, 122 ms |
+| A queue that is too long on average is overload | A load that swings between 92% and 107% of the reference disk: p99 | 117 ms | 88 ms |
+| No lull while the pace holds gateways back | Hints ignored across 80 ms: p99, four seeds | 439 to 450 ms | 231 to 237 ms |
+| The leader sees the rank of what idle disks take beyond a share | A flooder on a tiny disk: the worst light first tries of 32 seeds | 0.981 | 0.991 |
+| The hold counts those bytes too | Flooders and stalls on a tiny disk: the same, of 64 seeds | 0.9955 | 0.9996 |
+| Between bursts, only a very slow commit lowers capacity | Goodput in a rush of bursts, four seeds | 36,700 to 37,500 | 43,600 to 44,700 |
+
+Neither of the first two was enough at 102% of capacity, where the p99 was 258 and 277 ms with one of them alone. The first caused a fault of its own. A flooder that is always in debt was no demand, so the pace seemed unused, and the lull that followed released the flood. The fifth to seventh rows mend that and an older lull like it.
+The last row mends a loss that came with counting the gap between syncs apart from the fixed delay. Goodput had been 44,200 to 45,700 before that.
+
+The burst's own laws did not change. With the pace mended, no capped run earned the longer queue, in the four traces that were checked.
+
+### On capped machines
+
+These are single runs with Ed25519 and single HTTP writes, from eight load machines. Each offered 90,000 JSON transfers a second for 50 s, then 125,000 for 6 s, and then 90,000 for 40 s while that backlog drained. "Mended" is the first three rows above, or an early form of them; the last run of each leader also had the fourth, and one of those an early form of the fifth.
+
+| The leader's machine | Build | Rush: goodput and p99, ms | Draining | Valid |
+| --- | --- | --- | --- | --- |
+| Slow, with 0.2 to 0.3 cores stolen by its host | Before | 85,507 and 348 | 86,784 and 336 | No |
+| | Mended | 89,808 and 158 | 85,699 and 219 | Yes |
+| | Mended | 86,743 and 240 | 86,015 and 207 | Yes |
+| Quicker, with up to 0.15 stolen | Mended | 89,871 and 126 | 93,886 and 129 | Yes |
+| | Mended | 89,898 and 135 | 94,300 and 315 | No |
+| | Mended | 90,011 and 139 | 94,049 and 213 | No |
+
+The slow leader ran out of cores before the disks were full. The earlier build's run with the quicker leader was stopped during its check of the log. The one part that had reported had a p99 of 139 ms in the rush and 205 ms while draining, so much of the gap between the first row and the fourth is the machine.
+
+In the last two runs, seven load machines saw 139 to 158 ms while draining. The eighth held the heaviest gateway, which drained the last of the backlog alone, and one of the generator's shards could not sign so fast. That gateway is now spread over the shards, and a split run has more of them. This was not tried on separate machines.
+
+With random payloads, and each validator pinned to two of its four cores, goodput was 47,170 at a p99 of 125 ms. The tunnels and the kernel were free to use the other two.
+
+### Tried and dropped
+
+- **Steering by the queue's recent peak,** or counting refused bytes as demand for half a second, each mended one load and made another worse.
+- **Starting every rush from the load alone** doubled the onset's refusals on throttled disks, whose capacity is too high at first.
+- **Less room for bursts in a rush** trades goodput for the median wait. On the reference disk, 42,700 at 287 ms became 41,800 at 191 ms, or 41,100 at 138 ms, with three to four times the refusals.
+
 ## Still weak
 
-- `constants.go` has 56 numbers for steering, two defaults, and ten limits for catch-up and congestion that were in `node`. The aim was 55. None is a case for few gateways.
+- `constants.go` has 62 numbers for steering, two defaults, and ten limits for catch-up and congestion that were in `node`. The aim was 55. None is a case for few gateways.
 - A dip is made only when capacity has changed, or every 50 s. A disk whose syncs become slower while its commit rate stays the same keeps too short a wait until then.
 - The onset on a throttled disk, and one run in three on unequal disks, as above.
 - At a pace of 3 a second on separate machines, flooders got 1.1 to 1.2 shares in a steady rush, but 2.2 to 4.6 just after faults. That was at most 12 writes a second.
+- After a lull of 4 s, light first tries are about 0.55 in the model for some seconds, though only 500 writes a second are refused. Light gateways have outboxes too by then, and a new write waits behind them.
+- A step up in load on throttled disks still has a p99 of 130 to 330 ms for its first seconds.
