@@ -136,6 +136,16 @@ In the last two runs, seven load machines saw 139 to 158 ms while draining. The 
 
 With random payloads, and each validator pinned to two of its four cores, goodput was 47,170 at a p99 of 125 ms. The tunnels and the kernel were free to use the other two.
 
+### Seeds 5,001 to 5,200
+
+| Build | At the same p99: worst, fifth percentile, how many reach 0.9 | At any p99: worst, fifth percentile, median | Mean light first tries |
+| --- | --- | --- | --- |
+| Before | 0.54, 0.89, 187 | 0.48, 0.74, 0.959 | 0.967 |
+| With the first three mends | 0.53, 0.89, 187 | 0.48, 0.74, 0.959 | 0.968 |
+| With all, and the changes to gathering and to the fixed delay | 0.62, 0.86, 186 | 0.57, 0.74, 0.959 | 0.966 |
+
+No build reaches the test's aims of 0.75 and 0.9 on these seeds. Seed 5,091 fell from 0.97 to 0.57 at any p99, between the second row and the fourth mend, for a cause that was not traced.
+
 ### Tried and dropped
 
 - **Steering by the queue's recent peak,** or counting refused bytes as demand for half a second, each mended one load and made another worse.
