@@ -158,6 +158,7 @@ The generator kept up after the first ten seconds in all nine. But it was late d
 - **The first ten seconds** give 8,000 to 23,000 a second, and behind the built-in proxy up to four of them give nothing.
 - **One run in three behind the built-in proxy** keeps about 5,000 timeouts a second for over ten seconds. That proxy serves its waiting requests oldest first, so we expect that each reaches the validator just as it is given up. The pace falls until that queue drains, and takes the goodput with it.
 - **Forgeries over HTTP** are load like any other, and lower the pace. With 10,000 genuine writes a second and 30,000 forged, goodput was 7,130 against the old controller's 4,886. With 60,000 forged it was 429 against 1,896, and nearly all attempts timed out, where none had. Each is one run (`b54c634`). The rounds no longer refuse writes unchecked when their queue is full, which may be the cause.
+- **The pace outlasts a flood by ten seconds.** While the cores have a known limit, the queue counts as at least one wait, so no lull begins until that limit lapses. In the controller's script, the cluster was over capacity for 10.6 s after a flood had ended. Before `ad525a1` it was 0.8 to 2.2 s.
 
 ## Not tried
 
