@@ -37,6 +37,12 @@ A change that would delete records or IDs at once says how many, and asks.`,
 				return err
 			}
 			change, changed := api.RetentionChange{}, cmd.Flags().Changed
+			upgraded := overview.Retention.RememberIDSeconds != nil
+			if !upgraded && (changed("max-bytes") || changed("max-age") || changed("only-backed-up")) {
+				if overview, err = a.currentSettings(cmd); err != nil { // since the limits that stay are sent back
+					return err
+				}
+			}
 			if changed("max-bytes") {
 				change.MaxBytes, overview.Retention.MaxBytes = &wanted.MaxBytes, wanted.MaxBytes
 			}
@@ -46,7 +52,6 @@ A change that would delete records or IDs at once says how many, and asks.`,
 			if changed("only-backed-up") {
 				change.OnlyBackedUp, overview.Retention.OnlyBackedUp = &onlyBackedUp, &onlyBackedUp
 			}
-			upgraded := overview.Retention.RememberIDSeconds != nil
 			if changed("remember-ids") {
 				if !upgraded { // a validator of release 0.2.0 would call it an unknown field
 					return state.ErrCannotForget
