@@ -62,7 +62,19 @@ Each row adds to the one above it. The runs had 4 s of normal load and 17 s of r
 - **Each validator waited for memory at every record,** since it sleeps between turns and 35,000 gateways do not stay in its cache. A short loop that only reads them cut the charging of commits from 3.2% of a profile to 1.3%. The same for a reader (`6ecd9fe`) cut that wait from a quarter of a read's time to a tenth.
 - **Letting the goroutine that reads a message run the loop's turn** was the other way to save the wake-ups. It was not built: every timer and every answer would still wake a second thread.
 
-The price is that a change of `GOMAXPROCS` waits for a collection in progress, so a sudden load can have one thread for longer than 20 ms. A validator also no longer follows a change of its container's CPU limit until it restarts.
+There are three prices. A change of `GOMAXPROCS` waits for a collection in progress, so a sudden load can have one thread for longer than 20 ms. A file call other than a sync that blocks [holds the one thread](assumptions.md) until the runtime's monitor notices. And a validator follows a change of its container's CPU limit only when it restarts.
+
+### On machines with two cores
+
+Nine 2-core virtual machines with capped disks took only 28,000 writes a second, so we suspected the single thread. It was not the cause. Each figure is one rush of 20 s with Ed25519, except the first, which is the median of three of 30 s. The last column is from the load machines' logs, as those runs were stopped before their checks ended.
+
+| Build | The host withholds 0.4 of the leader's cores | Another leader |
+| --- | --- | --- |
+| `d2ce9ef` | 28,083, at a p99 of 291 ms | About 32,800 |
+| The same, always with two threads | 28,464, at 283 ms | About 30,000 |
+| `c2920b0` | 10,401, at 991 ms | About 34,200 |
+
+The first leader's machine was full: 0.6 of a core went to Weir, 0.4 to the network's tunnel, 0.45 to other work in the kernel, and 0.4 to the host.
 
 ## What is left
 
