@@ -35,3 +35,5 @@ Loops that share nothing and poll on a tick, with two dials at a time to an upst
 HAProxy stops pooling once a fifth of its descriptors are in use, clients' included. `deploy/haproxy.cfg` raises that limit.
 
 With `max_fails=0`, nginx logs a line for each request that tries a dead validator. `deploy/nginx.conf` logs only at `crit`.
+
+The built-in proxy used to close its connection to a validator whenever a client left. Once its queue was as old as the clients' timeout, each new connection went to a request that was about to be given up, and so [the queue never shortened](short-of-cores.md#queues-as-old-as-the-timeout). While requests wait, it now keeps up to 512 such connections for each upstream and loop, and throws their answers away.

@@ -153,11 +153,70 @@ The generator kept up after the first ten seconds in all nine. But it was late d
 
 `scenarios/flood-10x.yaml` was not run on single cores. On the three validators, gateways that ignore hints were run once for each build (`020d381` against `23c4400`). At 50,000 a second, goodput was 44,854 against 21,628, and at 75,000 it was 24,833 against 13,842. When that flood ended, the pace was [held](refusal-by-rank.md) for the five seconds that remained, and half of a load of 20,000 was refused; the old build refused an eighth.
 
+That left three faults. The first ten seconds gave 8,000 to 23,000 a second. One run in three behind the built-in proxy kept about 5,000 timeouts a second.
+And with 10,000 genuine writes a second and 60,000 forged, over HTTP, goodput was 429 against the old controller's 1,896, in one run each (`b54c634`). With 30,000 forged it was 7,130 against 4,886.
+
+## Queues as old as the timeout
+
+We had blamed the built-in proxy for the lasting timeouts, and the rounds' signature checks for the forgery case. The first guess was half right. The second is not proven: in a storm behind nginx, admission and checks took 4% of a validator's time, and opening and closing connections about half. We did not profile the forgery case.
+A trace of each validator's waits, four times a second, showed three causes. The validators were set up as above, with four 8-core load machines unless more are named.
+
+**A validator served only the dead.** In the onset, one validator's queue in the rounds passed a second. It then grew to 6 s, with 99% of its answers unheard, and stayed there to the end of the run. It read, checked and committed each abandoned request in turn, while its sender opened another connection. Its wait also dragged the whole cluster's pace down. The forgery case did the same with no proxy.
+Now, once the oldest request has waited 500 ms, seven eighths of a round go to the newest, and a request that old is closed unread if its client has hung up (`httpapi/queue.go`). A client that only shut down its sending side looks the same, and so has an unknown outcome.
+
+**One machine's proxies served only the dying.** With that mended, a run still had 6,000 timeouts a second, and in the seconds that we sampled all came from one of the four load machines. Its proxies gave each new connection to the oldest waiting request, and closed it when that was given up a moment later. So their pools never grew. nginx and HAProxy, as shipped, keep the connection. The built-in proxy now does too, [while others wait for one](lab-proxy.md#found-on-the-way).
+
+**Forgers set the pace.** They obey none, so the wait that they caused lowered it to a write in 15 s for each merchant. An ingress now reports only the genuine part of its wait, as it did for the queue of checks. The wait is capped first, since a tenth of several seconds was still enough.
+
+| Forgery case, goodput and timeouts a second; one run each | Four load machines | Eight |
+| --- | --- | --- |
+| The old controller (`23c4400`) | | 610 and 12,800 |
+| As it was (`c2920b0`) | 1,599 and 5,200 | |
+| Newest first, and the genuine part of the wait | 5,256 and 2,600 | 389 and 45,100; 3,060 and 2,100; 677 and 16,600 |
+| And that wait is capped first | | 4,926 and 16,300; 2,794 and 13,800 |
+
+The first two changes were not run apart. The generator was late in the onset of all these runs, and later too in most of those with eight machines. The gain [did not last](#not-solved) to the final runs.
+
+| Also tried | What happened |
+| --- | --- |
+| Newest first after 400 ms | That pushed the oldest past nginx's timeout of 500 ms, and nginx then leaves a validator alone for 5 s. It did so with two of the three, and the worst second was 36%. |
+| A turn for every 16 connections accepted | In a storm the accepting goroutine starves the rounds, for up to 400 ms. With turns, forgeries left 1,845 a second. But behind HAProxy the connections doubled, as they do when its health checks fail, and goodput 4 to 13 s into the flood was 9,700 against 14,700. |
+| Rounds that run for 10 or 30 ms between yields, once they are 250 ms behind | With forgeries, 1,945, 321 and 2,136, against 3,060 and 677. That is no gain. |
+| Passing a new connection to the rounds with no goroutine, if its request has already come | A connection with one refused write cost 40 µs, against 46. That is too little for a second way in, which TLS could not use. |
+
+### Valid runs
+
+A flood that begins at once has over 100,000 requests waiting at the proxies before the first refusal is heard. The generator was short of descriptors for them, and then late while it dialled.
+It now opens connections to proxies ahead, for half a second of the busiest phase. In a flood that started from a light load, with 16 processes on eight machines, that took the late attempts from 18% to under 1% behind nginx, and from 35% to 5% behind HAProxy. The rule for validity is unchanged.
+In `one-core.yaml` some gateways already have a pace when the flood begins, which makes the onset easier.
+
+### The result of `d2ce9ef`
+
+This is `scenarios/one-core.yaml`, whose flood is now 360,000 a second, or 13 to 21 times the best. Eight 8-core machines each ran one generator and one proxy, or two of each for HAProxy. These are all the runs of that build, and the bench called each valid and found no broken promise.
+
+| Proxy | Seed | Best | Goodput, and its part of the best | Worst second | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Built-in | 101 | 20,820 | 22,815 (110%) | 73% | 274 |
+| | 102 | 22,334 | 22,299 (100%) | 65% | 252 |
+| | 103 | 27,189 | 24,703 (91%) | 62% | 328 |
+| nginx | 101 | 24,156 | 26,807 (111%) | 83% | 260 |
+| | 102 | 25,015 | 20,831 (83%) | **43%** | 451 |
+| | 103 | 26,567 | 23,686 (89%) | 67% | 262 |
+| HAProxy | 101 | 19,677 | 19,487 (99%) | 68% | 303 |
+| | 102 | 21,538 | 19,881 (92%) | 73% | 352 |
+| | 103 | 17,498 | 17,176 (98%) | 70% | 373 |
+
+All nine reach 80%, and eight have no second under 50%. Behind the built-in proxy, unknown outcomes fell from 5,000 a second to at most 68.
+
+The best is lower than the earlier 24,000 to 36,000, and goodput is lower too. Each generator reads the whole log from these same cores, and there are now 8 or 16 of them and not 3. With four, on other machines, an earlier commit reached 36,000. We did not separate the readers from the machines and the build.
+In every run the step to 24,000 already began the pacing, so a run's best may be under what its cores could do. Against the highest best of its proxy's three runs, goodput is 78% to 101%.
+
 ### Not solved
 
-- **The first ten seconds** give 8,000 to 23,000 a second, and behind the built-in proxy up to four of them give nothing.
-- **One run in three behind the built-in proxy** keeps about 5,000 timeouts a second for over ten seconds. That proxy serves its waiting requests oldest first, so we expect that each reaches the validator just as it is given up. The pace falls until that queue drains, and takes the goodput with it.
-- **Forgeries over HTTP** are load like any other, and lower the pace. With 10,000 genuine writes a second and 30,000 forged, goodput was 7,130 against the old controller's 4,886. With 60,000 forged it was 429 against 1,896, and nearly all attempts timed out, where none had. Each is one run (`b54c634`). The rounds no longer refuse writes unchecked when their queue is full, which may be the cause.
+- **One run behind nginx** had two seconds at about 43%, with refusals at 20,000 a second. That build had no trace. In an earlier run, such a dip came with a burst of new connections at the leader, which starved its rounds.
+- **The first ten seconds** give 7,500 to 25,300 a second. Behind the built-in proxy, up to three of them give about 1,000 or less.
+- **Forgeries over HTTP still stop nearly all commits.** With three load machines, `d2ce9ef` gave 422 a second and 17,400 timeouts. The old controller gave 1,244 and 1,500 on the same machines. With eight, `d2ce9ef` gave 265 and 32,100. Each is one run, and none is valid, as the generator was late. Each validator is offered 23,000 requests a second, which is near all that its core can refuse, so we expect that nothing is left for the connections that timeouts cost. Merchants who are no longer paced add to that load. Refusing every write while the queue is stale was not tried.
+- **Many readers can unseat a leader that has one core.** After the load, while 16 generators read the log again, the leader changed one to four times in each HAProxy run. Followers logged that its links lagged. It never changed under the load.
 - **The pace outlasts a flood by ten seconds.** While the cores have a known limit, the queue counts as at least one wait, so no lull begins until that limit lapses. In the controller's script, the cluster was over capacity for 10.6 s after a flood had ended. Before `ad525a1` it was 0.8 to 2.2 s.
 
 ## Not tried

@@ -76,7 +76,7 @@ On machines that have only two cores, the tunnel and the host leave too little. 
 
 ## The sizing rule
 
-The rule is a core for each 10,000 requests a second, and one more.
+The rule was a core for each 10,000 requests a second, and one more.
 
 | Set-up, with Ed25519 | The rule allows each validator | Each took | Verdict |
 | --- | --- | --- | --- |
@@ -84,6 +84,23 @@ The rule is a core for each 10,000 requests a second, and one more.
 | Nine on two cores, random payloads | 10,000 | 4,900, the disks' limit, with 0.6 cores | Holds |
 | Nine on two cores, JSON; one run | 10,000 | 8,600, as with four cores, but at a p99 of 320 ms | Just holds |
 | Three on 4-core machines, JSON; one run | 30,000 | 19,100, at a p99 of 893 ms, with 1.35 cores | Fails: the tunnel and the host took another 0.8 of a core, and more on the leader |
+
+We then checked it on `d2ce9ef`, with cores that the tunnel did not need. Three validators were pinned to two cores of 4-core machines, and then to four of 8-core machines. They had Ed25519 with AVX-512 IFMA, bare disks, and no TLS or proxy. Each row is one run of 20 s, from three or five load machines.
+
+| Cores | Offered to each | Payloads | Each took | p99, ms | Cores used by the leader; by followers | By the tunnel | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 10,000 | JSON | 9,990 | 91 | 1.17; 0.83 to 0.95 | 0.40 to 0.46 | Holds |
+| | | Random | 9,996 | 53 | 1.09; 0.87 to 0.95 | 0.40 to 0.47 | Holds |
+| 4 | 30,000 | JSON | 14,612 | 827 | 1.92; 1.09 to 1.20 | 0.45 to 0.62 | Fails |
+| | | Random | 14,495 | 819 | 1.59; 1.17 to 1.24 | 0.49 to 0.58 | Fails |
+| 4 | 21,000 | JSON | 20,996 | 72 | 2.39; 1.47 to 1.61 | 0.62 to 0.74 | Holds |
+| | | Random | 20,994 | 68 | 2.13; 1.45 to 1.55 | 0.62 to 0.74 | Holds |
+
+The tunnel's figure is its process alone. In the runs that held, each machine was busy for another 0.7 to 1.2 cores, which we did not trace, and the host withheld up to 0.7.
+
+At 30,000 each, the cluster took nearly all for two seconds, and then swung between a sixth and nine tenths of it, with timeouts. The generator was late from then on, so those two runs are not valid for speed. The validators used under half of their cores on average, so the limit may be one goroutine, or the tunnel. We did not find which.
+For six more seconds, four cores took 25,000 each with no refusal, at a p99 of 109 to 122 ms. Two cores began to refuse at 13,300.
+So the rule is now a core for each 7,000, and one more. It is not checked beyond four cores.
 
 ## Left
 
