@@ -2,25 +2,28 @@
 
 ## Release 0.3.0
 
-The [black-box check](../test/blackbox/README.md) was run on commit `5c7cbe0`, on 7 January 2027, by a model that did not read the product's code. That page gives each promise's source and test.
-**No write was lost or doubled, and no read or answer was wrong.** Of its 62 promises, three that concern time were missed on one host, in two of eight seeds. The check found four faults on earlier commits; two are mended, and two in part. [What is still open](#what-is-still-open) lists the rest.
+The [black-box check](../test/blackbox/README.md) was run on commit `d2ce9ef`, on 7 January 2027, by a model that did not read the product's code. That page gives each promise's source and test, and lists the promises that it does not check.
+**No write was lost or doubled, and no read or answer was wrong.** All 63 promises held on one host, and all that were exercised held on separate machines. [What is still open](#what-is-still-open) lists three weaknesses that the check's rules do not judge, and the first of them misses a figure of the manual.
 
 ### How it was run
 
-**One host.** Seeds 821 to 828, two at a time, with 31 faults each, and the drill's seeds 921 to 924, with 10 faults, a restore, a forced recovery and a removal each. Other work kept the 32-core virtual machine very busy, with a load average of up to 100. Every run was kept.
+Every run was kept and none was repeated. No limit, timing or workload was changed. The drill has one new promise, that a write for an earlier epoch is refused.
 
-**Separate machines, at full size.** Nine validators ran on 4-core virtual machines, with TLS, Ed25519, real syncs, disks really capped at 11 MiB/s, the default bound and 256 MiB of retention.
+**One host.** Seeds 851 to 856, and 821 and 823, which had [missed promises before](#earlier-builds-of-030), ran two at a time with 31 faults each. The drill's seeds 951 and 952 had 10 faults, a restore, a forced recovery and a removal each.
+The 32-core virtual machine had a load average of 7 to 20, against up to 100 when those seeds missed. So seed 823 passing says nothing of a starved host.
+
+**Separate machines, at full size.** Nine validators ran on 4-core virtual machines, with TLS, Ed25519, real syncs, disks really capped at 11 MiB/s, the default bound and 256 MiB of retention. Their data was in a loop file, so that a power cut could drop what was not synced.
 Three 8-core machines offered 90,000 single writes a second from 35,300 gateways for 420 s. A sixth of the gateways went through nginx and a sixth through HAProxy, with TLS to the validators. A fourth machine ran the recorder, with both proxies and two outboxes. The rush met 15 faults in turn:
 
 1. A partition of the leader and one more, a partition of the leader in one direction, and a pause of the leader.
-2. The leader's disk held to 10 operations a second for 8 s, and then every disk.
+2. One disk held to 10 operations a second for 8 s, and then every disk. The first was meant to be the leader's, but its validator was still catching up and could not be given the lead.
 3. A power cut to the leader and two more.
 4. Four clocks a day ahead, the same four a day behind, and all nine two days ahead for 15 s.
 5. A power cut to all nine, with five started 25 s before the rest.
-6. A delay of 20 ms with 0.5% loss on every machine, a wipe of one, and a partition of three.
-7. Five file systems filled, and a second power cut to all nine.
+6. A delay of 20 ms with 0.5% loss on every validator, a wipe of the leader, and a partition of three.
+7. Five file systems filled for 18 s, and a second power cut to all nine.
 
-`weir bench` checked its own 13,843,358 acknowledged writes against a log of 14,050,355, and found no violation. Two of its six readers fell behind retention, and missed 1.0% and 1.5% of the log. Its generators were late around the faults, so the run gives no figure for speed.
+`weir bench` checked its own 13,433,811 acknowledged writes against a log of 13,631,218, and found no violation. All six of its readers read every record, and agreed. Its generators were late with 3.8% of the rush's attempts, so the run gives no figure for speed.
 
 ### Results
 
@@ -28,88 +31,109 @@ The number in brackets counts the pieces of evidence. In the first row they are 
 
 | Promise | One host | Separate machines |
 | --- | --- | --- |
-| Acknowledged writes survive | held (1,093,675) | held (152,284) |
-| No acknowledgement without a majority | held (450,673) | held (10,976) |
-| Commits go on without a minority | **missed once** in 109 | held (6) |
-| A majority with no room acknowledges nothing | held (66,963) | not exercised |
-| Full disks acknowledge only what they store | held (772) | not exercised |
-| A full majority refuses with `no_space` | held (197,539) | held, by a separate count (10,684) |
-| Reads, commands and trims work on full disks | held (84) | not exercised |
-| One order | held (14,161,188) | held (42,558,277) |
-| No gaps | held (154,583) | held (121,983) |
-| Later writes come later | held (1,036,771) | held (136,031) |
-| Default reads are current | held (96,807) | held (28,680) |
-| Lookups find acknowledged writes | held (95,444) | held (25,596) |
-| `min_position` is honoured | held (55,862) | held (10,123) |
-| `min_position` needs no leader | held (2,772) | held (632) |
-| A gateway's key finds its own writes | held (33,988) | held (9,128) |
-| Ordered writes keep their order | held (74,596) | held (1,873) |
-| An ordered request commits a prefix | held (122,925) | held (11,322) |
-| An ordered request keeps to its epoch | held (2,418) | held (783) |
-| Times never go back | held (1,134,147) | held (13,468,531) |
-| Times are true | held (992,393) | held (130,652) |
-| A wrong clock deletes nothing | held (8) | not exercised |
-| Filtered reads miss nothing | held (405,226) | held (17,565) |
-| Filtered reads add nothing | held (439,756) | held (1,372,446) |
-| Never twice | held (67,852) | held (16,325) |
-| A resend gets its first position | held (56,213) | held (12,390) |
-| A reused ID is a conflict | held (80,990) | held (22,749) |
-| IDs outlive a trim | held (15,130) | held (10,036) |
-| `too_old` is true and final | held (9,290) | held (11,503) |
-| No ID is forgotten early | held (30,368) | held (25,056) |
-| No ID commits again behind the horizon | held (10,052) | held (13,415) |
-| Only retention trims | held (13,490) | held (11,167) |
-| The log holds only what was sent | held (1,036,771) | held (136,031) |
-| A refused attempt never commits | held (3,561,599) | held (1,268,721) |
-| Bad writes are rejected, and only those | held (23,458) | held (7,506) |
-| Answers carry their status and hint | held (4,762,562) | held (1,452,217) |
-| Refusals come at once | held (180,135) | held (91,188) |
-| Every write is answered in 5 s | held (796,881) | held (235,174) |
-| Light gateways are served | **missed in one seed** of 8, with 97.9% | held (1,789) |
-| Heavy gateways share the rest | held (64) | held (8); [not after faults](#what-is-still-open) |
-| The bound holds, as validators count | held (123,535) | held (37,440) |
-| The bound holds, as gateways count | held (21,957) | held (585) |
+| Acknowledged writes survive | held (1,231,210) | held (152,755) |
+| No acknowledgement without a majority | held (535,544) | held (16,094) |
+| Commits go on without a minority | held (101) | held (6) |
+| A majority with no room acknowledges nothing | held (50,843) | not exercised |
+| Full disks acknowledge only what they store | held (1,231) | not exercised |
+| A full majority refuses with `no_space` | held (221,813) | held, by a separate count (36,150) |
+| Reads, commands and trims work on full disks | held (85) | not exercised |
+| One order | held (13,668,540) | held (40,125,692) |
+| No gaps | held (152,975) | held (119,144) |
+| Later writes come later | held (1,168,775) | held (135,781) |
+| Default reads are current | held (98,526) | held (28,154) |
+| Lookups find acknowledged writes | held (94,478) | held (26,334) |
+| `min_position` is honoured | held (51,122) | held (10,315) |
+| `min_position` needs no leader | held (2,673) | held (481) |
+| A gateway's key finds its own writes | held (33,937) | held (9,269) |
+| Ordered writes keep their order | held (97,306) | held (1,973) |
+| An ordered request commits a prefix | held (149,167) | held (11,059) |
+| An ordered request keeps to its epoch | held (2,359) | held (767) |
+| Times never go back | held (1,313,653) | held (13,074,641) |
+| Times are true | held (1,121,824) | held (130,284) |
+| A wrong clock deletes nothing | held (4) | not exercised |
+| Filtered reads miss nothing | held (436,698) | held (19,258) |
+| Filtered reads add nothing | held (483,359) | held (1,317,725) |
+| Never twice | held (72,398) | held (16,510) |
+| A resend gets its first position | held (62,559) | held (12,873) |
+| A reused ID is a conflict | held (89,414) | held (23,554) |
+| IDs outlive a trim | held (24,203) | held (10,148) |
+| `too_old` is true and final | held (12,299) | held (11,193) |
+| No ID is forgotten early | held (37,423) | held (24,769) |
+| No ID commits again behind the horizon | held (13,869) | held (12,907) |
+| Only retention trims | held (18,127) | held (10,638) |
+| The log holds only what was sent | held (1,168,775) | held (135,781) |
+| A refused attempt never commits | held (4,336,853) | held (1,284,996) |
+| Bad writes are rejected, and only those | held (23,896) | held (7,575) |
+| Answers carry their status and hint | held (5,682,126) | held (1,469,118) |
+| Refusals come at once | held (226,730) | held (86,821) |
+| Every write is answered in 5 s | held (906,637) | held (235,222) |
+| Light gateways are served | held (14,418) | held (1,804) |
+| Heavy gateways share the rest | held (64) | held (8); [not amid faults](#what-is-still-open) |
+| The bound holds, as validators count | held (124,127) | held (35,511) |
+| The bound holds, as gateways count | held (18,199) | held (159) |
 | The backlog drains in 60 s | held (8) | held (1) |
 | Every validator comes back whole | held (80) | held (10) |
-| Tails are kept alive | held (296) | held (53) |
-| Reads need a token | held (5,435) | held (1,555) |
-| A validator out of service says so | held (13,844) | held (503) |
-| A request for another log is refused | held (5,956) | held (1,830) |
-| A command takes effect once, and in turn | held (1,255) | held (419) |
-| Proxies route around faults | **missed twice** in 250, in that one outage | held (12) |
-| Outboxes get each transfer in once, and in order | held (223,573) | held (92,867) |
-| The epoch stays | held (1,213,141) | held (357,194) |
-| No crash, and no flood of output | held (239) | held, by a search of the output |
+| Tails are kept alive | held (287) | held (38) |
+| Reads need a token | held (5,055) | held (1,486) |
+| A validator out of service says so | held (16,031) | held (1,813) |
+| A request for another log is refused | held (5,919) | held (1,788) |
+| A command takes effect once, and in turn | held (1,330) | held (415) |
+| Proxies route around faults | held (234) | held (12) |
+| Outboxes get each transfer in once, and in order | held (300,662) | held (91,071) |
+| The epoch stays | held (1,376,718) | held (360,431) |
+| No crash, and no flood of output | held (217) | held, by a search of the output (31) |
 
 The drill adds these, on one host:
 
 | Promise | Result |
 | --- | --- |
-| An outbox gets each transfer in once | held (540,497) |
-| An ordered outbox keeps its order | held (39,781) |
-| A cancelled transfer stays out | held (10,936) |
-| A backup holds all that came before it | held (56) |
-| Retention waits for the backup | held (40) |
-| No epoch begins beside a majority | held (8) |
-| A new epoch keeps what it says | held (76,356) |
-| A reader is told of a new epoch | held (8) |
-| IDs outlive a restore | held (2,917) |
-| A removed validator serves nothing | held (16) |
+| An outbox gets each transfer in once | held (468,850) |
+| An ordered outbox keeps its order | held (30,142) |
+| A cancelled transfer stays out | held (9,413) |
+| A backup holds all that came before it | held (25) |
+| Retention waits for the backup | held (18) |
+| No epoch begins beside a majority | held (4) |
+| A new epoch keeps what it says | held (31,564) |
+| A reader is told of a new epoch | held (4) |
+| IDs outlive a restore | held (1,536) |
+| A write for an earlier epoch is refused | held (40) |
+| A removed validator serves nothing | held (8) |
+
+The outbox's own check, in `test/outbox`, passed seeds 0 to 23, with 310,099 transfers, 384 faults and no violation.
 
 | Figure | One host | Separate machines |
 | --- | --- | --- |
-| Light gateways' writes in at the first attempt | 97.9% in one seed, and 99.2% to 100% in the others | 100% |
-| Most served heavy gateway against the least | 1.14 to 1.50 | 1.73, which is 19 writes against 11 |
-| Refusals' p99 | 19 to 52 ms, against 24 to 63 for `/healthz` | 29 ms, against 31 |
-| Largest backlog | 851 of 900; 3,441 of 9,000 | 17,851 of 100,000 |
-| Time to drain, with light load for the first 6 s and the outboxes still sending | 6.4 to 12.6 s | 6.1 s |
-| Resends from behind the horizon that got `too_old`; the others got their first position or a conflict | 6,220 of 10,052 | 8,742 of 13,415 |
+| Light gateways' writes in at the first attempt | 14,415 of 14,418 | 1,804 of 1,804 |
+| Most served heavy gateway against the least | 1.11 to 1.68 | 1.54, which is 20 writes against 13 |
+| Refusals' p99 | 1.5 to 1.8 ms, against 1.7 to 2.0 for `/healthz` | 40 ms, against 32 |
+| Largest backlog | 845 of 900; 2,936 of 9,000 | 10,248 of 100,000, and 11,083 by the bench's count |
+| Time to drain, with light load for the first 6 s and the outboxes still sending | 6.5 to 11.4 s | 6.2 s |
+| Resends from behind the horizon that got `too_old`; the others got their first position or a conflict | 8,450 of 13,869 | 8,417 of 12,907 |
 
-Full-size rates were not run on one host, nor restores on separate machines.
+### What was not exercised
 
-On `6858487`, one more run kept all three of its validators' clocks a year ahead for 85 s, long enough to be believed. Every promise about IDs and data held. The four checks of times and filters failed, since they know nothing of the [spells of wrong times](../docs/searching.md#wrong-clocks) that the manual describes. So the promise that reads find wrongly dated records is unchecked from outside.
+- Full-size rates were not run on one host. Restores, recoveries and a stall of the leader's disk alone were not run on separate machines.
+- The recorder cannot see other machines' files or processes, so two rows there were judged apart. After the first second of full disks, 36,145 new writes got `no_space` and 5 `catching_up`; the only other 17 named a wrong epoch on purpose. In 31 lives no validator exited by itself, or printed over 47 KiB a minute.
+- No clock stayed wrong for long enough to be believed, so the promise that reads find wrongly dated records is unchecked from outside.
+- Three promises that changed late have no outside check: the delay at which a leader on a thin link is replaced, the exit of a sole voter that was rolled back, and an outbox that finds on another host that its folder was lost.
 
-### What failed on the way
+### After the freeze
+
+One mend followed `d2ce9ef`. Commit `a722a46` changes only the command line: during an upgrade, `weir retention` could undo a limit that had just been set.
+The check was repeated with it, on `cc0ebec`, on one host only, with seeds 861 and 862 and the drill's seed 961. All 63 promises held, over 297,450 acknowledgements.
+
+### What is still open
+
+All three were seen on separate machines.
+
+- **Flooders gain more after an outage than [the manual](../docs/overload.md) allowed on this commit,** which was about ten writes a second more than an obedient gateway. The check judges shares only before the first fault, so this was counted apart, in 20 windows of 20 s. In 17 the better served flooder got at most 7 a second more, or 1.1 to 5.7 times as much. In the three in which an outage of the whole cluster ended, it got 22, 24 and 46 a second more, or up to 48 times as much. The cluster committed about 37,000 a second.
+- **Proxies with TLS to the validators stall when a rush begins.** nginx passed little for the first 5 s, and HAProxy for 12 s. Each then carried its sixth. [The handshakes](#handshakes-at-the-proxies) were the cause before. HTTP/2 on the client port would let HAProxy carry many writes on one connection.
+- **A validator that has just caught up is slow to start.** After the first power cut to all nine, the five that were started took 13 s to elect a leader. Three replayed their logs in 3 s. The other two had been catching up since an earlier power cut, and the slower one had to replay 576,000 records from its capped disk. After the second power cut, nine took 3 s.
+
+## Earlier builds of 0.3.0
+
+The check was run in both settings on `5c7cbe0` and on builds before it. None lost or doubled a write. These faults were found:
 
 | Commit | Failure | Cause | Afterwards |
 | --- | --- | --- | --- |
@@ -117,10 +141,12 @@ On `6858487`, one more run kept all three of its validators' clocks a year ahead
 | The same, seed 806 | For 5 s of a partition, a third of nginx's writes went to validators that were cut off. | One slow moment took every validator off its first list, and the second list did not move on from a 503. | `f912633` mends it. The fault "a stall in a partition" provokes it on purpose. |
 | The same, separate machines | Offered 30,000 writes a second each for 420 s, nginx got 795 a second committed and HAProxy 7. A part that sent directly got 25,000. | The proxies' TLS handshakes with the validators; see below. No earlier load test had TLS there. | `6858487` mends it in part. |
 | `6858487`, separate machines | A flooder got 3 to 5 times what an obedient gateway did, at a fair rate of 3 writes a second. | What a flooder took beyond the cap on its debt was forgiven, at each of nine validators. | `f612042` mends it in steady overload. |
+| `5c7cbe0`, seed 821 | Almost nothing committed for 3 s while three validators had thin links, though six healthy voters were connected. Both proxies missed their promise with it. | Each of the three led in turn. | `aa462b8` [keeps the lead from them](a-leader-on-a-thin-link.md). |
+| The same, seed 823 | Light gateways got 97.9% at the first attempt. | The host had a load average of up to 100. Of 39 refusals, 37 came in a second in which `/healthz` took up to 193 ms. | The manual says that the promise needs cores to spare. |
 
-In the first of those runs on separate machines, refusals' p99 was also 109 ms, against 34 for `/healthz`. It was within the limit in both later runs, which had no storm of handshakes.
+In the first of those runs on separate machines, refusals' p99 was also 109 ms, against 34 for `/healthz`. It was within the limit in the next two runs, which had no storm of handshakes.
 
-#### Handshakes at the proxies
+### Handshakes at the proxies
 
 Each waiting write holds a connection to a validator. When waits jump, a proxy starts thousands of handshakes in its event loop. Timeouts and failed health checks then close the connections, so it never finishes.
 
@@ -139,31 +165,20 @@ These trials had three validators whose disks take 16,300 writes a second, and a
 | **TLS 1.2, a longer time to connect, and a pool of 512** (three runs) | Recovers within 7 s, though one run fell again at its end | Swings around 8,000 to 11,000 |
 
 The last row is shipped. A longer read timeout helped nginx further, but that timeout is how it finds a paused validator. The first guess was the gateways' timeout of one second; with ten seconds both proxies still collapsed.
-In the final run nginx carried its sixth of the rush from the start, and HAProxy after 13 s.
+On `5c7cbe0` nginx carried its sixth of the rush from the start, and HAProxy after 13 s.
 
-#### Where the check did not fit
+### Where the check did not fit
 
 - **Light gateways at full size.** On `6858487` they got 93.8% at the first attempt. Each asked for about 3 writes a second, which was the whole fair rate, and the manual calls a gateway light under half of it. The same writes now come from three times the gateways. The limit of 98% is unchanged, and a second model reviewed the change.
 - **Shares when nobody is short.** With the proxies collapsed, the cluster was barely over capacity. The obedient gateways got 99% of their attempts, a flooder six times as much, and the check called that unfair. The rule was left as it is.
+- **Clocks that are believed.** One run on `6858487` kept three validators' clocks a year ahead for 85 s. Every promise about IDs and data held. The four checks of times and filters failed, since they know nothing of the [spells of wrong times](../docs/searching.md#wrong-clocks) that the manual describes.
 
-### After the freeze
+### Found by other means
 
-Five faults were mended after `5c7cbe0`, on which the figures were measured.
-
-- Four of 10,000 seeds of the simulation found two faults in [dates](wrong-dates.md). A fifth, and one of 10,000 restores, were [wrong checks](simulation.md). On `0081ab8`, 10,000 seeds of each pass.
-- A reading of the manual found that an outbox paid twice when its whole folder was an empty mount point, and that a known copy called a committed reference unknown. A folder's first tag now comes from its host and path, so the check for old copies covers the first case too. To ask the log for any ID of the gateway was the other option, but it would have stopped every second outbox of a name.
+- Four of 10,000 seeds of the simulation found two faults in [dates](wrong-dates.md). A fifth, and one of 10,000 restores, were [wrong checks](simulation.md).
+- A reading of the manual found that an outbox paid twice when its whole folder was an empty mount point, and that a known copy called a committed reference unknown. The check for old copies now covers the first case too. To ask the log for any ID of the gateway was the other option, but it would have stopped every second outbox of a name.
 - A benchmark found that retries refused with `lookups_busy` counted as demand, and slowed new writes by up to a fifth.
-
-The black-box check was then repeated on one host, on `0081ab8`, with seeds 831 and 832 and the drill's seed 931. Every promise that they exercised held, over 300,989 acknowledged writes; two were not exercised. The outbox's own check passed 24 seeds.
-
-The 40-minute JSON run ended with the bench's violation `unreadable`. Its last read began at position 1, and asked for each of the trimmed stretches in turn, beside a lost machine, so it read nothing for too long. All eight validators then gave the same 8,876,876 retained records. The bench now skips what is trimmed; that was not tried at this size.
-
-### What is still open
-
-- **An election can choose a validator on a thin link.** In seed 821 the links of three validators were capped at 0.5 Mbit/s, and each of the three led in turn. Almost nothing committed in the fault's 3 s, though six healthy voters were connected. Both proxies' misses are this outage.
-- **Light gateways need cores to spare.** In seed 823, 37 of their 39 refusals came in one second, in which `/healthz` also took up to 193 ms.
-- **Flooders gain after faults.** On separate machines they got 1.1 to 1.2 times an obedient gateway's rate in three windows of steady overload. In windows after a stalled disk, a power cut and wrong clocks they got 2.2, 4.4 and 4.6 times, or at most 12 writes a second. The check judges shares only before the first fault.
-- **HAProxy with TLS to the validators** still loses much of a sudden rush. HTTP/2 on the client port would let it carry many writes on one connection.
+- A 40-minute run ended with the bench's violation `unreadable`. Its last read asked for each trimmed stretch in turn, beside a lost machine, so it read nothing for too long. All eight validators then gave the same 8,876,876 records. The bench now skips what is trimmed.
 
 ## Earlier releases
 
