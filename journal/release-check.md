@@ -131,6 +131,11 @@ All three were seen on separate machines.
 - **Proxies with TLS to the validators stall when a rush begins.** nginx passed little for the first 5 s, and HAProxy for 12 s. Each then carried its sixth. [The handshakes](#handshakes-at-the-proxies) were the cause before. HTTP/2 on the client port would let HAProxy carry many writes on one connection.
 - **A validator that has just caught up is slow to start.** After the first power cut to all nine, the five that were started took 13 s to elect a leader. Three replayed their logs in 3 s. The other two had been catching up since an earlier power cut, and the slower one had to replay 576,000 records from its capped disk. After the second power cut, nine took 3 s.
 
+### Readers in the JSON month-end
+
+In the 40-minute JSON run on `d2ce9ef`, sixteen readers followed the whole log from nine validators. Those of six load machines fell over 100 s behind, and so behind the retention of 1 GiB. In the run on `5c7cbe0`, three had missed at most 1.6%; now they missed 8% to 70%.
+The cause was not shown. We suspect the lanes: at 90,000 a second, a reader that is 90 ms late counts as a replay, and competing replays share a sixteenth of the cores, which is too little to gain on the log. A limit in time for live readers, in place of 8,192 records, should be tried first.
+
 ## Earlier builds of 0.3.0
 
 The check was run in both settings on `5c7cbe0` and on builds before it. None lost or doubled a write. These faults were found:
