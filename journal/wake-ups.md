@@ -64,6 +64,8 @@ Each row adds to the one above it. The runs had 4 s of normal load and 17 s of r
 
 There are three prices. A change of `GOMAXPROCS` waits for a collection in progress, so a sudden load can have one thread for longer than 20 ms. A file call other than a sync that blocks [holds the one thread](assumptions.md) until the runtime's monitor notices. And a validator follows a change of its container's CPU limit only when it restarts.
 
+On `d2ce9ef`, a minute of month-end costs 91.5 µs a commit, against 195.8 in 0.2.0. Two figures got worse between `5c7cbe0` and that build, and the single thread is a suspect for both, though neither was traced. With one to eight gateways over gRPC, refusals' p99 rose from 3 ms to between 6 and 11. And a frozen leader is replaced in 346 ms, where it took 227; followers wait longer for a leader that has lately been silent.
+
 ### On machines with two cores
 
 Nine 2-core virtual machines with capped disks took only 28,000 writes a second, so we suspected the single thread. It was not the cause. Each figure is one rush of 20 s with Ed25519, except the first, which is the median of three of 30 s. The last column is from the load machines' logs, as those runs were stopped before their checks ended.
