@@ -119,3 +119,15 @@ func TestARushResumesAfterEveryDiskStalls(t *testing.T) {
 	figure.AtLeast(t, "goodput from then on", f[6].goodput(), 0.95*f[2].goodput())
 	figure.AtMost(t, "the longest wait", together(f[5:]...).wait(1), timeout/2)
 }
+
+// With so few syncs a second, a write takes longer than the usual wait even when there is no queue.
+func TestRationedSyncsOfSmallRecordsAreNotTakenForAQueue(t *testing.T) {
+	t.Parallel()
+	const rate = 6 << 20
+	rush := phase{length: 8 * second, rate: 60_000}
+	f := run(t, scenario{
+		seed: 37, machine: machine{rate: rate, syncsPerSecond: 23}, merchants: 1000, obeysHints: true,
+		phases: []phase{{length: 2 * second, rate: 5000}, rush, rush, rush},
+	})
+	figure.AtLeast(t, "bytes a second", f[3].byteRate(), 0.8*rate)
+}

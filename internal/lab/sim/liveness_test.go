@@ -62,6 +62,11 @@ func TestAVoterIsServedAfterItsWriteBecameTooOld(t *testing.T) {
 		var resend func(*content)
 		resend = func(later *content) {
 			if later.tooOld != nil {
+				// The restarts drop the filters that still show the probe to be new.
+				for _, m := range without(w.machines, followers[0]) {
+					m.kill()
+					m.start()
+				}
 				cutUntil(0)
 				return
 			}
