@@ -125,7 +125,7 @@ The check was repeated with it, on `cc0ebec`, on one host only, with seeds 861 a
 
 ### What is still open
 
-All three were seen on separate machines.
+[The scrub can hold a disk that suddenly slows](a-leader-on-a-thin-link.md#two-tests-that-depended-on-timing) for over a second, in the simulation. These three were seen on separate machines.
 
 - **Flooders gain more after an outage than [the manual](../docs/overload.md) allowed on this commit,** which was about ten writes a second more than an obedient gateway. The check judges shares only before the first fault, so this was counted apart, in 20 windows of 20 s. In 17 the better served flooder got at most 7 a second more, or 1.1 to 5.7 times as much. In the three in which an outage of the whole cluster ended, it got 22, 24 and 46 a second more, or up to 48 times as much. The cluster committed about 37,000 a second.
 - **Proxies with TLS to the validators stall when a rush begins.** nginx passed little for the first 5 s, and HAProxy for 12 s. Each then carried its sixth. [The handshakes](#handshakes-at-the-proxies) were the cause before. HTTP/2 on the client port would let HAProxy carry many writes on one connection.
