@@ -47,7 +47,9 @@ func TestEveryMetricNamedExists(t *testing.T) {
 func outboxMetrics(t *testing.T) string {
 	noLog := httptest.NewServer(http.NotFoundHandler())
 	defer noLog.Close()
-	box, err := outbox.Open(outbox.Config{Dir: t.TempDir(), Key: client.Key{Gateway: "shop"}, Cluster: client.Config{Endpoints: []string{noLog.URL}}})
+	dir := t.TempDir()
+	check(t, outbox.Create(dir))
+	box, err := outbox.Open(outbox.Config{Dir: dir, Key: client.Key{Gateway: "shop"}, Cluster: client.Config{Endpoints: []string{noLog.URL}}})
 	check(t, err)
 	defer box.Close()
 	request, answer := httptest.NewRequest(http.MethodGet, "/metrics", nil), httptest.NewRecorder()

@@ -95,6 +95,7 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 	// Slow syncs mean that a kill usually finds writes in flight.
 	s := newSite(t, cluster.Options{Lab: true, Disk: cluster.Disk{Sync: 20 * time.Millisecond}})
 	s.build("gateway")
+	must(t, outbox.Create(filepath.Join(s.dir, "outbox")))
 	var reserved ports.Set
 	defer reserved.Release()
 	port, err := reserved.Reserve(0)

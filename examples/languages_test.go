@@ -49,6 +49,7 @@ func TestOtherLanguagesWriteThroughTheOutbox(t *testing.T) {
 			if line, err := bufio.NewReader(complaints).ReadString('\n'); !strings.HasPrefix(line, "will try again") {
 				t.Fatalf("it said %q, %v", line, err)
 			}
+			must(t, exec.Command(clustertest.Binary(t), "outbox", "init", "--dir", s.dir).Run())
 			s.running = exec.Command(clustertest.Binary(t), "outbox", "--dir", s.dir, "--listen", ports.Address(port),
 				"--profile", s.cluster.ProfilePath(), "--key", filepath.Join(s.dir, "gateway.key"))
 			s.running.Stderr = t.Output()

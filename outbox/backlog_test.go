@@ -14,6 +14,7 @@ func TestABacklogStaysOnDiskAndEveryReferenceIsFound(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t)
 	l.cfg = l.cfg.On(memdisk.New())
+	must(t, l.cfg.Create())
 	l.log.SetDown(true)
 	for range 2 {
 		box, err := outbox.Open(l.cfg)

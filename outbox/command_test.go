@@ -32,12 +32,16 @@ func TestTheCommandGuardsItsFolderAndItsAddress(t *testing.T) {
 	m.status()
 
 	fresh := filepath.Join(t.TempDir(), "fresh")
+	m.run("outbox", "init", "--dir", fresh)
+	m.run("outbox", "init", "--dir", filepath.Dir(m.keyFile))
 	for why, flags := range map[string][]string{
 		"another outbox is using this folder": {"--dir", m.dir, "--listen", "127.0.0.1:0"},
 		"address already in use":              {"--dir", fresh, "--listen", "unix:" + socket},
 		"--allow-remote":                      {"--dir", fresh, "--listen", ":0"},
 		"takes HOST:PORT":                     {"--dir", fresh, "--listen", "8400"},
 		"--dir":                               {"--listen", "127.0.0.1:0"},
+		"weir outbox init":                    {"--dir", t.TempDir(), "--listen", "127.0.0.1:0"},
+		"an outbox here already":              {"init", "--dir", filepath.Dir(m.keyFile)},
 		"above zero":                          {"--dir", fresh, "--listen", "127.0.0.1:0", "--keep", "0"},
 	} {
 		if output, err := m.weir(append([]string{"outbox"}, flags...)...).CombinedOutput(); err == nil || !strings.Contains(string(output), why) {

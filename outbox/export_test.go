@@ -8,6 +8,9 @@ import (
 
 var IDAfter = idAfter
 
+// Create is the package's, on the configuration's disk.
+func (c Config) Create() error { return create(c) }
+
 // On returns the configuration with another disk for the store.
 func (c Config) On(fs disk.FS) Config {
 	c.wrap = func(disk.FS) disk.FS { return fs }

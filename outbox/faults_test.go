@@ -115,6 +115,11 @@ func (l *ledger) audit() (named int) {
 		box *outbox.Outbox
 		err error
 	)
+	if len(l.ids) == 0 { // a fault may have cut its creation short
+		if err := l.cfg.Create(); !errors.Is(err, outbox.ErrExists) {
+			must(l.t, err)
+		}
+	}
 	if l.inTime("opening", func() { box, err = outbox.Open(l.cfg) }); err != nil {
 		l.t.Fatal("STRANDED: ", err)
 	}
@@ -155,6 +160,7 @@ func (l *ledger) audit() (named int) {
 
 // history runs the outbox three times, and returns it open, with transfers in every state.
 func (l *ledger) history(cfg outbox.Config, n int) (box *outbox.Outbox, err error) {
+	err = cfg.Create()
 	for run := 0; run < 3 && err == nil; run++ {
 		if err = l.close(box); err != nil {
 			return nil, err
@@ -240,6 +246,7 @@ func TestWhicheverFileIsSpoiltWhatIsIntactIsSentAndTheRestIsNamed(t *testing.T) 
 				must(t, harm(spoilt))
 				l.t, l.log, l.cfg = t, l.log.Clone(), l.cfg.On(spoilt)
 				l.cfg.Dir, l.cfg.Cluster = t.TempDir(), l.log.Cluster()
+				must(t, os.Mkdir(filepath.Join(l.cfg.Dir, "store"), 0o700))
 				// Only a journal's first copy has anything that is stored once.
 				if named := l.audit(); named > 0 && !strings.HasSuffix(file, ".journal.a") || named > 1 && strings.HasPrefix(name, "flip") {
 					t.Errorf("it has cost %d payloads", named)
@@ -394,6 +401,9 @@ func TestAnOutboxDoesNotStartAnewWithoutItsStore(t *testing.T) {
 				if _, err := outbox.Open(s.cfg); err == nil || !strings.Contains(err.Error(), "its store is missing") {
 					t.Fatalf("it opened with %v", err)
 				}
+				if err := outbox.Create(s.cfg.Dir); !errors.Is(err, outbox.ErrExists) {
+					t.Fatalf("making it anew gave %v", err)
+				}
 			}
 			for _, path := range paths {
 				must(t, errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(aside, filepath.Base(path)), path)))
@@ -411,7 +421,9 @@ func TestADiskThatHangsStopsTheOutbox(t *testing.T) {
 		var hung atomic.Bool
 		l, released := newLedger(t), make(chan struct{})
 		defer close(released)
-		box, err := outbox.Open(around(l.cfg.On(memdisk.New()), func(_ string, operation func() error) error {
+		l.cfg = l.cfg.On(memdisk.New())
+		must(t, l.cfg.Create())
+		box, err := outbox.Open(around(l.cfg, func(_ string, operation func() error) error {
 			if hung.Load() {
 				<-released
 			}

@@ -26,8 +26,8 @@ const (
 	stampName = firststore.Barrier
 )
 
-var errNoStore = errors.New("its store is missing, or both copies of the catalog are damaged. Is a disk not mounted? " +
-	"To start empty, and so forget every transfer and reference, move away the folder " + storeName + " and the file " + usedName)
+var errNoStore = errors.New("its store is missing, or both copies of the catalog are damaged. If there was an outbox here, see whether its disk is mounted. " +
+	"If this is a new one, make it first with `weir outbox init`, or in Go with outbox.Create")
 
 // folder is the store's, locked.
 type folder struct {
@@ -55,17 +55,24 @@ func openFolder(cfg *Config) (*folder, error) {
 	return f, nil
 }
 
-// open returns the folder's store. It makes one, or converts that of release 0.2.0, if need be.
+// survey returns the names in the store's folder, and whether the file beside it says that there must be a store.
+func (f *folder) survey(dir string) (names []string, used bool, err error) {
+	if names, err = f.List(); err != nil {
+		return nil, false, err
+	}
+	if _, err = os.Stat(filepath.Join(dir, usedName)); errors.Is(err, fs.ErrNotExist) {
+		return names, false, nil
+	}
+	return names, true, err
+}
+
+// open returns the folder's store. It converts that of release 0.2.0, if need be.
 func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
-	names, err := f.List()
+	names, used, err := f.survey(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
-	_, err = os.Stat(filepath.Join(cfg.Dir, usedName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	used, stamped := err == nil, slices.Contains(names, stampName)
+	stamped := slices.Contains(names, stampName)
 
 	var first *firststore.Store
 	if !stamped && slices.ContainsFunc(names, firststore.Owns) {
@@ -84,7 +91,7 @@ func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
 		}
 		used = false
 	}
-	s, err := openStore(f, cfg, !used && !stamped, onSettled)
+	s, err := openStore(f, cfg, first != nil, onSettled)
 	if err != nil {
 		return nil, err
 	}
@@ -93,8 +100,6 @@ func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
 			_ = s.close()
 			return nil, errors.Join(err, removeFiles(f, storeFile.MatchString))
 		}
-	} else if !used && !stamped {
-		cfg.Log.Warn("making a new, empty outbox; if there was one here, stop this one and see whether its disk is mounted", "folder", f.path)
 	}
 	if err := f.complete(s, cfg.Dir, stamped, used); err != nil {
 		return nil, errors.Join(err, s.close())

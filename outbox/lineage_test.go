@@ -53,59 +53,18 @@ func TestAnOldCopyOfTheFolderPaysNothingTwice(t *testing.T) {
 	}
 }
 
-func TestAnEmptyFolderInThePlaceOfAnotherPaysNothingTwice(t *testing.T) {
-	move := func(s *shop) {
-		must(s.t, s.Close())
-		to := filepath.Join(s.t.TempDir(), "moved")
-		must(s.t, os.Rename(s.cfg.Dir, to))
-		s.cfg.Dir = to
-		s.open()
-	}
-	for name, past := range map[string]func(*shop){
-		"made there":  func(*shop) {},
-		"moved there": func(s *shop) { s.commit("x"); move(s) },
-		"moved there after many transfers": func(s *shop) {
-			for i := range 50 {
-				s.commit(fmt.Sprint(i))
-			}
-			move(s)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newShop(t, outbox.Config{})
-			past(s)
-			s.commit("a")
-			paid := len(s.log.Payloads())
-			must(t, s.Close())
-			must(t, os.Rename(s.cfg.Dir, filepath.Join(t.TempDir(), "unmounted")))
-			must(t, os.Mkdir(s.cfg.Dir, 0o700))
-			s.log.SetDown(true)
-			s.open()
-			s.put("a")
-			s.log.SetDown(false)
-			waitFor(t, "the notice or a commit", func() bool { return s.Status().Forgot || len(s.log.Payloads()) > paid })
-			wantRefusal(t, outbox.Forgot)(s.Put("b", []byte("b")))
-			if _, err := s.Cancel("a"); err != nil || len(s.log.Payloads()) != paid {
-				t.Fatalf("cancelling the repeat gave %v, and the log holds %q", err, s.log.Payloads())
-			}
-		})
-	}
-}
-
-// As on two machines that write as one gateway.
-func TestASecondOutboxAtTheSamePathIsHeldOnceAndTheFirstNever(t *testing.T) {
-	first, second := memdisk.New(), memdisk.New()
-	s := newShop(t, outbox.Config{}.On(first))
+func TestAnEmptyOrMissingFolderDoesNotOpen(t *testing.T) {
+	s := newShop(t, outbox.Config{})
 	s.commit("a")
 	must(t, s.Close())
-	must(t, os.RemoveAll(s.cfg.Dir))
-	s.cfg = s.cfg.On(second)
-	s.open()
-	waitFor(t, "the notice", func() bool { return s.Status().Forgot })
-	must(t, second.Remove("OUTDATED"))
-	for i, disk := range []*memdisk.Disk{second, first, second, first} {
-		s.restartOn(disk)
-		s.commit(fmt.Sprint(i))
+	empty := t.TempDir()
+	for _, s.cfg.Dir = range []string{empty, filepath.Join(empty, "missing")} {
+		if _, err := outbox.Open(s.cfg); err == nil || !strings.Contains(err.Error(), "weir outbox init") {
+			t.Fatalf("it opened with %v", err)
+		}
+	}
+	if left, err := os.ReadDir(empty); err != nil || len(left) > 0 {
+		t.Errorf("it has left %v, %v", left, err)
 	}
 }
 
@@ -165,6 +124,7 @@ func TestAMovedFolderGoesOnBesideAnotherOutboxOfItsGateway(t *testing.T) {
 	must(t, s.Close())
 	other := shop{t: t, log: s.log, cfg: s.cfg.On(memdisk.New())}
 	other.cfg.Dir = t.TempDir()
+	must(t, other.cfg.Create())
 	other.open()
 	defer other.Close()
 	other.commit("b", "c")

@@ -11,6 +11,9 @@ import (
 
 func TestOneProcessCannotOpenAFolderAgainThroughALink(t *testing.T) {
 	cfg := Config{Dir: t.TempDir(), Key: fakelog.Key, Cluster: fakelog.New().Cluster(), Log: slog.New(slog.DiscardHandler)}
+	if err := Create(cfg.Dir); err != nil {
+		t.Fatal(err)
+	}
 	first, err := Open(cfg)
 	if err != nil {
 		t.Fatal(err)

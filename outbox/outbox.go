@@ -1,6 +1,7 @@
 // Package outbox keeps a gateway's transfers on its own disk until they are in the
 // log, and gets each there exactly once through crashes, refusals, outages and
-// restores. The program that uses it names each transfer by a reference of its own:
+// restores. [Create] makes its folder, once. The program that uses it names each
+// transfer by a reference of its own:
 //
 //	box, err := outbox.Open(outbox.Config{Dir: "outbox", Cluster: cluster, Key: key})
 //	defer box.Close()
@@ -19,7 +20,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +43,7 @@ const (
 
 // Config says where an outbox is, and what it writes to.
 type Config struct {
-	// Dir is made if it is missing. Once a transfer may have committed, it belongs to one gateway and one log for good.
+	// Dir is a folder that Create has made. Once a transfer may have committed, it belongs to one gateway and one log for good.
 	Dir string
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
 	Cluster client.Config
@@ -65,6 +69,20 @@ type Config struct {
 	wrap  func(disk.FS) disk.FS
 }
 
+// complete checks the configuration, and fills in the defaults.
+func (c *Config) complete() error {
+	if c.Dir == "" || c.MaxBytes < 0 || c.Keep < 0 || c.CheckEvery < 0 {
+		return errors.New("the outbox's configuration has no folder, or has a negative limit")
+	}
+	c.MaxBytes, c.Keep = cmp.Or(c.MaxBytes, DefaultMaxBytes), cmp.Or(c.Keep, DefaultKeep)
+	c.CheckEvery, c.Log = cmp.Or(c.CheckEvery, DefaultCheckEvery), cmp.Or(c.Log, slog.Default())
+	c.sizes = cmp.Or(c.sizes, defaultSizes)
+	if c.clock == nil {
+		c.clock = time.Now
+	}
+	return nil
+}
+
 // Outbox is an open folder, and the goroutines that empty it. It is safe for
 // concurrent use.
 type Outbox struct {
@@ -81,16 +99,10 @@ type Outbox struct {
 }
 
 // Open locks the folder and starts to send what is waiting there. It does not need
-// the cluster to be up. The caller must Close the outbox.
+// the cluster to be up. It fails on a folder that holds no outbox. The caller must Close the outbox.
 func Open(cfg Config) (*Outbox, error) {
-	if cfg.Dir == "" || cfg.MaxBytes < 0 || cfg.Keep < 0 || cfg.CheckEvery < 0 {
-		return nil, errors.New("the outbox's configuration has no folder, or has a negative limit")
-	}
-	cfg.MaxBytes, cfg.Keep = cmp.Or(cfg.MaxBytes, DefaultMaxBytes), cmp.Or(cfg.Keep, DefaultKeep)
-	cfg.CheckEvery, cfg.Log = cmp.Or(cfg.CheckEvery, DefaultCheckEvery), cmp.Or(cfg.Log, slog.Default())
-	cfg.sizes = cmp.Or(cfg.sizes, defaultSizes)
-	if cfg.clock == nil {
-		cfg.clock = time.Now
+	if err := cfg.complete(); err != nil {
+		return nil, err
 	}
 	o := &Outbox{cfg: cfg}
 	if err := o.open(); err != nil {
@@ -115,6 +127,9 @@ func Open(cfg Config) (*Outbox, error) {
 }
 
 func (o *Outbox) open() (err error) {
+	if _, err := os.Stat(filepath.Join(o.cfg.Dir, storeName)); errors.Is(err, fs.ErrNotExist) {
+		return errNoStore
+	}
 	if o.folder, err = openFolder(&o.cfg); err != nil {
 		return err
 	}

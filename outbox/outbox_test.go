@@ -53,6 +53,7 @@ func newShop(t *testing.T, cfg outbox.Config) *shop {
 	s := &shop{t: t, log: fakelog.New(), cfg: cfg}
 	s.cfg.Dir, s.cfg.Cluster, s.cfg.Key = t.TempDir(), s.log.Cluster(), fakelog.Key
 	s.cfg.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
+	must(t, s.cfg.Create())
 	s.open()
 	t.Cleanup(func() { _ = s.Close() })
 	return s

@@ -43,6 +43,7 @@ func newMerchant(t testing.TB, options cluster.Options) *merchant {
 	port, err := reserved.Reserve(0)
 	must(t, err)
 	m.listen = ports.Address(port)
+	must(t, outbox.Create(m.dir))
 	m.token, err = outboxhttp.LoadToken(filepath.Join(m.dir, "token"))
 	must(t, err)
 	t.Cleanup(m.kill)

@@ -41,7 +41,7 @@ func TestAnOutboxThatLosesItsFolderAcceptsNothingAndStops(t *testing.T) {
 
 func TestAnOutboxThatLosesAnyFileOfItsStoreStops(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"*.book.a", "*.catalog.b", "00000001.journal.a"} {
+	for _, pattern := range []string{"*.book.a", "*.catalog.b", "00000003.journal.a"} {
 		t.Run(pattern, func(t *testing.T) {
 			s := newShop(t, outbox.Config{})
 			s.commit("before")

@@ -41,9 +41,12 @@ func newOutboxCommand() *cobra.Command {
 this disk, signed, sent at the cluster's pace, and sent again after a crash, an
 outage or a restore, so that it is in the log exactly once.
 
+Make the folder first, once, with "weir outbox init".
+
 Callers send the token in the file "token", which the first start makes in the
 folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
-		Example: `  weir outbox --dir outbox --key shop-17.key
+		Example: `  weir outbox init --dir outbox
+  weir outbox --dir outbox --key shop-17.key
   curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d 'pay 12.50' http://127.0.0.1:8400/v1/outbox/sale-1042`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
@@ -52,7 +55,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	o.connection.Flags(flags)
 	o.connection.GRPCFlag(flags)
 	o.signing.Flags(flags)
-	flags.StringVar(&o.config.Dir, "dir", "", "the outbox's `folder`, which is made if it is missing (required)")
+	flags.StringVar(&o.config.Dir, "dir", "", "the outbox's `folder`, which \"weir outbox init\" has made (required)")
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket")
 	flags.BoolVar(&o.allowRemote, "allow-remote", false, "listen beyond loopback, although the token and payloads travel in plain text")
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
@@ -61,6 +64,35 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.Lookup("max-size").DefValue = humanize.IBytes(outbox.DefaultMaxBytes)
 	flags.Var(&o.keep, "keep", "how long to keep a committed payload, for a restore; longer if the log's backup lacks it")
 	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")
+	cmd.AddCommand(newOutboxInitCommand())
+	return cmd
+}
+
+func newOutboxInitCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Make a new, empty outbox",
+		Long: `Make an empty outbox in a folder. This needs no cluster and no key, and fails if
+the folder holds an outbox already.
+
+Run it once, as the user who will run the outbox, and never from a script that
+starts the outbox. A disk that is not mounted looks just like a new folder, and
+an empty outbox pays every reference again.`,
+		Example: `  weir outbox init --dir outbox`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if dir == "" {
+				return cli.Usagef("give the outbox a folder with --dir")
+			}
+			if err := outbox.Create(dir); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Made an empty outbox in %s.\n", dir)
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the outbox's `folder`, which is made if it is missing (required)")
 	return cmd
 }
 

@@ -2,6 +2,7 @@
 // tills and checks them. Package outbox then writes each to Weir exactly once,
 // however often the gateway crashes and however long the cluster refuses.
 //
+//	weir outbox init --dir outbox
 //	go run ./examples/gateway -key weir-dev/demo.key
 //	curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d '{"from": "ann", "to": "shop-17", "cents": 1250}' http://127.0.0.1:8400/transfers/till3-0001
 package main
@@ -26,7 +27,7 @@ func main() {
 		endpoints = flag.String("endpoints", "http://127.0.0.1:7401", "the cluster's URLs, with commas between")
 		keyFile   = flag.String("key", "gateway.key", "the gateway's key file")
 		logID     api.LogID
-		dir       = flag.String("outbox", "outbox", "the outbox's folder")
+		dir       = flag.String("outbox", "outbox", "the outbox's folder, which weir outbox init has made")
 		listen    = flag.String("listen", "127.0.0.1:8400", "where tills connect")
 	)
 	flag.TextVar(&logID, "log-id", logID, "the only log to write to; by default, the one that most endpoints hold")

@@ -51,7 +51,7 @@ func newSite(t *testing.T, maxBytes int64) *site {
 	s.spec, err = openapi3.NewLoader().LoadFromData(OpenAPI)
 	must(t, err)
 	must(t, s.spec.Validate(t.Context()))
-	s.box, err = outbox.Open(outbox.Config{Dir: t.TempDir(), Cluster: s.log.Cluster(), Key: fakelog.Key, MaxBytes: maxBytes, Log: slog.New(slog.DiscardHandler)})
+	s.box, err = outbox.Open(outbox.Config{Dir: newFolder(t), Cluster: s.log.Cluster(), Key: fakelog.Key, MaxBytes: maxBytes, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	s.server = httptest.NewServer(Handler(s.box, token))
 	t.Cleanup(func() { s.server.Close(); must(t, s.box.Close()) })
@@ -250,4 +250,12 @@ func TestTokenFiles(t *testing.T) {
 	if _, err := LoadToken(path); err == nil || !strings.Contains(err.Error(), "chmod") {
 		t.Errorf("a file that anyone can read gave %v", err)
 	}
+}
+
+func newFolder(t *testing.T) string {
+	dir := t.TempDir()
+	if err := outbox.Create(dir); err != nil {
+		t.Fatal(err)
+	}
+	return dir
 }

@@ -44,7 +44,7 @@ func served(t *testing.T, use func(t *testing.T, send func(text string) net.Conn
 	synctest.Test(t, func(t *testing.T) {
 		log := fakelog.New()
 		log.SetDown(true)
-		box, err := outbox.Open(outbox.Config{Dir: t.TempDir(), Cluster: log.Cluster(), Key: fakelog.Key, Log: slog.New(slog.DiscardHandler)})
+		box, err := outbox.Open(outbox.Config{Dir: newFolder(t), Cluster: log.Cluster(), Key: fakelog.Key, Log: slog.New(slog.DiscardHandler)})
 		must(t, err)
 		defer box.Close()
 		ctx, stop := context.WithCancel(t.Context())

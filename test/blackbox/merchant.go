@@ -70,6 +70,7 @@ func (m *merchant) open(ctx context.Context) error {
 		os.WriteFile(m.file(".token"), []byte(m.token), 0o600),
 		m.run(ctx, "gateway", "keygen", m.name, "--out", m.file(".key")),
 		m.run(ctx, "gateway", "add", m.name, "--key", m.file(".key")),
+		m.run(ctx, "outbox", "init", "--dir", m.file("")),
 		m.restart(),
 	)
 }

@@ -32,6 +32,7 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 		t.Fatal("the run has finished:", output)
 	}
 	dir := t.TempDir()
+	must(t, outbox.Create(dir))
 	for _, state := range sampleStates { // each opening moves the earlier ones into the store's books
 		box := openOutbox(t, c, dir)
 		_, err := box.Put(string(state), []byte(state))

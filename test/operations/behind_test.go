@@ -35,7 +35,7 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 	// Two outboxes take transfers while they are cut off, and a pipe opens its run.
 	outboxes := map[string]outbox.Config{"ordered": {Ordered: true}, "unordered": {}}
 	for writer, cfg := range outboxes {
-		cfg.Dir, cfg.Key, cfg.Cluster = t.TempDir(), s.key, s.config()
+		cfg.Dir, cfg.Key, cfg.Cluster = s.newOutbox(), s.key, s.config()
 		outboxes[writer] = cfg
 		cfg.Cluster.Endpoints = []string{s.URL(0) + "/nowhere"}
 		box, err := outbox.Open(cfg)

@@ -44,7 +44,7 @@ func (s *site) checkNoClientTakesADrillForItsLog(profilePath string) {
 	}
 
 	drill.LogID, drill.Epoch = profile.Log(), 0
-	if box, err := outbox.Open(outbox.Config{Dir: s.t.TempDir(), Cluster: drill, Key: s.key}); err == nil {
+	if box, err := outbox.Open(outbox.Config{Dir: s.newOutbox(), Cluster: drill, Key: s.key}); err == nil {
 		s.must(box.Close())
 		s.t.Error("an outbox has opened with the drill's profile")
 	}

@@ -39,7 +39,7 @@ func TestAProxysRefusalNeitherCancelsNorDoublesAWrite(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	s := start(t, cluster.Options{Validators: 1})
 	proxy := s.forbidding()
-	box, err := outbox.Open(outbox.Config{Dir: t.TempDir(), Cluster: client.Config{Endpoints: []string{proxy}}, Key: s.key})
+	box, err := outbox.Open(outbox.Config{Dir: s.newOutbox(), Cluster: client.Config{Endpoints: []string{proxy}}, Key: s.key})
 	s.must(err)
 	_, err = box.Put("sale", []byte("pay"))
 	s.must(err)

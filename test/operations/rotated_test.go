@@ -16,7 +16,7 @@ func TestTheStatusNamesAnOutboxWhoseKeyIsRetired(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{})
 	s.weir("gateway", "rotate", "shop", base64.StdEncoding.EncodeToString(seededKey("shop", 2).PublicKey()))
-	cfg, put := outbox.Config{Dir: t.TempDir(), Cluster: s.config(0), Key: s.key}, int64(0)
+	cfg, put := outbox.Config{Dir: s.newOutbox(), Cluster: s.config(0), Key: s.key}, int64(0)
 	for _, waiting := range []int64{49, 50} { // after a restart, its first question is turned down too
 		box, err := outbox.Open(cfg)
 		s.must(err)
@@ -32,4 +32,11 @@ func TestTheStatusNamesAnOutboxWhoseKeyIsRetired(t *testing.T) {
 	if last := s.status(0).LastPosition; last != 0 {
 		t.Errorf("%d writes have committed", last)
 	}
+}
+
+// newOutbox returns the folder of an empty outbox.
+func (s *site) newOutbox() string {
+	dir := s.t.TempDir()
+	s.must(outbox.Create(dir))
+	return dir
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,7 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	must(t, errors.Join(client.SaveKey(s.dir+"/key", key), os.WriteFile(s.dir+"/token", []byte(token), 0o600), os.WriteFile(s.dir+"/skew", nil, 0o600),
 		os.WriteFile(s.dir+"/profile", fmt.Appendf(nil, "endpoints: [http://%s]\n", s.proxy.address), 0o600)))
 	s.setClock(0)
+	must(t, exec.Command(weir, "outbox", "init", "--dir", s.folder()).Run())
 	s.box = child.New(child.Spec{
 		Name: "the outbox", Path: weir, Log: s.dir + "/outbox.log", Env: []string{"GOMAXPROCS=2", "SKEW_FILE=" + s.dir + "/skew"},
 		Args: append([]string{"outbox", "--dir", s.folder(), "--listen", ports.Address(port + 1), "--profile", s.dir + "/profile",
