@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -57,8 +58,14 @@ func newDesk(s *Server) *desk {
 	}
 }
 
-// submit reads a request from each of at most groupSize connections.
+// submit reads a request from each connection, in groups for which the desk has room.
 func (d *desk) submit(clients []*client) {
+	for group := range slices.Chunk(clients, groupSize) {
+		d.submitGroup(group)
+	}
+}
+
+func (d *desk) submitGroup(clients []*client) {
 	d.text, d.decoded = d.text[:0], d.decoded[:0]
 	for _, c := range clients {
 		text, err := d.receive(c)

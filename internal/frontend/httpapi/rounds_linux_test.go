@@ -343,3 +343,20 @@ func TestRoundsThatFallBehindSaySoAndYield(t *testing.T) {
 		t.Errorf("it was told of a wait of %v, and of %d yields", time.Duration(cores.behind.Load()), cores.yields.Load()-yields)
 	}
 }
+
+// A round whose stale requests were dropped may have any size, and one core may get nearly two groups.
+func TestARoundOfAnySizeHasRoomForItsRequests(t *testing.T) {
+	r := &rounds{server: &Server{svc: servicetest.New()}, cores: 3}
+	for size := range r.cores*groupSize + 1 {
+		clients := make([]*client, size)
+		for i := range clients {
+			clients[i] = &client{unread: bytes.Repeat([]byte{byte(i)}, maxHeaderBytes)}
+		}
+		r.share(clients, (*desk).submit)
+		for i, c := range clients {
+			if c.stage != leaving || bytes.Count(c.unread, []byte{byte(i)}) != maxHeaderBytes {
+				t.Fatalf("request %d of %d was not left whole for fasthttp", i, size)
+			}
+		}
+	}
+}
