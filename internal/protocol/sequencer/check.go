@@ -2,10 +2,15 @@ package sequencer
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
 )
+
+// maxTwins is how many attempts may wait behind the one that holds their ID. If that one stays
+// out of the log, they take its place one by one, so their number is what bounds their wait.
+const maxTwins = 4
 
 // check routes a write by its ID. The pending set comes first, and is entered
 // before any lookup, so two attempts at one ID can never both be new.
@@ -17,7 +22,7 @@ func (s *Sequencer) check(w *write) {
 		} else {
 			s.lookUp(w)
 		}
-	case first.aside && !w.setAside():
+	case first.index == 0 && len(s.retries[w.key]) >= maxTwins, first.aside && !w.setAside():
 		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	case first.index == 0:
 		w.delay(forTwin)
@@ -59,6 +64,20 @@ func (s *Sequencer) drop(w *write, verdict wire.Receipt_Verdict) {
 func (s *Sequencer) release(w *write) {
 	s.pending.remove(w)
 	s.recheck(w.key)
+}
+
+// settleCopies gives a write's verdict to the retries behind it that have the very same bytes.
+func (s *Sequencer) settleCopies(first *write) {
+	if retries, waiting := s.retries[first.key]; waiting {
+		s.retries[first.key] = slices.DeleteFunc(retries, func(w *write) bool {
+			same := bytes.Equal(w.encoded, first.encoded)
+			if same {
+				w.position = first.position
+				w.refuse(first.verdict)
+			}
+			return same
+		})
+	}
 }
 
 // recheck gives the retries that waited for an ID their turn.

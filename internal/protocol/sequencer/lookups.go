@@ -170,7 +170,9 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 		s.drop(w, wire.Receipt_NOT_CHECKED)
 	case result.match.Position != 0:
 		w.repeats(result.match.Position, result.match.SamePayload)
-		s.drop(w, w.verdict)
+		w.settle()
+		s.settleCopies(w)
+		s.release(w)
 	case result.match.Forgotten != 0 || s.underLimit(w.key):
 		s.doubt(w, result.match)
 	default:

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +26,7 @@ type tooOld struct {
 type doubted struct {
 	*write
 	limit api.ID
+	since time.Time
 }
 
 func (s *Sequencer) underLimit(key record.Key) bool {
@@ -36,7 +38,7 @@ func (s *Sequencer) underLimit(key record.Key) bool {
 // its ID in the pending set, so that no other attempt commits meanwhile.
 func (s *Sequencer) doubt(w *write, match ids.Match) {
 	w.position = match.Forgotten
-	s.tooOld.waiting = append(s.tooOld.waiting, doubted{w, match.Limit})
+	s.tooOld.waiting = append(s.tooOld.waiting, doubted{w, match.Limit, s.now})
 }
 
 func (s *Sequencer) advanceTooOld(applied uint64) {
@@ -45,10 +47,15 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 		return
 	}
 	t.waiting = slices.DeleteFunc(t.waiting, func(d doubted) bool {
-		if !s.underLimit(d.key) {
+		switch {
+		case s.underLimit(d.key):
+			s.drop(d.write, wire.Receipt_TOO_OLD)
+		case s.now.Sub(d.since) > longestJob:
+			d.position = 0
+			s.refuseLookup(d.write)
+		default:
 			return false
 		}
-		s.drop(d.write, wire.Receipt_TOO_OLD)
 		return true
 	})
 	if len(t.waiting) == 0 || t.raisedAt > applied {
