@@ -36,18 +36,30 @@ type reader struct {
 	request  uint64 // the first that it may share
 	index    uint64
 	deadline time.Time // zero for none
-	done     func(ok bool)
+	// indexOnly is set if it need not wait for its index to be applied.
+	indexOnly bool
+	done      func(ok bool)
 }
 
 // Barrier calls done(true) once every write acknowledged before the call has
 // been applied here, or done(false) at the deadline.
 func (r *Raft) Barrier(deadline time.Time, done func(ok bool)) {
-	q := &r.reads
+	r.reads.add(reader{deadline: deadline, done: done})
+}
+
+// ConfirmLeader calls done(true) once a majority has followed the leader at some time
+// after the call, or done(false) at the deadline. Unlike Barrier, it waits for no disk.
+func (r *Raft) ConfirmLeader(deadline time.Time, done func(ok bool)) {
+	r.reads.add(reader{deadline: deadline, indexOnly: true, done: done})
+}
+
+func (q *reads) add(next reader) {
 	if len(q.queued)+len(q.asked)+len(q.answered) >= maxWaitingReads {
-		done(false)
+		next.done(false)
 		return
 	}
-	q.queued = append(q.queued, reader{request: q.requests + 1, deadline: deadline, done: done})
+	next.request = q.requests + 1
+	q.queued = append(q.queued, next)
 }
 
 // CaughtUp reports whether this node has applied all that was committed when it started.
@@ -77,8 +89,12 @@ func (q *reads) onIndexes(states []raft.ReadState) {
 	for _, state := range states {
 		number, ours := bytes.CutPrefix(state.RequestCtx, q.life)
 		for ours && len(q.asked) > 0 && q.asked[0].request <= binary.LittleEndian.Uint64(number) {
-			q.asked[0].index = state.Index
-			q.answered, q.asked = append(q.answered, q.asked[0]), q.asked[1:]
+			next := q.asked[0]
+			if next.index, q.asked = state.Index, q.asked[1:]; next.indexOnly {
+				next.done(true)
+			} else {
+				q.answered = append(q.answered, next)
+			}
 		}
 	}
 }

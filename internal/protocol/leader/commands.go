@@ -36,15 +36,12 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.refuse(c, err)
 	case l.options.State.Cluster().Roster.Member(from) == nil:
 		l.options.Send(from, wire.Control, NotLeading(m))
-	case c.decoded != nil && c.decoded.PreviewRetention != nil:
-		l.answer(c, l.options.PreviewRetention(c.decoded.PreviewRetention), nil)
-	case guard.GetTicket() == nil:
-		l.refuse(c, l.issueTicket())
+	case c.previews(), guard.GetTicket() == nil:
+		l.ask(now, c)
 	case guard.Ticket.Term == l.term && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
 		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
 	case c.decoded != nil && c.decoded.MoveLeader != nil && l.issued(guard.Ticket):
-		result, err := l.onMove(now, c)
-		l.answer(c, result, err)
+		l.ask(now, c)
 	case len(l.commands) >= maxCommands:
 		l.refuse(c, errTooMany)
 	default:
@@ -113,6 +110,9 @@ func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 
 // End answers the commands under way, once the term is over.
 func (l *Leader) End() {
+	for _, q := range l.questions {
+		l.refuse(q.command, errUnconfirmed)
+	}
 	for _, c := range l.commands {
 		l.refuse(c, hint.Errorf(api.LeaderLost, hint.Election, "the leader changed, so the command may or may not take effect; it is safe to repeat"))
 	}

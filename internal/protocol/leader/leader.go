@@ -32,6 +32,8 @@ type Raft interface {
 	Propose(data []byte) (index uint64, ok bool)
 	ProposeConfChange(*raftpb.ConfChangeV2) (index uint64, ok bool)
 	TransferTo(id uint64)
+	Barrier(deadline time.Time, done func(ok bool))
+	ConfirmLeader(deadline time.Time, done func(ok bool))
 }
 
 // Options is the validator around a Leader.
@@ -71,6 +73,7 @@ type Leader struct {
 
 	handover     handover
 	commands     []command
+	questions    []*question
 	tickets      uint64 // how many it has issued
 	latestTaken  uint64 // the highest of them that came back on a command for the log
 	lastMove     pastMove
@@ -131,6 +134,7 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	if l.sequencer == nil && applied >= raft.FirstOfTerm() {
 		l.sequencer = l.options.NewSequencer(now, l.firstDelay)
 	}
+	l.answerQuestions(now)
 	if now.Sub(l.decidedAt) >= decideEvery {
 		l.decidedAt = now
 		l.decide(l.view(now))

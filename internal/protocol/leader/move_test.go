@@ -20,6 +20,8 @@ type stuckRaft struct {
 func (*stuckRaft) Term() uint64      { return 2 }
 func (*stuckRaft) Established() bool { return false }
 
+func (*stuckRaft) ConfirmLeader(_ time.Time, done func(bool)) { done(true) }
+
 func (r *stuckRaft) Propose([]byte) (index uint64, ok bool) {
 	r.proposed++
 	return r.proposed, true
@@ -63,6 +65,7 @@ func TestAMoveNeedsNoCommitAndKeepsTheOrderOfTickets(t *testing.T) {
 		for _, now := range []time.Time{first, first.Add(time.Second)} { // the repeat changes nothing
 			answer = ""
 			l.OnMessage(now, "b", &wire.Message{CommandRequest: &wire.CommandRequest{Command: stored}})
+			l.answerQuestions(now)
 			if !strings.Contains(answer, step.answer) || step.answer == "" && answer != "" ||
 				l.handover.to != step.to || l.handover.began.After(first) || raft.proposed != step.entries {
 				t.Fatalf("when %s: got %q, %+v and %d entries", step.when, answer, l.handover, raft.proposed)
