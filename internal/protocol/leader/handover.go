@@ -9,8 +9,8 @@ const (
 	// SlowDisk is a sync delay that no healthy disk under this flow control shows.
 	SlowDisk     = 500 * time.Millisecond
 	toleratedLag = 1500 * time.Millisecond
-	// SlowerBy is how many times slower than others a disk must be, to count as the cause.
-	SlowerBy = 4
+	// slowerBy is how many times slower than others a disk must be, to count as the cause.
+	slowerBy = 4
 	// strandedTimeouts is longer than a new link takes to count as steady.
 	strandedTimeouts = 8
 
@@ -83,7 +83,7 @@ func (v *View) dueHandover() (to *Peer, why string) {
 		{v.Stopping, "it is shutting down", anyone},
 		{v.leaving(v.Name), "it is being removed", v.canFinishRemoval},
 		{v.diskHoldsUp(), "its disk is stalled", func(p *Peer) bool {
-			return SlowerBy*time.Duration(p.SyncDelayMicros)*time.Microsecond < v.DiskStalled && p.Match > v.Durable
+			return slowerBy*p.syncDelay() < v.DiskStalled && p.Match > v.Durable
 		}},
 		{v.IndexDamaged || v.IndexFull > sessionsDue, "its ID index is damaged or behind", anyone},
 		{!v.Sequencing && v.Established && v.Length > sessionsDue && v.DiskStalled <= SlowDisk, "it is too far behind to open sessions", anyone},
@@ -110,8 +110,8 @@ func (v *View) dueHandover() (to *Peer, why string) {
 // would only hand back.
 func (v *View) canFinishRemoval(successor *Peer) bool {
 	// Its link to this leader stands for its own vote.
-	current := int(successor.Links) - v.voters(func(p *Peer) bool { return !p.Current })
-	return !v.leaving(successor.Name) && (int(successor.Links) >= v.Links || v.majorityOfTheRest(current))
+	healthy := int(successor.Links) - v.voters(func(p *Peer) bool { return !v.healthy(p) })
+	return v.healthy(successor) && !v.leaving(successor.Name) && (int(successor.Links) >= v.Links || v.majorityOfTheRest(healthy))
 }
 
 // diskHoldsUp reports whether a wait for the leader's own disk is too long. While the
@@ -119,7 +119,7 @@ func (v *View) canFinishRemoval(successor *Peer) bool {
 // its index in a rush. With most disks as bad, a successor would do no better.
 func (v *View) diskHoldsUp() bool {
 	tooLong := v.DiskStalled > toleratedLag || v.DiskStalled > SlowDisk && (!v.Sequencing || v.CommitsStalled > SlowDisk)
-	return tooLong && v.Durable < v.Last && SlowerBy*v.MedianSyncDelay < v.DiskStalled
+	return tooLong && v.Durable < v.Last && slowerBy*v.MedianSyncDelay < v.DiskStalled
 }
 
 // successor picks the fit voter with the longest log, if there is one. A voter that

@@ -79,6 +79,7 @@ type Leader struct {
 	lastMove     pastMove
 	memberChange uint64 // the index of the latest proposed
 	levelChange  uint64 // likewise
+	trial        uint64 // the index of the empty entry that tries the disks for a removal, or zero
 	trimAskedAt  time.Time
 	idsAgedAt    time.Time
 }

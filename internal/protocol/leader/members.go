@@ -18,9 +18,19 @@ func (l *Leader) changeMembers(v *View) {
 		}
 		return
 	}
+	trial := l.trial
+	l.trial = 0 // unless a removal still waits for it
 	for _, m := range v.Cluster.Roster.Members {
 		step, learner, due := v.nextStep(m)
 		if !due {
+			continue
+		}
+		if step == wire.MemberChange_REMOVE && (trial == 0 || !v.majorityWithout(m, trial)) {
+			// A removal cannot be undone, and only a new entry shows that a quiet disk still works.
+			if trial == 0 {
+				trial, _ = l.options.Raft.Propose(nil)
+			}
+			l.trial = trial
 			continue
 		}
 		change, err := state.ConfChange(step, m, learner)
@@ -29,7 +39,7 @@ func (l *Leader) changeMembers(v *View) {
 			return
 		}
 		if index, ok := l.options.Raft.ProposeConfChange(change); ok {
-			l.memberChange = index
+			l.memberChange, l.trial = index, 0
 			l.options.Log.Info("changing members", "step", step.String(), "validator", m.Name)
 		}
 		return
@@ -49,19 +59,24 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 	case m.Learner != 0 && (joining || returned || m.Leaving):
 		return wire.MemberChange_DROP_LEARNER, m.Learner, true
 	case m.Leaving:
-		return wire.MemberChange_REMOVE, 0, m.Name != v.Name && v.majorityWithout(m)
+		return wire.MemberChange_REMOVE, 0, m.Name != v.Name && v.majorityWithout(m, 0)
 	case joining:
 		return wire.MemberChange_ADD_LEARNER, p.RaftId, true
 	case m.Learner != 0 && !m.Replica && p != nil && p.RaftId == m.Learner:
-		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && p.Current
+		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.healthy(p)
 	}
 	return 0, 0, false
 }
 
-// majorityWithout reports whether the cluster would go on committing without a member.
-func (v *View) majorityWithout(m *wire.Member) bool {
-	others := v.voters(func(p *Peer) bool { return p.Name != m.Name && p.Current })
-	return m.Voter == 0 || v.majorityOfTheRest(others+1)
+// majorityWithout reports whether the cluster would go on committing without a member,
+// counting only voters whose disks hold the entry at an index.
+func (v *View) majorityWithout(m *wire.Member, stored uint64) bool {
+	counts := func(p *Peer) bool { return p.Voter && p.Name != m.Name && v.healthy(p) && p.Match >= stored }
+	rest := v.voters(counts)
+	if counts(v.self()) {
+		rest++
+	}
+	return m.Voter == 0 || v.majorityOfTheRest(rest)
 }
 
 // majorityOfTheRest reports whether so many voters make a majority once one has left.

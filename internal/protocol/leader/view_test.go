@@ -64,6 +64,10 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		{"it stops alone", func(v *View) { v.Stopping, v.Peers = true, nil }, "stays"},
 		{"it is removed", func(v *View) { v.Roster.Member("a").Leaving = true }, "c: it is being removed"},
 		{"it is removed, and the best reaches few", func(v *View) { v.Roster.Member("a").Leaving, v.peer("c").Links = true, 2 }, "b: it is being removed"},
+		{"it is removed, and the best has not stored that", func(v *View) {
+			v.Roster.Member("a").Leaving, v.Roster.Index = true, 100
+		}, "stays"},
+		{"it is removed, and the best is full", func(v *View) { v.Roster.Member("a").Leaving, v.peer("c").ShortOfSpace = true, true }, "b: it is being removed"},
 		{"its disk lags while others commit", func(v *View) { v.DiskStalled = second }, "stays"},
 		{"its disk lags and nothing commits", func(v *View) { v.DiskStalled, v.CommitsStalled = second, second }, "c: its disk is stalled"},
 		{"its disk hangs", func(v *View) { v.DiskStalled = 2 * second }, "c: its disk is stalled"},
@@ -103,6 +107,10 @@ func TestAMembersNextStep(t *testing.T) {
 		p.RaftId, p.Voter, p.WantsIn = 9, false, true
 		return p
 	}
+	needed := func(v *View) *Peer {
+		v.Roster.Member("b").Leaving, v.Peers = true, v.Peers[:3]
+		return v.peer("d")
+	}
 	learns := func(v *View) *Peer {
 		v.Roster.Member("b").Learner = 9
 		return rejoins(v)
@@ -124,6 +132,16 @@ func TestAMembersNextStep(t *testing.T) {
 		{"its voter's folder is back", func(v *View) { learns(v).RaftId = 2 }, "DROP_LEARNER 9"},
 		{"it is leaving", func(v *View) { v.Roster.Member("b").Leaving = true }, "REMOVE 0"},
 		{"it is leaving, and is needed", func(v *View) { v.Roster.Member("b").Leaving, v.Peers = true, v.Peers[:2] }, "none"},
+		{"it is leaving, and just enough are left", func(v *View) { needed(v) }, "REMOVE 0"},
+		{"one of those is full", func(v *View) { needed(v).ShortOfSpace = true }, "none"},
+		{"one of those has not stored the command", func(v *View) { needed(v).Match = 6 }, "none"},
+		{"one of those has stalled", func(v *View) { needed(v).SyncDelayMicros = 2e6 }, "none"},
+		{"all of those are slow", func(v *View) { needed(v).SyncDelayMicros, v.MedianSyncDelay = 2e6, time.Second }, "REMOVE 0"},
+		{"the leader is full", func(v *View) { needed(v); v.ShortOfSpace = true }, "none"},
+		{"the leader has not stored the command", func(v *View) { needed(v); v.Durable = 6 }, "none"},
+		{"the leader has stalled", func(v *View) { needed(v); v.DiskStalled = time.Second }, "none"},
+		{"its learner is full", func(v *View) { learns(v).ShortOfSpace = true }, "none"},
+		{"its learner has stalled", func(v *View) { learns(v).SyncDelayMicros = 2e6 }, "none"},
 	})
 }
 

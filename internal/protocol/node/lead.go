@@ -79,7 +79,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 // unfit reports whether this validator would make a poor leader.
 func (n *Node) unfit(now time.Time) bool {
 	delay := n.writer.Delay()
-	slow := delay > slowDisk && delay > leader.SlowerBy*n.peers.MedianSyncDelay(now, delay)
+	slow := leader.Stalled(delay, n.peers.MedianSyncDelay(now, delay))
 	nearlyFull := n.shortOfSpace() && n.votersWithRoom(now) > 0
 	indexUnfit := n.index != nil && (n.index.Damaged() || n.index.Full())
 	deaf := len(n.peers.Voters(now))+1 < n.peers.Roster().Majority()

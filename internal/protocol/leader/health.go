@@ -1,0 +1,24 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// Stalled reports whether a disk's delay is a fault of its own, given the median of the voters' delays.
+func Stalled(delay, median time.Duration) bool { return delay > SlowDisk && delay > slowerBy*median }
+
+// healthy reports whether commits can count on a validator. Being current is not enough: a disk
+// that is short of space still keeps up, and so does one that hangs while nothing is written.
+func (v *View) healthy(p *Peer) bool {
+	return p.Current && !p.ShortOfSpace && p.Match >= v.Cluster.Roster.Index && !Stalled(p.syncDelay(), v.MedianSyncDelay)
+}
+
+// self is the leader as its peers are described. Its own lag in applying holds no commit back.
+func (v *View) self() *Peer {
+	pulse := &wire.Pulse{ShortOfSpace: v.ShortOfSpace, SyncDelayMicros: v.DiskStalled.Microseconds()}
+	return &Peer{Name: v.Name, Pulse: pulse, Voter: v.Votes, Current: true, Match: v.Durable}
+}
+
+func (p *Peer) syncDelay() time.Duration { return time.Duration(p.SyncDelayMicros) * time.Microsecond }
