@@ -79,6 +79,11 @@ func (r *rig) Open(name string) (disk.File, error) {
 	return rigFile{f, r}, err
 }
 
+func (r *rig) OpenUncached(name string) (disk.File, error) {
+	f, err := r.Disk.OpenUncached(name)
+	return rigFile{f, r}, err
+}
+
 func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 	if f.rig.readsToFail > 0 {
 		f.rig.readsToFail--

@@ -214,8 +214,12 @@ func provenByConfChanges(tail []*raftpb.Entry) uint64 {
 func (n *Node) readTail(next, end, commit uint64) {
 	var entries []*raftpb.Entry
 	var err error
+	read := n.log.Entries
+	if next > commit {
+		read = n.log.EntriesPatiently // damage here costs the vote
+	}
 	n.recovery.reading = true
-	n.options.Host.Go(host.Readers, func() { entries, err = n.log.Entries(next, end+1, replayBytes) }, func() {
+	n.options.Host.Go(host.Readers, func() { entries, err = read(next, end+1, replayBytes) }, func() {
 		r := &n.recovery
 		if r.reading = false; r.held || next != n.applied.Index+uint64(len(r.tail))+1 {
 			return // the log was replaced meanwhile

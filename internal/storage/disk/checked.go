@@ -104,7 +104,7 @@ func ReadChecked(fs FS, name string) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %s has an impossible size of %d bytes", ErrDamaged, name, size)
 	}
 	content := make([]byte, size)
-	if _, err := ReadAt(fs, f, content, 0); IsUnreadable(err) {
+	if err := readPatiently(fs, f, content); IsUnreadable(err) {
 		return nil, fmt.Errorf("%w: %s cannot be read: %w", ErrDamaged, name, err)
 	} else if err != nil {
 		return nil, err
@@ -119,4 +119,18 @@ func ReadChecked(fs FS, name string) ([]byte, error) {
 			name, body[:len(checkedMagic)], checkedMagic)
 	}
 	return data, nil
+}
+
+// readPatiently finds a bad sector only if it lasts, since a damaged file is replaced or done without.
+func readPatiently(fs FS, f File, content []byte) (err error) {
+	unreadable := func() (bool, error) {
+		_, err = ReadAt(fs, f, content, 0)
+		return IsUnreadable(err), nil
+	}
+	if fails, _ := unreadable(); fails {
+		if _, outage := Lasts(fs, unreadable); outage != nil {
+			return outage
+		}
+	}
+	return err
 }

@@ -8,18 +8,17 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// ErrLocked reports a folder that another Dir has open.
-var ErrLocked = errors.New("in use by another process")
 
 // Dir is a folder of the operating system. Only one Dir at a time, in any
 // process, can have a folder open, unless they all only read.
 type Dir struct {
 	path   string
-	folder *os.File // holds the lock, which therefore needs no file of its own
+	folder *os.File
+	lock   *os.File // nil for a reader that found no such file
 	// readOnly refuses every change, and asks the system for no right to make one.
 	readOnly bool
 
@@ -48,21 +47,6 @@ func OpenDirToRead(path string) (*Dir, error) {
 	return lock(path, unix.LOCK_SH)
 }
 
-func lock(path string, how int) (*Dir, error) {
-	folder, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if err != nil {
-		return nil, fmt.Errorf("open data folder: %w", err)
-	}
-	err = withDescriptor(folder, "lock", func(fd int) error { return unix.Flock(fd, how|unix.LOCK_NB) })
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = fmt.Errorf("data folder %s: %w", path, ErrLocked)
-	}
-	if err != nil {
-		return nil, errors.Join(err, folder.Close())
-	}
-	return &Dir{path: path, folder: folder, readOnly: how == unix.LOCK_SH}, nil
-}
-
 // makeDurably makes path and its missing parents, and syncs each new name.
 func makeDurably(path string) error {
 	if _, err := os.Stat(path); err == nil {
@@ -87,13 +71,6 @@ func syncParent(path string) error {
 		return err
 	}
 	return errors.Join(parent.Sync(), parent.Close())
-}
-
-// Close releases the folder. Open files stay usable.
-func (d *Dir) Close() error {
-	// A child that is being started shares the descriptor, and closing ours would leave it the lock.
-	err := withDescriptor(d.folder, "unlock", func(fd int) error { return unix.Flock(fd, unix.LOCK_UN) })
-	return errors.Join(err, d.folder.Close())
 }
 
 // CheckName refuses a name that is not that of a file in a flat folder. Names
@@ -121,6 +98,21 @@ func (d *Dir) Open(name string) (File, error) {
 	}
 	return d.open(name, os.O_RDWR)
 }
+
+// OpenUncached implements FS.
+func (d *Dir) OpenUncached(name string) (File, error) {
+	f, err := d.open(name, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	if err := withDescriptor(f.(osFile).File, "bypass the page cache", bypassCache); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// Pause implements FS.
+func (d *Dir) Pause(length time.Duration) { time.Sleep(length) }
 
 func (d *Dir) open(name string, flags int) (File, error) {
 	if err := CheckName(name); err != nil {
@@ -152,7 +144,7 @@ func (d *Dir) Rename(from, to string) error {
 	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
 }
 
-// List implements FS. It leaves out subfolders, such as lost+found.
+// List implements FS. It leaves out the lock, and subfolders such as lost+found.
 func (d *Dir) List() ([]string, error) {
 	entries, err := os.ReadDir(d.path)
 	if err != nil {
@@ -160,7 +152,7 @@ func (d *Dir) List() ([]string, error) {
 	}
 	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
-		if !entry.IsDir() {
+		if !entry.IsDir() && entry.Name() != LockName {
 			names = append(names, entry.Name())
 		}
 	}

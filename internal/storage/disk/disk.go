@@ -15,10 +15,6 @@ var ErrFolderSync = errors.New("the data folder could not be synced")
 // IsFull reports whether err says that the disk, or a quota on it, is full.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// IsUnreadable reports whether a read failed with what a bad sector gives, as
-// does a block that fails the file system's own checksum.
-func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
-
 // FS is one flat folder. Names hold no separators. A missing file is
 // fs.ErrNotExist and a full disk is syscall.ENOSPC, by errors.Is.
 // All methods, and those of File, are safe for concurrent use.
@@ -27,6 +23,9 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens a file for reading and writing.
 	Open(name string) (File, error)
+	// OpenUncached opens a file for reads that reach the drive. Their size, offset
+	// and address must be multiples of 4,096.
+	OpenUncached(name string) (File, error)
 	Remove(name string) error
 	// Rename replaces any file called to, atomically.
 	Rename(from, to string) error
@@ -36,6 +35,8 @@ type FS interface {
 	SyncDir() error
 	// Free is how many more bytes may be written.
 	Free() (int64, error)
+	// Pause lets time pass between two reads. A simulated disk need not sleep.
+	Pause(time.Duration)
 }
 
 // File is an open file. It stays readable after its name is removed.

@@ -34,3 +34,9 @@ func stopReadAhead(fd int) error {
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_RDAHEAD, 0)
 	return err
 }
+
+// bypassCache is the most that macOS offers. It may still answer from pages that it has.
+func bypassCache(fd int) error {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
+	return err
+}

@@ -113,6 +113,10 @@ func (w *Watched) Check() error {
 	if err := w.checkFolder(); err != nil {
 		return err
 	}
+	// Without the lock's file, a process on another host could take the folder.
+	if path := filepath.Join(w.path, LockName); w.lock != nil && displaced(path, w.lock) {
+		return fmt.Errorf("the file %s %w", path, ErrVanished)
+	}
 	names, _ := w.List() // without it, each file is looked for by itself
 	listed := make(map[string]bool, len(names))
 	for _, name := range names {

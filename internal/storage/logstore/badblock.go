@@ -39,8 +39,8 @@ func readAround(f disk.File, offset, size int64) (p []byte, bad []int64, err err
 }
 
 // readSegment reads a whole file around its bad blocks. A validator may give up
-// its vote over what it finds there. So a disk that reads nothing, as during an
-// outage that all validators share, is an error instead.
+// its vote over what it finds there. So a file that is mostly unreadable, as when
+// part of the storage is out of reach, is an error instead.
 func readSegment(f disk.File, size int64) (data []byte, bad []int64, err error) {
 	size = min(size, maxFrameOffset)
 	if data, bad, err = readAround(f, 0, size); err == nil && int64(len(bad))*blockBytes >= size {
@@ -53,13 +53,10 @@ func readSegment(f disk.File, size int64) (data []byte, bad []int64, err error) 
 	return data, bad, err
 }
 
-// readAround calls a block bad only if it fails after the disk has been seen to work.
+// readAround reads into the stretch's buffer, unless a block is bad.
 func (s *stretch) readAround(offset, size int64) (p []byte, bad []int64, err error) {
 	if p, err = readInto(s.buffer, s.file, offset, size); !disk.IsUnreadable(err) {
 		return p, nil, err
-	}
-	if err := disk.Outage(s.fs); err != nil {
-		return nil, nil, err
 	}
 	return readAround(s.file, offset, size)
 }

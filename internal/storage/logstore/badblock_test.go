@@ -97,7 +97,7 @@ func TestADiskThatReadsNothingIsLeftAlone(t *testing.T) {
 	f := blockFixture(t)
 	check(t, f.log.Close())
 	files := spoilAll(t, f.disk)
-	if _, _, err := Open(f.disk, f.options); !disk.IsUnreadable(err) {
+	if _, _, err := Open(f.disk, f.options); !errors.Is(err, disk.ErrOutage) {
 		t.Fatalf("Open gave %v", err)
 	}
 	if !reflect.DeepEqual(contentOf(t, f.disk.Clone()), files) { // A clone has no bad sectors.

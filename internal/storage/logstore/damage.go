@@ -80,7 +80,13 @@ func (l *Log) repair(e *raftpb.Entry) error {
 
 // overwrite replaces the one frame of run.
 func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
-	stored, bad, err := run.readEnds()
+	var stored []byte
+	var bad []int64
+	// To write a bad block takes its other entries too, and an archive may hold their only copy.
+	err := l.judged().patiently(func() (loss bool, err error) {
+		stored, bad, err = run.readEnds()
+		return l.options.Archive, err
+	})
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func OpenReadOnly(fs disk.FS, o Options) (*Log, Recovery, error) {
 }
 
 // inspect returns a log that can read what the folder holds.
-func inspect(fs disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
+func inspect(folder disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 	o, err := o.withDefaults()
 	if err != nil {
 		return nil, nil, err
@@ -66,7 +66,8 @@ func inspect(fs disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 	if wholeTail {
 		strideBytes = math.MaxInt64
 	}
-	found, err := takeSurvey(fs, strideBytes, o.Archive)
+	fs := &judgedFS{FS: folder}
+	found, err := surveyPatiently(fs, strideBytes, o.Archive)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the log: %w", err)
 	}

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -69,6 +70,17 @@ func (l *Log) Entries(lo, hi uint64, maxBytes int) ([]*raftpb.Entry, error) {
 	return entries, nil // The caller meets any error when it reads on.
 }
 
+// EntriesPatiently is Entries for a caller that gives up a damaged entry. It takes
+// a bad sector for damage only if that lasts.
+func (l *Log) EntriesPatiently(lo, hi uint64, maxBytes int) (entries []*raftpb.Entry, err error) {
+	outage := l.judged().patiently(func() (bool, error) {
+		entries, err = l.Entries(lo, hi, maxBytes)
+		_, damaged := errors.AsType[*DamageError](err)
+		return damaged, nil
+	})
+	return entries, cmp.Or(outage, err)
+}
+
 // EntriesIn is Entries for a caller that keeps nothing. It reads into buffer, unless
 // the first entry is larger than that, and stops at the end of a segment.
 func (l *Log) EntriesIn(buffer []byte, lo, hi uint64) ([]*raftpb.Entry, error) {
@@ -105,7 +117,6 @@ func (l *Log) readStretches(lo, hi uint64, budget int64) (entries []*raftpb.Entr
 // stretch is consecutive entries of one segment, to be fetched with one read.
 // It holds the file, and frames are never moved, so it stays valid without mu.
 type stretch struct {
-	fs   disk.FS
 	file *sharedFile
 	*header
 	first       uint64
@@ -126,7 +137,7 @@ func (l *Log) stretchFrom(lo, hi uint64, budget int64) (run stretch, err error) 
 		fit := sort.Search(wanted, func(i int) bool { return slots[i].end()-int64(slots[0].offset) > budget })
 		count := max(1, fit)
 		run = stretch{
-			fs: l.fs, file: s.file.hold(), header: &s.header, first: lo, slots: slots[:count],
+			file: s.file.hold(), header: &s.header, first: lo, slots: slots[:count],
 			endsSegment: count == len(slots) && s != l.active(), overrides: l.overrides,
 		}
 	})

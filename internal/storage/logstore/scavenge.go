@@ -15,7 +15,7 @@ import (
 // file or a bad frame, and those set aside. It does not follow cuts, so it suits only
 // a log in which no entry was ever replaced, such as a backup's.
 type Scavenger struct {
-	fs    disk.FS
+	fs    *judgedFS
 	files []scavenged // by where they start
 }
 
@@ -36,17 +36,23 @@ func Scavenge(fs disk.FS) (*Scavenger, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Scavenger{fs: fs}
+	s := &Scavenger{fs: &judgedFS{FS: fs}}
 	for _, prefix := range []string{segmentPrefix, asidePrefix} {
 		for _, number := range numbersIn(names, prefix) {
 			file := scavenged{name: numberedName(prefix, number)}
-			err := disk.WithFile(fs, file.name, func(f disk.File, size int64) (err error) {
-				file.header, err = readHeader(f, size, anySequence)
-				return err
+			err := s.fs.patiently(func() (bool, error) {
+				err := disk.WithFile(s.fs, file.name, func(f disk.File, size int64) (err error) {
+					file.header, err = readHeader(f, size, anySequence)
+					return err
+				})
+				if err == nil {
+					s.files = append(s.files, file)
+				} else if errors.Is(err, errUnreadable) {
+					return true, nil
+				}
+				return false, err
 			})
-			if err == nil {
-				s.files = append(s.files, file)
-			} else if !errors.Is(err, errUnreadable) {
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -77,7 +83,11 @@ func (s *Scavenger) From(index uint64) (best []Found, err error) {
 
 func (s *Scavenger) scan(file scavenged, from uint64) (found []Found, err error) {
 	err = disk.WithFile(s.fs, file.name, func(f disk.File, size int64) error {
-		data, _, err := readSegment(f, size)
+		var data []byte
+		err := s.fs.patiently(func() (loss bool, err error) {
+			data, _, err = readSegment(f, size)
+			return true, err
+		})
 		for frame := range goodFrames(data, framesOffset, file.seed) {
 			wanted := len(found) == 0 && frame.mark.Index >= from || len(found) > 0 && frame.mark.Index == found[len(found)-1].Mark.Index+1
 			if frame.kind.isEntry() && wanted && frame.intact(file.seed) {

@@ -54,7 +54,7 @@ func (l *Log) stretchEndingAt(index uint64, budget int64) (run stretch, err erro
 		slots := s.slots[:index-s.before.Index]
 		end := slots[len(slots)-1].end()
 		skip := sort.Search(len(slots)-1, func(i int) bool { return end-int64(slots[i].offset) <= budget })
-		run = stretch{fs: l.fs, file: s.file.hold(), header: &s.header, first: s.before.Index + 1 + uint64(skip), slots: slots[skip:]}
+		run = stretch{file: s.file.hold(), header: &s.header, first: s.before.Index + 1 + uint64(skip), slots: slots[skip:]}
 	})
 	return run, err
 }

@@ -52,6 +52,21 @@ type candidate struct {
 	hasFooter bool
 }
 
+// surveyPatiently blames a loss on bad sectors only if they last, since Open acts on it for good.
+func surveyPatiently(fs *judgedFS, strideBytes int64, archive bool) (s *survey, err error) {
+	err = fs.patiently(func() (loss bool, err error) {
+		if err := s.close(); err != nil {
+			return false, err
+		}
+		s, err = takeSurvey(fs, strideBytes, archive)
+		return err == nil && (s.found.Cause != "" || s.lostStart != ""), err
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
 func takeSurvey(fs disk.FS, strideBytes int64, archive bool) (*survey, error) {
 	names, err := fs.List()
 	if err != nil {
@@ -93,7 +108,7 @@ func (s *survey) precedesLastStart(c candidate) bool {
 }
 
 func (s *survey) close() error {
-	if len(s.chain) == 0 {
+	if s == nil || len(s.chain) == 0 {
 		return nil
 	}
 	return s.chain[len(s.chain)-1].file.release()

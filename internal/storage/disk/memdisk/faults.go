@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
 // Unlimited is the capacity of a new Disk.
@@ -104,6 +105,52 @@ func (d *Disk) SpoilSector(name string, offset int64) error {
 		file.bad = append(file.bad, offset-offset%SectorBytes)
 	}
 	return err
+}
+
+// ClearBadSectors makes every spoilt sector give its old bytes again.
+func (d *Disk) ClearBadSectors() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, file := range d.names {
+		file.bad = nil
+	}
+}
+
+// DropCache takes the named files out of the page cache, or with no name, all.
+func (d *Disk) DropCache(names ...string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, file := range d.names {
+		if len(names) == 0 || slices.Contains(names, name) {
+			file.dropCache()
+		}
+	}
+}
+
+// FailReads is an outage that changes no byte. Of the reads that reach the drive, it lets
+// skip succeed, and then count fail with syscall.EIO. The page cache goes on answering.
+func (d *Disk) FailReads(skip, count int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readsToPass, d.readsToFail = skip, count
+}
+
+// ReadsToFail is how many of those failures are still to come.
+func (d *Disk) ReadsToFail() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.readsToFail
+}
+
+func (d *Disk) readFails() bool {
+	switch {
+	case d.readsToPass > 0:
+		d.readsToPass--
+	case d.readsToFail > 0:
+		d.readsToFail--
+		return true
+	}
+	return false
 }
 
 // Clone is a block snapshot: the same files with the same birth times, all synced.

@@ -27,6 +27,7 @@ type inode struct {
 	// shortest is the least size that data has had since the last sync.
 	shortest int
 	bad      []int64 // the offsets of sectors that cannot be read
+	cold     []bool  // for each sector, whether it has left the page cache
 }
 
 func resized(b []byte, size int) []byte {
@@ -53,6 +54,17 @@ func (n *inode) write(p []byte, offset int) {
 func (n *inode) touchesBad(from, to int64) bool {
 	return from < to && slices.ContainsFunc(n.bad, func(sector int64) bool { return sector < to && from < sector+SectorBytes })
 }
+
+// coldIn returns the part of cold that is about a range of bytes.
+func (n *inode) coldIn(from, to int64) []bool {
+	if from >= to {
+		return nil
+	}
+	sectors := int64(len(n.cold))
+	return n.cold[min(from/SectorBytes, sectors):min((to-1)/SectorBytes+1, sectors)]
+}
+
+func (n *inode) dropCache() { n.cold = slices.Repeat([]bool{true}, len(n.data)/SectorBytes+1) }
 
 // writeBack makes blocks durable, as far as the durable size reaches.
 func (n *inode) writeBack(s span) {
@@ -93,6 +105,7 @@ func (n *inode) losePower(rng *rand.Rand) {
 		}
 	}
 	n.setContent(n.durable)
+	n.dropCache()
 }
 
 // setContent makes a copy of content the file's bytes, durably.
@@ -103,10 +116,11 @@ func (n *inode) setContent(content []byte) {
 
 // handle implements disk.File.
 type handle struct {
-	disk   *Disk
-	file   *inode
-	life   int
-	closed bool
+	disk     *Disk
+	file     *inode
+	life     int
+	closed   bool
+	uncached bool
 }
 
 func (h *handle) check() error {
@@ -135,8 +149,14 @@ func (h *handle) ReadAt(p []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, fs.ErrInvalid
 	}
-	if h.file.touchesBad(offset, min(offset+int64(len(p)), int64(len(h.file.data)))) {
+	end := min(offset+int64(len(p)), int64(len(h.file.data)))
+	cold := h.file.coldIn(offset, end)
+	reachesDrive := offset < end && (h.uncached || slices.Contains(cold, true))
+	if reachesDrive && h.disk.readFails() || h.file.touchesBad(offset, end) {
 		return 0, syscall.EIO
+	}
+	if !h.uncached {
+		clear(cold)
 	}
 	n := copy(p, h.file.data[min(offset, int64(len(h.file.data))):])
 	if n < len(p) {
@@ -170,6 +190,7 @@ func (h *handle) WriteAt(p []byte, offset int64) (int, error) {
 	if h.file.touchesBad(offset, end) {
 		return 0, syscall.EIO
 	}
+	clear(h.file.coldIn(offset, end))
 	h.file.write(p[:n], int(offset))
 	return n, err
 }

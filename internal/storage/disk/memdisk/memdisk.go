@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 )
@@ -29,8 +30,10 @@ type Disk struct {
 
 	capacity  int64
 	failSyncs bool
-	changes   int // operations so far that could change the disk
-	crashAt   int // the value of changes at which to crash; 0 for never
+	// So many reads of the drive succeed, and then so many fail.
+	readsToPass, readsToFail int
+	changes                  int // operations so far that could change the disk
+	crashAt                  int // the value of changes at which to crash; 0 for never
 }
 
 type folder map[string]*inode
@@ -113,6 +116,18 @@ func (d *Disk) Open(name string) (disk.File, error) {
 	}
 	return &handle{disk: d, file: file, life: d.life}, nil
 }
+
+// OpenUncached implements disk.FS.
+func (d *Disk) OpenUncached(name string) (disk.File, error) {
+	f, err := d.Open(name)
+	if err == nil {
+		f.(*handle).uncached = true
+	}
+	return f, err
+}
+
+// Pause implements disk.FS, and takes no time.
+func (d *Disk) Pause(time.Duration) {}
 
 // Remove implements disk.FS.
 func (d *Disk) Remove(name string) error { return d.move("remove", name, "") }
