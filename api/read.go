@@ -19,6 +19,8 @@ type Record struct {
 	// BackedUp, in a gateway's own lookup, is the last position that the log's backup
 	// holds. It is nil if retention waits for no backup.
 	BackedUp *uint64 `json:"backed_up,omitempty"`
+	// Epoch is the one in which the Go client read the record. Store it with the position.
+	Epoch uint64 `json:"-"`
 }
 
 // Page is a stretch of the log.
@@ -31,6 +33,8 @@ type Page struct {
 	Last uint64 `json:"last"`
 	// Done says that the log has passed the Filter's Until, so no more will ever match.
 	Done bool `json:"done,omitempty"`
+	// Epoch is the one in which the Go client read the page. Store it with Next.
+	Epoch uint64 `json:"-"`
 }
 
 // Error is the body of every failure other than a write's.

@@ -76,10 +76,11 @@ type Client struct {
 	info     api.Info  // zero until a validator of the log has answered
 	accepted uint64    // the epoch that the caller knows of
 	newest   uint64    // the highest epoch seen
-	// toldEpoch is whether the caller has named an epoch. Until then, it may read on
-	// only from readThrough, the last position that this client has given it.
-	toldEpoch   bool
-	readThrough uint64
+	// readers is the epoch of the positions that reads give with none. It follows accepted,
+	// but not past a recovery of which only other calls have been told; see AcceptEpoch.
+	readers uint64
+	// The latest epochs that such reads, and all other calls, have had in an EpochError.
+	toldReaders, toldOthers uint64
 }
 
 // New checks the configuration. It contacts nobody.
@@ -99,7 +100,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		timeout: cmp.Or(cfg.Timeout, DefaultTimeout), log: cfg.LogID,
-		accepted: cfg.Epoch, newest: cfg.Epoch, toldEpoch: cfg.Epoch != 0,
+		accepted: cfg.Epoch, newest: cfg.Epoch, readers: cmp.Or(cfg.Epoch, firstEpoch),
 	}
 	rules := ringRules{timeout: c.timeout, onFailure: cfg.OnFailure, naming: c.naming}
 	c.data, c.control = newRing(data, rules), newRing(control, rules)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ const firstEpoch = 1
 // EpochError says that an operator forced a recovery, which may have lost
 // acknowledged writes and given their positions to others. Calls fail with it
 // until the caller has put its records right, with the help of KeptThrough, and
-// calls AcceptEpoch.
+// calls AcceptEpoch. A call that began before that fails all the same.
 type EpochError struct {
 	Known, Now uint64
 }
@@ -21,22 +22,35 @@ func (e *EpochError) Error() string {
 	return fmt.Sprintf("the log's epoch rose from %d to %d: a forced recovery may have lost acknowledged writes", e.Known, e.Now)
 }
 
-// Epoch returns the epoch that the caller is taken to know, or zero before the
-// first answer. A reader should store it with its position.
+// Epoch returns the epoch in which a call would begin now, or zero before the first answer.
+// Another goroutine may raise it, so store the Epoch of an entry, record or page with its position.
 func (c *Client) Epoch() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.accepted
 }
 
-// AcceptEpoch tells the client that the caller's positions belong to this epoch,
-// and so lets it go on after an EpochError.
+// AcceptEpoch lets later calls begin in this epoch, after an EpochError. Calls that
+// are under way keep theirs. If only writers have had the error, a reader that names
+// no epoch still gets it, should it start past what the recovery kept.
 func (c *Client) AcceptEpoch(epoch uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.accepted = max(c.accepted, epoch)
 	c.newest = max(c.newest, epoch)
-	c.toldEpoch = c.toldEpoch || epoch != 0
+	if c.toldReaders >= epoch || c.toldOthers < epoch {
+		c.readers = max(c.readers, epoch)
+	}
+}
+
+// tell notes, in one of the client's marks, an EpochError that a call is about to return.
+func (c *Client) tell(mark *uint64, err error) error {
+	if risen, ok := errors.AsType[*EpochError](err); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		*mark = max(*mark, risen.Now)
+	}
+	return err
 }
 
 // KeptThrough returns the last position that still holds the record that it held
@@ -45,7 +59,7 @@ func (c *Client) AcceptEpoch(epoch uint64) {
 // zero if the log cannot tell, and math.MaxUint64 for the present epoch.
 func (c *Client) KeptThrough(ctx context.Context, epoch uint64) (position uint64, err error) {
 	err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
-		if err := c.identify(ctx, t); err != nil && !errors.As(err, new(*EpochError)) {
+		if err := c.identify(ctx, t, 0); err != nil && !errors.As(err, new(*EpochError)) {
 			return err
 		}
 		c.mu.Lock()
@@ -85,19 +99,18 @@ func (c *Client) answeredIn(ctx context.Context, t Transport, before, stated uin
 	return before, nil
 }
 
-// checkEpoch takes the epoch of an answer, which is zero if it stated none.
-func (c *Client) checkEpoch(epoch uint64) error {
+// checkEpoch takes the epoch of an answer, which is zero if it stated none, to a call that
+// belongs to an epoch. One that has none yet, as zero says, takes the accepted one.
+func (c *Client) checkEpoch(call, answer uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.accepted == 0 {
-		c.accepted = epoch
-	}
-	c.newest = max(c.newest, epoch)
-	switch {
-	case c.newest > c.accepted:
-		return &EpochError{Known: c.accepted, Now: c.newest}
-	case epoch != 0 && epoch < c.newest:
-		return endedEpoch(epoch)
+	c.accepted = cmp.Or(c.accepted, answer)
+	c.newest = max(c.newest, answer)
+	switch call = cmp.Or(call, c.accepted); {
+	case c.newest > call:
+		return &EpochError{Known: call, Now: c.newest}
+	case answer != 0 && answer < call:
+		return endedEpoch(answer)
 	}
 	return nil
 }
@@ -108,22 +121,32 @@ func (c *Client) newestEpoch() uint64 {
 	return c.newest
 }
 
-// checkStart stops a reader that resumes at a position without saying in which
-// epoch it read the ones before, if a recovery has given any of those out again.
-// The client must know the log's identity.
-func (c *Client) checkStart(from uint64) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	kept, _ := c.info.KeptSince(firstEpoch)
-	if c.toldEpoch || from == 0 || from-1 <= max(kept, c.readThrough) {
-		return nil
-	}
-	return &EpochError{Known: firstEpoch, Now: c.info.Epoch}
+// reading is the epochs of one read or tail, which it fixes when it begins.
+type reading struct {
+	// epoch is the only one whose answers count. It is zero until the client knows one.
+	epoch uint64
+	// since is the one in which the positions before the start were read.
+	since uint64
+	// told is the client's mark for this kind of reader.
+	told *uint64
 }
 
-// noteRead lets a reader that checkStart has passed go on from where it got to.
-func (c *Client) noteRead(position uint64) {
+// beginReading takes the epoch that the reader has named, or zero.
+func (c *Client) beginReading(named uint64) reading {
+	if named != 0 {
+		return reading{epoch: named, since: named, told: &c.toldOthers}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readThrough = max(c.readThrough, position)
+	return reading{epoch: c.accepted, since: c.readers, told: &c.toldReaders}
+}
+
+// checkStart stops a reader if a recovery has given out again a position before its start.
+// The client must have learned the log's identity in the reader's epoch.
+func (c *Client) checkStart(r reading, from uint64) error {
+	info := c.learned()
+	if kept, _ := info.KeptSince(r.since); r.since < r.epoch && from > 0 && from-1 > kept {
+		return &EpochError{Known: r.since, Now: info.Epoch}
+	}
+	return nil
 }

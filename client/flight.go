@@ -51,6 +51,7 @@ func (o *outgoing) take(result api.Result, epoch uint64) {
 type flight struct {
 	gateway *Gateway
 	log     api.LogID
+	epoch   uint64
 	landed  chan landing
 	// again holds the entries that came back unsettled.
 	again []outgoing
@@ -66,8 +67,8 @@ type landing struct {
 	err   error // one that ends the call
 }
 
-func newFlight(g *Gateway, log api.LogID) *flight {
-	return &flight{gateway: g, log: log, landed: make(chan landing)}
+func newFlight(g *Gateway, log api.LogID, epoch uint64) *flight {
+	return &flight{gateway: g, log: log, epoch: epoch, landed: make(chan landing)}
 }
 
 func (f *flight) full() bool {
@@ -163,7 +164,7 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 		}
 		writes[i] = *o.signed
 	}
-	results, epoch, err := f.gateway.send(ctx, p, nil, writes)
+	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes)
 	for i := range group {
 		group[i].take(results[i], epoch)
 	}

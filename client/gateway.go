@@ -21,6 +21,8 @@ type Gateway struct {
 	throttle *throttle
 	calls    calls
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
+	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
+	orderEpoch atomic.Uint64
 }
 
 // Gateway returns a writer for the gateway that the key names.
@@ -58,11 +60,15 @@ func (g *Gateway) SendOldestFirst() {
 // a *WriteError for the first that is not committed. A call can be repeated with
 // the same entries: it skips those that have committed in the present epoch,
 // unless all have, since then the caller must be asking whether that still holds.
+//
+// A call keeps to the epoch in which it began. After a recovery it fails with an
+// *EpochError, even if another goroutine has accepted the new epoch meanwhile.
 func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
+	epoch := g.client.Epoch()
 	fresh := g.prepare(entries)
 	defer g.calls.begin(fresh)()
-	log, err := g.awaitLogID(ctx, fresh)
-	flight := newFlight(g, log)
+	log, epoch, err := g.awaitLogID(ctx, epoch, fresh)
+	flight := newFlight(g, log, epoch)
 	for err == nil && len(fresh)+len(flight.again)+len(flight.aside)+flight.requests > 0 {
 		flight.recallDue()
 		source := &fresh
@@ -80,17 +86,18 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 			err = flight.landReady()
 		}
 	}
-	return firstFailure(entries, cmp.Or(err, flight.landAll()))
+	return g.conclude(entries, epoch, cmp.Or(err, flight.landAll()))
 }
 
 // TryWrite is Write with one attempt for each entry and no waiting for a turn.
 // What the gateway may not send now is refused at once, with the reason Paused.
 // The entries that may be tried again say when in Result.RetryAfterMS.
 func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
+	epoch := g.client.Epoch()
 	fresh := g.prepare(entries)
 	defer g.calls.begin(fresh)()
-	log, err := g.logID(ctx, fresh)
-	flight := newFlight(g, log)
+	log, epoch, err := g.logID(ctx, epoch, fresh)
+	flight := newFlight(g, log, epoch)
 	for err == nil && len(fresh) > 0 {
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
@@ -105,14 +112,21 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	}
 	err = cmp.Or(err, flight.landAll())
 	g.hint(slices.Concat(flight.again, flight.aside, fresh))
-	return firstFailure(entries, err)
+	return g.conclude(entries, epoch, err)
+}
+
+// conclude returns the error of a call in an epoch. A recovery comes before any other
+// cause, since it may have undone the entries that read as committed.
+func (g *Gateway) conclude(entries []*Entry, epoch uint64, cause error) error {
+	c := g.client
+	return firstFailure(entries, c.tell(&c.toldOthers, cmp.Or(c.checkEpoch(epoch, 0), cause)))
 }
 
 // send makes the request that a permit is for.
-func (g *Gateway) send(ctx context.Context, p permit, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
 	writes[0].Outbox = g.report()
 	began := time.Now()
-	results, epoch, err := g.client.submit(ctx, order, writes)
+	results, epoch, err := g.client.submit(ctx, call, order, writes)
 	g.throttle.land(p, time.Since(began), !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason))
 	return results, epoch, err
 }
@@ -156,26 +170,27 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 }
 
 // awaitLogID is logID, but waits out whatever may pass.
-func (g *Gateway) awaitLogID(ctx context.Context, waiting []outgoing) (api.LogID, error) {
+func (g *Gateway) awaitLogID(ctx context.Context, call uint64, waiting []outgoing) (api.LogID, uint64, error) {
 	for {
-		log, err := g.logID(ctx, waiting)
+		log, epoch, err := g.logID(ctx, call, waiting)
 		if err == nil || permanent(err) {
-			return log, err
+			return log, epoch, err
 		}
 		if err = pauseAfterRound(ctx); err != nil {
-			return log, err
+			return log, epoch, err
 		}
 	}
 }
 
-// logID returns the log to sign for. If it cannot, it tells the entries why.
-func (g *Gateway) logID(ctx context.Context, waiting []outgoing) (api.LogID, error) {
-	info, err := g.client.Identity(ctx)
+// logID returns the log to sign for, and the call's epoch, which is the log's if the client
+// knew none when the call began. If it cannot, it tells the entries why.
+func (g *Gateway) logID(ctx context.Context, call uint64, waiting []outgoing) (api.LogID, uint64, error) {
+	info, err := g.client.identity(ctx, call)
 	if err == nil && info.Signatures != g.key.Scheme {
 		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.key.Scheme)
 	}
 	if err == nil {
-		return info.LogID, nil
+		return info.LogID, cmp.Or(call, info.Epoch), nil
 	}
 	result := outcomeOf(err)
 	if epoch := (*EpochError)(nil); errors.As(err, &epoch) {
@@ -186,5 +201,5 @@ func (g *Gateway) logID(ctx context.Context, waiting []outgoing) (api.LogID, err
 	for _, o := range waiting {
 		o.record(result)
 	}
-	return api.LogID{}, err
+	return api.LogID{}, call, err
 }

@@ -38,23 +38,26 @@ func (c *Client) Info(ctx context.Context) (info api.Info, err error) {
 		if info, err = t.Info(ctx); err != nil || info.LogID == (api.LogID{}) {
 			return err
 		}
-		return c.learn(ctx, info)
+		return c.learn(ctx, info, 0)
 	})
 	return info, err
 }
 
 // Identity returns the log's ID, epoch and signature scheme. Unlike Info, it
 // needs a validator that has the log, and asks only the first time.
-func (c *Client) Identity(ctx context.Context) (api.Info, error) {
+func (c *Client) Identity(ctx context.Context) (api.Info, error) { return c.identity(ctx, 0) }
+
+// identity is Identity for a call in an epoch, which is as in checkEpoch.
+func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
 	if info := c.learned(); info.LogID != (api.LogID{}) {
-		return info, c.checkEpoch(0)
+		return info, c.checkEpoch(epoch, 0)
 	}
-	err := c.data.ask(ctx, c.identify)
+	err := c.data.ask(ctx, func(ctx context.Context, t Transport) error { return c.identify(ctx, t, epoch) })
 	return c.learned(), err
 }
 
-// identify checks that a validator serves the log that the client expects.
-func (c *Client) identify(ctx context.Context, t Transport) error {
+// identify checks that a validator serves the log and the epoch that a call expects.
+func (c *Client) identify(ctx context.Context, t Transport, epoch uint64) error {
 	info, err := t.Info(ctx)
 	if err != nil {
 		return err
@@ -62,7 +65,7 @@ func (c *Client) identify(ctx context.Context, t Transport) error {
 	if info.LogID == (api.LogID{}) {
 		return api.Errorf(api.CatchingUp, "validator %s has no log yet; a new cluster needs `weir found`", info.Validator)
 	}
-	return c.learn(ctx, info)
+	return c.learn(ctx, info, epoch)
 }
 
 func (c *Client) learned() api.Info {
@@ -71,7 +74,7 @@ func (c *Client) learned() api.Info {
 	return c.info
 }
 
-func (c *Client) learn(ctx context.Context, info api.Info) error {
+func (c *Client) learn(ctx context.Context, info api.Info, epoch uint64) error {
 	log, err := c.chooseLog(ctx, info.LogID)
 	if err != nil {
 		return err
@@ -85,7 +88,7 @@ func (c *Client) learn(ctx context.Context, info api.Info) error {
 	}
 	c.accepted = cmp.Or(c.accepted, info.Epoch) // so that nobody sees the identity without an epoch
 	c.mu.Unlock()
-	return c.checkEpoch(info.Epoch)
+	return c.checkEpoch(epoch, info.Epoch)
 }
 
 func checkLog(info api.Info, log api.LogID) error {

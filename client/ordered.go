@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +22,8 @@ import (
 // Many requests are under way at once, so a call should have all the entries that
 // are ready. A later call follows an earlier one if that has returned nil. After a
 // recovery it commits nothing and returns an *EpochError, since the writes that it
-// should follow may be lost. An entry that was in the log before keeps its position.
+// should follow may be lost. The gateway's next ordered call does so even if another
+// goroutine has accepted the epoch. An entry that was in the log before keeps its position.
 func (g *Gateway) WriteOrdered(ctx context.Context, entries ...*Entry) error {
 	return g.writeOrdered(ctx, entries, true)
 }
@@ -64,6 +66,7 @@ type orderedRequest struct {
 var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
 
 func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bool) (err error) {
+	epoch := cmp.Or(g.orderEpoch.Load(), g.client.Epoch())
 	call := &orderedCall{gateway: g, patient: patient, waiting: g.prepare(entries)}
 	if bad := slices.IndexFunc(entries, (*Entry).invalid); bad >= 0 {
 		ahead := len(slices.DeleteFunc(slices.Clone(entries[:bad]), (*Entry).Committed))
@@ -72,18 +75,23 @@ func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bo
 	}
 	defer g.calls.begin(call.waiting)()
 	if patient {
-		call.log, err = g.awaitLogID(ctx, call.waiting)
+		call.log, call.epoch, err = g.awaitLogID(ctx, epoch, call.waiting)
 	} else {
-		call.log, err = g.logID(ctx, call.waiting)
+		call.log, call.epoch, err = g.logID(ctx, epoch, call.waiting)
 	}
 	if err == nil {
-		call.epoch, call.signatures = g.client.Epoch(), make([]signature, len(call.waiting))
+		call.signatures = make([]signature, len(call.waiting))
 		err = call.run(ctx)
 	}
 	if !patient {
 		g.hint(call.waiting)
 	}
-	return firstFailure(entries, err)
+	if err = g.conclude(entries, call.epoch, err); errors.As(err, new(*EpochError)) {
+		g.orderEpoch.Store(0) // the caller now knows, and begins again from the first lost write
+	} else if slices.ContainsFunc(entries, (*Entry).Committed) {
+		g.orderEpoch.Store(call.epoch)
+	}
+	return err
 }
 
 func (e *Entry) invalid() bool { return e.Result.Outcome == api.Invalid }
@@ -100,8 +108,8 @@ func (c *orderedCall) run(ctx context.Context) error {
 	defer c.requests.Wait()
 	defer cancel()
 	for len(c.waiting) > 0 {
-		if now := c.gateway.client.Epoch(); now != c.epoch {
-			return &EpochError{Known: c.epoch, Now: now}
+		if err := c.gateway.client.checkEpoch(c.epoch, 0); err != nil {
+			return err
 		}
 		pause.For(ctx, time.Until(c.waiting[0].due))
 		err := c.sendUntilFailure(ctx)
@@ -207,7 +215,7 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e.ID, e.Payload) })
 			writes[i] = s.write
 		}
-		r.results, _, r.err = g.send(ctx, p, &order, writes)
+		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes)
 	})
 	return r
 }

@@ -12,6 +12,10 @@ import (
 type Query struct {
 	// From is the first position wanted. Zero means the oldest still held.
 	From uint64
+	// Epoch is the one in which the positions before From were read, as a page or a record
+	// gives it. In any later one the read fails with an *EpochError, whatever the client has
+	// accepted. Zero leaves it to Config.Epoch and AcceptEpoch, which can speak for only one reader.
+	Epoch uint64
 	// Limit is the most records wanted. Zero leaves it to the validator.
 	Limit int
 	// MinPosition, if set, lets any validator that has applied that position
@@ -26,26 +30,27 @@ type Query struct {
 // more follows: the reader is at the end once Next is past Last. With a filter, a
 // page may be empty, and the reader has the whole range once one is Done.
 //
-// A reader that resumes from a stored position gives its epoch in the Config.
+// To go on, give the page's Next and Epoch in the next query.
 func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {
 	if err := query.Filter.Check(); err != nil {
 		return api.Page{}, err
 	}
-	page, err := read(ctx, c, query.From, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
+	r := c.beginReading(query.Epoch)
+	page, epoch, err := read(ctx, c, r, query.From, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
 		if page, epoch, err = t.Read(ctx, query); err == nil {
 			_, err = positionAfter(&page, query.From, query.Filter)
 		}
 		return page, epoch, err
 	})
-	if err != nil {
-		return api.Page{}, err
+	setEpoch(&page, epoch)
+	return page, err
+}
+
+func setEpoch(page *api.Page, epoch uint64) {
+	page.Epoch = epoch
+	for i := range page.Records {
+		page.Records[i].Epoch = epoch
 	}
-	if n := len(page.Records); n > 0 && query.Filter.IsZero() {
-		c.noteRead(page.Records[n-1].Position)
-	} else if (query.From == 0 || !query.Filter.IsZero()) && page.Next > 0 { // all is trimmed, or left out
-		c.noteRead(page.Next - 1)
-	}
-	return page, nil
 }
 
 // Lookup finds a write by its ID. If that has not committed, the error is an
@@ -53,7 +58,7 @@ func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {
 // only writing it again gives a final answer. A name that no gateway has gives
 // api.UnknownGateway. api.TooOld says that the write may have committed and been forgotten.
 func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
-	return read(ctx, c, 0, func(ctx context.Context, t Transport) (api.Record, uint64, error) { return t.Lookup(ctx, gateway, id) })
+	return c.lookUp(ctx, func(ctx context.Context, t Transport) (api.Record, uint64, error) { return t.Lookup(ctx, gateway, id) })
 }
 
 // Lookup is Client.Lookup for the gateway's own writes, and needs no token. The key
@@ -64,22 +69,35 @@ func (g *Gateway) Lookup(ctx context.Context, id api.ID) (api.Record, error) {
 
 func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (api.Record, error) {
 	request.Gateway, request.KeyVersion = g.key.Gateway, g.key.Version
-	return read(ctx, g.client, 0, func(ctx context.Context, t Transport) (api.Record, uint64, error) {
+	return g.client.lookUp(ctx, func(ctx context.Context, t Transport) (api.Record, uint64, error) {
 		signature := g.signer.Sign(request.Signed(g.client.logID()))
 		request.Signature = signature[:]
 		return t.LookupOwn(ctx, request)
 	})
 }
 
-// read returns the zero answer with any error.
-func read[T any](ctx context.Context, c *Client, from uint64, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, err error) {
-	if _, err := c.Identity(ctx); err != nil {
-		return believed, err
+func (c *Client) lookUp(ctx context.Context, request func(context.Context, Transport) (api.Record, uint64, error)) (api.Record, error) {
+	record, epoch, err := read(ctx, c, reading{epoch: c.Epoch(), told: &c.toldOthers}, 0, request)
+	record.Epoch = epoch
+	return record, err
+}
+
+// read returns an answer and its epoch, which are both zero with any error.
+func read[T any](ctx context.Context, c *Client, r reading, from uint64, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, in uint64, err error) {
+	info, err := c.identity(ctx, r.epoch)
+	if err != nil {
+		return believed, 0, c.tell(r.told, err)
 	}
-	if err := c.checkStart(from); err != nil {
-		return believed, err
-	}
+	r.epoch = cmp.Or(r.epoch, info.Epoch)
 	err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
+		if from > 1 && c.learned().Epoch < r.epoch { // the client has yet to hear what the recovery kept
+			if err := c.identify(ctx, t, r.epoch); err != nil {
+				return err
+			}
+		}
+		if err := c.checkStart(r, from); err != nil {
+			return err
+		}
 		before := c.newestEpoch()
 		answer, epoch, err := request(ctx, t)
 		if isStranger(asStranger(err)) || epoch == 0 && err != nil && !permanent(err) { // it speaks of no epoch of ours
@@ -87,12 +105,12 @@ func read[T any](ctx context.Context, c *Client, from uint64, request func(conte
 		}
 		epoch, doubt := c.answeredIn(ctx, t, before, epoch)
 		// "Not found" from another epoch is no more to be believed than a record.
-		if err = cmp.Or(c.checkEpoch(epoch), doubt, err); err == nil {
-			believed = answer
+		if err = cmp.Or(c.checkEpoch(r.epoch, epoch), doubt, err); err == nil {
+			believed, in = answer, r.epoch
 		}
 		return err
 	})
-	return believed, err
+	return believed, in, c.tell(r.told, err)
 }
 
 // positionAfter checks that a page starts where one is due, unless that is zero, and

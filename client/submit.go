@@ -11,10 +11,10 @@ import (
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
-// submit gives writes to the first validator that can be reached, as an ordered
-// request unless order is nil. It always returns one result for each; the error is
-// an *EpochError.
-func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+// submit gives writes to the first validator that can be reached, as an ordered request unless
+// order is nil. They may commit only in the call's epoch. It always returns one result for each,
+// and the epoch of the answer; the error is an *EpochError.
+func (c *Client) submit(ctx context.Context, call uint64, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	route := c.data
 	if len(writes) == maxRequestWrites {
 		route = c.bulk[c.bulkTurn.Add(1)%uint64(len(c.bulk))]
@@ -22,14 +22,14 @@ func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Writ
 	first := route.turn.Load()
 	for i := range uint64(len(route.endpoints)) {
 		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
-			results, epoch, err = c.write(ctx, t, order, writes)
+			results, epoch, err = c.write(ctx, t, call, order, writes)
 			return err
 		})
 		if isStranger(err) {
 			epoch = 0 // that of another log
 		}
 		var risen *EpochError
-		if mismatch := c.checkEpoch(epoch); errors.As(mismatch, &risen) && err == nil && epoch == risen.Now {
+		if mismatch := c.checkEpoch(call, epoch); errors.As(mismatch, &risen) && err == nil && epoch == risen.Now {
 			return results, epoch, risen
 		} else if mismatch != nil {
 			err = mismatch
@@ -51,12 +51,12 @@ func (c *Client) submit(ctx context.Context, order *api.Order, writes []api.Writ
 }
 
 // write makes one request, and returns its results if they are a validator's.
-func (c *Client) write(ctx context.Context, t Transport, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+func (c *Client) write(ctx context.Context, t Transport, call uint64, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	before := c.newestEpoch()
 	if order != nil {
 		results, epoch, err = t.WriteOrdered(ctx, *order, writes)
 	} else {
-		results, epoch, err = t.Write(endpoint.WithEpoch(ctx, c.Epoch()), writes)
+		results, epoch, err = t.Write(endpoint.WithEpoch(ctx, call), writes)
 	}
 	if err == nil {
 		err = checkResults(results, len(writes))

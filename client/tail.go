@@ -25,10 +25,12 @@ var (
 // error that retrying cannot cure: the context's, an *EpochError, ErrWrongLog or
 // ErrGap from every endpoint, or an *api.Error such as api.Trimmed.
 //
-// A reader that resumes from a stored position gives its epoch in the Config.
+// The tail keeps to the epoch that the client has accepted when Tail is called. A reader
+// that resumes from a stored position gives its epoch in the Config, or uses TailIn.
 func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, error] {
+	pages := c.TailFiltered(ctx, from, api.Filter{})
 	return func(yield func(api.Record, error) bool) {
-		for page, err := range c.TailFiltered(ctx, from, api.Filter{}) {
+		for page, err := range pages {
 			for _, record := range page.Records {
 				if err = context.Cause(ctx); err != nil {
 					break
@@ -52,10 +54,17 @@ func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, er
 // If the filter has an Until, the tail ends with a page that is Done, once the log holds
 // a record dated then or later. Nothing less proves that the range is complete.
 func (c *Client) TailFiltered(ctx context.Context, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
+	return c.TailIn(ctx, 0, from, filter)
+}
+
+// TailIn is TailFiltered for a reader that names the epoch of its position, as in a
+// Query. Readers that share a Client need it.
+func (c *Client) TailIn(ctx context.Context, epoch, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
+	r := c.beginReading(epoch)
 	return func(yield func(api.Page, error) bool) {
 		err := filter.Check()
 		if err == nil {
-			err = c.tail(ctx, from, filter, yield)
+			err = c.tell(r.told, c.tail(ctx, r, from, filter, yield))
 		}
 		if !errors.Is(err, errStopped) {
 			yield(api.Page{}, err)
@@ -63,12 +72,12 @@ func (c *Client) TailFiltered(ctx context.Context, from uint64, filter api.Filte
 	}
 }
 
-func (c *Client) tail(ctx context.Context, next uint64, filter api.Filter, yield func(api.Page, error) bool) error {
+func (c *Client) tail(ctx context.Context, r reading, next uint64, filter api.Filter, yield func(api.Page, error) bool) error {
 	endpoints := len(c.data.endpoints)
 	failures, gaps, strangers := 0, 0, 0
 	for turn := c.data.turn.Load(); ; turn++ {
 		before := next
-		err := asStranger(c.follow(ctx, c.data.at(turn), &next, filter, yield))
+		err := asStranger(c.follow(ctx, c.data.at(turn), &r, &next, filter, yield))
 		if next != before {
 			failures, gaps = 0, 0
 		}
@@ -100,25 +109,27 @@ func (c *Client) tail(ctx context.Context, next uint64, filter api.Filter, yield
 }
 
 // follow yields one validator's records for as long as it has any.
-func (c *Client) follow(ctx context.Context, t Transport, next *uint64, filter api.Filter, yield func(api.Page, error) bool) error {
+func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint64, filter api.Filter, yield func(api.Page, error) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	quiet := time.AfterFunc(c.timeout, func() { cancel(errQuiet) })
 	defer quiet.Stop()
 
 	// Positions mean nothing in another log, such as one founded at the same address.
-	if err := c.identify(ctx, t); err != nil {
+	if err := c.identify(ctx, t, r.epoch); err != nil {
 		return err
 	}
-	if err := c.checkStart(*next); err != nil {
+	r.epoch = cmp.Or(r.epoch, c.learned().Epoch)
+	if err := c.checkStart(*r, *next); err != nil {
 		return err
 	}
+	r.since = r.epoch                           // for every later position
 	before, epoch := c.newestEpoch(), uint64(0) // one validator serves the whole stream
 	err := t.Tail(c.naming(ctx), *next, filter, func(page api.Page, stated uint64) (err error) {
 		if epoch == 0 || stated != 0 && stated != epoch {
 			epoch, err = c.answeredIn(ctx, t, before, stated)
 		}
-		if err = cmp.Or(c.checkEpoch(epoch), err); err != nil {
+		if err = cmp.Or(c.checkEpoch(r.epoch, epoch), err); err != nil {
 			return err
 		}
 		if page.Next, err = positionAfter(&page, *next, filter); err != nil || page.Next == *next && !page.Done {
@@ -126,7 +137,7 @@ func (c *Client) follow(ctx context.Context, t Transport, next *uint64, filter a
 		}
 		quiet.Stop() // a slow reader is not a quiet validator
 		*next = page.Next
-		c.noteRead(page.Next - 1)
+		setEpoch(&page, r.epoch)
 		if !yield(page, nil) || page.Done {
 			return errStopped
 		}

@@ -53,6 +53,11 @@ var cases = []struct {
 	{name: "a new epoch stops the client", run: newEpoch},
 	{name: "a write sent again after a recovery is really sent", cluster: single, run: resendAfterRecovery},
 	{name: "a reader that resumes after a recovery is stopped", cluster: single, run: readerAfterRecovery},
+	{name: "a running write keeps its epoch", cluster: single, run: runningWriteKeepsItsEpoch},
+	{name: "a running tail keeps its epoch", cluster: single, run: runningTailKeepsItsEpoch},
+	{name: "an ordered call keeps the epoch of the one before", cluster: single, run: orderKeepsItsEpoch},
+	{name: "a reader that names its epoch keeps it", cluster: single, run: namedEpochIsKept},
+	{name: "no other call lets a reader past reused positions", cluster: single, run: othersLeaveTheGuardOn},
 	{name: "an ID from the caller may have been sent", cluster: single, run: suppliedID},
 	{name: "an address passes to a stranger", cluster: single, run: addressPasses},
 	{name: "order outlasts overtaking and loss", run: orderThroughOvertaking},
@@ -366,11 +371,18 @@ func tailCutOff(f *fixture) {
 	f.wantRecords(finish(none).Records, entries)
 }
 
-// The tap raises the epoch that answers state, as a forced recovery does.
+// The tap raises the epoch that answers state, as a forced recovery does, and hides from
+// the validator that writes name the raised one.
 func newEpoch(f *fixture) {
 	var epoch atomic.Uint64
 	epoch.Store(1)
-	tap := f.tap(0, edits{response: func(response *http.Response) error {
+	hide := func(r *http.Request) {
+		if r.Header.Get(api.HeaderEpoch) == "2" {
+			r.Header.Del(api.HeaderEpoch)
+			r.URL.RawQuery = ""
+		}
+	}
+	tap := f.tap(0, edits{request: hide, response: func(response *http.Response) error {
 		response.Header.Set(api.HeaderEpoch, strconv.FormatUint(epoch.Load(), 10))
 		return nil
 	}})

@@ -24,11 +24,15 @@ const (
 	opWriteOrdered    op = "write_ordered"
 	opTryWriteOrdered op = "try_write_ordered"
 	opLookupOwn       op = "lookup_own"
+
+	opJoin op = "join" // answers for the oldest call that was made in the Background
 )
 
 type request struct {
 	Op         op    `json:"op"`
 	DeadlineMS int64 `json:"deadline_ms"`
+	// Background has the call go on beside later ones, and is answered at once.
+	Background bool `json:"background,omitempty"`
 
 	Endpoints []string  `json:"endpoints,omitempty"`
 	GRPC      []string  `json:"-"` // for the Go client only
@@ -44,6 +48,8 @@ type request struct {
 	Limit       int     `json:"limit,omitempty"`
 	MinPosition uint64  `json:"min_position,omitempty"`
 	ID          api.ID  `json:"id,omitzero"`
+	// Gateway is the filter of an opRead.
+	Gateway string `json:"gateway,omitempty"`
 }
 
 type entry struct {
@@ -59,7 +65,7 @@ type response struct {
 	// Failure is empty, one of the constants below, or the reason of an api.Error.
 	Failure failure `json:"failure"`
 	Message string  `json:"message"`
-	// Epoch comes with epochRose, and is the new one.
+	// Epoch is the new one with epochRose, and otherwise that of a page or a tail's last record.
 	Epoch uint64 `json:"epoch"`
 
 	Entries []entry      `json:"entries"`

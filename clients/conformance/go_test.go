@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func TestGoClient(t *testing.T) { runCases(t, newGoDriver) }
 
 func newGoDriver(t *testing.T) driver {
 	d := &goDriver{t: t, entries: map[api.ID]*client.Entry{}}
-	return func(r request) (answer response) {
+	call := func(r request) (answer response) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(r.DeadlineMS)*time.Millisecond)
 		defer cancel()
 		err := d.call(ctx, r, &answer)
@@ -30,6 +31,20 @@ func newGoDriver(t *testing.T) driver {
 		}
 		if risen, ok := errors.AsType[*client.EpochError](err); ok {
 			answer.Epoch = risen.Now
+		}
+		return answer
+	}
+	var background []chan response
+	return func(r request) (answer response) {
+		switch {
+		case r.Op == opJoin:
+			answer, background = <-background[0], background[1:]
+		case r.Background:
+			done := make(chan response, 1)
+			background = append(background, done)
+			go func() { done <- call(r) }()
+		default:
+			answer = call(r)
 		}
 		return answer
 	}
@@ -60,28 +75,41 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		answer.Records = []api.Record{record}
 		return err
 	case opRead:
-		page, err := d.client.Read(ctx, client.Query{From: r.From, Limit: r.Limit, MinPosition: r.MinPosition})
-		answer.Records, answer.Next, answer.Last = page.Records, page.Next, page.Last
+		page, err := d.client.Read(ctx, client.Query{From: r.From, Epoch: r.Epoch, Limit: r.Limit, MinPosition: r.MinPosition, Filter: api.Filter{Gateway: r.Gateway}})
+		answer.Records, answer.Next, answer.Last, answer.Epoch = page.Records, page.Next, page.Last, page.Epoch
 		return err
 	case opLookup:
 		record, err := d.client.Lookup(ctx, d.name, r.ID)
 		answer.Records = []api.Record{record}
 		return err
 	case opTail:
-		for record, err := range d.client.Tail(ctx, r.From) {
-			if err != nil {
-				return err
-			}
-			if answer.Records = append(answer.Records, record); len(answer.Records) == r.Limit {
-				break
-			}
-		}
+		return d.tail(ctx, r, answer)
 	case opKeptThrough:
 		var err error
 		answer.Last, err = d.client.KeptThrough(ctx, r.Epoch)
 		return err
 	case opAcceptEpoch:
 		d.client.AcceptEpoch(r.Epoch)
+	}
+	return nil
+}
+
+func (d *goDriver) tail(ctx context.Context, r request, answer *response) error {
+	more := func(record api.Record) bool {
+		answer.Records, answer.Epoch = append(answer.Records, record), record.Epoch
+		return len(answer.Records) != r.Limit
+	}
+	if r.Epoch == 0 {
+		for record, err := range d.client.Tail(ctx, r.From) {
+			if err != nil || !more(record) {
+				return err
+			}
+		}
+	}
+	for page, err := range d.client.TailIn(ctx, r.Epoch, r.From, api.Filter{}) {
+		if err != nil || slices.ContainsFunc(page.Records, func(record api.Record) bool { return !more(record) }) {
+			return err
+		}
 	}
 	return nil
 }

@@ -86,8 +86,8 @@ func readerAfterRecovery(f *fixture) {
 		}
 		// A reader that starts in what was kept has missed nothing.
 		s := f.open(request{})
-		s.want(none, request{Op: op, From: 6, Limit: 3})
-		s.want(none, request{Op: op, From: 9, Limit: 3})
+		first := s.want(none, request{Op: op, From: 6, Limit: 3})
+		s.want(none, request{Op: op, From: 9, Epoch: first.Epoch, Limit: 3})
 		s.want(epochRose, request{Op: op, From: 19, Limit: 1})
 	}
 	f.wantLog(entries)

@@ -38,6 +38,8 @@ type exchange struct {
 }
 
 type edits struct {
+	// request sees every request before it is passed on.
+	request func(*http.Request)
 	// response sees every answer. An error turns it into the proxy's own 502.
 	response func(*http.Response) error
 	// results sees the answer to the nth request of writes, from 0.
@@ -51,6 +53,9 @@ func (f *fixture) tap(validator int, edit edits) *tap {
 	quiet := log.New(io.Discard, "", 0)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		arrived := time.Now()
+		if edit.request != nil {
+			edit.request(r)
+		}
 		proxy := httputil.NewSingleHostReverseProxy(target)
 		proxy.ErrorLog = quiet
 		proxy.ModifyResponse = func(response *http.Response) error { return t.pass(response, arrived, edit) }

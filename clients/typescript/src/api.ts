@@ -80,6 +80,8 @@ export interface LogRecord {
   trimmed: boolean;
   /** In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup. */
   backedUp?: number;
+  /** The epoch in which it was read. Store it with the position. */
+  epoch: number;
 }
 
 export interface Page {
@@ -90,6 +92,8 @@ export interface Page {
   last: number;
   /** The log has passed the filter's until, so no more will ever match. */
   done: boolean;
+  /** The epoch in which it was read. Store it with next. */
+  epoch: number;
 }
 
 export interface OrderJson {
@@ -103,7 +107,7 @@ export type InfoJson = Omit<Info, "logId" | "recoveries"> & {
   recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];
 };
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
-export type PageJson = Omit<Page, "records" | "done"> & { records?: RecordJson[] | null; done?: boolean };
+export type PageJson = Omit<Page, "records" | "done" | "epoch"> & { records?: RecordJson[] | null; done?: boolean };
 
 export interface WriteJson {
   gateway: string;
@@ -149,7 +153,7 @@ export function toResult({ retry_after_ms, ...rest }: ResultJson): Result {
   return result;
 }
 
-export function toRecord(json: RecordJson): LogRecord {
+export function toRecord(json: RecordJson, epoch: number): LogRecord {
   if (!(json.position > 0)) throw new Error("the answer is not a record");
   return {
     position: json.position,
@@ -160,13 +164,14 @@ export function toRecord(json: RecordJson): LogRecord {
     payload: Buffer.from(json.payload ?? "", "base64"),
     signature: Buffer.from(json.signature ?? "", "base64"),
     trimmed: json.trimmed ?? false,
+    epoch,
     ...(json.backed_up !== undefined && { backedUp: json.backed_up }),
   };
 }
 
-export function toPage({ records, next, last, done = false }: PageJson): Page {
+export function toPage({ records, next, last, done = false }: PageJson, epoch: number): Page {
   if (!(next > 0)) throw new Error("the answer is not a page");
-  return { records: (records ?? []).map(toRecord), next, last, done };
+  return { records: (records ?? []).map((record) => toRecord(record, epoch)), next, last, done, epoch };
 }
 
 /** Checks a UUID, and returns it as the API spells it. */

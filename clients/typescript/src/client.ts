@@ -1,7 +1,7 @@
 import type { ConnectionOptions } from "node:tls";
 import { type Info, type LogRecord, type Page, type PageJson, parseUuid, toPage, toRecord } from "./api.js";
 import { Cluster } from "./cluster.js";
-import { Endpoint, type Request } from "./endpoint.js";
+import { Endpoint } from "./endpoint.js";
 import { absent } from "./errors.js";
 import { type Filter, toParameters } from "./filter.js";
 import { Gateway } from "./gateway.js";
@@ -47,6 +47,11 @@ export interface Query extends Filter {
    * if a trimmed record may match, the read fails with "trimmed", whose firstPosition is where the rest begins.
    */
   from?: number;
+  /**
+   * The epoch in which the positions before from were read, as a page or a record gives it. In any later one the read fails with
+   * an EpochError, whatever the client has accepted. The default is left to the Config and acceptEpoch, which can speak for only one reader.
+   */
+  epoch?: number;
   /** The most records wanted. */
   limit?: number;
   /**
@@ -67,6 +72,7 @@ export class Client {
     if (!(timeoutMs > 0 && timeoutMs <= LONGEST_TIMER_MS)) {
       throw new RangeError(`timeoutMs must be from 1 to ${LONGEST_TIMER_MS}`);
     }
+    checkWhole({ epoch });
     // A token that was read from a file ends in a newline.
     this.#token = token?.trim();
     if (/[^!-~]/.test(this.#token ?? "")) throw new TypeError("the token is not one word of ASCII");
@@ -79,13 +85,20 @@ export class Client {
     for (const endpoint of this.#cluster.ring.endpoints) endpoint.close();
   }
 
-  /** The epoch that the caller is taken to know, or zero before the first answer. Store it with a reader's position. */
+  /**
+   * The epoch in which a call would begin now, or zero before the first answer. Another task
+   * may raise it, so store the epoch of an entry, record or page with its position.
+   */
   get epoch(): number {
     return this.#cluster.epoch;
   }
 
-  /** Says that the caller's positions belong to this epoch, and so lets the client go on after an EpochError. */
+  /**
+   * Lets later calls begin in this epoch, after an EpochError. Calls that are under way keep theirs. If only writers
+   * have had the error, a reader that names no epoch still gets it, should it start past what the recovery kept.
+   */
   acceptEpoch(epoch: number): void {
+    checkWhole({ epoch });
     this.#cluster.acceptEpoch(epoch);
   }
 
@@ -95,13 +108,14 @@ export class Client {
    * position, and a gateway sends again what committed past it. It is zero if the
    * log cannot tell, and Infinity for the present epoch.
    */
-  keptThrough(epoch: number, { signal }: CallOptions = {}): Promise<number> {
+  async keptThrough(epoch: number, { signal }: CallOptions = {}): Promise<number> {
+    checkWhole({ epoch });
     return this.#cluster.keptThrough(epoch, signal);
   }
 
   /** Asks a validator who it is. Its logId is all zeros until the log is founded. */
   info({ signal }: CallOptions = {}): Promise<Info> {
-    return this.#cluster.ring.ask(signal, (endpoint) => this.#cluster.info(endpoint, signal));
+    return this.#cluster.ring.ask(signal, (endpoint) => this.#cluster.info(endpoint, 0, signal));
   }
 
   /** Returns a writer for the gateway that the key names. */
@@ -113,18 +127,20 @@ export class Client {
    * Returns one page of the log. It may be shorter than the limit even when more
    * follows: the reader is at the end once next is past last. With a filter, a page
    * may be empty, and the reader has the whole range once one is done.
+   *
+   * To go on, give the page's next and epoch in the next query.
    */
-  async read({ from = 0, limit = 0, minPosition = 0, ...picked }: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
-    checkWhole({ from, limit, minPosition });
+  async read({ from = 0, epoch = 0, limit = 0, minPosition = 0, ...picked }: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
+    checkWhole({ from, epoch, limit, minPosition });
     const filter = toParameters(picked);
     const query = { from, limit, min_position: minPosition, ...filter };
-    const convert = (json: PageJson) => {
-      const page = toPage(json);
+    const convert = (json: PageJson, readIn: number) => {
+      const page = toPage(json, readIn);
       positionAfter(page, from, filter);
-      if (from === 0 || filter || page.records.length > 0) this.#cluster.noteRead(page.next - 1);
       return page;
     };
-    return this.#read(from, { path: "/v1/records", query, signal }, convert);
+    const request = { path: "/v1/records", query, token: this.#token };
+    return this.#cluster.read(this.#cluster.beginReading(epoch), from, signal, () => request, convert);
   }
 
   /**
@@ -133,7 +149,8 @@ export class Client {
    * So is an ID that the log may have forgotten, "too_old": that write may have committed.
    */
   async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
-    return this.#read(0, { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, signal }, toRecord).catch(absent);
+    const request = { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, token: this.#token };
+    return this.#cluster.read(this.#cluster.beginLookup(), 0, signal, () => request, toRecord).catch(absent);
   }
 
   /**
@@ -145,10 +162,11 @@ export class Client {
    * just like an idle one. It throws only what retrying cannot cure: the signal's
    * reason, an EpochError, a WrongLogError or a GapError from every endpoint, or an
    * ApiError such as "trimmed".
+   *
+   * It keeps to one epoch: the one given, as in a Query, or else the one that the client has accepted now.
    */
-  tail(from = 0, { signal }: CallOptions = {}): AsyncIterableIterator<LogRecord> {
-    checkWhole({ from });
-    return recordsOf(tail(this.#cluster, from, undefined, this.#token, signal));
+  tail(from = 0, { epoch, signal }: CallOptions & Pick<Query, "epoch"> = {}): AsyncIterableIterator<LogRecord> {
+    return recordsOf(this.tailFiltered({ from, epoch }, { signal }));
   }
 
   /**
@@ -158,18 +176,16 @@ export class Client {
    * With an until, it ends with a page that is done, once the log holds a record dated then or later.
    * Nothing less proves that the range is complete.
    */
-  tailFiltered({ from = 0, ...filter }: Filter & Pick<Query, "from">, { signal }: CallOptions = {}): AsyncIterableIterator<Page> {
-    checkWhole({ from });
-    return tail(this.#cluster, from, toParameters(filter), this.#token, signal);
-  }
-
-  async #read<Json, Answer>(from: number, request: Request, convert: (json: Json) => Answer): Promise<Answer> {
-    this.#cluster.checkStart(await this.#cluster.identity(request.signal), from);
-    return this.#cluster.read({ ...request, token: this.#token }, convert);
+  tailFiltered(
+    { from = 0, epoch = 0, ...filter }: Filter & Pick<Query, "from" | "epoch">,
+    { signal }: CallOptions = {},
+  ): AsyncIterableIterator<Page> {
+    checkWhole({ from, epoch });
+    return tail(this.#cluster, this.#cluster.beginReading(epoch), from, toParameters(filter), this.#token, signal);
   }
 }
 
-/** Without this, a position that is NaN would quietly read from the start. */
+/** Without this, a position that is NaN would quietly read from the start, and such an epoch would hide a recovery. */
 function checkWhole(numbers: Record<string, number>): void {
   for (const [name, n] of Object.entries(numbers)) {
     if (!Number.isSafeInteger(n) || n < 0) throw new RangeError(`${name} must be a whole number, not ${typeof n} ${n}`);

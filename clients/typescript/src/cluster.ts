@@ -12,6 +12,18 @@ const FIRST_EPOCH = 1;
 /** How long a client that was told no log waits for most of its endpoints to name one. */
 const POLL_WAIT_MS = 1000;
 
+/** Who has had an EpochError: a read or tail that named no epoch, or any other call. */
+export type Caller = "reader" | "other";
+
+/** The epochs of one read or tail, which it fixes when it begins. */
+export interface Reading {
+  /** The only one whose answers count. It is zero until the client knows one. */
+  epoch: number;
+  /** The one in which the positions before the start were read. */
+  since: number;
+  caller: Caller;
+}
+
 export class Cluster {
   readonly requestLimit = new RequestLimit();
   readonly #bulk: Ring<Endpoint>[];
@@ -20,9 +32,9 @@ export class Cluster {
   #info: Info | undefined;
   #accepted: number; // the epoch that the caller knows of
   #newest: number; // the highest epoch seen
-  // Until the caller has named an epoch, it may read on only from the last position that this client has given it.
-  #toldEpoch: boolean;
-  #readThrough = 0;
+  // The epoch of the positions that reads give with none. It follows #accepted, but not past a recovery of which only others have been told.
+  #readers: number;
+  readonly #told: Record<Caller, number> = { reader: 0, other: 0 };
 
   constructor(
     readonly ring: Ring<Endpoint>,
@@ -32,7 +44,7 @@ export class Cluster {
     this.#bulk = ring.fanOut();
     this.#logId = logId;
     this.#accepted = this.#newest = epoch;
-    this.#toldEpoch = epoch !== 0;
+    this.#readers = epoch || FIRST_EPOCH;
   }
 
   /** Full requests take turns among the validators, so that no one of them checks all their signatures. */
@@ -54,66 +66,96 @@ export class Cluster {
   }
 
   acceptEpoch(epoch: number): void {
-    this.#toldEpoch ||= epoch !== 0;
+    if (this.#told.reader >= epoch || this.#told.other < epoch) this.#readers = Math.max(this.#readers, epoch);
     this.#accepted = Math.max(this.#accepted, epoch);
     this.#newest = Math.max(this.#newest, epoch);
   }
 
-  /** Asks until an endpoint settles a read. */
-  async read<Json, Answer>(request: Request, convert: (json: Json) => Answer): Promise<Answer> {
-    const { ring } = this;
-    return ring.ask(request.signal, (endpoint) => {
-      const onEpoch = this.epochCheck(endpoint, request.signal);
-      return endpoint.call<Json>({ ...request, logId: this.#logId, timeoutMs: ring.timeoutMs, onEpoch }).then(convert);
-    });
+  /** Notes an error that a call is about to throw, and returns it. */
+  tell(caller: Caller, error: unknown): unknown {
+    if (error instanceof EpochError) this.#told[caller] = Math.max(this.#told[caller], error.now);
+    return error;
   }
 
-  /** Takes the epoch of an answer, which is zero if it stated none. */
-  checkEpoch(epoch: number): void {
-    this.#accepted ||= epoch;
-    this.#newest = Math.max(this.#newest, epoch);
-    if (this.#newest > this.#accepted) throw new EpochError(this.#accepted, this.#newest);
-    if (epoch !== 0 && epoch < this.#newest) throw endedEpoch(epoch);
+  /** Takes the epoch that the reader has named, or zero. */
+  beginReading(named: number): Reading {
+    return named ? { epoch: named, since: named, caller: "other" } : { epoch: this.#accepted, since: this.#readers, caller: "reader" };
+  }
+
+  /** A lookup starts from no position. */
+  beginLookup(): Reading {
+    return { epoch: this.#accepted, since: 0, caller: "other" };
+  }
+
+  /** Asks until an endpoint settles a read. The request is made once the log is known. */
+  async read<Json, Answer>(
+    reading: Reading,
+    from: number,
+    signal: AbortSignal | undefined,
+    requestFor: (logId: string) => Request,
+    convert: (json: Json, epoch: number) => Answer,
+  ): Promise<Answer> {
+    const { ring } = this;
+    try {
+      const info = await this.identity(reading.epoch, signal);
+      const epoch = (reading.epoch ||= info.epoch);
+      const request = { ...requestFor(info.logId), logId: info.logId, timeoutMs: ring.timeoutMs, signal };
+      return await ring.ask(signal, async (endpoint) => {
+        // The client may have yet to hear what the recovery kept.
+        if (from > 1 && this.#info!.epoch < epoch) await this.identify(endpoint, epoch, signal);
+        this.checkStart(reading, from);
+        return convert(await endpoint.call<Json>({ ...request, onEpoch: this.epochCheck(endpoint, epoch, signal) }), epoch);
+      });
+    } catch (error) {
+      throw this.tell(reading.caller, error);
+    }
+  }
+
+  /**
+   * Takes the epoch of an answer, which is zero if it stated none, to a call that belongs
+   * to an epoch. One that has none yet, as zero says, takes the accepted one.
+   */
+  checkEpoch(call: number, answer: number): void {
+    this.#accepted ||= answer;
+    this.#newest = Math.max(this.#newest, answer);
+    call ||= this.#accepted;
+    if (this.#newest > call) throw new EpochError(call, this.#newest);
+    if (answer !== 0 && answer < call) throw endedEpoch(answer);
   }
 
   /**
    * Returns the epoch of an answer, given the newest that was known before its request. A proxy may drop the headers that state
    * the epoch and name the log, so an answer with no epoch, or a higher one, counts only once the endpoint has said whose it is.
    */
-  async answeredIn(endpoint: Endpoint, before: number, stated: number, signal: AbortSignal | undefined): Promise<number> {
+  async answeredIn(endpoint: Endpoint, call: number, before: number, stated: number, signal: AbortSignal | undefined): Promise<number> {
     if (stated !== 0 && stated <= before) return stated;
     const info = this.#checkLog(await this.#askInfo(endpoint, signal));
     if (stated !== 0 || info.epoch === before) return stated || before;
-    this.checkEpoch(info.epoch);
+    this.checkEpoch(call, info.epoch);
     throw new Error("the answer states no epoch, and the log's has changed");
   }
 
   /** For a read that is about to be sent. "Not found" from another epoch is no more to be believed than a record. */
-  epochCheck(endpoint: Endpoint, signal: AbortSignal | undefined): NonNullable<Request["onEpoch"]> {
+  epochCheck(endpoint: Endpoint, call: number, signal: AbortSignal | undefined): NonNullable<Request["onEpoch"]> {
     const before = this.#newest;
     return async (stated, failure) => {
-      if (stated || !failure || permanent(failure)) this.checkEpoch(await this.answeredIn(endpoint, before, stated, signal));
+      if (stated || !failure || permanent(failure)) this.checkEpoch(call, await this.answeredIn(endpoint, call, before, stated, signal));
     };
   }
 
   /**
-   * Stops a reader that resumes at a position without saying in which epoch it
-   * read the ones before, if a recovery has given any of those out again.
+   * Stops a reader if a recovery has given out again a position before its start.
+   * The client must have learned the log's identity in the reader's epoch.
    */
-  checkStart(info: Info, from: number): void {
-    if (this.#toldEpoch || from - 1 <= Math.max(keptSince(info, FIRST_EPOCH), this.#readThrough)) return;
-    throw new EpochError(FIRST_EPOCH, info.epoch);
-  }
-
-  /** Lets a reader that checkStart has passed go on from where it got to. */
-  noteRead(position: number): void {
-    this.#readThrough = Math.max(this.#readThrough, position);
+  checkStart({ epoch, since }: Reading, from: number): void {
+    const info = this.#info!;
+    if (since < epoch && from - 1 > keptSince(info, since)) throw new EpochError(since, info.epoch);
   }
 
   /** See Client.keptThrough. */
   keptThrough(epoch: number, signal: AbortSignal | undefined): Promise<number> {
     return this.ring.ask(signal, async (endpoint) => {
-      const info = await this.identify(endpoint, signal).catch((error: unknown) => {
+      const info = await this.identify(endpoint, 0, signal).catch((error: unknown) => {
         if (error instanceof EpochError && this.#info) return this.#info;
         throw error;
       });
@@ -122,23 +164,23 @@ export class Cluster {
     });
   }
 
-  /** Returns what is known of the log, asking only the first time. */
-  async identity(signal: AbortSignal | undefined): Promise<Info> {
-    if (!this.#info) return this.ring.ask(signal, (endpoint) => this.identify(endpoint, signal));
-    this.checkEpoch(0);
+  /** Returns what is known of the log, asking only the first time. The call's epoch is as in checkEpoch. */
+  async identity(call: number, signal: AbortSignal | undefined): Promise<Info> {
+    if (!this.#info) return this.ring.ask(signal, (endpoint) => this.identify(endpoint, call, signal));
+    this.checkEpoch(call, 0);
     return this.#info;
   }
 
-  /** Checks that a validator serves the expected log. */
-  async identify(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
-    const info = await this.info(endpoint, signal);
+  /** Checks that a validator serves the log and the epoch that a call expects. */
+  async identify(endpoint: Endpoint, call: number, signal: AbortSignal | undefined): Promise<Info> {
+    const info = await this.info(endpoint, call, signal);
     if (info.logId !== NO_LOG) return info;
     const message = `validator ${info.validator} has no log yet; a new cluster needs \`weir found\``;
     throw new ApiError(503, { reason: "catching_up", message });
   }
 
   /** As identify, but a validator with no log passes. */
-  async info(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
+  async info(endpoint: Endpoint, call: number, signal: AbortSignal | undefined): Promise<Info> {
     const info = await this.#askInfo(endpoint, signal);
     if (info.logId === NO_LOG) return info;
     if (!this.#logId) {
@@ -149,7 +191,7 @@ export class Cluster {
     }
     this.#checkLog(info);
     if (info.epoch >= (this.#info?.epoch ?? 0)) this.#info = info;
-    this.checkEpoch(info.epoch);
+    this.checkEpoch(call, info.epoch);
     return info;
   }
 

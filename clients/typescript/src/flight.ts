@@ -32,6 +32,12 @@ export interface Sender {
   outbox: OutboxReporter;
 }
 
+/** The log and the epoch that one call keeps to. */
+export interface Target {
+  logId: string;
+  epoch: number;
+}
+
 const sizeOf = ({ entry }: Outgoing) => wireSize(entry.payload);
 
 /** A request's part of MAX_BYTES_IN_FLIGHT, which so bounds the writes as well. */
@@ -44,7 +50,7 @@ export const fitRequest = ({ cluster }: Sender, next: Outgoing[]): number[] => w
 /** Makes one request, which is ordered if it has an order. */
 export async function send(
   { cluster, key, throttle, outbox }: Sender,
-  logId: string,
+  { logId, epoch }: Target,
   permit: Permit,
   group: Outgoing[],
   order: OrderJson | undefined,
@@ -53,7 +59,7 @@ export async function send(
   const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, logId, outgoing.entry)));
   const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
   const began = performance.now();
-  const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, order, outbox: outbox.header(throttle.inFlight) }, signal);
+  const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, epoch, order, outbox: outbox.header(throttle.inFlight) }, signal);
   throttle.land(permit, performance.now() - began, attempt.error === undefined || attempt.error instanceof ApiError);
   return attempt;
 }
@@ -90,7 +96,7 @@ export class Flight {
 
   constructor(
     private readonly sender: Sender,
-    private readonly logId: string,
+    private readonly target: Target,
     entries: Entry[],
     private readonly signal: AbortSignal | undefined,
   ) {
@@ -176,7 +182,7 @@ export class Flight {
   }
 
   async #attempt(permit: Permit, group: Outgoing[]): Promise<void> {
-    const { results, epoch, error } = await send(this.sender, this.logId, permit, group, undefined, this.signal);
+    const { results, epoch, error } = await send(this.sender, this.target, permit, group, undefined, this.signal);
     group.forEach((outgoing, i) => take(this.sender, outgoing, results[i]!, epoch));
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.

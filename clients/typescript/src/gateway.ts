@@ -2,7 +2,7 @@ import { isDrill, type LogRecord, MAX_PAYLOAD_BYTES, parseUuid, type Result, toR
 import type { Cluster } from "./cluster.js";
 import { Entry } from "./entry.js";
 import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, WriteError } from "./errors.js";
-import { Flight, type Sender } from "./flight.js";
+import { Flight, type Sender, type Target } from "./flight.js";
 import type { Key } from "./key.js";
 import { OrderedCall, OUT_OF_ORDER } from "./ordered.js";
 import { OutboxReporter, type OutboxSize } from "./outbox.js";
@@ -14,6 +14,7 @@ const PAUSED: Result = Object.freeze({ outcome: "refused", reason: "paused" });
 /** Writes under one key. Hints pace a whole gateway, so a program should make one and share it. */
 export class Gateway {
   readonly #sender: Sender;
+  #orderEpoch = 0; // that of the writes which the next ordered call follows, or zero for none
 
   /** @internal */
   constructor(cluster: Cluster, key: Key) {
@@ -45,12 +46,15 @@ export class Gateway {
    * present epoch, unless all have, since then the caller must be asking whether that
    * still holds.
    *
+   * A call keeps to the epoch in which it began. After a recovery it throws an
+   * EpochError, even if another task has accepted the new epoch meanwhile.
+   *
    * @throws WriteError for the first entry that is not committed.
    * @throws EpochError or WrongLogError if the log is not the one expected.
    */
   async write(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#run(all, (fresh) => this.#sendUntilSettled(fresh, signal));
+    const cause = await this.#run(all, this.#target(), (fresh, target) => this.#sendUntilSettled(fresh, target, signal));
     throwFirstFailure(all, cause);
   }
 
@@ -61,7 +65,7 @@ export class Gateway {
    */
   async tryWrite(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#run(all, (fresh) => this.#sendOnce(fresh, signal));
+    const cause = await this.#run(all, this.#target(), (fresh, target) => this.#sendOnce(fresh, target, signal));
     this.#hint(all);
     throwFirstFailure(all, cause);
   }
@@ -74,17 +78,18 @@ export class Gateway {
    * Many requests are under way at once, so a call should have all the entries that are
    * ready. A later call follows an earlier one that has resolved. After a recovery it
    * commits nothing and throws an EpochError, since the writes that it should follow
-   * may be lost. An entry that was in the log before keeps its position.
+   * may be lost. The gateway's next ordered call does so even if another task has accepted
+   * the epoch. An entry that was in the log before keeps its position.
    */
   async writeOrdered(entries: Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    throwFirstFailure(all, await this.#run(all, (fresh) => this.#sendInOrder(all, fresh, true, signal)));
+    throwFirstFailure(all, await this.#runInOrder(all, true, signal));
   }
 
   /** Is to writeOrdered as tryWrite is to write. */
   async tryWriteOrdered(entries: Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#run(all, (fresh) => this.#sendInOrder(all, fresh, false, signal));
+    const cause = await this.#runInOrder(all, false, signal);
     this.#hint(all);
     throwFirstFailure(all, cause);
   }
@@ -95,16 +100,38 @@ export class Gateway {
    */
   async lookup(id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
     const { cluster, key } = this.#sender;
-    const { logId } = await cluster.identity(signal);
-    const signature = key.signLookup(logId, id).toString("base64");
-    const body = JSON.stringify({ gateway: key.gateway, id: parseUuid(id), signature, key_version: key.version });
-    return cluster.read({ path: "/v1/lookup/own", body, signal }, toRecord).catch(absent);
+    const request = (logId: string) => {
+      const signature = key.signLookup(logId, id).toString("base64");
+      return { path: "/v1/lookup/own", body: JSON.stringify({ gateway: key.gateway, id: parseUuid(id), signature, key_version: key.version }) };
+    };
+    return cluster.read(cluster.beginLookup(), 0, signal, request, toRecord).catch(absent);
+  }
+
+  /** Fixes the epoch of a call that begins now. #identify fills in what the client does not know yet. */
+  #target(epoch = 0): Target {
+    return { logId: "", epoch: epoch || this.#sender.cluster.epoch };
   }
 
   /** Runs one call, and returns the error that ended it, if any. */
-  #run(all: Entry[], send: (fresh: Entry[]) => Promise<void>): Promise<unknown> {
+  async #run(all: Entry[], target: Target, send: (fresh: Entry[], target: Target) => Promise<void>): Promise<unknown> {
+    const { cluster, outbox } = this.#sender;
     const fresh = this.#prepare(all);
-    return this.#sender.outbox.during(fresh, () => send(fresh)).catch((error: unknown) => error);
+    let cause = await outbox.during(fresh, () => send(fresh, target)).catch((error: unknown) => error);
+    try {
+      cluster.checkEpoch(target.epoch, 0);
+    } catch (recovery) {
+      cause = recovery; // before any other, since it may have undone the entries that read as committed
+    }
+    return cluster.tell("other", cause);
+  }
+
+  async #runInOrder(all: Entry[], patient: boolean, signal: AbortSignal | undefined): Promise<unknown> {
+    const target = this.#target(this.#orderEpoch);
+    const cause = await this.#run(all, target, (fresh) => this.#sendInOrder(all, fresh, target, patient, signal));
+    // A caller that has been told of a recovery begins again from the first lost write.
+    if (cause instanceof EpochError) this.#orderEpoch = 0;
+    else if (all.some(({ committed }) => committed)) this.#orderEpoch = target.epoch;
+    return cause;
   }
 
   /** Tells the entries that may be tried again when the gateway may next send. */
@@ -128,8 +155,9 @@ export class Gateway {
     return entries.filter(({ settled }) => !settled);
   }
 
-  async #sendUntilSettled(entries: Entry[], signal: AbortSignal | undefined): Promise<void> {
-    const flight = new Flight(this.#sender, await this.#awaitLogId(entries, signal), entries, signal);
+  async #sendUntilSettled(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
+    await this.#awaitIdentity(entries, target, signal);
+    const flight = new Flight(this.#sender, target, entries, signal);
     try {
       while (!flight.failed && flight.waiting + flight.aside + flight.requests > 0) {
         if (flight.waiting === 0 || flight.full) await flight.landOrRecall();
@@ -141,8 +169,9 @@ export class Gateway {
     }
   }
 
-  async #sendOnce(entries: Entry[], signal: AbortSignal | undefined): Promise<void> {
-    const flight = new Flight(this.#sender, await this.#logId(entries, signal), entries, signal);
+  async #sendOnce(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
+    await this.#identify(entries, target, signal);
+    const flight = new Flight(this.#sender, target, entries, signal);
     while (!flight.failed && !signal?.aborted && flight.waiting > 0) {
       const permit = this.#sender.throttle.try(flight.fit());
       if (!permit) break;
@@ -153,21 +182,21 @@ export class Gateway {
     signal?.throwIfAborted();
   }
 
-  async #sendInOrder(all: Entry[], entries: Entry[], patient: boolean, signal: AbortSignal | undefined): Promise<void> {
+  async #sendInOrder(all: Entry[], entries: Entry[], target: Target, patient: boolean, signal: AbortSignal | undefined): Promise<void> {
     const bad = all.findIndex(({ result }) => result.outcome === "invalid");
     if (bad >= 0) {
       const ahead = all.slice(0, bad).filter(({ committed }) => !committed).length;
       for (const entry of entries.splice(ahead)) entry.record(OUT_OF_ORDER);
     }
-    const logId = await (patient ? this.#awaitLogId(entries, signal) : this.#logId(entries, signal));
-    await new OrderedCall(this.#sender, logId, entries, patient, signal).run();
+    await (patient ? this.#awaitIdentity(entries, target, signal) : this.#identify(entries, target, signal));
+    await new OrderedCall(this.#sender, target, entries, patient, signal).run();
   }
 
-  /** As #logId, but waits out whatever may pass. */
-  async #awaitLogId(entries: Entry[], signal: AbortSignal | undefined): Promise<string> {
+  /** As #identify, but waits out whatever may pass. */
+  async #awaitIdentity(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
     for (;;) {
       try {
-        return await this.#logId(entries, signal);
+        return await this.#identify(entries, target, signal);
       } catch (error) {
         if (permanent(error)) throw error;
         await pauseAfterRound(signal);
@@ -175,12 +204,13 @@ export class Gateway {
     }
   }
 
-  /** Finds the log to sign for. If it cannot, it tells the entries why. */
-  async #logId(entries: Entry[], signal: AbortSignal | undefined): Promise<string> {
+  /** Completes a call's target. If it cannot, it tells the entries why. */
+  async #identify(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
     const { cluster, key } = this.#sender;
     try {
-      const { logId, signatures } = await cluster.identity(signal);
-      if (signatures === key.scheme) return logId;
+      const { logId, epoch, signatures } = await cluster.identity(target.epoch, signal);
+      Object.assign(target, { logId, epoch: target.epoch || epoch });
+      if (signatures === key.scheme) return;
       const message = `the log takes ${signatures} signatures, and this key makes ${key.scheme} ones`;
       throw new ApiError(401, { reason: "bad_signature", message });
     } catch (error) {

@@ -11,6 +11,7 @@ import {
   type Outgoing,
   type Sender,
   send,
+  type Target,
   take,
   weightOf,
 } from "./flight.js";
@@ -24,19 +25,17 @@ const UNANSWERED: Result = Object.freeze({ outcome: "unknown", reason: "no_answe
 /** One call of writeOrdered or tryWriteOrdered. */
 export class OrderedCall {
   readonly #outgoing: Outgoing[];
-  readonly #epoch: number;
   #committed = 0;
 
   /** A patient call waits for its turns, and tries again after a failure. */
   constructor(
     private readonly sender: Sender,
-    private readonly logId: string,
+    private readonly target: Target,
     entries: Entry[],
     private readonly patient: boolean,
     private readonly signal: AbortSignal | undefined,
   ) {
     this.#outgoing = entries.map((entry) => ({ entry, attempts: 0, due: 0 }));
-    this.#epoch = sender.cluster.epoch;
   }
 
   /** Starts a new sequence after each failure. */
@@ -46,8 +45,7 @@ export class OrderedCall {
         for (const { entry } of this.#outgoing.slice(this.#committed + 1)) entry.record(OUT_OF_ORDER);
         return;
       }
-      const { epoch } = this.sender.cluster;
-      if (epoch !== this.#epoch) throw new EpochError(this.#epoch, epoch);
+      this.sender.cluster.checkEpoch(this.target.epoch, 0);
       this.signal?.throwIfAborted();
       if (next.due > performance.now()) await sleep(next.due - performance.now(), this.signal);
       await this.#sendUntilFailure();
@@ -60,7 +58,7 @@ export class OrderedCall {
     const { throttle } = this.sender;
     const stop = new AbortController();
     const forget = onAbort(this.signal, () => stop.abort());
-    const order = { sequence: "", offset: 0, epoch: this.#epoch } satisfies OrderJson;
+    const order = { sequence: "", offset: 0, epoch: this.target.epoch } satisfies OrderJson;
     const sent: { collected: Promise<void>; weight: number }[] = [];
     let weight = 0;
     let behind: Result | undefined;
@@ -95,7 +93,7 @@ export class OrderedCall {
       // With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
       if (this.#committed === at) Object.assign(order, { sequence: randomUUID(), offset: 0 });
       const group = next.slice(0, n);
-      const answer = send(this.sender, this.logId, permit, group, { ...order }, this.signal);
+      const answer = send(this.sender, this.target, permit, group, { ...order }, this.signal);
       last = last.then(() => collect(group, answer));
       sent.push({ collected: last, weight: weightOf(group) });
       weight += weightOf(group);

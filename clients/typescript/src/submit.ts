@@ -13,6 +13,8 @@ export interface Batch {
   writes: string[];
   /** Their size, as wireSize counts it. */
   bytes: number;
+  /** The call's, and the only one in which they may commit. */
+  epoch: number;
   order: OrderJson | undefined;
   /** The value of Weir-Outbox. */
   outbox: string | undefined;
@@ -56,7 +58,7 @@ function validatorFault({ results, error }: Attempt): Result | undefined {
 async function submitTo(
   cluster: Cluster,
   endpoint: Endpoint,
-  { writes, bytes, order, outbox }: Batch,
+  { writes, bytes, epoch: call, order, outbox }: Batch,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   const failed = (error: unknown, more?: Partial<Result>): Attempt => ({ results: writes.map(() => ({ ...outcomeOf(error), ...more })), error });
@@ -68,7 +70,7 @@ async function submitTo(
       path: "/v1/writes",
       body: `{${order ? `"order":${JSON.stringify(order)},` : ""}"writes":[${writes.join(",")}]}`,
       logId: cluster.logId,
-      epoch: order ? 0 : cluster.epoch,
+      epoch: order ? 0 : call,
       outbox,
       timeoutMs: cluster.ring.timeoutMs,
       signal,
@@ -90,7 +92,7 @@ async function submitTo(
   const needsEpoch = ({ outcome, reason }: Result) => outcome === "committed" || outcome === "invalid" || reason === "wrong_epoch";
   if (epoch || permanent(attempt.error) || attempt.results.some(needsEpoch)) {
     try {
-      attempt.epoch = epoch = await cluster.answeredIn(endpoint, before, epoch, signal);
+      attempt.epoch = epoch = await cluster.answeredIn(endpoint, call, before, epoch, signal);
     } catch (error) {
       // Whatever kept us from asking, the writes have left.
       return failed(error instanceof EpochError ? error : new Error(`cannot tell the epoch of an answer: ${messageOf(error)}`));
@@ -98,7 +100,7 @@ async function submitTo(
   }
 
   try {
-    cluster.checkEpoch(epoch);
+    cluster.checkEpoch(call, epoch);
     return attempt;
   } catch (error) {
     // Results from the newest epoch stand. Those from an older one may have been undone.

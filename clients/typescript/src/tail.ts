@@ -1,5 +1,5 @@
 import { type LogRecord, type Page, type PageJson, type RecordJson, toPage, toRecord } from "./api.js";
-import type { Cluster } from "./cluster.js";
+import type { Cluster, Reading } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
 import type { FilterParameters } from "./filter.js";
@@ -22,14 +22,16 @@ export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<Log
 }
 
 /** Reads a record, or a line that says how far a filtered tail has looked. */
-function parseLine(line: string): Page {
+function parseLine(line: string, epoch: number): Page {
   const json = JSON.parse(line) as RecordJson | PageJson;
-  return "next" in json ? toPage(json) : { records: [toRecord(json)], next: json.position + 1, last: json.position, done: false };
+  if ("next" in json) return toPage(json, epoch);
+  return { records: [toRecord(json, epoch)], next: json.position + 1, last: json.position, done: false, epoch };
 }
 
 /** See Client.tail. */
 export async function* tail(
   cluster: Cluster,
+  reading: Reading,
   from: number,
   filter: FilterParameters,
   token: string | undefined,
@@ -43,17 +45,16 @@ export async function* tail(
   for (;;) {
     for (const { endpoint } of round) {
       try {
-        for await (const page of follow(cluster, endpoint, next, filter, token, signal)) {
+        for await (const page of follow(cluster, endpoint, reading, next, filter, token, signal)) {
           next = page.next;
           failures = gaps = strangers = 0;
-          cluster.noteRead(next - 1);
           yield page;
           if (page.done) return;
         }
         strangers = 0;
       } catch (error) {
         signal?.throwIfAborted();
-        if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw error;
+        if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw cluster.tell(reading.caller, error);
         if (!(error instanceof StrangerError)) strangers = 0;
         else if (++strangers === STRANGER_ROUNDS * round.length) throw new WrongLogError(error);
         cluster.ring.onFailure(error);
@@ -67,28 +68,30 @@ export async function* tail(
 async function* follow(
   cluster: Cluster,
   endpoint: Endpoint,
+  reading: Reading,
   from: number,
   filter: FilterParameters,
   token: string | undefined,
   caller: AbortSignal | undefined,
 ): AsyncGenerator<Page, void> {
   // Positions mean nothing in another log, such as one founded at the same address.
-  const info = await cluster.identify(endpoint, caller);
-  cluster.checkStart(info, from);
+  const info = await cluster.identify(endpoint, reading.epoch, caller);
+  const epoch = (reading.epoch ||= info.epoch);
+  cluster.checkStart(reading, from);
+  reading.since = epoch; // for every later position
   caller?.throwIfAborted();
 
   const stream = new AbortController();
   const stop = () => stream.abort();
   const forget = onAbort(caller, stop);
   let quiet = setTimeout(stop, cluster.ring.timeoutMs);
-  const epoch = cluster.newestEpoch;
-  const onEpoch = cluster.epochCheck(endpoint, stream.signal);
+  const onEpoch = cluster.epochCheck(endpoint, epoch, stream.signal);
   try {
     const request = { path: "/v1/tail", query: { from, ...filter }, token, logId: info.logId, signal: stream.signal, onEpoch };
     for await (const line of endpoint.lines(request)) {
       caller?.throwIfAborted();
-      cluster.checkEpoch(epoch); // another call may have seen a newer one
-      const page = parseLine(line);
+      cluster.checkEpoch(epoch, 0); // another call may have seen a newer one
+      const page = parseLine(line, epoch);
       page.next = positionAfter(page, from, filter);
       if (page.next === from && !page.done) continue; // a keep-alive does not show that the validator is current
       from = page.next;

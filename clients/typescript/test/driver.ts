@@ -14,6 +14,7 @@ interface EntryJson {
 interface Request {
   op: string;
   deadline_ms: number;
+  background?: boolean;
   endpoints: string[];
   token?: string;
   ca_file?: string;
@@ -26,6 +27,7 @@ interface Request {
   limit?: number;
   min_position?: number;
   id: string;
+  gateway?: string;
 }
 
 interface Response {
@@ -54,11 +56,11 @@ function toEntry({ id, payload, in_doubt, never_sent }: EntryJson): weir.Entry {
 }
 
 async function call(request: Request, response: Response): Promise<void> {
-  const { op, from, limit } = request;
+  const { op, from, epoch, limit } = request;
   const options = { signal: AbortSignal.timeout(request.deadline_ms) };
   switch (op) {
     case "open": {
-      const { endpoints, token, epoch, ca_file } = request;
+      const { endpoints, token, ca_file } = request;
       const tls = ca_file ? { ca: readFileSync(ca_file) } : undefined;
       client = new weir.Client({ endpoints, token, epoch, tls, logId: request.log_id, timeoutMs: request.timeout_ms });
       key = await weir.Key.load(request.key_file);
@@ -75,7 +77,7 @@ async function call(request: Request, response: Response): Promise<void> {
       });
     }
     case "read": {
-      const page = await client.read({ from, limit, minPosition: request.min_position }, options);
+      const page = await client.read({ from, epoch, limit, minPosition: request.min_position, gateway: request.gateway }, options);
       Object.assign(response, page, { records: page.records.map(recordJson) });
       return;
     }
@@ -87,7 +89,8 @@ async function call(request: Request, response: Response): Promise<void> {
       return;
     }
     case "tail":
-      for await (const record of client.tail(from, options)) {
+      for await (const record of client.tail(from, { ...options, epoch })) {
+        response.epoch = record.epoch;
         if (response.records.push(recordJson(record)) === limit) break;
       }
       return;
@@ -122,11 +125,19 @@ function classify(error: unknown): string {
   return error instanceof weir.UnreachableError ? "unreachable" : "other";
 }
 
-for await (const line of createInterface({ input: process.stdin })) {
+async function answer(request: Request): Promise<Response> {
   const response: Response = { records: [] };
-  await call(JSON.parse(line) as Request, response).catch((error: unknown) => {
+  await call(request, response).catch((error: unknown) => {
     Object.assign(response, { failure: classify(error), message: String(error) });
     if (error instanceof weir.EpochError) response.epoch = error.now;
   });
-  console.log(JSON.stringify(response));
+  return response;
+}
+
+const background: Promise<Response>[] = [];
+for await (const line of createInterface({ input: process.stdin })) {
+  const request = JSON.parse(line) as Request;
+  const response = request.op === "join" ? background.shift()! : answer(request);
+  if (request.background) background.push(response);
+  console.log(JSON.stringify(request.background ? {} : await response));
 }

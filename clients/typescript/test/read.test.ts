@@ -22,6 +22,17 @@ test("a page with a gap is never handed over", async (t) => {
   await assert.rejects(client.read(), GapError);
 });
 
+test("an epoch that is no whole number is an error, wherever it is given", async (t) => {
+  const { client } = await connect(t, () => ({ records: [], next: 1, last: 0 }));
+  for (const epoch of [null, NaN, "1", -1, 1.5, Infinity] as number[]) {
+    await assert.rejects(connect(t, () => ({}), { epoch }), RangeError);
+    assert.throws(() => client.acceptEpoch(epoch), RangeError);
+    assert.throws(() => client.tail(1, { epoch }), RangeError);
+    await assert.rejects(client.read({ epoch }), RangeError);
+    await assert.rejects(client.keptThrough(epoch), RangeError);
+  }
+});
+
 test("a read asks again after a passing failure", async (t) => {
   const { client, seen } = await connect(t, (_, response) => {
     if (seen.length > 1) return { records: [recordAt(5)], next: 6, last: 9 };

@@ -49,8 +49,17 @@ func TestAnAnswerStatesTheEpochOfItsRecords(t *testing.T) {
 	}
 }
 
+func TestAValidatorWithNoLogTakesNoWriteThatNamesAnEpoch(t *testing.T) {
+	d := open(t, config.Limits{})
+	d.svc = &joiner{Fake: d.fake}
+	answer := readAnswer(t, d.dial(rawWrite(goodWrite, api.HeaderEpoch+": 1\r\n")))
+	if got := decode[api.Result](t, answer.body); got.Outcome != api.Refused || got.Reason != api.CatchingUp {
+		t.Errorf("it answered %+v, though it could join any epoch before the write is accepted", got)
+	}
+}
+
 // The clients name the epoch in both ways at once, so their tests would miss the loss of one.
-func TestAWriteThatNamesAnEndedEpochInEitherWayIsRefused(t *testing.T) {
+func TestAWriteThatNamesAnotherEpochInEitherWayIsRefused(t *testing.T) {
 	for way, naming := range map[string]func(epoch any) string{
 		"header": func(epoch any) string { return rawWrite(goodWrite, fmt.Sprintf("%s: %v\r\n", api.HeaderEpoch, epoch)) },
 		"query": func(epoch any) string {
@@ -58,7 +67,7 @@ func TestAWriteThatNamesAnEndedEpochInEitherWayIsRefused(t *testing.T) {
 		},
 	} {
 		d := open(t, config.Limits{})
-		for epoch, want := range map[any]api.Reason{servicetest.Epoch - 1: api.WrongEpoch, servicetest.Epoch: "", "last": api.Malformed} {
+		for epoch, want := range map[any]api.Reason{servicetest.Epoch - 1: api.WrongEpoch, servicetest.Epoch + 1: api.WrongEpoch, servicetest.Epoch: "", "last": api.Malformed} {
 			c := d.dial(rawWrite(goodWrite)) // so that the rounds see the next request first
 			readAnswer(t, c)
 			_, err := io.WriteString(c, naming(epoch))

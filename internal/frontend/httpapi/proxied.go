@@ -16,11 +16,16 @@ func proxyOf(h *fasthttp.RequestHeader) proxy {
 	return proxy{resent: string(said) == api.ProxyResent, reroutes: string(said) == api.ProxyReroutes}
 }
 
-// keepInDoubt stops a refusal from hiding an earlier attempt that only the proxy knows of.
+// keepInDoubt stops an answer from hiding an earlier attempt that only the proxy knows of. That
+// one may be judged later, when a key that is unknown now has been registered. Only a commit
+// or a conflict speaks for both attempts.
 func keepInDoubt(result *api.Result) {
-	if result.Outcome == api.Refused {
-		result.Outcome, result.Reason = api.Unknown, api.TimedOut
-		result.Message = "a proxy sent this write twice: the first attempt got no answer, and the second was refused"
+	const twice = "a proxy sent this write twice: the first attempt got no answer, and the second was "
+	switch {
+	case result.Outcome == api.Refused:
+		result.Outcome, result.Reason, result.Message = api.Unknown, api.TimedOut, twice+"refused"
+	case result.Outcome == api.Invalid && result.Reason != api.Conflict:
+		*result = api.Result{Outcome: api.Unknown, Reason: api.TimedOut, Message: twice + "rejected as " + string(result.Reason)}
 	}
 }
 

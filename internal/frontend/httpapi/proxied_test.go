@@ -24,6 +24,10 @@ func TestRefusalsAsProxiesSeeThem(t *testing.T) {
 		{cutOff, api.ProxyReroutes, 503, 503, api.Refused},
 		{cutOff, api.ProxyResent, 504, 504, api.Unknown},
 		{refused, api.ProxyResent, 504, 200, api.Unknown},
+		{api.Result{Outcome: api.Invalid, Reason: api.UnknownKey}, api.ProxyResent, 504, 200, api.Unknown},
+		{api.Result{Outcome: api.Invalid, Reason: api.UnknownGateway}, api.ProxyResent, 504, 200, api.Unknown},
+		{api.Result{Outcome: api.Invalid, Reason: api.TooOld}, api.ProxyResent, 504, 200, api.Unknown},
+		{api.Result{Outcome: api.Invalid, Reason: api.Conflict}, api.ProxyResent, 409, 200, api.Invalid},
 		{committed, api.ProxyResent, 200, 200, api.Committed},
 	} {
 		d.fake.Answer.Store(&c.result)

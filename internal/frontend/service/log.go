@@ -13,7 +13,7 @@ import (
 var (
 	errWrongLog   = hint.Errorf(api.WrongLog, hint.Moment, "this validator holds another log than the one that the request names")
 	errNoLog      = hint.Errorf(api.CatchingUp, hint.Election, "this validator has no log yet")
-	errWrongEpoch = hint.Errorf(api.WrongEpoch, hint.Moment, "the log is in a later epoch than the one that the request names")
+	errWrongEpoch = hint.Errorf(api.WrongEpoch, hint.Moment, "the log is in another epoch than the one that the request names")
 	errBadEpoch   = &api.Error{Reason: api.Malformed, Field: api.HeaderEpoch, Message: "must be the epoch from " + api.PathInfo}
 	errBadLogID   = &api.Error{Reason: api.Malformed, Field: api.HeaderLog, Message: "must be the log_id from " + api.PathInfo}
 )
@@ -38,13 +38,19 @@ func CheckLog(svc Service, named []byte, writes bool) *api.Error {
 	return nil
 }
 
-// CheckEpoch turns away writes that are meant for an earlier epoch. A restore can undo the limit under
+// CheckEpoch turns away writes that are meant for another epoch. A restore can undo the limit under
 // which an ID was api.TooOld, and a request that was held up would then commit beside its successor.
+//
+// A validator keeps the epoch of the log that it holds until it exits, so this verdict still stands when
+// the writes are accepted. One that holds no log could join any epoch while they are on their way in.
 func CheckEpoch(svc Service, epoch uint64) *api.Error {
-	if epoch < svc.Info().Epoch {
-		return errWrongEpoch
+	switch held := svc.Info().Epoch; held {
+	case 0:
+		return errNoLog
+	case epoch:
+		return nil
 	}
-	return nil
+	return errWrongEpoch
 }
 
 // CheckNamedEpoch is CheckEpoch for an api.HeaderEpoch or api.ParamEpoch, which may be empty.
