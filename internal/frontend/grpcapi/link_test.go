@@ -74,6 +74,12 @@ func TestMeterAgreesWithAModel(t *testing.T) {
 			if random.IntN(3) == 0 {
 				padding = make([]byte, random.IntN(4))
 			}
+			if len(data) > 0 {
+				s.sent += frameBytes + len(padding)
+				if padding != nil {
+					s.sent++ // its length
+				}
+			}
 			check(t, framer.WriteDataPadded(id, random.IntN(30) == 0, data, padding))
 		}
 

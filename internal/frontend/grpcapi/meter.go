@@ -65,6 +65,7 @@ type meter struct {
 // stream is what one call costs, from its first frame until it has no user.
 type stream struct {
 	partial
+	frames frames
 	// untaken is the whole messages that the handler has not taken, and unsent the
 	// answers that are too small to be charged by their buffers.
 	untaken, unsent int
@@ -91,6 +92,13 @@ func (m *meter) add(s *stream, count *int, n int) {
 	}
 }
 
+// take notes that the handler has taken a message of some size, with its prefix.
+func (m *meter) take(s *stream, size int) {
+	if m.add(s, &s.untaken, -size); s.users > 0 {
+		m.held -= s.frames.free(size)
+	}
+}
+
 // use adds a user to a stream, unless it has ended.
 func (m *meter) use(s *stream) {
 	if s.users > 0 {
@@ -103,7 +111,7 @@ func (m *meter) letGo(s *stream) {
 		return
 	}
 	if s.users--; s.users == 0 {
-		m.held -= streamBytes + s.got + s.untaken + s.unsent
+		m.held -= streamBytes + s.got + s.untaken + s.unsent + s.frames.overhead
 		if s.onEnd != nil {
 			s.onEnd()
 		}
@@ -119,6 +127,7 @@ func (m *meter) observe(p []byte) {
 			n, m.padded = 1, false
 			m.skip = min(int(p[0]), m.data-1)
 			m.data -= 1 + m.skip
+			m.beginData()
 		case m.data > 0:
 			n = min(m.data, len(p))
 			m.data -= n
@@ -164,7 +173,9 @@ func (m *meter) beginSentFrame() {
 func (m *meter) beginFrame() {
 	length, id := m.header.length(), m.header.stream()
 	if m.header.kind() == frameData {
-		m.data, m.padded = length, length > 0 && m.header.has(flagPadded)
+		if m.data, m.padded = length, length > 0 && m.header.has(flagPadded); !m.padded {
+			m.beginData()
+		}
 		return
 	}
 	m.skip = length
@@ -174,6 +185,13 @@ func (m *meter) beginFrame() {
 		m.held += streamBytes
 	case kind == frameReset:
 		m.forget(id)
+	}
+}
+
+// beginData charges a frame's overhead, once it is known how much of it is data. The transport keeps no empty frame.
+func (m *meter) beginData() {
+	if s := m.open[m.header.stream()]; s != nil && m.data > 0 {
+		m.held += s.frames.keep(m.header.length(), m.data, s.got >= prefixBytes && s.got+m.data <= s.size())
 	}
 }
 

@@ -22,7 +22,7 @@ func (c *call) receiveWrites(raw *rawMessage) (request, error) {
 	if err := c.stream.RecvMsg(raw); err != nil {
 		return request{}, err
 	}
-	c.link.measure(func(m *meter) { m.add(c.metered, &c.metered.untaken, -(prefixBytes + len(*raw.bytes))) })
+	c.link.measure(func(m *meter) { m.take(c.metered, prefixBytes+len(*raw.bytes)) })
 	tag, epoch, writes, err := surveyRequest(*raw.bytes)
 	if err != nil {
 		limits.PutBuffer(raw.bytes)
