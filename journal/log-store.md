@@ -74,7 +74,6 @@ That release had no waypoints and read the whole last segment at start-up. The f
 
 The start-up benchmark uses small closed segments, since only their ends are read.
 
-## Known gap
+## Damage to the last append
 
-If the only proof that a damaged entry was synced lies in a torn append, start-up lists the damage and cuts that proof off.
-A second crash before the next append then makes the entry look torn. The counter's file and the peers' notes remain to catch it, as they do for any damage to the last append.
+It was at first cut off as a torn tail. [A later entry](damaged-tail-is-cut-off.md) tells how the two came to be told apart.

@@ -108,10 +108,11 @@ func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) 
 	case kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp:
 		breaks, p.followed = m.GetTerm() < forgotten.term, true
 	}
-	if breaks {
-		p.after(0, func() { p.do(p.leaveOut) })
+	if !breaks || !p.life.spoiled {
+		return true // a flipped byte is no excuse
 	}
-	return !breaks
+	p.after(0, func() { p.do(p.leaveOut) })
+	return false
 }
 
 func (p *process) checkUnwarned() {

@@ -150,7 +150,7 @@ func (m *machine) rollBack() {
 }
 
 // flipByte damages any file that holds data, most often a large one. At the very end of the log
-// that looks like a torn write, and so is a small rollback.
+// that is cut off, and leaves the validator in doubt.
 func (m *machine) flipByte() {
 	names, err := m.drive.disk.List()
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, reserve.Prefix) })

@@ -182,7 +182,7 @@ func (m *machine) abandonUnsynced() {
 }
 
 // durable reads the log's state from a copy of the disk that lacks every
-// unsynced append. It reports false if the folder is under suspicion.
+// unsynced append. It reports false if the folder is under suspicion, or in doubt.
 func (m *machine) durable() (state logstore.State, ok bool) {
 	image := m.drive.disk.Clone()
 	var err error
@@ -191,9 +191,9 @@ func (m *machine) durable() (state logstore.State, ok bool) {
 			err = errors.Join(err, copied.Truncate(f.unsyncedFrom))
 		}
 	}
-	_, found, openErr := logstore.OpenReadOnly(image, logstore.Options{})
+	_, found, openErr := logstore.OpenReadOnly(image, logstore.Options{SectorBytes: memdisk.TearBytes})
 	if err = errors.Join(err, openErr); err != nil {
 		m.failf("reading a copy of %s's disk: %v", m, err)
 	}
-	return found.State, found.Suspect == ""
+	return found.State, found.Suspect == "" && !found.Doubt
 }

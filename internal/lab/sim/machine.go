@@ -121,7 +121,8 @@ func (m *machine) start() {
 		Name: m.name, Seeds: seeds, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
-		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
+		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
+		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
 		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed,
 		BatchCacheBytes: int(2 * m.plan.segmentBytes), // so small in most runs that reads reach the disk
 	})

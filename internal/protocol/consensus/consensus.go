@@ -52,6 +52,8 @@ type Options struct {
 	Applied record.Mark
 	// Tail is the entries after Applied. Any in the log beyond it are ignored.
 	Tail []*raftpb.Entry
+	// Doubt is that of logstore.Recovery.
+	Doubt bool
 }
 
 // Raft is one life of a Raft node. It is driven by the validator's loop.
@@ -117,6 +119,7 @@ func Start(o Options) (*Raft, error) {
 		return nil, err
 	}
 	w.onDurable = r.onDurable
+	r.noteVoters(o.Conf)
 	r.reads.life = binary.LittleEndian.AppendUint64(nil, r.Random.Uint64())
 	r.silences.note(now, r.Peers.Timeout()/silenceMargin)
 	r.election.turnsFrom = now.Add(r.Peers.Timeout() / 4) // a leader's heartbeat may be on its way
@@ -310,7 +313,7 @@ func (r *Raft) onDurable(entries []*raftpb.Entry, responses []*raftpb.Message) {
 func (r *Raft) apply(m *raftpb.Message) {
 	for _, e := range m.GetEntries() {
 		if change := r.Machine.Apply(e); change != nil {
-			r.node.ApplyConfChange(change)
+			r.noteVoters(r.node.ApplyConfChange(change))
 		}
 		r.Applied.Index = e.GetIndex()
 	}
@@ -321,9 +324,25 @@ func (r *Raft) apply(m *raftpb.Message) {
 	r.reads.onApplied(r.Applied.Index)
 }
 
+func (r *Raft) noteVoters(conf *raftpb.ConfState) {
+	r.Writer.handoff.proves.Store(slices.Equal(conf.GetVoters(), []uint64{r.id}))
+}
+
+// give hands Raft a message that has passed every guard.
+func (r *Raft) give(now time.Time, m *raftpb.Message) {
+	if grantsVote(m) {
+		r.count(now, m)
+	} else {
+		_ = r.node.Step(m) // it fails only for a response from a node that is not a member
+	}
+}
+
 func (r *Raft) deliver(m *raftpb.Message) {
+	if grantsVote(m) && r.InDoubt() {
+		m.Context = castInDoubt
+	}
 	if m.GetTo() == r.id {
-		_ = r.node.Step(m) // it fails only for a node that has been removed
+		r.give(r.Writer.now(), m)
 		return
 	}
 	switch peer := r.Peers.WithID(m.GetTo()); {

@@ -49,6 +49,8 @@ type election struct {
 	terms     int       // that have begun without a leader
 	rivals    rivals
 
+	preVotes, votes ballot
+
 	// timeInReach is how long each voter has been in reach without a leader, over all
 	// its links: one that flaps must not put an election off for ever.
 	timeInReach map[uint64]time.Duration
@@ -80,7 +82,7 @@ func (r *Raft) keepTime(now time.Time) {
 		}
 	case !now.Before(e.turnsFrom) && r.mayCampaign() && !now.Before(e.turnsFrom.Add(r.turn(now))):
 		_ = r.node.Campaign() // it cannot fail
-		e.yielded = false
+		e.yielded, e.preVotes = false, ballot{}
 		e.turnsFrom = now.Add(r.jitter(2 * r.turnLength()))
 	}
 }
@@ -134,7 +136,7 @@ func (r *Raft) tooOldToElect(now time.Time, term, index uint64) bool {
 // regretsVote reports whether a vote should not leave after all, because a better log
 // has come in reach since it was asked for.
 func (r *Raft) regretsVote(to *peers.Peer, m *raftpb.Message) bool {
-	if kind := m.GetType(); kind != raftpb.MsgVoteResp && kind != raftpb.MsgPreVoteResp || m.GetReject() {
+	if !grantsVote(m) {
 		return false
 	}
 	log := r.candidates[to.Name]

@@ -35,6 +35,9 @@ type handoff struct {
 	// unannounced is zero unless a job for announce does.
 	aheadQueued atomic.Bool
 	unannounced atomic.Uint64
+	// proves is set for a sole voter. No peer can tell it whether a bad last append
+	// had been acknowledged, so its own disk must.
+	proves atomic.Bool
 
 	// mu is never held across any work on the disk.
 	mu sync.Mutex
@@ -42,6 +45,7 @@ type handoff struct {
 	changes             []*change
 	appended            int
 	bytes, bytesOffered int // in all, and when the last job for appendAhead was asked for
+	unproved            int // synced, and waiting for a full disk to take the proof of that
 	syncQueued          bool
 	spacing             Spacing
 }
@@ -70,7 +74,7 @@ func (h *handoff) takeWork(syncing bool) (w work) {
 		h.bytesOffered = h.bytes
 	}
 	switch next := h.spacing.Next(); {
-	case h.syncQueued || len(h.changes) == 0:
+	case h.syncQueued || len(h.changes)+h.unproved == 0:
 	case h.now().Before(next) && h.bytes < UnspacedBytes:
 		w.syncAt = next
 	default:
@@ -118,8 +122,15 @@ func (h *handoff) sync() (changes int, err error) {
 	if err := h.log.Sync(); err != nil {
 		return 0, fmt.Errorf("%w: %s", errSyncFailed, err.Error()) // not wrapped: even ENOSPC is final here
 	}
+	if h.proves.Load() {
+		err = h.log.Prove()
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if changes, h.unproved = changes+h.unproved, 0; err != nil {
+		h.unproved = changes
+		return 0, err
+	}
 	h.spacing.Finish(h.now())
 	return changes, nil
 }

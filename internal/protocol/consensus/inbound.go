@@ -56,7 +56,7 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 		}
 	default:
 	}
-	_ = r.node.Step(m) // it fails only for a response from a node that is not a member
+	r.give(now, m)
 }
 
 // ProvesLoss reports whether a message shows that the leader has seen this Raft ID

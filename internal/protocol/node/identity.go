@@ -34,6 +34,8 @@ type identity struct {
 	movedID uint64
 	// forked is set if the folder has gone back to when it held the only vote.
 	forked bool
+	// doubt is set from when a garbled tail is cut off the log until a leader has made up for it.
+	doubt bool
 }
 
 func (n *Node) loadIdentity(found logstore.Recovery) error {
@@ -55,6 +57,9 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 		n.identity.movedID = cmp.Or(local.MovedId, local.RaftId)
 	} else if found.Suspect == "" {
 		n.identity.movedID = local.MovedId
+	}
+	if n.identity.doubt = found.Doubt; found.Doubt {
+		n.options.Log.Warn("the log's last write was damaged, and is cut off; until this validator has caught up, its vote counts only if all voters agree")
 	}
 	switch {
 	case found.Suspect != "":
@@ -102,7 +107,7 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.stopRaft()
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked}
+	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, doubt: n.identity.doubt}
 
 	id := wire.RaftID(n.options.Random.Uint64())
 	hard := n.writer.State()
@@ -128,6 +133,10 @@ func (n *Node) tendIdentity(now time.Time) {
 	}
 	if n.running() && n.membersUnsaved() {
 		n.writer.Flush() // a restart must not forget who the voters are
+	}
+	if me.doubt && n.running() && !n.raft.InDoubt() {
+		me.doubt = false
+		n.writer.Alone(n.log.ClearDoubt, nil)
 	}
 	if now.Sub(me.savedAt) >= saveNotesEvery {
 		me.savedAt = now

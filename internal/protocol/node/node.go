@@ -70,6 +70,7 @@ type Options struct {
 	// Zero means the default for each of these.
 	TargetDelay  time.Duration
 	SegmentBytes int64
+	SectorBytes  int64
 	IndexSpan    int
 	// SpareBytes is the free space kept for the index, checkpoints and elections.
 	// Half as much again is held in a reserve, where nothing else can take it.
@@ -150,7 +151,9 @@ func Open(o Options) (*Node, error) {
 	o.Disk = reserved.Whole()
 	n := &Node{options: o, State: &state.State{}}
 	n.retention = &retention.Keeper{State: n.State, Now: o.Now, TimeOfDay: o.TimeOfDay, Logger: o.Log}
-	log, found, err := logstore.Open(reserved.Half(), logstore.Options{SegmentBytes: o.SegmentBytes, Salt: o.Random.Uint64(), Now: n.retention.SegmentDate})
+	log, found, err := logstore.Open(reserved.Half(), logstore.Options{
+		SegmentBytes: o.SegmentBytes, SectorBytes: o.SectorBytes, Salt: o.Random.Uint64(), Now: n.retention.SegmentDate,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,7 @@ func (n *Node) enter(next phase) {
 		n.raft, err = consensus.Start(consensus.Options{
 			Writer: n.writer, Peers: n.peers, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
 			Conf: n.State.Cluster().Conf, Applied: n.applied, Tail: n.recovery.tail, SpreadRate: n.options.SpreadRate,
+			Doubt: n.identity.doubt,
 		})
 		if err != nil {
 			n.Fail(err)

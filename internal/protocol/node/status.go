@@ -150,6 +150,8 @@ func (n *Node) obstacle(now time.Time) string {
 	case n.knownLeader().Name == "" && earlier > 0 && earlierIntact <= earlier/2:
 		return fmt.Sprintf("a change of members is half done, and only %d of the %d earlier voters are in reach with their data intact; %d are needed",
 			earlierIntact, earlier, earlier/2+1)
+	case n.knownLeader().Name == "" && n.identity.doubt && n.intactVoters(now) < roster.Voters():
+		return "its log's last write was damaged, so its vote counts only if all voters agree; missing: " + strings.Join(n.missingVoters(now), ", ")
 	case n.congestion.Congested():
 		return "its link to the leader is too slow to answer writes in time, so it refuses them"
 	case n.knownLeader().Name == "":

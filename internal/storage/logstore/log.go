@@ -10,9 +10,11 @@
 //  3. No read returns bytes that fail their checksum. A bad sector counts as such.
 //  4. A folder that shows any sign of having forgotten something opens as
 //     suspect, and stays so until the caller has taken a new identity.
+//  5. A last append that is bad in a way that no power cut explains leaves the
+//     folder in doubt, until the caller has its entries again.
 //
 // It has no goroutines, timers or randomness of its own. One goroutine, the
-// writer, calls Append, Sync, Rotate and Reset. Any goroutine may call
+// writer, calls Append, Sync, Prove, Rotate and Reset. Any goroutine may call
 // the rest at the same time; of those only Repair and Close wait for the writer.
 package logstore
 
@@ -58,6 +60,8 @@ type Options struct {
 	// Salt goes into the checksums of new segments. It must be unknown to
 	// clients, so that no payload can pass for a frame.
 	Salt uint64
+	// SectorBytes is the least that a power cut keeps from being written.
+	SectorBytes int64
 	// Now dates segments. The default is time.Now.
 	Now func() time.Time
 	// Archive is for a backup. Its folder may be the sum of many copies of it, and so
@@ -71,6 +75,9 @@ func (o Options) withDefaults() (Options, error) {
 	}
 	if o.SegmentBytes == 0 {
 		o.SegmentBytes = DefaultSegmentBytes
+	}
+	if o.SectorBytes == 0 {
+		o.SectorBytes = DefaultSectorBytes
 	}
 	if o.Now == nil {
 		o.Now = time.Now

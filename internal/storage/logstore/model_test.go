@@ -20,7 +20,7 @@ import (
 func seeded(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 1)) }
 
 func testOptions(segmentBytes int64) Options {
-	return Options{SegmentBytes: segmentBytes, Salt: 0x5a17, Now: func() time.Time { return time.Unix(1e9, 0) }}
+	return Options{SegmentBytes: segmentBytes, SectorBytes: memdisk.TearBytes, Salt: 0x5a17, Now: func() time.Time { return time.Unix(1e9, 0) }}
 }
 
 func check(tb testing.TB, err error) {

@@ -17,6 +17,7 @@ const (
 	counterPrefix   = "log-counter-"
 	firstPrefix     = "log-first-"
 	suspectName     = "log-suspect"
+	doubtName       = "log-doubt"
 	asidePrefix     = "log-aside-"
 
 	// maxNumberBits keeps a number from a stray name far from overflow.

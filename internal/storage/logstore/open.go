@@ -23,6 +23,9 @@ type Recovery struct {
 	// OnlyMoved means that Suspect has no cause but the birth time, as in any
 	// good backup. Vouch would clear it.
 	OnlyMoved bool
+	// Doubt means that the log's last append was bad in a way that no power cut explains,
+	// so it may have been synced. It is cut off. Every Open says so until ClearDoubt.
+	Doubt bool
 	// LostStart, unless empty, says why an Archive starts later than it once did.
 	LostStart string
 	// UnknownStart means that an Archive has been trimmed, and no file says how far.
@@ -72,6 +75,8 @@ func inspect(folder disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 		return nil, nil, fmt.Errorf("open the log: %w", err)
 	}
 	suspicion := found.suspicion()
+	found.garbled = !o.Archive && !suspicion.any() && len(found.chain) > 0 &&
+		found.tail.garbled(found.tail.data, found.chain[len(found.chain)-1].seed, o.SectorBytes)
 	if suspicion.any() {
 		found.state.Commit = min(found.state.Commit, found.tail.last.Index)
 	}
@@ -104,6 +109,7 @@ func (s *survey) recovery() Recovery {
 		State:        state,
 		Suspect:      suspicion.String(),
 		OnlyMoved:    suspicion.Moved && suspicion.Cause == "",
+		Doubt:        s.garbled || slices.Contains(s.names, doubtName),
 		LostStart:    s.lostStart,
 		UnknownStart: s.archive && len(s.firsts) == 0 && len(s.chain) > 0 && !s.chain[0].restarts,
 	}
@@ -114,6 +120,11 @@ func (s *survey) recovery() Recovery {
 func (l *Log) mend(found *survey) error {
 	if found.found.any() {
 		if err := found.suspicion().write(l.fs); err != nil {
+			return err
+		}
+	}
+	if found.garbled {
+		if err := l.storeDoubt(); err != nil {
 			return err
 		}
 	}
@@ -178,7 +189,7 @@ func (l *Log) resume(found *survey) error {
 	file := w.segment.file
 	// After a failed sync, Linux keeps pages that read back well but are not on
 	// the disk, and that no later sync would write.
-	if _, err := file.WriteAt(t.unproven, t.end-int64(len(t.unproven))); err != nil {
+	if _, err := file.WriteAt(t.unproven(), min(t.proven, t.end)); err != nil {
 		return err
 	}
 	// What follows the prefix is a torn tail. In a suspect folder it may be more,

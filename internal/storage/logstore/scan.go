@@ -61,6 +61,8 @@ type prefix struct {
 	state State
 	// end is the offset after the last whole append, or 0 if there is none.
 	end int64
+	// flaw is the offset of the first frame that is bad or missing.
+	flaw int64
 	// damaged lists the entries whose data has gone bad since it was synced.
 	damaged []record.Mark
 }
@@ -79,8 +81,8 @@ func (p prefix) extended(data []byte, s seed, synced int64) prefix {
 	}
 	var pending []pendingFrame
 	last := p.last
-	for offset := max(p.end, framesOffset); offset < int64(len(data)); {
-		f, ok := parseFrame(data[offset:], s, offset)
+	for p.flaw = max(p.end, framesOffset); p.flaw < int64(len(data)); {
+		f, ok := parseFrame(data[p.flaw:], s, p.flaw)
 		if !ok || !f.follows(last) {
 			break
 		}
@@ -88,7 +90,7 @@ func (p prefix) extended(data []byte, s seed, synced int64) prefix {
 		if damaged && (!f.kind.isEntry() || f.end > synced) {
 			break
 		}
-		offset = f.end
+		p.flaw = f.end
 		if !f.kind.isState() {
 			pending, last = append(pending, pendingFrame{f, damaged}), f.mark
 			continue

@@ -30,6 +30,8 @@ type survey struct {
 	footerless []*segment
 
 	state State
+	// garbled is set if the tail that is to be cut off may have been synced.
+	garbled bool
 	// stored is what earlier runs suspected, and found what this survey does.
 	stored, found suspicion
 	lostStart     string
@@ -39,10 +41,10 @@ type survey struct {
 type tail struct {
 	prefix
 	evidence
-	// unproven is the bytes of the prefix that no frame shows to be synced.
-	unproven []byte
-	born     int64
-	bad      []int64 // the blocks that could not be read
+	// data is the file. What comes before a waypoint may be left as zeros.
+	data []byte
+	born int64
+	bad  []int64 // the blocks that could not be read
 }
 
 // candidate is a file with a segment's name. Its segment is nil if it has no good header.
@@ -243,16 +245,14 @@ func scanTail(f disk.File, s *segment) (tail, error) {
 	if err != nil {
 		return tail{}, fmt.Errorf("read %s: %w", s.name(), err)
 	}
-	t := tail{evidence: gatherEvidence(data, framesOffset, s.seed), bad: bad}
+	t := tail{evidence: gatherEvidence(data, framesOffset, s.seed), data: data, bad: bad}
 	t.prefix = replay(data, &s.header, t.proven)
-	t.unproven = t.unprovenOf(data)
 	t.born, err = birthOf(f)
 	return t, err
 }
 
-func (t *tail) unprovenOf(data []byte) []byte {
-	return slices.Clone(data[min(t.proven, t.end, int64(len(data))):min(t.end, int64(len(data)))])
-}
+// unproven is the bytes of the prefix that no frame shows to be synced.
+func (t *tail) unproven() []byte { return t.data[min(t.proven, t.end):t.end] }
 
 // judge looks for the remaining signs of forgetting, and settles the state.
 func (s *survey) judge(unusable []candidate) error {

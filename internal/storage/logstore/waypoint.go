@@ -104,7 +104,7 @@ func scanFromWaypoint(f disk.File, s *segment, strideBytes int64) (t tail, ok bo
 				t.evidence = gatherEvidence(data, frame.offset, s.seed)
 				t.prefix = p.extended(data, s.seed, t.proven)
 				var err error
-				t.unproven = t.unprovenOf(data)
+				t.data = data
 				t.born, err = birthOf(f)
 				return t, err == nil && t.end >= t.proven
 			}

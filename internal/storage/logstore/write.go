@@ -30,6 +30,8 @@ type writer struct {
 
 	state        State
 	localChanged bool
+	// proved is the counter that Prove last made durable.
+	proved uint64
 
 	frames []frame
 	buffer []byte
@@ -242,6 +244,28 @@ func (l *Log) syncWith(syncFile func() error) error {
 // Announce keeps a copy of a synced counter in a file's name, with no sync.
 // Open takes a log whose counter is behind that name for a restored one.
 func (l *Log) Announce(counter uint64) error {
+	// A name that lags is weaker evidence but never false, so it can wait for space.
+	return unlessFull(l.announce(counter))
+}
+
+// Prove announces the synced counter durably, at the price of a second sync. Open
+// then takes any flaw in the synced appends for a loss, and never for a torn tail.
+// After an error for which disk.IsFull is true, it may be called again.
+func (l *Log) Prove() error {
+	l.mu.Lock()
+	counter := l.syncedCounter
+	l.mu.Unlock()
+	if counter == l.writer.proved {
+		return nil
+	}
+	if err := l.announce(counter); err != nil {
+		return err
+	}
+	l.writer.proved = counter
+	return l.mustHold(l.fs.SyncDir())
+}
+
+func (l *Log) announce(counter uint64) error {
 	l.announcing.Lock()
 	defer l.announcing.Unlock()
 	l.mu.Lock()
@@ -253,8 +277,7 @@ func (l *Log) Announce(counter uint64) error {
 	if counter > synced {
 		return fmt.Errorf("announce counter %d: only %d is synced", counter, synced)
 	}
-	// A name that lags is weaker evidence but never false, so it can wait for space.
-	return unlessFull(l.counter.set(l.fs, max(counter, l.counter.value)))
+	return l.counter.set(l.fs, max(counter, l.counter.value))
 }
 
 // finish syncs, and then adds a frame to prove it. Without that frame the next

@@ -57,6 +57,14 @@ func (d *Disk) PowerLoss(rng *rand.Rand) {
 	}
 }
 
+// ForgetUnsyncedNames undoes every change to names since the last SyncDir, as a power loss may.
+func (d *Disk) ForgetUnsyncedNames() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.keepNameChanges(0)
+	d.names = maps.Clone(d.durable)
+}
+
 // SetCapacity limits the total size of the files. A write that does not fit is
 // done in part and fails with syscall.ENOSPC, as does Create on a full disk.
 func (d *Disk) SetCapacity(bytes int64) {

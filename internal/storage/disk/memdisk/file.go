@@ -12,9 +12,9 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
-// blockBytes is the unit in which writes are lost. It is smaller than any real
+// TearBytes is the unit in which writes are lost. It is smaller than any real
 // sector, so that small tests meet every kind of tear.
-const blockBytes = 64
+const TearBytes = 64
 
 // span is the blocks [from, to).
 type span struct{ from, to int }
@@ -43,7 +43,7 @@ func (n *inode) write(p []byte, offset int) {
 	}
 	n.data = resized(n.data, max(len(n.data), offset+len(p)))
 	copy(n.data[offset:], p)
-	written := span{offset / blockBytes, (offset+len(p)-1)/blockBytes + 1}
+	written := span{offset / TearBytes, (offset+len(p)-1)/TearBytes + 1}
 	if last := len(n.dirty) - 1; last >= 0 && n.dirty[last].from <= written.from && written.from <= n.dirty[last].to {
 		n.dirty[last].to = max(n.dirty[last].to, written.to)
 		return
@@ -68,7 +68,7 @@ func (n *inode) dropCache() { n.cold = slices.Repeat([]bool{true}, len(n.data)/S
 
 // writeBack makes blocks durable, as far as the durable size reaches.
 func (n *inode) writeBack(s span) {
-	from, to := s.from*blockBytes, min(s.to*blockBytes, len(n.data), len(n.durable))
+	from, to := s.from*TearBytes, min(s.to*TearBytes, len(n.data), len(n.durable))
 	if from < to {
 		copy(n.durable[from:to], n.data[from:to])
 	}
@@ -82,7 +82,7 @@ func (n *inode) sync(size int) {
 		n.writeBack(s)
 	}
 	if n.dirty, n.shortest = n.dirty[:0], size; size < len(n.data) {
-		n.dirty = append(n.dirty, span{size / blockBytes, (len(n.data)-1)/blockBytes + 1})
+		n.dirty = append(n.dirty, span{size / TearBytes, (len(n.data)-1)/TearBytes + 1})
 	}
 }
 

@@ -104,20 +104,20 @@ func TestPowerLossKeepsAPrefixOfChangesToNames(t *testing.T) {
 func TestAFailedSyncLosesItsBytesUnlessTheyAreWrittenAgain(t *testing.T) {
 	d := New()
 	f := createSynced(t, d, "file", "")
-	block := strings.Repeat("x", blockBytes)
+	block := strings.Repeat("x", TearBytes)
 	write(t, f, 0, block+block)
 	d.FailSyncs(true)
 	if err := f.Sync(); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("Sync: %v", err)
 	}
 	d.FailSyncs(false)
-	write(t, f, blockBytes, block)
+	write(t, f, TearBytes, block)
 	check(t, f.Sync())
 	if text, _ := read(t, d, "file"); text != block+block {
 		t.Fatalf("before the power loss the file reads %q", text)
 	}
 	d.PowerLoss(seeded(1))
-	if text, _ := read(t, d, "file"); text != string(bytes.Repeat([]byte{0}, blockBytes))+block {
+	if text, _ := read(t, d, "file"); text != string(bytes.Repeat([]byte{0}, TearBytes))+block {
 		t.Fatalf("after the power loss the file reads %q", text)
 	}
 }
