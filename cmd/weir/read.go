@@ -92,9 +92,6 @@ With --backup it reads a backup folder, and needs no cluster.`,
 			if (flags.Changed("key") || flags.Changed("key-version")) && id == "" {
 				return cli.Usagef("--key and --key-version go with --id")
 			}
-			if flags.Changed("id") && id == "" {
-				return cli.Usagef("--id is empty")
-			}
 			if flags.Changed("last") && reader.last == 0 {
 				return nil // and not the whole log
 			}

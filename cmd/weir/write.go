@@ -20,7 +20,7 @@ func newWriteCommand() *cobra.Command {
 		writer writerFlags
 		asJSON bool
 		forget idList
-		job    = bulk.Job{Format: bulk.Lines, StateDir: bulk.StateDir()}
+		job    = bulk.Job{Format: bulk.Lines, StateDir: bulk.StateDir(), SignalWait: 100 * time.Millisecond}
 	)
 	cmd := &cobra.Command{
 		Use:   "write [TEXT]",

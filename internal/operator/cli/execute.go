@@ -40,6 +40,7 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 // flags and arguments have passed, since cobra does not mark its own errors.
 func prepare(cmd *cobra.Command, started *bool) {
 	cmd.Flags().VisitAll(tighten)
+	cmd.PersistentFlags().VisitAll(tighten)
 	if check := cmd.Args; check != nil {
 		cmd.Args = func(cmd *cobra.Command, args []string) error {
 			if check(cmd, args) != nil {
@@ -71,8 +72,8 @@ func explainArguments(cmd *cobra.Command, args []string) error {
 }
 
 func explainFlag(cmd *cobra.Command, err error) error {
-	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && errors.Is(err, errRepeated) {
-		return fmt.Errorf("--%s %w", invalid.GetFlag().Name, errRepeated)
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && (errors.Is(err, errRepeated) || errors.Is(err, errEmpty)) {
+		return fmt.Errorf("--%s %w", invalid.GetFlag().Name, invalid.Unwrap())
 	}
 	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && errors.As(err, new(*strconv.NumError)) {
 		flag := invalid.GetFlag()

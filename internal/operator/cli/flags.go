@@ -9,7 +9,21 @@ import (
 	"github.com/weirlog/weir/internal/config"
 )
 
-var errRepeated = errors.New("is given twice, and takes one value")
+var (
+	errRepeated = errors.New("is given twice, and takes one value")
+	errEmpty    = errors.New("is empty")
+)
+
+// filledValue is a flag that refuses the empty value. That is what a script gives for a
+// variable that is not set, and it must not pass for a flag that was left out.
+type filledValue struct{ pflag.Value }
+
+func (v filledValue) Set(text string) error {
+	if strings.TrimSpace(text) == "" {
+		return errEmpty
+	}
+	return v.Value.Set(text)
+}
 
 // singleValue is a flag that takes one value. Left to itself, package pflag keeps
 // the last of several, and reads 010 as eight.
@@ -18,12 +32,19 @@ type singleValue struct {
 	given *string
 }
 
-// tighten makes a flag a singleValue, unless it is a switch or a list, whose type is a plural.
+// tighten makes a flag a filledValue unless it is a switch, and a singleValue too unless
+// it is a list, whose type is a plural.
 func tighten(flag *pflag.Flag) {
-	_, list := flag.Value.(pflag.SliceValue)
-	if kind := flag.Value.Type(); !list && kind != "bool" && !strings.HasSuffix(kind, "s") {
-		flag.Value = &singleValue{Value: flag.Value}
+	kind := flag.Value.Type()
+	if kind == "bool" {
+		return
 	}
+	if _, list := flag.Value.(pflag.SliceValue); !list && !strings.HasSuffix(kind, "s") {
+		flag.Value = &singleValue{Value: flag.Value}
+	} else if flag.DefValue == "[]" { // the help leaves that out only for pflag's own types
+		flag.DefValue = ""
+	}
+	flag.Value = filledValue{flag.Value}
 }
 
 func (v *singleValue) Set(text string) error {

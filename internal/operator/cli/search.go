@@ -20,13 +20,8 @@ A record with no time is printed, with "-" for one, if it may belong to the rang
 
 // ParseFilter reads the flags --since, --until and --gateway.
 func ParseFilter(flags *pflag.FlagSet) (api.Filter, error) {
-	var values [3]string
-	for i, name := range [...]string{"since", "until", "gateway"} {
-		if values[i] = flags.Lookup(name).Value.String(); values[i] == "" && flags.Changed(name) {
-			return api.Filter{}, Usagef("--%s is empty", name) // and must not pick every record
-		}
-	}
-	filter, failure := api.ParseFilter(values[0], values[1], values[2])
+	value := func(name string) string { return flags.Lookup(name).Value.String() }
+	filter, failure := api.ParseFilter(value("since"), value("until"), value("gateway"))
 	if failure != nil {
 		return api.Filter{}, Usagef("--%s %s", failure.Field, failure.Message)
 	}

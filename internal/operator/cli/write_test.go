@@ -231,7 +231,7 @@ func TestALineThatAPipeCutShortIsLeftForTheRerun(t *testing.T) {
 	wantText(t, stderr, "line 2: the pipe ended in the middle")
 	u.wantLogToHold("pay cafe\n")
 	u.ok("write", "--file", u.save("whole.txt", "pay cafe\npay shop"))
-	u.expect(0, "hello", "write")
+	u.expect(0, "hello", "write", "--format", "whole")
 	u.wantLogToHold("pay cafe\npay shop\nhello\n")
 }
 

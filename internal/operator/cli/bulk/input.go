@@ -56,7 +56,7 @@ var (
 	errZeroByte = errors.New("a zero byte, which UTF-32 has, and UTF-16 with no byte-order mark; " +
 		"save the text as UTF-8, or keep the byte in a payload with --format jsonl or whole")
 	errCutShort = errors.New("the pipe ended in the middle of this line, as it does when its writer dies, so the line was not written; " +
-		"if it is whole, end it with a line break, or name its file with --file")
+		"if it is whole, end it with a line break, name its file with --file, or give --format whole for a single record")
 )
 
 // item is one write of the input.
@@ -67,7 +67,7 @@ type item struct {
 }
 
 // items yields an input's writes, and ends with an error at the first bad one. A file
-// may lack its last line break, but a pipe only if that line is its first.
+// may lack its last line break, but a pipe may not.
 func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 	return func(yield func(item, error) bool) {
 		if f == Whole {
@@ -97,7 +97,7 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 			next, err := f.parse(lines.Bytes())
 			if isUTF16 && bytes.ContainsRune(lines.Bytes(), utf8.RuneError) { // the decoder's stand-in for bad input
 				err = errBrokenUTF16
-			} else if pipe && unended && number > 1 && f == Lines { // half of a JSON object does not parse
+			} else if pipe && unended && f == Lines { // half of a JSON object does not parse
 				err = errCutShort
 			}
 			if err != nil {

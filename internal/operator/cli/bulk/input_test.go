@@ -98,7 +98,8 @@ func TestAPipeMayLackALineBreakOnlyWhereNothingCanBeCut(t *testing.T) {
 		format      Format
 		input, want string
 	}{
-		{Lines, "hello", "1:hello"},
+		{Lines, "pay sh", "line 1: " + errCutShort.Error()},
+		{Whole, "hello", "1:hello"},
 		{Lines, "a\nb\r\n ", "1:a | 2:b"},
 		{Lines, "pay cafe\npay sh", "1:pay cafe | line 2: " + errCutShort.Error()},
 		{JSONLines, object + "\n" + object, "1:a | 2:a"},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -30,7 +31,7 @@ type Job struct {
 	GatewayName string
 	Log         api.LogID
 
-	// Input is checked whole before anything is sent, if it can seek.
+	// Input is checked whole before anything is sent, if it can seek, and must then stay as it was.
 	Input     io.Reader
 	InputName string
 	Format    Format
@@ -47,14 +48,19 @@ type Job struct {
 	// Patience is how long to go on while nothing commits. Zero means one attempt.
 	Patience time.Duration
 
+	// SignalWait is how long after the end of a pipe an interruption still counts. Ctrl-C also
+	// kills what writes to the pipe, and its end may be seen before the signal is.
+	SignalWait time.Duration
+
 	// Notes takes progress and remarks.
 	Notes io.Writer
 
 	// report hears of each write that was tried, in the input's order.
 	report      func(line int, entry *client.Entry) error
-	file        io.Seeker   // the Input, unless that is a pipe
+	file        *steadyFile // the Input, unless that is a pipe
 	fingerprint fingerprint // of a file
 	held        []*os.File  // what has been read ahead from a pipe
+	inputEnded  time.Time   // set before the reader closes its channel
 	run         *run        // nil if the IDs are the caller's
 }
 
@@ -76,7 +82,10 @@ func (j *Job) OwnIDs() bool { return j.Format == JSONLines || j.FirstID != api.I
 // execute calls conclude with the summary before it forgets a finished run, so
 // that being killed before that is said is still an interruption.
 func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err error) {
-	j.file = seekable(j.Input)
+	if file := seekable(j.Input); file != nil {
+		steady := newSteadyFile(file)
+		j.Input, j.file = steady, steady
+	}
 	defer func() {
 		for _, file := range j.held {
 			file.Close()
@@ -91,9 +100,9 @@ func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err er
 		return err
 	}
 	summary, err := j.pump(ctx)
-	if j.file == nil {
-		// Ctrl-C also kills what writes to a pipe, which looks like the input's end.
-		err = cmp.Or(err, ctx.Err())
+	if j.file == nil && err == nil {
+		pause.For(ctx, time.Until(j.inputEnded.Add(j.SignalWait)))
+		err = ctx.Err()
 	}
 	if err == nil && summary.TooOld > 0 {
 		err = j.tooOldError(summary)

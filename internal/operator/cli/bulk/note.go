@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/bits"
 	"os"
@@ -45,6 +46,8 @@ type heading struct {
 	// First names the run, and is its first write's ID. Each later write's is one higher.
 	First   api.ID    `json:"first_id"`
 	Started time.Time `json:"started"`
+	// ApartFrom names the runs that the user has called other jobs, so that they need not ask in turn.
+	ApartFrom []api.ID `json:"apart_from,omitempty"`
 	fingerprint
 }
 
@@ -103,10 +106,7 @@ func readNote(path string) (*note, error) {
 	if n.Version != noteVersion {
 		return nil, fmt.Errorf("%s has version %d, and this weir reads version %d", path, n.Version, noteVersion)
 	}
-	n.sent = make([]lineHash, len(hashes)/hashBytes) // part of a hash was never synced, nor its line sent
-	for i := range n.sent {
-		n.sent[i] = lineHash(binary.BigEndian.Uint64(hashes[i*hashBytes:]))
-	}
+	n.sent = parseHashes(hashes)
 	n.next, n.size = uint64(len(n.sent)), int64(len(first)+1+len(n.sent)*hashBytes)
 	if !n.full() {
 		return n, nil
@@ -117,6 +117,35 @@ func readNote(path string) (*note, error) {
 		return nil, fmt.Errorf("%s is damaged: %w", path+reachSuffix, err)
 	}
 	return n, nil
+}
+
+func parseHashes(text []byte) []lineHash {
+	hashes := make([]lineHash, len(text)/hashBytes) // part of a hash was never synced, nor its line sent
+	for i := range hashes {
+		hashes[i] = lineHash(binary.BigEndian.Uint64(text[i*hashBytes:]))
+	}
+	return hashes
+}
+
+// readGained returns the hashes that another process has added since the note was last read,
+// and finds out whether one is still working on it. The caller is alone in the folder.
+func (n *note) readGained() ([]lineHash, error) {
+	file, err := os.Open(n.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	err = syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
+	if n.going = errors.Is(err, syscall.EWOULDBLOCK); err != nil && !n.going {
+		return nil, err
+	}
+	text, err := io.ReadAll(io.NewSectionReader(file, n.size, int64(maxNoted)*hashBytes))
+	if err != nil {
+		return nil, err
+	}
+	gained := parseHashes(text)
+	n.size += int64(len(gained)) * hashBytes
+	return gained, nil
 }
 
 // createNote makes a new run's note durable. It is whole and locked before it has

@@ -122,6 +122,7 @@ func (j *Job) read(ctx context.Context, chunks chan<- *chunk) {
 		}
 	}
 	if flush(); ctx.Err() == nil {
+		j.inputEnded = time.Now()
 		close(chunks)
 	}
 }

@@ -132,8 +132,8 @@ func (j *Job) recognizePipe(ctx context.Context, c *comparison) (*note, error) {
 }
 
 // seekable returns nil for a pipe or a terminal.
-func seekable(input io.Reader) io.Seeker {
-	seeker, ok := input.(io.Seeker)
+func seekable(input io.Reader) io.ReadSeeker {
+	seeker, ok := input.(io.ReadSeeker)
 	if !ok || cli.IsTerminal(input) {
 		return nil
 	}
@@ -145,10 +145,6 @@ func seekable(input io.Reader) io.Seeker {
 
 // scanFile visits every write of a file, and then rewinds it.
 func (j *Job) scanFile(ctx context.Context, visit func(item) error) error {
-	start, err := j.file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return err
-	}
 	for next, err := range j.Format.items(j.Input, false) {
 		if err != nil {
 			return j.badInput(err)
@@ -160,6 +156,5 @@ func (j *Job) scanFile(ctx context.Context, visit func(item) error) error {
 			return err
 		}
 	}
-	_, err = j.file.Seek(start, io.SeekStart)
-	return err
+	return j.file.rewind()
 }

@@ -23,9 +23,10 @@ const rerunWindow = time.Hour
 // job stops and asks.
 type run struct {
 	job *Job
-	// resumed is the unfinished runs that this one continues, and others is those
-	// that nobody has ruled out.
-	resumed, others []*pool
+	// resumed is the unfinished runs that this one continues.
+	resumed []*pool
+	// others is the runs that nobody has ruled out.
+	others []*other
 	// own lists the lines that get new IDs. It is the first resumed note, or nil
 	// until there is a line.
 	own *note
@@ -96,7 +97,7 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		if r.own.next != match.next {
 			return r, fmt.Errorf("another command has just worked on run %s; run this one again", match.First)
 		}
-		r.others = slices.DeleteFunc(r.others, func(p *pool) bool { return p.note == match })
+		r.others = slices.DeleteFunc(r.others, func(o *other) bool { return o.note == match })
 	}
 	if err := r.checkUnlisted(ctx); err != nil {
 		return r, err
@@ -110,16 +111,6 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		}
 	}
 	return r, err
-}
-
-// meetOthers takes in the runs that have begun since it last looked.
-func (r *run) meetOthers() error {
-	notes, err := r.job.folder().unfinished(r.known)
-	for _, n := range notes {
-		r.known[n.First.String()] = true
-		r.others = append(r.others, newPool(n))
-	}
-	return err
 }
 
 func (r *run) resume(name api.ID) error {
@@ -156,7 +147,7 @@ func (r *run) checkUnlisted(ctx context.Context) error {
 // sent. A resumed run that has the line too is no help: it may be another job's.
 func (r *run) checkOthers(next item, h lineHash) error {
 	for _, p := range r.others {
-		if _, found := p.find(h); found {
+		if p.has(h) {
 			question := &unfinishedError{where: fmt.Sprintf("%s: line %d", r.job.InputName, next.line), other: p.note}
 			if r.begun && len(r.job.Resume) == 0 {
 				question.own = r.own.First
@@ -179,10 +170,7 @@ func (r *run) knownID(h lineHash) api.ID {
 
 // entries gives IDs to the input's next lines. They may be sent after a sync.
 func (r *run) entries(items []item) (entries []*client.Entry, err error) {
-	if r.own != nil {
-		return r.giveIDs(items)
-	}
-	// Of two runs that begin together, the second must see the first's lines.
+	// Of two runs with the same line, the second must see that the first has it.
 	noting := r.job.folder().alone(func() error {
 		if err := r.meetOthers(); err != nil {
 			return err
@@ -214,9 +202,10 @@ func (r *run) giveIDs(items []item) ([]*client.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.own, err = createNote(string(j.folder()), heading{fingerprint: j.fingerprint}); err != nil {
+		if r.own, err = createNote(string(j.folder()), heading{ApartFrom: j.ApartFrom, fingerprint: j.fingerprint}); err != nil {
 			return nil, cannotKeepNotes(err)
 		}
+		r.known[r.own.First.String()] = true
 	}
 	first, err := r.own.add(hashes, cmp.Or(r.job.fingerprint, r.read.sum()))
 	if err != nil {
