@@ -37,8 +37,8 @@ type loop struct {
 	wakeUp  chan struct{}
 	stopped chan struct{}
 	stop    func()
-	// removed is the node's Removed, for other goroutines.
-	removed atomic.Bool
+	// removed and recalled are the node's Removed and Recalled, for other goroutines.
+	removed, recalled atomic.Bool
 	// turnedAfter is the time from started to the latest turn.
 	started     time.Time
 	turnedAfter atomic.Int64
@@ -144,6 +144,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		l.turnedAfter.Store(int64(time.Since(l.started)))
 		l.removed.Store(l.node.Removed())
+		l.recalled.Store(l.node.Recalled())
 	}
 	return l.node.Err()
 }

@@ -23,6 +23,7 @@ const (
 var (
 	errRemoved      = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator has been removed from the cluster; ask another")
 	errNoLog        = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has no log yet; ask another")
+	errReplaying    = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is replaying its log, so it cannot tell whether the token has been removed; ask another")
 	errOldTokenList = hint.Errorf(api.CatchingUp, hint.CatchUp,
 		"this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another")
 )
@@ -60,6 +61,8 @@ func (v *validator) mayRead() error {
 	case v.node.State.Cluster() == nil:
 		// It knows only the founding token, and records may arrive while the read waits.
 		return errNoLog
+	case !v.recalled.Load():
+		return errReplaying
 	case v.removed.Load():
 		return errRemoved
 	case v.tokens.expired(time.Now()):

@@ -36,6 +36,19 @@ func TestAnOldListOfTokensAdmitsNobody(t *testing.T) {
 	}
 }
 
+func TestAValidatorThatIsReplayingGivesNoTokenARecord(t *testing.T) {
+	v := &validator{loop: newLoop()}
+	defer v.stop()
+	v.node = foundedAlone(t).node // its own loop has not yet seen the replay end
+	_, scanned := v.Scan(0, 1, api.Filter{}, nil)
+	_, fetched := v.Fetch(t.Context(), nil)
+	for _, err := range []error{scanned, fetched, v.Await(t.Context(), 1)} {
+		if !errors.Is(err, errReplaying) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func TestAReadBarrierRenewsTheListOfTokens(t *testing.T) {
 	v := foundedAlone(t)
 	ctx, cancel := context.WithCancel(t.Context())

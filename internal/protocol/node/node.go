@@ -109,6 +109,7 @@ type Node struct {
 	identity   identity
 	lineage    lineage
 	recovery   recovery
+	recall     recall
 	leading    *leader.Leader // nil unless it leads
 	commands   leader.Forwarder
 	transfers  *transfer.Planner
@@ -159,6 +160,7 @@ func Open(o Options) (*Node, error) {
 	}
 	now := o.Now()
 	n.log, n.outboxes, n.tickedAt = log, outboxes.New(now), now
+	n.recall.through = found.State.Commit
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))

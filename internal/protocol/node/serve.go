@@ -5,20 +5,24 @@ import (
 	"github.com/weirlog/weir/internal/protocol/transfer"
 )
 
+// serveFetch works in any phase, so that validators that all start damaged can mend one another.
 func (n *Node) serveFetch(peer string, request *wire.Fetch) {
-	if n.peers.Roster().Member(peer) != nil {
-		n.Serve(request, func(answer *wire.Fetched) { n.send(peer, wire.Bulk, &wire.Message{Fetched: answer}) })
+	if n.peers.Roster().Member(peer) == nil {
+		return
 	}
+	holdings := n.holdings()
+	if !n.running() { // replay stops at damage, so the saved commit index may be well past applied
+		holdings.Committed = max(holdings.Committed, min(n.writer.Durable().Commit, n.log.Last().Index))
+	}
+	n.server.Serve(holdings, request, func(answer *wire.Fetched) { n.send(peer, wire.Bulk, &wire.Message{Fetched: answer}) })
 }
 
-// Serve gives one piece of committed data to a peer or a backup. It works in
-// any phase, so that validators that all start damaged can mend one another.
+// Serve gives one piece of applied data to a backup. So the state that judges the
+// backup's token holds every removal that came before the piece.
 func (n *Node) Serve(request *wire.Fetch, done func(*wire.Fetched)) {
-	// Replay stops at damage, so the saved commit index may be well past applied.
-	committed := n.applied.Index
-	if !n.running() {
-		committed = max(committed, min(n.writer.Durable().Commit, n.log.Last().Index))
-	}
-	holdings := transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Applied: n.applied, Committed: committed}
-	n.server.Serve(holdings, request, done)
+	n.server.Serve(n.holdings(), request, done)
+}
+
+func (n *Node) holdings() transfer.Holdings {
+	return transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Applied: n.applied, Committed: n.applied.Index}
 }
