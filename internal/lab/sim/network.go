@@ -131,7 +131,7 @@ func (p *process) Send(peer string, lane wire.Lane, m *wire.Message) {
 	}
 	arrival := max(p.now, path.stallUntil) + p.between(p.plan.latency, p.plan.latency*5/4)
 	if p.plan.distant[p.number] != p.plan.distant[to.number] {
-		arrival += detour
+		arrival += detour + p.plan.farther
 	}
 	if start := max(arrival, s.lastArrival[lane]); lane == wire.Bulk && start < path.thinUntil {
 		arrival = min(start+time.Duration(proto.Size(m))*time.Second/time.Duration(path.bytesPerSecond), path.thinUntil)

@@ -23,6 +23,8 @@ type plan struct {
 	latency time.Duration // one way
 	// distant puts machines at a second site.
 	distant [maxMachines]bool
+	// farther is added to the way between the sites, in each direction.
+	farther time.Duration
 	// grain is the longest that a loop takes to get round to Advance.
 	grain time.Duration
 	// encode sends messages through their wire format, which is slow.

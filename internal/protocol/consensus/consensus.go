@@ -66,7 +66,7 @@ type Raft struct {
 
 	role         raft.StateType
 	term, leader uint64
-	commit       uint64
+	vote, commit uint64
 	last         record.Mark // the newest entry, durable or not; without its position
 	resignedTerm uint64
 	// firstOfTerm is the index of the entry with which this node began to lead.
@@ -285,7 +285,7 @@ func (r *Raft) noteLast(entries []*raftpb.Entry) {
 func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries []*raftpb.Entry) {
 	wasLeading, oldTerm, oldLeader := r.Leading(), r.term, r.leader
 	if hard != nil {
-		r.term, r.commit = hard.GetTerm(), hard.GetCommit()
+		r.term, r.vote, r.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	if soft != nil {
 		r.role, r.leader = soft.RaftState, soft.Lead

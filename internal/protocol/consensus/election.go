@@ -170,7 +170,9 @@ func (r *Raft) hearLeader(now time.Time, m *raftpb.Message) {
 // patience is how long a leader may be silent. One that has long been heard every few
 // milliseconds is given up well before the timeout, which is for the worst of hosts and networks.
 func (r *Raft) patience(now time.Time) time.Duration {
-	return min(r.Peers.Timeout(), leastPatience+4*r.Peers.RoundTrip()+silenceMargin*r.silences.longest(now))
+	// A far leader has a longer timeout than this validator, and so sends fewer heartbeats.
+	farther := max(r.roundTripTo(r.leader)-r.Peers.RoundTrip(), 0)
+	return farther + min(r.Peers.Timeout(), leastPatience+4*r.Peers.RoundTrip()+silenceMargin*r.silences.longest(now))
 }
 
 // silences remembers the longest gap between a leader's messages, and lets it fade.
@@ -214,7 +216,8 @@ func (r *Raft) onLeaderChange(now time.Time, newTerm bool) {
 	case newTerm:
 		// An election is under way. It takes a sync at the candidate and one at the voters.
 		// That part is not doubled, or a stall's wait would outlast the stall by minutes.
-		e.turnsFrom = now.Add(r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff) + 3*r.syncDelay(now)))
+		// The vote must also reach the candidate, however far that is, and its first entry come back.
+		e.turnsFrom = now.Add(r.roundTripTo(r.vote) + r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff)+3*r.syncDelay(now)))
 		e.terms++
 		e.rivals = rivals{}
 	default:

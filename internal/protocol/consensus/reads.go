@@ -42,9 +42,21 @@ type reader struct {
 }
 
 // Barrier calls done(true) once every write acknowledged before the call has
-// been applied here, or done(false) at the deadline.
+// been applied here, or done(false) at the deadline. That is put off by the time that the network takes:
+// to the leader and on to its majority, both for this request and for the one in flight before it.
 func (r *Raft) Barrier(deadline time.Time, done func(ok bool)) {
+	if !deadline.IsZero() {
+		deadline = deadline.Add(4 * max(r.Peers.RoundTrip(), r.roundTripTo(r.leader)))
+	}
 	r.reads.add(reader{deadline: deadline, done: done})
+}
+
+// roundTripTo is zero for this validator, and for one out of reach.
+func (r *Raft) roundTripTo(id uint64) time.Duration {
+	if p := r.Peers.WithID(id); p != nil {
+		return p.RoundTrip
+	}
+	return 0
 }
 
 // ConfirmLeader calls done(true) once a majority has followed the leader at some time

@@ -32,8 +32,9 @@ type Situation struct {
 	Behind bool
 	// Refusing stops new writes, though the session goes on.
 	Refusing bool
-	// Timeout is the election timeout.
-	Timeout time.Duration
+	// Timeout is the election timeout, which suits the nearest majority. RoundTrip is the
+	// distance to the leader, which may be far greater.
+	Timeout, RoundTrip time.Duration
 }
 
 // opening is a request for a session. Each has a new ID, so a late answer to an
@@ -89,7 +90,7 @@ func (in *Ingress) askForSession(now time.Time, situation Situation) {
 		in.opening = opening{}
 		return
 	}
-	if in.opening.leader == situation.Leader && now.Sub(in.opening.askedAt) < situation.Timeout/2 {
+	if in.opening.leader == situation.Leader && now.Sub(in.opening.askedAt) < situation.Timeout/2+2*situation.RoundTrip {
 		return
 	}
 	in.opening = opening{id: in.Random.Uint64(), leader: situation.Leader, askedAt: now}

@@ -19,9 +19,13 @@ const (
 	linksStall    = time.Second
 	handoverDrain = 150 * time.Millisecond
 	handoverPause = 2 * time.Second // after one that failed
-	// namedCatchUp is how long a successor that an operator chose may take to store the
+	// namedCatchUp is how much longer a successor that an operator chose may take to store the
 	// whole log. It counts as current while a second behind, and Raft waits only one timeout.
 	namedCatchUp = 2 * time.Second
+	// catchUpSteps covers what flow control lets wait at a successor's link and disk.
+	catchUpSteps = 4
+	// anotherSite is how much farther than a majority a voter must be to count as far.
+	anotherSite = 50 * time.Millisecond
 )
 
 // handover is a leader's way out. Credit stops first, so that what is in flight
@@ -34,6 +38,8 @@ type handover struct {
 	// Until waitUntil, Raft is asked again if the successor lacked entries when it was last asked.
 	waitUntil time.Time
 	lagged    bool
+	// step is how long the successor takes to be sent something, store it and answer.
+	step time.Duration
 }
 
 func (h *handover) active() bool { return h.to != 0 }
@@ -51,7 +57,7 @@ func (l *Leader) watch(v *View) {
 	case h.lagged && v.Now.Before(h.waitUntil):
 		l.askToTransfer(v)
 	case !h.askedAt.IsZero():
-		if v.Now.Sub(h.askedAt) > 2*v.Timeout { // Raft has given up by now
+		if v.Now.Sub(h.askedAt) > 2*v.Timeout+h.step { // Raft has given up by now, and the successor would have campaigned
 			*h = handover{notUntil: v.Now.Add(handoverPause)}
 		}
 	case v.Drained && v.Now.After(h.began) || v.Now.Sub(h.began) > handoverDrain+2*v.RoundTrip:
@@ -67,7 +73,8 @@ func (l *Leader) askToTransfer(v *View) {
 }
 
 func (l *Leader) handOver(now time.Time, to *Peer, why string) {
-	l.handover = handover{to: to.RaftId, began: now}
+	step := to.RoundTrip + to.syncDelay()
+	l.handover = handover{to: to.RaftId, began: now, step: step, waitUntil: now.Add(catchUpSteps * step)}
 	l.options.Log.Info("handing over", "to", to.Name, "why", why)
 }
 
@@ -123,11 +130,15 @@ func (v *View) diskHoldsUp() bool {
 }
 
 // successor picks the fit voter with the longest log, if there is one. A voter that
-// is being removed is the last choice.
+// is being removed is the last choice, and a far one, which would slow every commit, the last but one.
 func (v *View) successor(fit func(*Peer) bool) (best *Peer) {
+	far := func(p *Peer) bool { return p.RoundTrip > v.RoundTrip+anotherSite }
 	better := func(p *Peer) bool {
 		if leaving := v.leaving(p.Name); leaving != v.leaving(best.Name) {
 			return !leaving
+		}
+		if far(p) != far(best) {
+			return !far(p)
 		}
 		return p.Match > best.Match
 	}

@@ -50,6 +50,6 @@ func (l *Leader) move(now time.Time, name string) (api.CommandResult, error) {
 		return api.CommandResult{}, api.Errorf(api.Rejected, "no such voter is current and healthy")
 	}
 	l.handOver(now, to, "an operator asked")
-	l.handover.waitUntil = now.Add(namedCatchUp)
+	l.handover.waitUntil = l.handover.waitUntil.Add(namedCatchUp)
 	return api.CommandResult{Message: "handing over to " + to.Name}, nil
 }

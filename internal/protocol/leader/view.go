@@ -63,7 +63,8 @@ type Peer struct {
 	// Voter is set if it runs under a voter's ID, and Current if it is keeping up.
 	Voter, Current bool
 	// Match is how far its log is known to match the leader's.
-	Match uint64
+	Match     uint64
+	RoundTrip time.Duration
 }
 
 func (v *View) peer(name string) *Peer {

@@ -22,8 +22,9 @@ func (n *Node) knownLeader() ingress.Leader {
 }
 
 func (n *Node) situation() ingress.Situation {
+	leader := n.knownLeader()
 	situation := ingress.Situation{
-		Leader: n.knownLeader(), Reason: api.NoLeader, Timeout: n.peers.Timeout(),
+		Leader: leader, Reason: api.NoLeader, Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTripTo(leader.Name),
 		Behind: n.progress.behind(n.applied.Index), Refusing: !n.stopping.IsZero() || n.congestion.Congested(),
 		Scope: n.scope,
 	}
@@ -53,8 +54,7 @@ func (n *Node) watchLink(now time.Time) {
 	leaderLives := n.peers.Reachable(now, peer) || behind
 	commitDelay := time.Duration(n.Ingress.RecentGrant(now).GetCommitDelayMicros()) * time.Microsecond
 	if peer != nil {
-		// A far validator is not congested. The cap keeps a queue from passing for distance.
-		lag -= min(peer.RoundTrip, n.peers.Timeout())
+		lag -= n.peers.Distance(peer) // a far validator is not congested
 	}
 	n.congestion.Observe(now, flow.Link{
 		Leader: leader, Known: known && leaderLives, Behind: behind, Lag: lag, Timeout: n.peers.Timeout(), CommitDelay: commitDelay,

@@ -1,8 +1,13 @@
 package node
 
 import (
+	"time"
+
 	"github.com/weirlog/weir/api"
 )
+
+// hungDisk is a longer sync than any on which a cluster is expected to work.
+const hungDisk = 2500 * time.Millisecond
 
 // Shutdown begins a graceful stop: the validator takes no new writes, and hands
 // over if it leads.
@@ -17,7 +22,21 @@ func (n *Node) Drained() bool {
 	if n.stopping.IsZero() {
 		return false
 	}
-	alone := len(n.peers.Voters(n.options.Now())) == 0
+	now := n.options.Now()
+	alone := len(n.peers.Voters(now)) == 0
 	succeeded := n.leading == nil && n.leader.Name != n.options.Name // the successor may need this vote
-	return n.Ingress.Idle() && (succeeded || alone) || n.options.Now().Sub(n.stopping) > 5*n.peers.Timeout()
+	return n.Ingress.Idle() && (succeeded || alone) || now.Sub(n.stopping) > n.longestDrain(now)
+}
+
+// longestDrain allows for a handover to any voter, which takes several round trips and syncs in a row.
+func (n *Node) longestDrain(now time.Time) time.Duration {
+	var roundTrip time.Duration
+	for _, p := range n.peers.Voters(now) {
+		roundTrip = max(roundTrip, p.RoundTrip)
+	}
+	sync := n.peers.MedianSyncDelay(now, n.writer.Delay())
+	if sync > hungDisk {
+		sync = 0 // waiting would not help
+	}
+	return 5*n.peers.Timeout() + 4*roundTrip + 6*sync
 }

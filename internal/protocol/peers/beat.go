@@ -21,6 +21,10 @@ func (t *Table) BulkLag(now time.Time, p *Peer) (lag time.Duration, known bool) 
 	return now.Sub(t.origin) - time.Duration(p.lastBeat.EchoMicros)*time.Microsecond, true
 }
 
+// Distance is the part of a link's lag that no queue explains. A queue raises the
+// round trip too, so that counts only up to the timeout, unless it has never been less.
+func (t *Table) Distance(p *Peer) time.Duration { return max(min(p.RoundTrip, t.timeout), p.leastTrip) }
+
 // Lagging reports whether a peer is heard, but its bulk lane is late by more than
 // distance and any pause that the election timeout allows.
 func (t *Table) Lagging(now time.Time, p *Peer) bool {
@@ -31,5 +35,5 @@ func (t *Table) Lagging(now time.Time, p *Peer) bool {
 	if !known {
 		lag = now.Sub(p.LinkedAt)
 	}
-	return lag-min(p.RoundTrip, t.timeout) > t.timeout*3/2
+	return lag-t.Distance(p) > t.timeout*3/2
 }

@@ -28,6 +28,8 @@ type Peer struct {
 	RoundTrip time.Duration
 	LinkedAt  time.Time
 
+	// leastTrip is the shortest round trip on this link.
+	leastTrip time.Duration
 	heard     [2]time.Time // by lane
 	bulkWorks bool
 	pulseAt   time.Time
@@ -250,6 +252,7 @@ func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) (forgot bool)
 		if p.RoundTrip == 0 || sample < p.RoundTrip {
 			p.RoundTrip = sample
 		}
+		p.leastTrip = min(cmp.Or(p.leastTrip, sample), sample)
 		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
 	}
 	if forgot = t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {

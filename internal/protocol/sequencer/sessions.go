@@ -88,10 +88,11 @@ func (s *Sequencer) close(a *account) {
 }
 
 // closeSilent also closes the sessions of validators that have been removed.
+// A session's first message takes a round trip, which the timeout covers only for the nearest majority.
 func (s *Sequencer) closeSilent(now time.Time, timeout time.Duration) {
 	roster := s.State.Cluster().Roster
 	for _, a := range s.accounts {
-		if a.session != nil && (now.Sub(a.session.heard) > timeout || roster.Member(a.name) == nil) {
+		if a.session != nil && (now.Sub(a.session.heard) > timeout+s.Distances.RoundTripTo(a.name) || roster.Member(a.name) == nil) {
 			s.close(a)
 		}
 	}

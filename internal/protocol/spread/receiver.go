@@ -121,8 +121,9 @@ func (r *receiver) advance(now time.Time) {
 	if now.Sub(r.askedAt) > calmAfter {
 		r.patience = leastPatience
 	}
+	toLeader, _ := r.network.Reach(now, w.from)
 	switch {
-	case waited > r.network.Timeout():
+	case waited > r.network.Timeout()+toLeader:
 		r.waiting = nil
 	case w.asked != index && (!reachable || waited > roundTrip+r.patience):
 		w.asked, r.askedAt, r.patience = index, now, min(2*r.patience, r.network.Timeout()/2)
