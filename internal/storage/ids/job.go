@@ -106,14 +106,18 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 func (x *Index) newMergeJob(sources tiling) (*job, error) {
 	j := &job{
 		shape: shape{sources[0].run.kind, extent{sources[0].first, sources.end()}},
-		temp:  "merge", sources: sources, entries: x.newMerger(sources, sortKey{}),
+		temp:  "merge", sources: sources,
 	}
-	if date := x.plan.Load().HorizonMilli; j.kind == tombstone {
-		j.entries = &forgetter{stream: j.entries, unixMilli: date - strayMillis}
-	} else if j.kind == outline {
-		j.kind = derived
-	} else if len(sources) == 1 {
-		j.kind, j.entries = tombstone, &forgetter{stream: j.entries, unixMilli: date}
+	switch date := x.plan.Load().HorizonMilli; {
+	case j.kind == tombstone:
+		j.entries = x.newForgetter(sources, date-strayMillis)
+	case j.kind == outline:
+		j.kind, j.entries = derived, x.newMerger(sources, sortKey{})
+	case len(sources) == 1:
+		// The slack is for the date of a commit. The horizon's may be the present, which no limit may pass.
+		j.kind, j.entries = tombstone, x.newForgetter(sources, date-clockSlackMillis)
+	default:
+		j.entries = x.newMerger(sources, sortKey{})
 	}
 	if j.kind.primary() {
 		return j, nil
@@ -137,7 +141,7 @@ func (x *Index) newScanJob(s shape, runBytes int) *job {
 	case derived:
 		into = derivedCollector{newTable(s.first, s.last)}
 	case tombstone:
-		into = &tombstoneCollector{kept: sealedCollector{first: s.first}}
+		into = &tombstoneCollector{kept: sealedCollector{first: s.first}, habits: x.worker.habits.settled()}
 	}
 	var total int
 	j.gather = func(maxBytes int) (read int, err error) {
@@ -157,6 +161,11 @@ func (x *Index) newScanJob(s shape, runBytes int) *job {
 		}
 		if total += read; runBytes > 0 && total >= runBytes {
 			j.last = j.next - 1
+		}
+		if c, ok := into.(*tombstoneCollector); ok && j.next > j.last {
+			if x.worker.habits = c.habits; c.startOver() {
+				j.next, runBytes = j.first, 0
+			}
 		}
 		if j.next > j.last {
 			into.finish(j)
