@@ -42,16 +42,26 @@ func (f folder) create() error {
 	return errors.Join(syncDir(parent), syncDir(filepath.Dir(parent)))
 }
 
+func (f folder) lockPath() string {
+	return filepath.Join(filepath.Dir(string(f)), "lock-"+filepath.Base(string(f)))
+}
+
 // alone runs do while no other process is trying the locks of the notes. One that
 // is only looking would otherwise make an unfinished run seem to be still going.
 func (f folder) alone(do func() error) error {
-	dir, err := os.Open(string(f))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
-		return err
+	// Only the lock of a regular file reaches other hosts. Release 0.3.0 takes only that of the folder.
+	for _, lock := range []struct {
+		path  string
+		flags int
+	}{{string(f), os.O_RDONLY}, {f.lockPath(), os.O_RDWR | os.O_CREATE}} {
+		file, err := os.OpenFile(lock.path, lock.flags, 0o600)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+			return err
+		}
 	}
 	return do()
 }
