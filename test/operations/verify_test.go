@@ -5,12 +5,14 @@ package operations
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/cli/crosscheck"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -107,4 +109,18 @@ func TestVerifyFindsAValidatorThatDiffers(t *testing.T) {
 	s.awaitVoters(0, 1, 2)
 	s.refused("position 42 differs: v1, v2 against v3", "verify", "--cluster")
 	s.weir("verify", "--cluster", "--from", "43")
+}
+
+func TestVerifyFindsAValidatorThatStartsLate(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 2}) // so that neither can be spared to fetch its log again
+	stop := s.load()
+	s.awaitWrites(1500)
+	stop()
+	s.weir("retention", "--max-age", "30d", "--remember-ids", "forever")
+	s.must(s.Stop(s.context(), 1))
+	s.must(errors.Join(os.Remove(s.files(s.DataDir(1), "log-segment-*")[0]), os.Remove(s.files(s.DataDir(1), "log-first-*")[0])))
+	s.must(s.Restart(1))
+	s.await(1, "it starts late", func(status api.Status) bool { return status.Ready && status.FirstPosition > 1 })
+	s.refused("but v1 still holds the records from 1 on", "verify", "--cluster")
 }

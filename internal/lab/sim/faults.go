@@ -81,7 +81,10 @@ var faults = []fault{
 		disk.FailSyncs(true)
 		m.at(min(until, m.now+m.around(100*ms)), func() { disk.FailSyncs(false) })
 	})},
+	{"failing reads", each((*machine).failReads)},
+	{"failing reads everywhere", func(w *world, _ []*machine, until time.Duration) { each((*machine).failReads)(w, w.machines, until) }},
 
+	{"lost oldest file", destroying((*machine).loseOldestFile)},
 	{"flipped byte", destroying((*machine).flipByte)},
 	{"wipe", destroying((*machine).wipe)},
 	{"restore into an empty folder", destroying((*machine).restoreIntoEmpty)},

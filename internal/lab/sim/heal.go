@@ -223,6 +223,14 @@ func (w *world) healAll() {
 		return ""
 	})
 	w.awaitService(w.members)
+	w.await("no member starts past the trim point", func() string {
+		return firstObstacle(w.members(), func(p *process) string {
+			if first := p.node.Reader.First(); first > w.ledger.state.Cluster().GetTrim().GetPosition()+1 {
+				return fmt.Sprint("starts at position ", first)
+			}
+			return p.outOfPlace()
+		})
+	})
 	next := map[*process]uint64{}
 	w.await("every member gives the whole log", func() string {
 		return firstObstacle(w.members(), func(p *process) string {

@@ -12,7 +12,7 @@ const cachedBlocks = 1024
 // ReadAt keeps the drive busy for the blocks that are not in the page cache. It
 // does not wait itself, since its caller may hold a mutex that other tasks need.
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(data, offset)
+	n, err := f.p.readThroughSpell(f.File, data, offset)
 	if p, cold := f.p, f.cache(offset, n); cold > 0 {
 		p.reach("cold read")
 		d := &p.drive

@@ -67,7 +67,8 @@ type world struct {
 	// wholeCuts makes a cut take all of its victim's paths.
 	wholeCuts bool
 	// misled is set once every clock has been wrong for long enough to be believed.
-	misled bool
+	misled     bool
+	readSpells [maxMachines]readSpell
 
 	report Report
 }

@@ -37,6 +37,7 @@ var mustReach = []string{
 	"late command answered as before", "late command refused", "twin kept out", "twin let in", "new twin of an old release",
 	"trim by age beside a wrong clock", "dates went back", "trimmed the log",
 	"log with both formats", "compressed batch", "dated batch",
+	"failed read", "retiring this validator's Raft ID: its log has lost its oldest records, which it must copy again",
 	"data destroyed", "rollback with no local trace", "exit on a disk failure", "graceful stop",
 	"retiring this validator's Raft ID: a peer has seen it hold more than its folder does",
 	"retiring this validator's Raft ID: another copy of the folder was written over this one",

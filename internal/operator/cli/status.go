@@ -146,6 +146,8 @@ func (o *Overview) Print(w io.Writer) error {
 
 func (o *Overview) state() string {
 	switch {
+	case o.LogID == (api.LogID{}) && slices.ContainsFunc(o.Validators, func(v api.PeerStatus) bool { return v.Phase == api.PhaseRecovering }):
+		return "NO USABLE LOG: data folders hold what is left of one, so keep them; start every validator, or see `weir recover` and `weir restore`"
 	case o.LogID == (api.LogID{}):
 		return "NOT FOUNDED: start every validator, then run `weir found`"
 	case !o.Ready:

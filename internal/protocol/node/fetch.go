@@ -29,11 +29,30 @@ func (n *Node) newPlanner() *transfer.Planner {
 }
 
 func (n *Node) fetch(now time.Time) {
+	trim, _ := n.retention.TrimPoint()
 	n.transfers.Advance(now, transfer.Situation{
+		Trimmed: trim.Position, Votes: n.votes() && n.reachesBase(), Spared: func() bool { return n.spared(now) },
 		Index: n.index, Applied: n.applied.Index, Busy: n.recovery.held || n.peers.Self.RaftID == 0,
 		CannotReach: func(base record.Mark) bool {
 			return n.running() && !n.raft.Holds(base) && n.writer.Idle() ||
 				n.recovery.blockedAt != 0 && now.Sub(n.recovery.blockedSince) > repairPatience
 		},
 	})
+}
+
+// spared reports whether the cluster can do without this validator's vote, with no change of members under way.
+func (n *Node) spared(now time.Time) bool {
+	settled := n.State.Index() >= n.peers.Roster().GetIndex() && len(n.State.Cluster().GetConf().GetVotersOutgoing()) == 0
+	return settled && n.othersAreAMajority(now)
+}
+
+// othersAreAMajority counts only the voters that are current.
+func (n *Node) othersAreAMajority(now time.Time) bool {
+	roster, current := n.peers.Roster(), 0
+	for _, m := range roster.GetMembers() {
+		if status := n.peerStatus(now, m); m.Name != n.options.Name && status.Voter && status.Current {
+			current++
+		}
+	}
+	return current >= roster.Majority()
 }

@@ -43,8 +43,8 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 		return nil, nil
 	case names[0] != n.options.Name:
 		return nil, api.Errorf(api.Rejected, "only %s can found the log", names[0])
-	case n.log.Last().Index > 0:
-		return nil, api.Errorf(api.Rejected, "the data folder is not empty")
+	case n.recovery.remains:
+		return nil, notEmpty(n.options.Name)
 	case request.Lab != n.options.Lab:
 		return nil, api.Errorf(api.Rejected, "a log is founded as a lab if, and only if, its validators are configured as one")
 	case n.recovery.held || n.peers.Self.RaftID == 0:
@@ -58,8 +58,8 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 			if !n.peers.Reachable(n.options.Now(), p) {
 				return nil, hint.Errorf(api.CatchingUp, hint.Election, "waiting for %s to start", name)
 			}
-			if p.Pulse.LastIndex > 0 || len(p.Pulse.LogId) > 0 {
-				return nil, api.Errorf(api.Rejected, "the data folder of %s is not empty", name)
+			if p.Pulse.LastIndex > 0 || len(p.Pulse.LogId) > 0 || !p.In(api.PhaseEmpty) {
+				return nil, notEmpty(name)
 			}
 			id, f.Level = p.Pulse.RaftId, min(f.Level, p.Pulse.Reads())
 		}
@@ -71,4 +71,8 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 		}
 	}
 	return f, nil
+}
+
+func notEmpty(name string) error {
+	return api.Errorf(api.Rejected, "the data folder of %s is not empty: it holds a log, or what is left of one", name)
 }

@@ -61,7 +61,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(),
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Wanted(),
 		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),
-		IndexFull: n.upkeep.IndexFullFor(now), LogDamaged: n.upkeep.LogDamagedFor(now),
+		IndexFull: n.upkeep.IndexFullFor(now), LogDamaged: max(n.upkeep.LogDamagedFor(now), n.transfers.LackedStartFor(now)),
 		Links: n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),
 	}
 	matches := n.raft.Matches()
@@ -83,7 +83,7 @@ func (n *Node) unfit(now time.Time) bool {
 	nearlyFull := n.shortOfSpace() && n.votersWithRoom(now) > 0
 	indexUnfit := n.index != nil && (n.index.Damaged() || n.index.Full())
 	deaf := len(n.peers.Voters(now))+1 < n.peers.Roster().Majority()
-	return slow || nearlyFull || indexUnfit || deaf || n.upkeep.LogDamaged()
+	return slow || nearlyFull || indexUnfit || deaf || n.upkeep.LogDamaged() || n.transfers.LacksStart()
 }
 
 func (n *Node) votersWithRoom(now time.Time) (count int) {

@@ -61,6 +61,8 @@ func (n *Node) stopRaft() {
 func (n *Node) reportedPhase() api.Phase {
 	member := n.peers.Roster().Member(n.options.Name)
 	switch {
+	case n.State.Cluster() == nil && n.recovery.remains:
+		return api.PhaseRecovering
 	case n.State.Cluster() == nil:
 		return api.PhaseEmpty
 	case member == nil:

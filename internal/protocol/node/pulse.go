@@ -66,7 +66,7 @@ func (n *Node) pulse() *wire.Pulse {
 	last := n.log.Last()
 	trim, horizon := n.retention.TrimPoint()
 	pulse := &wire.Pulse{
-		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn, Term: n.writer.State().Term,
+		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn && !n.transfers.LacksStart(), Term: n.writer.State().Term,
 		CanLead: n.votes() && n.stopping.IsZero(), Unfit: !n.running() || n.candidacy.Unfit,
 		ReadsLevel: uint32(n.options.Reads),
 		Links:      uint32(n.progress.links),

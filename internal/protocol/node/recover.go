@@ -35,12 +35,14 @@ type recovery struct {
 	reading      bool
 	// held is set while something else is changing the folder.
 	held bool
+	// remains is set if the folder has no usable checkpoint, but holds what is left of a log.
+	remains bool
 }
 
 func (n *Node) loadState() error {
 	snapshot, err := state.Load(n.options.Disk)
 	if errors.Is(err, state.ErrNoCheckpoint) {
-		return nil // a peer will have one
+		return n.lookForRemains() // a peer will have one
 	}
 	if err != nil {
 		return err
@@ -48,6 +50,18 @@ func (n *Node) loadState() error {
 	index, err := n.openIndex(snapshot)
 	if err == nil {
 		n.install(snapshot, index)
+	}
+	return err
+}
+
+func (n *Node) lookForRemains() error {
+	aside, err := logstore.HoldsAside(n.options.Disk)
+	if err != nil {
+		return err
+	}
+	checkpoint, err := state.HoldsCheckpoint(n.options.Disk)
+	if n.recovery.remains = aside || checkpoint || n.log.Last().Index > 0; n.recovery.remains {
+		n.options.Log.Warn("the data folder has no usable checkpoint; it will fetch one from a peer")
 	}
 	return err
 }
@@ -99,10 +113,12 @@ func (n *Node) replaceState(snapshot state.Snapshot, done func(error)) {
 	})
 }
 
-// replaceLog drops the log, which ends before base or parts from the cluster's
-// by then. The state and the sealed IDs must reach base.
+// replaceLog drops the log, which ends before base, parts from the cluster's by then,
+// or has lost entries after it. The state and the sealed IDs must reach base.
 func (n *Node) replaceLog(base record.Mark) {
-	if n.recovery.blockedAt != 0 {
+	if base.Index < n.log.Base().Index {
+		n.retireKeeping("its log has lost its oldest records, which it must copy again", base.Index)
+	} else if n.recovery.blockedAt != 0 {
 		// It has acknowledged entries past the damage, which no peer can mend.
 		n.retireKeeping("its log is damaged below the others' trim point", n.applied.Index)
 	}

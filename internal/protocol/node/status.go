@@ -132,12 +132,16 @@ func (n *Node) obstacle(now time.Time) string {
 	switch {
 	case n.peers.Self.RaftID == 0:
 		return "it is saving a new identity; if this lasts, its disk is full or stalled"
+	case roster == nil && n.recovery.remains:
+		return "its checkpoint is damaged or missing, and it needs a peer that has one; with none, see `weir recover` and `weir restore`"
 	case roster == nil:
 		return "it has no log: start the other validators, and for a new cluster run `weir found` once"
 	case roster.Member(n.options.Name) == nil:
 		return "the cluster does not list it: run `weir validator add`, or shut it down"
 	case !n.running() && n.recovery.blockedAt != 0:
 		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.recovery.blockedAt)
+	case n.transfers.LacksStart():
+		return fmt.Sprintf("it has lost the records before position %d, and fetches its log again once the others can spare its vote", n.log.Base().Position+1)
 	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:
 		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case !n.running() && !n.reachesBase():

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
@@ -33,7 +34,9 @@ func (n *Node) keepUp(now time.Time) {
 		Applied: n.applied, NeededByPeers: n.applied.Index,
 	}
 	s.TrimPoint, s.Horizon = n.retention.TrimPoint()
-	s.MayDropAside = s.Running && n.votes() && n.raft.CaughtUp()
+	inPlace := n.votes() || n.reportedPhase() == api.PhaseReplica
+	// Files that were set aside may take the room that it needs to catch up.
+	s.MayDropAside = s.Running && (inPlace && n.raft.CaughtUp() || s.ShortOfSpace && n.othersAreAMajority(now))
 	if cluster := n.State.Cluster(); cluster != nil {
 		s.Stagger = n.stagger(cluster)
 		s.Turn = upkeep.TurnAt(n.options.TimeOfDay(), s.Stagger, len(cluster.Roster.Members), n.intactVoters(now)-cluster.Roster.Majority())

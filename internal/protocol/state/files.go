@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -151,4 +152,10 @@ func (s Snapshot) removeOtherPages(folder disk.FS) error {
 		current[pageFile(number, page.Version)] = true
 	}
 	return disk.RemoveMatching(folder, func(name string) bool { return strings.HasPrefix(name, pagePrefix) && !current[name] })
+}
+
+// HoldsCheckpoint reports whether the folder has a checkpoint's file, usable or not.
+func HoldsCheckpoint(folder disk.FS) (bool, error) {
+	names, err := folder.List()
+	return slices.Contains(names, checkpointFile), err
 }

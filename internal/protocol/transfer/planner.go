@@ -31,6 +31,7 @@ type Planner struct {
 	Repairs, Resets uint64
 
 	assembly state.Assembly
+	start    start
 	// unsealableThrough is the last position of any damaged entry that was found below the trim point.
 	unsealableThrough uint64
 }
@@ -44,11 +45,17 @@ type Situation struct {
 	Busy bool
 	// CannotReach reports that its log will never come to a mark by itself.
 	CannotReach func(record.Mark) bool
+	// Trimmed is the position of the newest committed trim that it knows of.
+	Trimmed uint64
+	// Votes is set if it takes part as a voter. Spared reports that the others are a sound majority without it.
+	Votes  bool
+	Spared func() bool
 }
 
 // Advance asks for the next thing that the validator lacks, if there is any.
 func (p *Planner) Advance(now time.Time, s Situation) {
 	p.Expire(now, p.Peers.RoundTrip())
+	p.watchStart(now, s)
 	if s.Busy || !p.TakeTurn(now) {
 		return
 	}
@@ -92,11 +99,11 @@ func (p *Planner) repairsTurn() bool {
 }
 
 // baseToReach is where the log must start: its own base, or the leader's if the
-// entries up to that can no longer be had.
+// entries up to that can no longer be had, or this log has lost some after it.
 func (p *Planner) baseToReach(now time.Time, s Situation) (base record.Mark, mustReset bool) {
 	if leader := p.leadingPeer(now); leader != nil {
 		theirs := leader.Pulse.Base.Value()
-		if theirs.Index > s.Applied && s.CannotReach(theirs) {
+		if theirs.Index > s.Applied && s.CannotReach(theirs) && p.mayStartAfter(now, theirs.Position) || p.mustCopyAgain(now, leader, s) {
 			return theirs, true
 		}
 	}

@@ -60,8 +60,8 @@ type Situation struct {
 	// Replaying is true while a replay waits for the disk, and Replacing while the
 	// state or the log is being replaced by a peer's.
 	Replaying, Replacing bool
-	// Running is true while Raft runs. MayDropAside is true once the validator votes and
-	// has caught up, so that files set aside at its start are of no more use.
+	// Running is true while Raft runs. MayDropAside is true once files that were set aside at
+	// a start are of no more use, or are in the way while a majority holds the log.
 	Running, MayDropAside bool
 	// Stalled is true while the log's writer is held up by the disk.
 	Stalled, ShortOfSpace bool

@@ -37,6 +37,7 @@ type Verdict struct {
 type validator struct {
 	name   string
 	client *client.Client
+	first  uint64 // by its status
 	// Of the latest read.
 	records []api.Record
 	err     error
@@ -55,6 +56,7 @@ func Run(ctx context.Context, cfg client.Config, from, through uint64, progress 
 	if err := c.meet(ctx, cfg); err != nil {
 		return Verdict{}, err
 	}
+	c.compareStarts(ctx)
 	c.First, c.Last = max(c.First, from), min(c.Last, cmp.Or(through, c.Last))
 	for next := c.First; next <= c.Last && len(c.validators) > 0 && len(c.Problems) < maxDifferences; {
 		progress.Set("comparing records", next, c.Last)
@@ -102,7 +104,7 @@ func (c *comparison) meet(ctx context.Context, cfg client.Config) error {
 		if err != nil {
 			return err
 		}
-		c.validators = append(c.validators, &validator{name: status.Validator, client: opened})
+		c.validators = append(c.validators, &validator{name: status.Validator, client: opened, first: status.FirstPosition})
 		c.First = max(c.First, status.FirstPosition)
 	}
 	for _, name := range slices.Sorted(maps.Keys(unseen)) {

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+func TestFailedReadsAtEveryStartCostNoVote(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+		w.write(leader, 60)
+		for range 10 {
+			for _, m := range w.machines {
+				m.kill()
+				m.failReads(w.now + time.Second)
+				m.start()
+			}
+			w.pass(2 * time.Second)
+		}
+	})
+}
+
+func (w *world) awaitWholeLogs() {
+	w.await("every member is current, from the first record on", func() string {
+		return firstObstacle(w.members(), func(p *process) string {
+			if first := p.node.Reader.First(); first != 1 {
+				return fmt.Sprint("starts at position ", first)
+			}
+			return p.outOfPlace()
+		})
+	})
+}
+
+func TestALostOldestFileIsFetchedAgain(t *testing.T) {
+	for _, also := range [][]string{nil, {"log-first-"}, {"log-first-", "ids-derived-0"}} {
+		t.Run(fmt.Sprint(also), func(t *testing.T) {
+			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+				w.write(leader, 100)
+				w.pass(6 * time.Second) // for a checkpoint
+				followers[0].loseOldest(also...)
+				followers[0].start()
+				w.awaitWholeLogs()
+			})
+		})
+	}
+}
+
+// Without the file that names the first segment, nothing in a folder shows the loss, as in one that an earlier release has opened.
+func TestTwoVotersThatLackTheStartFetchItInTurn(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.write(leader, 100)
+		w.pass(6 * time.Second)
+		leader.kill()
+		for _, m := range followers {
+			m.loseOldest("log-first-")
+			m.start()
+		}
+		w.pass(2 * time.Second)
+		leader.start()
+		w.awaitWholeLogs()
+	})
+}
+
+func TestAJoinerDoesNotCopyALateStartWhileAVoterIsAway(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		w.insist(&api.Command{SetRetention: &api.RetentionChange{MaxSeconds: new(int64(1e6)), RememberIDSeconds: new(int64(api.Forever))}})
+		w.write(leader, 100)
+		w.pass(6 * time.Second)
+		away, joiner := leader, followers[0]
+		away.kill()
+		joiner.wipe()
+		for _, m := range followers[1:] {
+			m.loseOldest("log-first-")
+			m.start()
+		}
+		joiner.start()
+		if w.pass(10 * time.Second); joiner.process.node.Reader.First() != 1 {
+			w.failf("the joiner starts at position %d", joiner.process.node.Reader.First())
+		}
+		away.start()
+		w.awaitWholeLogs()
+	})
+}
+
+func TestNothingIsFoundedOverWhatIsLeftOfALog(t *testing.T) {
+	for _, kept := range []string{"log-aside-0000000000000001", "state-checkpoint"} {
+		for holder := range 3 {
+			w := newWorld(newRandom(1), plan{validators: 3, latency: ms, grain: ms, syncDelay: ms, bytesPerSecond: 1 << 20, segmentBytes: 2 << 10}, storyWriter())
+			var refusal error
+			_, err := w.play(func() {
+				if _, err := w.machines[holder].drive.disk.Create(kept); err != nil {
+					w.failf("%v", err)
+				}
+				w.dial()
+				w.mend(w.machines)
+				w.pass(2 * time.Second)
+				founder := w.machines[0].process
+				founder.onLoop(func() {
+					founder.node.Found(api.Found{Lab: true}, func(_ api.CommandResult, err error) { refusal = err })
+				})
+				w.pass(time.Second)
+			})
+			if err != nil || !strings.Contains(fmt.Sprint(refusal), w.machines[holder].name+" is not empty") {
+				t.Errorf("with %s on %s, the founding gave %v, and the run %v", kept, w.machines[holder], refusal, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/peers"
+)
+
+// A log that has lost its oldest files looks like one that was trimmed. It starts past the
+// trim point, but so does every log of a cluster that was restored from a pruned backup. The
+// proof of a loss is therefore a voter that holds untrimmed records from before the start.
+
+// start is what the validator knows of where logs should start.
+type start struct {
+	// trimmed is the highest trim point of which this run has heard.
+	trimmed uint64
+	// lackingSince is zero unless a voter holds what this log lacks.
+	lackingSince time.Time
+}
+
+// LacksStart reports whether a voter holds untrimmed records from before the start of this log.
+func (p *Planner) LacksStart() bool { return !p.start.lackingSince.IsZero() }
+
+// LackedStartFor is how long that has been so.
+func (p *Planner) LackedStartFor(now time.Time) time.Duration {
+	return now.Sub(cmp.Or(p.start.lackingSince, now))
+}
+
+func (p *Planner) watchStart(now time.Time, s Situation) {
+	p.start.trimmed = max(p.start.trimmed, s.Trimmed)
+	if p.start.lackingSince = cmp.Or(p.start.lackingSince, now); !p.heldElsewhere(now, p.Log.Base().Position) {
+		p.start.lackingSince = time.Time{}
+	}
+}
+
+// holds reports whether a peer has the record at a position, and no trim is known to have reached that.
+func (p *Planner) holds(peer *peers.Peer, position uint64) bool {
+	return position > max(p.start.trimmed, peer.Pulse.Base.GetPosition()) && position <= peer.Pulse.Applied.GetPosition()
+}
+
+func (p *Planner) heldElsewhere(now time.Time, position uint64) bool {
+	return position > p.start.trimmed && slices.ContainsFunc(p.Peers.Voters(now), func(peer *peers.Peer) bool { return p.holds(peer, position) })
+}
+
+// mayStartAfter reports whether a log may do without the records through a position: they
+// are trimmed, or every voter has been heard, and none has them.
+func (p *Planner) mayStartAfter(now time.Time, position uint64) bool {
+	if position <= p.start.trimmed {
+		return true
+	}
+	for _, m := range p.Peers.Roster().Members {
+		if m.Voter != 0 && m.Name != p.Peers.Self.Name && !p.Peers.Reachable(now, p.Peers.Named(m.Name)) {
+			return false
+		}
+	}
+	return !p.heldElsewhere(now, position)
+}
+
+// mustCopyAgain reports whether to drop this log for the leader's, which starts earlier. A leader
+// knows of every trim once it has applied an entry of its own term.
+func (p *Planner) mustCopyAgain(now time.Time, leader *peers.Peer, s Situation) bool {
+	if !p.holds(leader, p.Log.Base().Position) || leader.Pulse.Applied.GetTerm() != leader.Pulse.Term {
+		return false
+	}
+	if !s.Votes {
+		return true
+	}
+	// That costs the vote, so voters that lack as much go in the order of their names.
+	goesFirst := func(peer *peers.Peer) bool {
+		return peer.Name < p.Peers.Self.Name && peer.In(api.PhaseFollower) && p.holds(leader, peer.Pulse.Base.GetPosition())
+	}
+	return s.Spared() && !slices.ContainsFunc(p.Peers.Voters(now), goesFirst)
+}
