@@ -13,7 +13,8 @@ type OwnLookup struct {
 	KeyVersion uint32 `json:"key_version,omitempty"`
 	// LaterFrom, if set, asks instead for the position and ID of the gateway's first write
 	// from that position on whose ID is a UUIDv7 above this one. A long search ends in
-	// NotFound with a FirstPosition, from which to ask again.
+	// NotFound with a FirstPosition, from which to ask again. An answer that is Trimmed
+	// names some later ID, not always the first, and the last position that it may have had.
 	LaterFrom uint64 `json:"later_from,omitempty"`
 }
 

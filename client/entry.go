@@ -30,6 +30,7 @@ type Entry struct {
 	NeverSent bool
 	// SkipIfTooLarge has Write leave the entry unknown, with the reason ProxyLimit, if a
 	// proxy will not take it even alone. Otherwise Write goes on trying it now and then.
+	// WriteOrdered ends at such an entry, since nothing may pass it.
 	SkipIfTooLarge bool
 	// OnCommit, if set, is called as soon as Result and Epoch say that the entry has
 	// committed, which may be long before the call returns. It must not block, and

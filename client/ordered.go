@@ -39,6 +39,8 @@ type orderedCall struct {
 	log     api.LogID
 	epoch   uint64
 	patient bool
+	// blocked means that a proxy has turned down the first waiting entry alone, and that is not to be tried again.
+	blocked bool
 
 	// waiting is the entries from the first that has not committed.
 	waiting    []outgoing
@@ -118,7 +120,7 @@ func (c *orderedCall) run(ctx context.Context) error {
 		if len(c.waiting) == 0 {
 			return err
 		}
-		if c.waiting[0].invalid() {
+		if c.waiting[0].invalid() || c.blocked {
 			refuseAll(c.waiting[1:], outOfOrder)
 			return err
 		}
@@ -147,6 +149,7 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 		if err = r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
 			behind = outOfOrder
 		}
+		c.blocked = len(r.group) == 1 && r.group[0].SkipIfTooLarge && r.results[0].Reason == ProxyLimit
 		if n < len(r.group) || err != nil {
 			break
 		}

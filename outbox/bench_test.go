@@ -31,7 +31,7 @@ import (
 var (
 	transfers = flag.Int64("transfers", 1_000_000, "how many the benchmarks put")
 	callers   = flag.Int("callers", 128, "how many put at once")
-	inOrder   = flag.Bool("ordered", false, "whether the benchmarks run the outbox with --ordered")
+	inOrder   = flag.Bool("ordered", true, "whether the benchmarks run the outbox with --ordered")
 	watch     = flag.Duration("watch", 10*time.Second, "how long to measure each drain")
 )
 

@@ -48,6 +48,9 @@ func (f *folder) create(cfg *Config) error {
 	if err != nil {
 		return err
 	}
+	if err := s.do((*tx).raiseFloor); err != nil { // no ID from before now can be this folder's
+		return errors.Join(err, s.close())
+	}
 	return cmp.Or(f.complete(s, cfg.Dir, false, false), s.close())
 }
 

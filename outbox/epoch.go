@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,9 @@ func (r *recovery) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.revise(ctx, (*tx).undoneRows, asSent); err != nil { // this log may be from another backup
+		return err
+	}
 	if err := r.revise(ctx, func(t *tx, after api.ID) []row { return t.committedPast(kept, after, stepRows) }, r.judge); err != nil {
 		return err
 	}
@@ -69,6 +73,18 @@ func (r *recovery) run(ctx context.Context) error {
 	held := r.store.summary()
 	r.cfg.Log.Warn("the log has been restored or recovered", "epoch", r.epoch, "kept_through", kept, "waiting", held.Waiting, "lost", held.Lost)
 	return nil
+}
+
+func (t *tx) undoneRows(after api.ID) []row {
+	return t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 }, func(r record) bool { return r.exposure() == undone })
+}
+
+func asSent(_ context.Context, old []row) ([]row, error) {
+	next := slices.Clone(old)
+	for i := range next {
+		next[i].exposure = sent
+	}
+	return next, nil
 }
 
 func (r *recovery) keptSince(ctx context.Context, epoch uint64) (kept uint64, err error) {
@@ -142,6 +158,8 @@ func (r *recovery) lookUp(ctx context.Context, old row, next *row) error {
 	case client.HasReason(err, api.NotFound):
 		if old.State == TooOld { // the merchant may have put it under a new reference since
 			*next = old
+		} else if old.exposure != unsent {
+			next.exposure = undone
 		}
 	case client.HasReason(err, api.TooOld):
 		if old.State != Lost {
@@ -154,6 +172,7 @@ func (r *recovery) lookUp(ctx context.Context, old row, next *row) error {
 		*next = old
 	default:
 		next.State, next.Position, next.Epoch, next.CommittedAt = Committed, record.Position, r.epoch, time.Now().UTC()
+		next.exposure = sent
 	}
 	return nil
 }

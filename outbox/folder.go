@@ -128,11 +128,7 @@ func (f *folder) complete(s *store, dir string, stamped, used bool) error {
 	if err != nil {
 		return err
 	}
-	place, err := placeOf(dir)
-	if err != nil {
-		return err
-	}
-	if err := s.do(func(t *tx) { t.noteStart(born, place) }); err != nil || used {
+	if err := s.do(func(t *tx) { t.noteStart(born) }); err != nil || used {
 		return err
 	}
 	return markUsed(dir, true)

@@ -127,6 +127,8 @@ const (
 	// other two it is, and after a crash it counts as sent.
 	claimed
 	sent
+	// undone has been sent, but a restore has undone that, and it has not left in the present epoch.
+	undone
 )
 
 // rowOverhead is what a transfer counts toward the limit, beside its payload and twice its reference.
@@ -160,13 +162,14 @@ const (
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld}
 
-func (r record) id() api.ID        { return api.ID(r) }
-func (r record) state() State      { return codedStates[r[16]] }
-func (r record) payloadBytes() int { return int(binary.BigEndian.Uint32(r[18:])) }
-func (r record) journal() uint32   { return binary.BigEndian.Uint32(r[22:]) }
-func (r record) position() uint64  { return binary.BigEndian.Uint64(r[46:]) }
-func (r record) size() int         { return referenceAt + int(r[referenceAt-1]) }
-func (r record) reference() []byte { return r[referenceAt:r.size()] }
+func (r record) id() api.ID         { return api.ID(r) }
+func (r record) state() State       { return codedStates[r[16]] }
+func (r record) exposure() exposure { return exposure(r[17] &^ renewedBit) }
+func (r record) payloadBytes() int  { return int(binary.BigEndian.Uint32(r[18:])) }
+func (r record) journal() uint32    { return binary.BigEndian.Uint32(r[22:]) }
+func (r record) position() uint64   { return binary.BigEndian.Uint64(r[46:]) }
+func (r record) size() int          { return referenceAt + int(r[referenceAt-1]) }
+func (r record) reference() []byte  { return r[referenceAt:r.size()] }
 
 func (r record) acceptedAt() time.Time { return r.timeAt(30) }
 
@@ -198,7 +201,7 @@ func (r record) row() row {
 		digest:       digest(r[headBytes:]),
 		payloadBytes: r.payloadBytes(),
 		payloadAt:    place{r.journal(), binary.BigEndian.Uint32(r[26:])},
-		exposure:     exposure(r[17] &^ renewedBit),
+		exposure:     r.exposure(),
 		renewed:      r[17]&renewedBit != 0,
 	}
 	if decoded.State == Committed {

@@ -1,16 +1,23 @@
 package outbox
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
 
-// stalledAfter is how long transfers may wait with none committing before that is a problem.
-const stalledAfter = time.Minute
+const (
+	// stalledAfter is how long transfers may wait with none committing before that is a problem.
+	stalledAfter = time.Minute
+	// checkSlowAfter is the same for the check of the folder at a start.
+	checkSlowAfter = 5 * time.Second
+)
 
 // health is what keeps the sender from making progress. It logs each problem once.
 type health struct {
@@ -20,6 +27,7 @@ type health struct {
 	progressAt time.Time
 	noContact  error // from the last question to the cluster
 	rejection  error // of a write, since the last commit
+	heldBack   error // why the latest pass could not begin
 	// oversize is the first transfer that a proxy has turned down in the latest pass that met one.
 	oversize row
 }
@@ -41,6 +49,16 @@ func (h *health) noteContact(err error) {
 		h.log.Warn("cannot reach the log; transfers will wait here", "error", err)
 	}
 	h.noContact = err
+}
+
+// noteHeldBack takes nil once the log has answered all that must be asked before sending.
+func (h *health) noteHeldBack(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err != nil && h.heldBack == nil {
+		h.log.Warn("the log has not answered what the outbox must ask before it sends; transfers will wait here", "error", err)
+	}
+	h.heldBack = err
 }
 
 func (h *health) noteRejection(err error) {
@@ -74,12 +92,25 @@ func (h *health) problem(held *summary, attempts client.Stats) error {
 	switch {
 	case h.rejection != nil && held.Waiting > 0:
 		return fmt.Errorf("the cluster rejects this gateway's writes: %w", h.rejection)
+	case disowns(h.heldBack), client.HasReason(h.heldBack, api.RetiredKey):
+		return fmt.Errorf("the cluster rejects this gateway's key: %w", h.heldBack)
+	case held.unsure() != nil && (h.heldBack != nil || time.Since(h.progressAt) > checkSlowAfter):
+		return fmt.Errorf("nothing is sent until a validator has shown, through /v1/lookup/own, that this folder is no old copy: %w", h.uncheckedBecause())
 	case h.noContact != nil:
 		return fmt.Errorf("cannot reach the log: %w", h.noContact)
+	case h.heldBack != nil:
+		return fmt.Errorf("cannot reach the log: %w", h.heldBack)
 	case held.Waiting > 0 && !later(held.Oldest, h.oversize.ID):
 		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size", h.oversize.Reference, h.oversize.payloadBytes)
 	case stalled > stalledAfter:
 		return fmt.Errorf("nothing has committed for %s; the last setback was %q %s", stalled.Round(time.Second), attempts.LastSetback.Reason, attempts.LastSetback.Message)
 	}
 	return nil
+}
+
+func (h *health) uncheckedBecause() error {
+	if err := cmp.Or(h.heldBack, h.noContact); err != nil {
+		return fmt.Errorf("cannot reach the log: %w", err)
+	}
+	return errors.New("the search of the log has not ended yet")
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,9 +22,19 @@ func (s *shop) restartOn(disk *memdisk.Disk) {
 	s.open()
 }
 
+// awaitCheck returns once the log has vouched for the folder.
+func (s *shop) awaitCheck() {
+	waitFor(s.t, "the check of the folder", func() bool {
+		_, err := s.Get("unknown")
+		return client.HasReason(err, api.NotFound)
+	})
+}
+
+var copies = map[string]func(*memdisk.Disk) *memdisk.Disk{"of its files": (*memdisk.Disk).Copy, "of its disk": (*memdisk.Disk).Clone}
+
 func TestAnOldCopyOfTheFolderPaysNothingTwice(t *testing.T) {
 	t.Parallel()
-	for name, copyOf := range map[string]func(*memdisk.Disk) *memdisk.Disk{"of its files": (*memdisk.Disk).Copy, "of its disk": (*memdisk.Disk).Clone} {
+	for name, copyOf := range copies {
 		t.Run(name, func(t *testing.T) {
 			disk, old := memdisk.New(), memdisk.New()
 			s := newShop(t, outbox.Config{}.On(disk))
@@ -71,6 +82,7 @@ func TestAnEmptyOrMissingFolderDoesNotOpen(t *testing.T) {
 func TestAnOldCopyFindsTheIDsThatWereRenewedSince(t *testing.T) {
 	disk, old := memdisk.New(), memdisk.New()
 	s := newShop(t, outbox.Config{}.On(disk))
+	s.awaitCheck()
 	s.log.SetDown(true)
 	s.put("a")
 	must(t, s.Still(func() { old = disk.Clone() }))
@@ -91,6 +103,7 @@ func TestAnOldCopyFindsTheIDsThatWereRenewedSince(t *testing.T) {
 func TestACopyCannotCancelWhatTheOriginalMayHaveSent(t *testing.T) {
 	disk, old := memdisk.New(), memdisk.New()
 	s := newShop(t, outbox.Config{}.On(disk))
+	s.awaitCheck()
 	s.log.SetDown(true)
 	s.put("a")
 	must(t, s.Still(func() { old = disk.Copy() }))
@@ -103,18 +116,100 @@ func TestACopyCannotCancelWhatTheOriginalMayHaveSent(t *testing.T) {
 	s.wantLog("a")
 }
 
-func TestACopyCallsNoReferenceUnknownUntilTheLogHasVouchedForIt(t *testing.T) {
-	disk := memdisk.New()
-	s := newShop(t, outbox.Config{}.On(disk))
+func TestNoStartCallsAReferenceUnknownUntilTheLogHasVouchedForIt(t *testing.T) {
+	t.Parallel()
+	for name, copyOf := range copies {
+		t.Run(name, func(t *testing.T) {
+			disk := memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("a")
+			must(t, s.Close())
+			s.log.SetDown(true)
+			s.restartOn(copyOf(disk))
+			wantRefusal(t, outbox.Forgot)(s.Get("b"))
+			wantRefusal(t, outbox.Forgot)(s.Cancel("b"))
+			s.log.SetDown(false)
+			s.commit("c")
+			wantRefusal(t, api.NotFound)(s.Cancel("b"))
+		})
+	}
+}
+
+func TestASnapshotDoubtsWhatItsOriginalHasSentSince(t *testing.T) {
+	t.Parallel()
+	for _, checked := range []bool{true, false} {
+		t.Run(fmt.Sprint("checked=", checked), func(t *testing.T) {
+			disk, old := memdisk.New(), memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.awaitCheck()
+			if s.log.SetDown(true); !checked {
+				s.restartOn(disk)
+			}
+			s.put("a")
+			must(t, s.Close())
+			old = disk.Clone()
+			s.log.SetDown(false)
+			s.open()
+			s.drain()
+
+			s.log.HideLater()
+			s.forgetAll()
+			if s.restartOn(old); !checked {
+				waitFor(t, "the notice", func() bool { return s.Status().Forgot })
+				must(t, old.Remove("OUTDATED"))
+			}
+			if s.drain(); len(s.log.Payloads()) != 1 {
+				t.Errorf("the log holds %q", s.log.Payloads())
+			}
+		})
+	}
+}
+
+// beside opens a second outbox of the same gateway.
+func (s *shop) beside() *shop {
+	other := &shop{t: s.t, log: s.log, cfg: s.cfg.On(memdisk.New())}
+	other.cfg.Dir = s.t.TempDir()
+	must(s.t, other.cfg.Create())
+	other.open()
+	s.t.Cleanup(func() { _ = other.Close() })
+	return other
+}
+
+func TestAnotherWriterHidesNoOldCopy(t *testing.T) {
+	t.Parallel()
+	for name, hide := range map[string]func(s *shop){
+		"by its many IDs": func(s *shop) { other := s.beside(); other.putMany(1100); other.drain(); s.commit("b") },
+		"under a trim":    func(s *shop) { s.commit("b"); s.beside().commit("other"); s.log.HideLater() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk, old := memdisk.New(), memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("a")
+			must(t, s.Still(func() { old = disk.Clone() }))
+			hide(s)
+			paid := len(s.log.Payloads())
+			s.log.SetDown(true)
+			s.restartOn(old)
+			s.put("b")
+			s.log.SetDown(false)
+			if waitFor(t, "a verdict", func() bool { return s.Status().Forgot || s.Status().Waiting == 0 }); len(s.log.Payloads()) != paid {
+				t.Error("it has paid twice")
+			}
+		})
+	}
+}
+
+func TestWhatOthersWroteWhileAnOutboxRanOrBeforeItWasMadeMayBeTrimmed(t *testing.T) {
+	s := newShop(t, outbox.Config{}.On(memdisk.New()))
 	s.commit("a")
+	s.log.HideLater()
+	time.Sleep(2 * time.Millisecond) // IDs are dated to the millisecond
+	s.beside().commit("b")
+	s.log.HideLater()
+	time.Sleep(2 * time.Millisecond)
 	must(t, s.Close())
-	s.log.SetDown(true)
-	s.restartOn(disk.Copy())
-	wantRefusal(t, outbox.Forgot)(s.Get("b"))
-	wantRefusal(t, outbox.Forgot)(s.Cancel("b"))
-	s.log.SetDown(false)
+	s.open()
 	s.commit("c")
-	wantRefusal(t, api.NotFound)(s.Cancel("b"))
 }
 
 func TestAMovedFolderGoesOnBesideAnotherOutboxOfItsGateway(t *testing.T) {
@@ -122,33 +217,52 @@ func TestAMovedFolderGoesOnBesideAnotherOutboxOfItsGateway(t *testing.T) {
 	s := newShop(t, outbox.Config{}.On(disk))
 	s.commit("a")
 	must(t, s.Close())
-	other := shop{t: t, log: s.log, cfg: s.cfg.On(memdisk.New())}
-	other.cfg.Dir = t.TempDir()
-	must(t, other.cfg.Create())
-	other.open()
-	defer other.Close()
-	other.commit("b", "c")
+	s.beside().commit("b", "c")
 	s.restartOn(disk.Copy())
 	s.commit("d")
 }
 
-// lookupsBlocked is a log behind a proxy that passes no lookup.
-type lookupsBlocked struct{ client.Transport }
-
-func (lookupsBlocked) LookupOwn(context.Context, api.OwnLookup) (api.Record, uint64, error) {
-	return api.Record{}, 0, fmt.Errorf("%w: 403 Forbidden", client.ErrUnreachable)
+// lookupsFail is a log whose lookups get no complete answer while a switch is set.
+type lookupsFail struct {
+	client.Transport
+	failing *atomic.Bool
+	with    error
 }
 
-func TestAProxyThatPassesNoLookupHoldsOnlyACopy(t *testing.T) {
-	disk := memdisk.New()
-	s := newShop(t, outbox.Config{}.On(disk))
-	s.commit("a")
-	s.cfg.Cluster = client.Config{Transports: []client.Transport{lookupsBlocked{s.cfg.Cluster.Transports[0]}}, Timeout: 20 * time.Millisecond}
-	s.restartOn(disk)
-	s.commit("b")
-	must(t, s.Close())
-	s.restartOn(disk.Copy())
-	s.put("c")
-	waitFor(t, "the problem", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), "403") })
-	s.wantLog("a", "b")
+func (l lookupsFail) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	if l.failing.Load() {
+		return api.Record{}, 0, l.with
+	}
+	return l.Transport.LookupOwn(ctx, request)
+}
+
+func TestNothingIsSentUntilAValidatorHasAnswered(t *testing.T) {
+	t.Parallel()
+	for said, failure := range map[string]error{
+		"403":      fmt.Errorf("%w: 403 Forbidden", client.ErrUnreachable),
+		"deadline": context.DeadlineExceeded,
+		"no such":  api.Errorf(api.UnknownGateway, "no such gateway"),
+		"forged":   api.Errorf(api.BadSignature, "forged"),
+		"too old":  api.Errorf(api.UpgradeNeeded, "too old"),
+	} {
+		t.Run(said, func(t *testing.T) {
+			var failing atomic.Bool
+			disk, old := memdisk.New(), memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("a")
+			must(t, s.Still(func() { old = disk.Clone() }))
+			s.commit("b")
+			failing.Store(true)
+			s.cfg.Cluster = client.Config{Transports: []client.Transport{lookupsFail{s.cfg.Cluster.Transports[0], &failing, failure}}, Timeout: 20 * time.Millisecond}
+			s.restartOn(old)
+			s.put("b")
+			waitFor(t, "the problem", func() bool {
+				return strings.Contains(fmt.Sprint(s.Status().Problems), said) || s.Status().Waiting == 0
+			})
+			failing.Store(false)
+			if waitFor(t, "a verdict", func() bool { return s.Status().Forgot || s.Status().Waiting == 0 }); len(s.log.Payloads()) != 2 {
+				t.Errorf("the log holds %q", s.log.Payloads())
+			}
+		})
+	}
 }

@@ -40,7 +40,7 @@ func openStore(f *folder, cfg *Config, mayBeNew bool, onSettled func([]string)) 
 		err = s.checkpointNow()
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.closeFiles())
+		return nil, errors.Join(withAdvice(err), s.closeFiles())
 	}
 	s.checkpointWanted = s.indexable() > s.references.indexed || slices.ContainsFunc(s.references.indexes, (*refindex.Index).Damaged)
 	s.start()

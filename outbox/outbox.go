@@ -48,8 +48,9 @@ type Config struct {
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
 	Cluster client.Config
 	Key     client.Key
-	// Ordered makes transfers commit in the order in which they were accepted.
-	Ordered bool
+	// Unordered lets transfers commit in another order than that in which they were accepted. One
+	// that is overtaken may then end TooOld, if the outbox stays down for longer than the log's retention.
+	Unordered bool
 
 	// MaxBytes limits all that the outbox holds: payloads, and about 200 bytes for
 	// each reference. Past it, Put refuses.
@@ -119,6 +120,7 @@ func Open(cfg Config) (*Outbox, error) {
 		go func() { o.running.Wait(); close(ended) }()
 		select {
 		case <-ended:
+			_ = o.store.do((*tx).raiseFloor) // closing the store says if it has failed
 		case <-o.store.stalled:
 		}
 		return cmp.Or(o.closeStore(), o.sender.client.Close())
@@ -184,7 +186,7 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 			if err := o.checkRoom(&t.summary, int64(len(payload))); err != nil {
 				return old, err
 			}
-			next.ID, next.renewed, next.AcceptedAt, next.exposure, revived = old.ID, old.renewed, old.AcceptedAt, sent, true
+			next.ID, next.renewed, next.AcceptedAt, next.exposure, revived = old.ID, old.renewed, old.AcceptedAt, old.exposure, true
 		default:
 			return old, nil
 		}
@@ -207,7 +209,14 @@ func (o *Outbox) admit(t *tx, r *row) error {
 
 // Get returns a transfer's present state, or api.NotFound.
 func (o *Outbox) Get(reference string) (Transfer, error) {
-	return o.askOf(reference, func(_ *tx, r row) (row, error) { return r, nil })
+	get := func() (Transfer, error) { return o.askOf(reference, func(_ *tx, r row) (row, error) { return r, nil }) }
+	early := o.sender.firstAsking.Err() == nil
+	transfer, err := get()
+	if early && client.HasReason(err, Forgot) {
+		<-o.sender.firstAsking.Done()
+		return get()
+	}
+	return transfer, err
 }
 
 // Wait is Get, once the transfer has stopped waiting. If ctx ends first, it returns
@@ -233,6 +242,9 @@ func (o *Outbox) Wait(ctx context.Context, reference string) (Transfer, error) {
 // in the log or may yet be, the error is AlreadySent. An api.NotFound is final too:
 // the reference is barred, since its Put may still be on the way.
 func (o *Outbox) Cancel(reference string) (Transfer, error) {
+	if o.sender.firstAsking.Err() == nil {
+		_, _ = o.Get(reference) // which waits for the log if the reference is unknown
+	}
 	if err := o.barIfUnknown(reference); err != nil {
 		return Transfer{}, err
 	}

@@ -282,7 +282,7 @@ func TestWhatARestoreLostIsSentAgain(t *testing.T) {
 }
 
 func TestOrderSurvivesRefusalsCancellingAndARestore(t *testing.T) {
-	s := newShop(t, outbox.Config{Ordered: true, CheckEvery: time.Hour})
+	s := newShop(t, outbox.Config{CheckEvery: time.Hour})
 	attempts := 0
 	s.log.Judge(func(w api.Write) (result api.Result) {
 		if attempts++; string(w.Payload) == "taken" {
@@ -379,7 +379,7 @@ func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
 	if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(time.Hour), Lost: true}); err != nil || pruned != 3 {
 		t.Fatalf("pruned %d, %v", pruned, err)
 	}
-	wantRefusal(t, api.NotFound)(s.Get(references[0]))
+	wantRefusal(t, outbox.Forgot)(s.Get(references[0])) // as for any unknown reference, until the log has been asked
 	first, err := s.List(outbox.Waiting, api.ID{})
 	must(t, err)
 	rest, err := s.List(outbox.Waiting, first[len(first)-1].ID)
@@ -390,6 +390,7 @@ func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
 	s.log.SetDown(false)
 	s.drain()
 	s.wantLog(append([]string{"kept"}, references[3:]...)...)
+	wantRefusal(t, api.NotFound)(s.Get(references[0]))
 }
 
 func TestAFullOutboxRefusesOnlyWhatIsNew(t *testing.T) {

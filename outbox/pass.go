@@ -35,7 +35,11 @@ const claimSeconds = 4
 type claim struct {
 	client.Entry
 	row row
+	// before is the exposure that it gets back if it has surely not committed.
+	before exposure
 }
+
+func (c *claim) tooLarge() bool { return c.Result.Reason == client.ProxyLimit }
 
 // call is one call of the client, and how it ended.
 type call struct {
@@ -53,8 +57,8 @@ type pass struct {
 	lastEnd chan error
 	// ending is set to take no more claims, so that the next pass can go back for some.
 	ending bool
-	// renewing is set once an ID has been too old, and skipped once a transfer has been too large for a proxy.
-	renewing, skipped bool
+	// skipped is set once a transfer has been too large for a proxy.
+	skipped bool
 
 	mu      sync.Mutex
 	commits []*claim // not yet stored
@@ -77,16 +81,21 @@ func (p *pass) run(ctx context.Context) (failure error) {
 			c := <-p.ended
 			ended = append(ended, c)
 			if slices.ContainsFunc(c.claims, (*claim).tooOld) {
-				p.renewing, p.ending = true, true
+				p.amidTooOld, p.ending = true, true
 			}
 			switch {
 			case c.err == nil, ctx.Err() != nil:
 			case client.HasReason(c.err, api.TooOld): // stopping would put the other calls' transfers in doubt
 			case client.HasReason(c.err, client.ProxyLimit):
-				if !p.skipped {
-					p.health.noteOversize(c.claims[slices.IndexFunc(c.claims, func(c *claim) bool { return !c.Committed() })].row)
+				// A call that follows in order ends with the same error.
+				if i := slices.IndexFunc(c.claims, (*claim).tooLarge); i >= 0 && !p.skipped {
+					p.health.noteOversize(c.claims[i].row)
+					p.skipped = true
 				}
-				p.skipped = true
+				if !p.cfg.Unordered { // nothing may pass it
+					stop()
+					failure = c.err
+				}
 			case errors.As(c.err, new(*client.EpochError)), client.HasReason(c.err, api.Conflict):
 				stop()
 			default:
@@ -136,13 +145,13 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	}
 	if len(commits) > 0 {
 		p.health.noteCommit()
-		p.amidTooOld = false
+		p.amidTooOld = p.amidTooOld && (p.ending || commits[len(commits)-1].row.renewed)
 	}
 	limits := p.window()
 	known := p.store.summary().Disorder
 	err = p.store.do(func(t *tx) {
 		for _, c := range commits {
-			if t.recordCommit(c); p.cfg.Ordered && c.Result.Duplicate && c.row.State == Committed {
+			if t.recordCommit(c); !p.cfg.Unordered && c.Result.Duplicate && c.row.State == Committed {
 				t.checkOrder(&c.row)
 			}
 		}
@@ -169,12 +178,12 @@ func (p *pass) mayClaim(ctx context.Context) bool {
 }
 
 func (p *pass) window() window {
-	if p.health.rejected() || p.cfg.Ordered && p.amidTooOld { // each of which ends an ordered call
+	if p.health.rejected() || !p.cfg.Unordered && p.amidTooOld { // each of which ends an ordered call
 		return probeWindow
 	}
-	w := unorderedWindow
-	if p.cfg.Ordered {
-		w = orderedWindow
+	w := orderedWindow
+	if p.cfg.Unordered {
+		w = unorderedWindow
 	}
 	if pace := p.gateway.Stats().Pace; pace > 0 {
 		w.writes = int(min(pace*claimSeconds/float64(w.calls)+1, float64(w.writes)))
@@ -196,10 +205,11 @@ func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 		if p.after, bytes = old.ID, bytes+old.payloadBytes; payload == nil {
 			continue
 		}
-		c := &claim{row: old, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
-		c.NeverSent, c.InDoubt = old.exposure == unsent, old.exposure != unsent
+		c := &claim{row: old, before: old.exposure, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
+		c.NeverSent = old.exposure == unsent || old.exposure == undone
+		c.InDoubt = !c.NeverSent
 		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
-		if c.row.exposure = sent; c.NeverSent {
+		if c.row.exposure = sent; old.exposure == unsent {
 			c.row.exposure = claimed
 		}
 		t.replace(old, c.row)
@@ -218,7 +228,7 @@ func (p *pass) send(ctx context.Context, claims []*claim) {
 	p.calls++
 	go func() {
 		var err error
-		if !p.cfg.Ordered {
+		if p.cfg.Unordered {
 			err = p.gateway.Write(ctx, entries...)
 		} else if err = <-previous; err == nil {
 			err = p.gateway.WriteOrdered(ctx, entries...)
@@ -261,12 +271,12 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		next.State, next.payloadBytes = Cancelled, 0
 	case c.tooOld() && c.InDoubt:
 		p.cfg.Log.Error("a transfer may have committed so long ago that the log has forgotten it", "reference", next.Reference, "id", c.ID)
-		next.State, next.exposure, p.amidTooOld = TooOld, sent, true
+		next.State, next.exposure = TooOld, sent
 	case c.InDoubt || c.Committed():
 		next.exposure = sent
 	default:
-		// Those that an order has held back would each be found too old in their turn.
-		next.exposure, next.renewed = unsent, next.renewed || c.tooOld() || p.cfg.Ordered && p.renewing
+		// Only an ID that the log has barred is renewed, since an old copy of the folder would send any other.
+		next.exposure, next.renewed = c.before, next.renewed || c.tooOld()
 	}
 	t.replace(c.row, next)
 }

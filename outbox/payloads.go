@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/outbox/internal/twin"
 )
@@ -20,44 +21,82 @@ func (t *tx) keep(r *row, payload []byte) {
 func (t *tx) payloadsAt() uint32 { return uint32(t.store.journal.Size()) + twin.HeadBytes }
 
 // payload returns a waiting row's. If that is damaged, it makes the row Lost and returns nil.
+// A payload that could not be read stays where it is, for retryUnread.
 func (t *tx) payload(r row) []byte {
-	payload := make([]byte, r.payloadBytes)
+	payload, unreadable := t.read(r)
+	if reader := &t.store.reader; unreadable && reader.badJournal != r.payloadAt.journal {
+		lasts, err := disk.Lasts(t.store.folder, func() (bool, error) {
+			payload, unreadable = t.read(r)
+			return unreadable, t.err
+		})
+		if t.fail(err); lasts {
+			reader.badJournal = r.payloadAt.journal
+		}
+		t.store.progress.Add(1) // the wait was no hang
+	}
+	if payload != nil || t.err != nil {
+		return payload
+	}
+	next, what := r.in(Lost), "a payload cannot be read, so its transfer is lost until it can be, or is put again"
+	if !unreadable {
+		next.payloadBytes, what = 0, "a payload is damaged, so its transfer is lost until it is put again"
+	}
+	t.store.log.Error(what, "reference", r.Reference, "id", r.ID, "file", twin.Names(journalName(r.payloadAt.journal))[0])
+	t.replace(r, next)
+	return nil
+}
+
+// read returns a row's payload if that is intact, and otherwise whether a bad sector may be the cause.
+func (t *tx) read(r row) (payload []byte, unreadable bool) {
+	payload = make([]byte, r.payloadBytes)
 	if at := r.payloadAt; at.journal == t.store.journalNumber && at.offset >= t.payloadsAt() {
 		copy(payload, t.payloads[at.offset-t.payloadsAt():])
 	} else {
-		t.fail(t.store.reader.read(t.store.folder, at, payload))
+		var err error
+		unreadable, err = t.store.reader.read(t.store.folder, at, payload)
+		t.fail(err)
 	}
-	if t.err != nil {
-		return nil
+	if t.err != nil || digestOf(payload) != r.digest {
+		return nil, unreadable
 	}
-	if digestOf(payload) != r.digest {
-		t.store.log.Error("a payload is damaged, so its transfer is lost until it is put again",
-			"reference", r.Reference, "id", r.ID, "file", twin.Names(journalName(r.payloadAt.journal))[0])
-		next := r.in(Lost)
-		next.payloadBytes = 0
-		t.replace(r, next)
-		return nil
+	return payload, false
+}
+
+// retryUnread makes Lost rows wait again if their payloads can now be read. It
+// stops at the first that cannot, and returns the ID after which to go on.
+func (t *tx) retryUnread(after api.ID) (next api.ID, revived bool) {
+	rows := t.search(after, stepRows, func(b *book) bool { return b.Lost > 0 && len(b.Payloads) > 0 },
+		func(r record) bool { return r.state() == Lost && r.payloadBytes() > 0 })
+	for _, r := range rows {
+		next = r.ID
+		if _, unreadable := t.read(r); unreadable || t.err != nil {
+			break
+		}
+		t.replace(r, r.in(Waiting)) // if it is damaged after all, its turn will show that
+		revived = true
 	}
-	return payload
+	return next, revived
 }
 
 // payloadReader keeps the last journal that it read open.
 type payloadReader struct {
 	journal uint32
 	file    disk.File
+	// badJournal is the last in which a bad sector has outlasted a wait, so that each further one need not.
+	badJournal uint32
 }
 
 // read leaves zeros for what is missing.
-func (p *payloadReader) read(folder disk.FS, at place, payload []byte) error {
+func (p *payloadReader) read(folder disk.FS, at place, payload []byte) (unreadable bool, err error) {
 	if p.file == nil || p.journal != at.journal {
 		if err := p.close(); err != nil {
-			return err
+			return false, err
 		}
 		file, err := folder.Open(twin.Names(journalName(at.journal))[0])
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+			return false, nil
 		} else if err != nil {
-			return err
+			return false, err
 		}
 		p.journal, p.file = at.journal, file
 	}

@@ -95,7 +95,7 @@ func copyFiles(from, to disk.FS) error {
 }
 
 func (d *doomed) serve(cfg outbox.Config, key client.Key) error {
-	cfg.Dir, cfg.Key, cfg.Cluster.Endpoints, cfg.Ordered, cfg.CheckEvery = d.Dir, key, d.Endpoints, d.Ordered, time.Second
+	cfg.Dir, cfg.Key, cfg.Cluster.Endpoints, cfg.Unordered, cfg.CheckEvery = d.Dir, key, d.Endpoints, !d.Ordered, time.Second
 	box, err := outbox.Open(cfg)
 	if err != nil {
 		return err

@@ -66,7 +66,7 @@ func TestASalvageLosesOnlyWhatWasDamaged(t *testing.T) {
 }
 
 func TestAnOrderThatASalvageHasBrokenIsReported(t *testing.T) {
-	s := newShop(t, outbox.Config{Ordered: true, CheckEvery: time.Millisecond})
+	s := newShop(t, outbox.Config{CheckEvery: time.Millisecond})
 	s.commit("before", "charge", "refund", "tip")
 	whole := s.log.Copy()
 	s.restoreFrom(whole)

@@ -14,6 +14,9 @@ import (
 // not retry by itself, such as a key that is not registered yet.
 const retryAfterError = 2 * time.Second
 
+// firstAskingAtMost is how long after a start a question about an unknown reference may wait for the log.
+const firstAskingAtMost = 2 * time.Second
+
 // sender moves waiting transfers to the log, in one pass over them after another.
 // A pass lasts until something calls for a fresh look from the oldest.
 type sender struct {
@@ -24,8 +27,14 @@ type sender struct {
 	health  health
 	// unstored counts the commits that the store still holds as waiting.
 	unstored atomic.Int64
-	// amidTooOld lasts from a transfer that turns out TooOld until the next commit. Only passes use it.
+	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and search.
 	amidTooOld bool
+	search     copySearch
+	// lastAtStart is the last transfer of earlier starts.
+	lastAtStart api.ID
+	// firstAsking ends once the check of the folder has ended or failed for the first time, or soon after the start.
+	firstAsking context.Context
+	asked       context.CancelFunc
 
 	news    chan struct{} // a transfer has been added or has committed
 	rewind  chan struct{} // ends the pass
@@ -46,6 +55,8 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 		_ = s.client.Close()
 		return nil, err
 	}
+	s.lastAtStart = store.summary().LastID
+	s.firstAsking, s.asked = context.WithTimeout(context.Background(), firstAskingAtMost)
 	s.gateway.SendOldestFirst()
 	s.gateway.ReportOutbox(func() (int64, time.Duration) {
 		held := store.summary()
@@ -102,6 +113,7 @@ func (s *sender) pass(ctx context.Context) error {
 	if err == nil {
 		err = s.checkLineage(ctx)
 	}
+	s.asked()
 	if err == nil {
 		err = s.findRenewals(ctx)
 	}
@@ -112,9 +124,10 @@ func (s *sender) pass(ctx context.Context) error {
 	}
 	if err != nil {
 		if ctx.Err() == nil {
-			s.health.noteContact(err)
+			s.health.noteHeldBack(err)
 		}
 		return err
 	}
+	s.health.noteHeldBack(nil)
 	return newPass(s).run(ctx)
 }

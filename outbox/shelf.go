@@ -71,7 +71,7 @@ func (t *tx) load(b *book, thorough bool) {
 	case errors.Is(err, twin.ErrDamaged) && b.page == nil:
 		t.giveUp(b)
 		return
-	case errors.Is(err, twin.ErrDamaged):
+	case b.page != nil && (errors.Is(err, twin.ErrDamaged) || errors.Is(err, twin.ErrUnreadable)):
 		damaged = b.name()
 	case err != nil:
 		t.fail(err)

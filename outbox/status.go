@@ -79,7 +79,7 @@ func (o *Outbox) Status() Status {
 	report(noRoom)
 	report(held.Disorder.problem(o.cfg.Keep))
 	if held.Lost > 0 {
-		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged, or had gone when a recovery undid them; put them again", held.Lost))
+		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged or unreadable, or had gone when a recovery undid them; put them again", held.Lost))
 	}
 	if held.TooOld > 0 {
 		report(fmt.Errorf("%d transfers may have committed so long ago that the log has forgotten them; look for their IDs in its backup", held.TooOld))

@@ -129,9 +129,18 @@ func (s *store) repeat(run func(*tx) (more bool)) (err error) {
 // stop takes nil for an orderly close. Only the first call counts.
 func (s *store) stop(err error) {
 	s.stopping.Do(func() {
-		s.err = err
+		s.err = withAdvice(err)
 		close(s.done)
 	})
+}
+
+// withAdvice says how to go on without sectors that never come back.
+func withAdvice(err error) error {
+	if !errors.Is(err, twin.ErrUnreadable) {
+		return err
+	}
+	return fmt.Errorf("%w. Nothing has been given up. If the disk does not recover, replace each of the two files with what can be read of it, "+
+		"as with dd conv=noerror,sync, and the next start will name what is missing", err)
 }
 
 func (s *store) stopped() error {

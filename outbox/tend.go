@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
@@ -12,11 +13,14 @@ const (
 	// The folder is listed at every fourth turn, and a book is scrubbed at every twentieth.
 	listTurns  = 4
 	scrubTurns = 20
+	// The floor of the IDs rises once a minute.
+	floorTurns = 240
 )
 
 // tend looks after the folder: its free space, its notices, and files that go missing or bad.
 func (o *Outbox) tend(ctx context.Context) {
 	var scrubbed uint32 // the books below it have had their turn
+	var retried api.ID  // and likewise the payloads that could not be read
 	for turn := 0; ctx.Err() == nil; turn++ {
 		pause.For(ctx, tendEvery)
 		o.measureDisk()
@@ -25,20 +29,24 @@ func (o *Outbox) tend(ctx context.Context) {
 				o.store.stop(err)
 			}
 		}
-		held := o.store.notices.holdsSending()
+		held, revived := o.store.notices.holdsSending(), false
 		err := o.store.do(func(t *tx) {
 			if len(t.store.notices.standing()) > 0 {
 				t.fail(t.store.notices.read())
 			}
 			if turn%scrubTurns == 0 {
 				scrubbed = t.scrubNext(scrubbed)
+				retried, revived = t.retryUnread(retried)
+			}
+			if turn%floorTurns == floorTurns-1 {
+				t.raiseFloor()
 			}
 			t.scrubSuspects()
 		})
 		if err != nil {
 			return
 		}
-		if held && !o.store.notices.holdsSending() {
+		if revived || held && !o.store.notices.holdsSending() {
 			pause.Wake(o.sender.rewind)
 		}
 	}

@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -26,7 +27,7 @@ func (s *shop) forgetAll() {
 func TestABacklogThatHasGrownTooOldStillDrains(t *testing.T) {
 	for _, ordered := range []bool{false, true} {
 		t.Run(fmt.Sprint("ordered=", ordered), func(t *testing.T) {
-			s := newShop(t, outbox.Config{Ordered: ordered, CheckEvery: time.Millisecond})
+			s := newShop(t, outbox.Config{Unordered: !ordered, CheckEvery: time.Millisecond})
 			s.log.SetDown(true)
 			references := s.putMany(600)
 			accepted, err := s.List(outbox.Waiting, api.ID{})
@@ -57,7 +58,7 @@ func TestABacklogThatHasGrownTooOldStillDrains(t *testing.T) {
 }
 
 func TestWhatMayHaveCommittedLongAgoIsNeitherRenewedNorFailed(t *testing.T) {
-	s := newShop(t, outbox.Config{Ordered: true, CheckEvery: time.Millisecond})
+	s := newShop(t, outbox.Config{CheckEvery: time.Millisecond})
 	s.log.Judge(func(api.Write) api.Result { return api.Result{Outcome: api.Unknown, Reason: api.TimedOut} })
 	s.put("unanswered")
 	waitFor(t, "an attempt", func() bool { return s.Status().Attempts.Unknown > 0 })
@@ -87,7 +88,7 @@ func TestWhatMayHaveCommittedLongAgoIsNeitherRenewedNorFailed(t *testing.T) {
 }
 
 func TestTransfersThatAreTooLargeForAProxyHoldUpNoOthers(t *testing.T) {
-	s := newShop(t, outbox.Config{CheckEvery: 20 * time.Millisecond})
+	s := newShop(t, outbox.Config{Unordered: true, CheckEvery: 20 * time.Millisecond})
 	s.log.ProxyLimit.Store(1000)
 	const large = 20 // more than the calls that the sender makes at once
 	for i := range large {
@@ -100,6 +101,20 @@ func TestTransfersThatAreTooLargeForAProxyHoldUpNoOthers(t *testing.T) {
 	s.drain()
 	if status := s.Status(); status.Committed != 2*large || len(status.Problems) > 0 {
 		t.Errorf("the status is %+v", status)
+	}
+}
+
+func TestATransferThatIsTooLargeForAProxyIsNamedWhileItHoldsUpTheRest(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.ProxyLimit.Store(1000)
+	s.put("before")
+	_, err := s.Put("large", make([]byte, 2000))
+	must(t, err)
+	s.put("after")
+	waitFor(t, "its name", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), `"large"`) })
+	s.log.ProxyLimit.Store(0)
+	if s.await("after", outbox.Committed).Position != 3 {
+		t.Errorf("the log holds %q", s.log.Payloads())
 	}
 }
 
@@ -141,4 +156,81 @@ func TestAPacedOutboxSendsTheOldestFirst(t *testing.T) {
 			t.Fatalf("of %d transfers, one overtook %d", len(committed), overtaken)
 		}
 	})
+}
+
+// The log would take the first ID of such a transfer from an old copy of the folder.
+func TestAnIDThatTheLogHasNotBarredIsNotRenewed(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.SetDown(true)
+	s.put("old", "young")
+	old, err := s.Get("old")
+	must(t, err)
+	s.log.Judge(func(w api.Write) api.Result {
+		if w.ID == old.ID {
+			return api.Result{Outcome: api.Invalid, Reason: api.TooOld, Position: 1000}
+		}
+		return api.Result{}
+	})
+	s.restart()
+	s.log.SetDown(false)
+	if old, young := s.await("old", outbox.Committed), s.await("young", outbox.Committed); old.ID.Version() != 4 || young.ID.Version() != 7 {
+		t.Errorf("they are %+v and %+v", old, young)
+	}
+}
+
+func (s *shop) restart() {
+	must(s.t, s.Close())
+	s.open()
+}
+
+// One that is overtaken cannot be told from one that has committed, once the log has forgotten the later ID.
+func TestByDefaultNoTransferIsOvertaken(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.SetDown(true)
+	s.put("first", "second")
+	s.log.Judge(func(w api.Write) api.Result {
+		if string(w.Payload) == "first" {
+			return api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 1}
+		}
+		return api.Result{}
+	})
+	before := s.Status().Attempts.Refused
+	s.log.SetDown(false)
+	waitFor(t, "many attempts", func() bool { return s.Status().Attempts.Refused > before+20 })
+	if got := s.log.Payloads(); len(got) > 0 {
+		t.Errorf("the log holds %q", got)
+	}
+}
+
+func TestALostTransferThatHasSurelyNotCommittedGoesThroughWhenItIsPutAgain(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*shop){
+		"damaged": func(s *shop) {
+			s.log.SetDown(true)
+			s.restart()
+			s.put("the unlucky one")
+			must(s.t, s.Close())
+			spoil(s.t, filepath.Join(s.cfg.Dir, "store", "*.journal.a"), func(data []byte) int { return bytes.Index(data, []byte("unlucky")) })
+			s.log.SetDown(false)
+			s.open()
+		},
+		"undone": func(s *shop) {
+			backup := s.log.Copy()
+			s.commit("the unlucky one")
+			held := s.Status().Bytes
+			s.cfg.Keep = time.Millisecond
+			s.restart()
+			waitFor(s.t, "the payload to go", func() bool { return s.Status().Bytes < held })
+			s.restoreFrom(backup)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop(t, outbox.Config{CheckEvery: time.Millisecond})
+			lose(s)
+			s.await("the unlucky one", outbox.Lost)
+			s.forgetAll()
+			s.commit("the unlucky one")
+			s.wantLog("the unlucky one")
+		})
+	}
 }

@@ -39,7 +39,7 @@ const (
 	WasCancelled api.Reason = "cancelled"
 	// AlreadySent refuses to cancel a transfer that is in the log, or may yet be.
 	AlreadySent api.Reason = "already_sent"
-	// Forgot refuses a reference that the outbox does not know, once it has found that it has forgotten some.
+	// Forgot refuses a reference that the outbox does not know, while it may have forgotten some.
 	Forgot api.Reason = "forgot"
 	// Stopped answers any call once the outbox has been closed or its disk has failed.
 	Stopped api.Reason = "stopped"
@@ -106,6 +106,13 @@ func idAfter(last api.ID) api.ID {
 		binary.BigEndian.PutUint64(id[:], head)
 	}
 	return id
+}
+
+func laterOf(a, b api.ID) api.ID {
+	if later(a, b) {
+		return a
+	}
+	return b
 }
 
 func later(a, b api.ID) bool { return string(a[:]) > string(b[:]) }

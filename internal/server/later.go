@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -16,27 +15,21 @@ const searchTurn = 20 * time.Millisecond
 // findLater serves api.OwnLookup's LaterFrom. The ID index nearly always shows that there is
 // no later ID, and otherwise which stretches of the log to search.
 func (v *validator) findLater(ctx context.Context, g *state.Gateway, id api.ID, from uint64) (found api.Record, err error) {
-	none := api.Errorf(api.NotFound, "the log holds no later ID of this gateway from that position on")
-	from, ok := ask(ctx, v.loop, func(answer func(uint64)) {
-		answer(v.node.LaterFrom(record.Key{Gateway: g.Number, ID: id}, max(from, v.First())))
-	})
-	switch {
-	case !ok:
-		return found, errStopping
-	case from == 0:
-		return found, none
-	}
 	for began := time.Now(); time.Since(began) < searchTurn; {
-		page, err := v.Reader.Scan(from, api.MaxPageRecords, api.Filter{Gateway: g.Name}, func(r *api.Record) {
-			if found.Position == 0 && r.ID.Version() == 7 && bytes.Compare(r.ID[:], id[:]) > 0 {
-				found = api.Record{Position: r.Position, Time: r.Time, Gateway: r.Gateway, ID: r.ID, Payload: []byte{}, Signature: []byte{}}
-			}
+		stretch, ok := ask(ctx, v.loop, func(answer func([2]uint64)) {
+			first, last := v.node.LaterFrom(record.Key{Gateway: g.Number, ID: id}, from)
+			answer([2]uint64{first, last})
 		})
-		if err != nil || found.Position != 0 {
-			return found, err
+		if !ok {
+			return found, errStopping
 		}
-		if from = page.Next; from > page.Last {
-			return found, none
+		if from = stretch[0]; from != 0 {
+			if found, from, err = v.Reader.Later(g, id, from, stretch[1]); err != nil || found.Position != 0 {
+				return found, err
+			}
+		}
+		if from == 0 {
+			return found, api.Errorf(api.NotFound, "no later ID of this gateway has committed from that position on")
 		}
 	}
 	return found, &api.Error{Reason: api.NotFound, FirstPosition: from, Message: "no later ID so far; ask again from first_position"}

@@ -106,7 +106,7 @@ func writeLines(t *testing.T, c *cluster.Cluster, notes, text string, flags ...s
 
 func openOutbox(t *testing.T, c *cluster.Cluster, dir string) *outbox.Outbox {
 	box, err := outbox.Open(outbox.Config{
-		Dir: dir, Cluster: client.Config{Endpoints: []string{c.URL(0)}}, Key: keyAt(records), Ordered: true,
+		Dir: dir, Cluster: client.Config{Endpoints: []string{c.URL(0)}}, Key: keyAt(records),
 		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	must(t, err)

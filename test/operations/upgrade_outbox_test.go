@@ -35,7 +35,7 @@ type oldOutbox struct {
 func (s *oldSite) newOldOutbox(gateway string, ordered bool) *oldOutbox {
 	o := &oldOutbox{
 		site: s, keyFile: filepath.Join(s.t.TempDir(), "key"),
-		config: outbox.Config{Dir: s.t.TempDir(), Key: seededKey(gateway, 1), Ordered: ordered},
+		config: outbox.Config{Dir: s.t.TempDir(), Key: seededKey(gateway, 1), Unordered: !ordered},
 	}
 	s.must(client.SaveKey(o.keyFile, o.config.Key))
 	s.must(s.AddGateways(s.context(), []api.NewGateway{{Name: gateway, PublicKey: o.config.Key.PublicKey(), Weight: 0.05}}))
@@ -58,7 +58,7 @@ func (o *oldOutbox) nowhere() string { return o.site.URL(0) + "/nowhere" }
 func (o *oldOutbox) start(flags ...string) {
 	s := o.site
 	cmd := s.oldCommand(s.t.Context(), append([]string{
-		"outbox", "--dir", o.config.Dir, "--key", o.keyFile, "--listen", o.listen, fmt.Sprint("--ordered=", o.config.Ordered),
+		"outbox", "--dir", o.config.Dir, "--key", o.keyFile, "--listen", o.listen, fmt.Sprint("--ordered=", !o.config.Unordered),
 	}, flags...)...)
 	cmd.Stderr = s.t.Output()
 	s.must(cmd.Start())
@@ -193,7 +193,7 @@ func (o *oldOutbox) checkLog() {
 		var r api.Record
 		s.must(json.Unmarshal([]byte(line), &r))
 		want := byPosition[r.Position]
-		if r.ID != want.ID || string(r.Payload) != want.Reference || o.config.Ordered && r.ID.String() < before.String() {
+		if r.ID != want.ID || string(r.Payload) != want.Reference || !o.config.Unordered && r.ID.String() < before.String() {
 			s.t.Fatalf("after the ID %s the log holds %+v, and the outbox %+v", before, r, want)
 		}
 		delete(byPosition, r.Position)

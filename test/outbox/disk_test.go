@@ -93,6 +93,16 @@ func (s *site) refusesToStart() (refuses bool) {
 
 func (s *site) notices() []string { return s.files("FORGOTTEN", "OUTDATED") }
 
+// vouch does what the manual asks of a person whose newest folder is in doubt, only because of a second writer.
+func (s *site) vouch() error {
+	notice := s.folder() + "/store/OUTDATED"
+	text, err := os.ReadFile(notice)
+	if err != nil || !s.shared.Load() || s.onCopy.Load() || strings.Count(string(text), "The log cannot tell") < strings.Count(string(text), "\n") {
+		return nil
+	}
+	return os.RemoveAll(notice)
+}
+
 // spoilBothCopies lets the outbox forget references, if it says so. The merchant then writes those off.
 func (s *site) spoilBothCopies() {
 	kind, saved := pick(s, "*.journal.b", "*.book.b", "*.catalog.b"), s.t.TempDir()
@@ -132,7 +142,7 @@ func (s *site) spoilBothCopies() {
 	s.t.Logf("  the notices are %v", s.notices())
 	s.await("a commit once the notices are deleted", func() bool {
 		for _, notice := range s.notices() {
-			must(s.t, os.Remove(notice))
+			must(s.t, os.RemoveAll(notice))
 		}
 		return s.tryCommit()
 	})
@@ -141,7 +151,7 @@ func (s *site) spoilBothCopies() {
 
 // hideStore is a mount that has failed.
 func (s *site) hideStore() {
-	store, empty := s.folder()+"/store", s.coin()
+	store, empty := s.folder()+pick(s, "", "/store"), s.coin()
 	s.mayExit.Store(true)
 	s.whileDown(s.coin(), func() {
 		if must(s.t, os.Rename(store, s.disk+"/hidden")); empty {
@@ -170,17 +180,30 @@ func (s *site) oldCopy() {
 	s.busy.Lock()
 	defer s.busy.Unlock()
 	s.commitOne()
-	s.whileDown(s.coin(), func() { must(s.t, errors.Join(os.Rename(s.folder(), right), os.Rename(old, s.folder()))) })
+	pick(s, func() {}, s.trim, s.killValidators, func() { s.trim(); s.killValidators() })()
+	outage := s.coin()
+	s.whileDown(s.coin(), func() {
+		s.onCopy.Store(true)
+		if must(s.t, errors.Join(os.Rename(s.folder(), right), os.Rename(old, s.folder()))); outage {
+			s.proxy.close()
+		}
+	})
 	s.awaitUp()
 	later := slices.Clone(s.all()[known:])
 	slices.Reverse(later)
 	s.eachOf(later, func(t *transfer) { s.call(http.MethodPut, "/v1/outbox/"+t.reference, t.payload(), patience, &answer{}) })
+	if outage {
+		s.proxy.listen()
+	}
 	s.await("the old copy to be noticed", func() bool {
 		status, _ := s.status()
 		return status.Forgot && len(status.Problems) > 0 && len(s.notices()) > 0
 	})
 	s.linger()
-	s.whileDown(s.coin(), func() { must(s.t, errors.Join(os.RemoveAll(s.folder()), os.Rename(right, s.folder()))) })
+	s.whileDown(s.coin(), func() {
+		must(s.t, errors.Join(os.RemoveAll(s.folder()), os.Rename(right, s.folder())))
+		s.onCopy.Store(false)
+	})
 	s.awaitUp()
 }
 

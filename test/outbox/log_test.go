@@ -61,6 +61,7 @@ func (s *site) trim() {
 		s.proxy.close()
 		defer s.proxy.listen()
 		s.linger()
+		s.shared.Store(true)
 		s.run("write", secondWriter, "--id", client.NewID().String(), "--key", s.dir+"/key", "--profile", s.cluster.ProfilePath())
 	}
 	s.readLog()

@@ -44,6 +44,8 @@ type site struct {
 	supervisor sync.Mutex  // held to keep the outbox down
 	mayExit    atomic.Bool // its disk has been harmed since it last started
 	exits      atomic.Int64
+	// shared means that a second writer has used the name, and onCopy that the folder is an old one.
+	shared, onCopy atomic.Bool
 }
 
 func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
@@ -82,7 +84,7 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	supervising.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 			if s.supervisor.TryLock() {
-				if err := s.box.Start(); err != nil {
+				if err := errors.Join(s.box.Start(), s.vouch()); err != nil {
 					t.Error(err)
 				}
 				s.supervisor.Unlock()

@@ -1,11 +1,15 @@
 package node
 
-import "github.com/weirlog/weir/internal/storage/record"
+import (
+	"math"
 
-// LaterFrom is the ID index's. It is zero while there is no log.
-func (n *Node) LaterFrom(key record.Key, from uint64) uint64 {
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// LaterFrom is the ID index's. Without an index, nothing is ruled out.
+func (n *Node) LaterFrom(key record.Key, from uint64) (first, last uint64) {
 	if n.index == nil {
-		return 0
+		return from, math.MaxUint64
 	}
 	return n.index.LaterFrom(key, from)
 }

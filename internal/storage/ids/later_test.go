@@ -2,8 +2,10 @@ package ids
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -22,7 +24,11 @@ func TestLaterFromSkipsOnlyWhatHoldsNoLaterID(t *testing.T) {
 	for range 2 {
 		for i, position := range own {
 			key := n.history.key(position)
-			from := n.LaterFrom(key, position+1)
+			binary.BigEndian.PutUint64(key.ID[8:], highestLow) // as an outbox asks
+			from, last := n.LaterFrom(key, position+1)
+			for from != 0 && i < len(own)-1 && last < own[i+1] {
+				from, last = n.LaterFrom(key, last+1)
+			}
 			if i == len(own)-1 {
 				if from != 0 {
 					t.Errorf("the gateway's newest ID calls for a search from %d", from)
@@ -34,5 +40,67 @@ func TestLaterFromSkipsOnlyWhatHoldsNoLaterID(t *testing.T) {
 		n.disk.PowerLoss(rng)
 		n.open()
 		n.settle(Idle)
+	}
+}
+
+// search does what a validator does with LaterFrom and TrimmedLater.
+func (n *node) search(key record.Key, from, trimmed uint64) (found bool) {
+	for from <= n.history.last() {
+		first, last := n.LaterFrom(key, from)
+		switch {
+		case first == 0:
+			return false
+		case first <= trimmed:
+			later, err := n.TrimmedLater(key, first, min(last, trimmed))
+			if must(n.t, err); later.ID != (api.ID{}) {
+				if later.Position < from || !sortKeyOf(key).precedes(sortKeyOf(record.Key{Gateway: key.Gateway, ID: later.ID})) {
+					n.t.Fatalf("from %d on, %s is followed by %+v", from, key.ID, later)
+				}
+				return true
+			}
+			from = later.Position + 1
+			continue
+		}
+		for from = first; from <= min(last, n.history.last()); from++ {
+			if sortKeyOf(key).precedes(sortKeyOf(n.history.key(from))) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestALaterIDIsFoundThroughRestartsAndTrims(t *testing.T) {
+	const span, gateways = 64, 40
+	for seed := range uint64(6) {
+		rng, n, trimmed := seeded(seed), newNode(t, newHistory(), Options{Span: span}), uint64(0)
+		newest := map[uint32]uint64{}
+		for range 12 {
+			for range 20 + rng.IntN(3*span) {
+				// Each gateway's IDs rise, within one second, and often only in their second half.
+				position, gateway := n.history.last()+1, 1+uint32(rng.IntN(gateways))
+				n.history.commit(record.Key{Gateway: gateway, ID: timedID(epochMillis+position/200, 0, position<<8)})
+				newest[gateway] = position
+				n.settle(Idle)
+			}
+			switch through := max(trimmed, n.history.last()-10); rng.IntN(4) {
+			case 0:
+				n.sealAndTrim(through)
+				trimmed = through
+			case 1:
+				n.forgetAndTrim(through)
+				trimmed = through
+			case 2:
+				n.disk.PowerLoss(rng)
+				n.open()
+				n.apply()
+			}
+			for position := uint64(1); position <= n.history.last(); position++ {
+				key := n.history.key(position)
+				if found := n.search(key, position+1, trimmed); found != (position < newest[key.Gateway]) {
+					t.Fatalf("seed %d: after position %d of %d, with %d trimmed, the search gave %t", seed, position, n.history.last(), trimmed, found)
+				}
+			}
+		}
 	}
 }

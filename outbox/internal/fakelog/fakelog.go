@@ -21,7 +21,7 @@ var Key = client.Key{Gateway: "shop", Secret: [api.KeyBytes]byte{7}}
 // Log is the fake validator's log, with epochs and ordered sequences.
 type Log struct {
 	*servicetest.Fake
-	// ProxyLimit, if set, is the most bytes of payload that a proxy passes in one unordered request.
+	// ProxyLimit, if set, is the most bytes of payload that a proxy passes in one request.
 	ProxyLimit atomic.Int64
 
 	mu      sync.Mutex
@@ -30,12 +30,20 @@ type Log struct {
 	down    bool
 	lookups int
 	ahead   time.Duration
+	trimmed uint64
 }
 
 // New returns an empty log that commits every write.
 func New() *Log {
 	l := &Log{Fake: servicetest.New(), info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}, reached: map[api.ID]uint32{}}
 	l.OncePerID, l.Date = true, func(uint64) api.Time { return api.Time{Time: time.Now().Add(l.ahead)} }
+	return l
+}
+
+// NewAs is New for a given identity.
+func NewAs(id api.LogID, epoch uint64) *Log {
+	l := New()
+	l.info.LogID, l.info.Epoch = id, epoch
 	return l
 }
 
@@ -84,6 +92,13 @@ func (l *Log) RestoreFrom(b Backup, damaged ...int) {
 	l.Replace(records)
 	l.info.Epoch++
 	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept)})
+}
+
+// HideLater has a search for later IDs take all the present records for trimmed.
+func (l *Log) HideLater() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trimmed = uint64(len(l.Records()))
 }
 
 // Lookups counts the calls of LookupOwn.
@@ -149,7 +164,11 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 			return err
 		}
 		for _, found = range l.Records() {
-			if found.Position >= request.LaterFrom && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
+			if found.Position >= request.LaterFrom && found.ID.Version() == 7 && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
+				if found.Position <= l.trimmed { // only the highest is left
+					highest := slices.MaxFunc(l.Records()[:l.trimmed], func(a, b api.Record) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+					found = api.Record{Position: l.trimmed, ID: highest.ID, Trimmed: true}
+				}
 				return nil
 			}
 		}
@@ -159,13 +178,18 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 	return found, epoch, err
 }
 
+func (l *Log) tooLarge(writes []api.Write) bool {
+	size := 0
+	for _, w := range writes {
+		size += len(w.Payload)
+	}
+	limit := l.ProxyLimit.Load()
+	return limit > 0 && int64(size) > limit
+}
+
 func (k link) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) error {
-		size := 0
-		for _, w := range writes {
-			size += len(w.Payload)
-		}
-		if limit := l.ProxyLimit.Load(); limit > 0 && int64(size) > limit {
+		if l.tooLarge(writes) {
 			return endpoint.ErrProxyLimit
 		}
 		results = make([]api.Result, len(writes))
@@ -178,6 +202,9 @@ func (k link) Write(_ context.Context, writes []api.Write) (results []api.Result
 // WriteOrdered refuses a request that has overtaken another, where a real log would hold it.
 func (k link) WriteOrdered(_ context.Context, order api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) error {
+		if l.tooLarge(writes) {
+			return endpoint.ErrProxyLimit
+		}
 		results = slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: 1}}, len(writes))
 		for i := range writes {
 			if order.Epoch == l.info.Epoch && l.reached[order.Sequence] == order.Offset+uint32(i) {

@@ -113,7 +113,7 @@ func (x *Index) Damaged() bool { return x.damaged }
 func (x *Index) Books(hash uint64) (books []uint32, err error) {
 	number, bucket, intact := x.bucketOf(hash), x.bucket[:], false
 	if x.file != nil {
-		if err := twin.ReadAt(x.folder, x.file, bucket, int64(number)*bucketBytes); err != nil {
+		if _, err := twin.ReadAt(x.folder, x.file, bucket, int64(number)*bucketBytes); err != nil {
 			return nil, err
 		}
 		intact = binary.LittleEndian.Uint32(bucket[bucketBytes-4:]) == x.checksum(number, bucket)

@@ -16,6 +16,9 @@ import (
 // ErrDamaged means that neither copy is intact.
 var ErrDamaged = errors.New("both copies are damaged or missing")
 
+// ErrUnreadable means that the disk does not give up what might make the data whole. That may pass, so it is no ErrDamaged.
+var ErrUnreadable = errors.New("neither copy can be read in full")
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 const sectorBytes = 4096
@@ -54,10 +57,13 @@ func WriteOne(folder disk.FS, name string, data []byte) error {
 // Read returns what Write stored. It reads the second copy if the first is damaged, or if
 // thorough. It names a damaged copy that it came across, and the caller should write anew.
 func Read(folder disk.FS, name string, thorough bool) (data []byte, damaged string, err error) {
+	failure := ErrDamaged
 	for _, copyName := range Names(name) {
-		stored, err := ReadOne(folder, copyName)
+		stored, unreadable, err := readOne(folder, copyName)
 		if err != nil {
 			return nil, "", err
+		} else if unreadable {
+			failure = ErrUnreadable
 		}
 		if end := len(stored) - crc32.Size; end < 0 || binary.BigEndian.Uint32(stored[end:]) != checksum(name, stored[:end]) {
 			damaged = copyName
@@ -66,38 +72,46 @@ func Read(folder disk.FS, name string, thorough bool) (data []byte, damaged stri
 		}
 	}
 	if data == nil {
-		return nil, "", fmt.Errorf("%s: %w", name, ErrDamaged)
+		return nil, "", fmt.Errorf("%s: %w", name, failure)
 	}
 	return data, damaged, nil
 }
 
 // ReadOne returns what is left of a file: nothing if it is missing, and zeros for each bad sector.
-func ReadOne(folder disk.FS, name string) (data []byte, err error) {
-	err = disk.WithFile(folder, name, func(file disk.File, size int64) error {
-		data = make([]byte, size)
-		return ReadAt(folder, file, data, 0)
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
+func ReadOne(folder disk.FS, name string) ([]byte, error) {
+	data, _, err := readOne(folder, name)
 	return data, err
 }
 
-// ReadAt leaves zeros for what lies in a bad sector or past the end, for a checksum to find.
-// So its error is the disk's, and says nothing of the file.
-func ReadAt(folder disk.FS, file disk.File, data []byte, offset int64) error {
+func readOne(folder disk.FS, name string) (data []byte, unreadable bool, err error) {
+	err = disk.WithFile(folder, name, func(file disk.File, size int64) (err error) {
+		data = make([]byte, size)
+		unreadable, err = ReadAt(folder, file, data, 0)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	}
+	return data, unreadable, err
+}
+
+// ReadAt leaves zeros for what lies in a bad sector or past the end, for a checksum to find, and
+// reports whether it met such a sector. So its error is the disk's, and says nothing of the file.
+func ReadAt(folder disk.FS, file disk.File, data []byte, offset int64) (unreadable bool, err error) {
 	n, err := disk.ReadAt(folder, file, data, offset)
 	first := int(sectorBytes - offset%sectorBytes)
-	switch {
-	case errors.Is(err, io.EOF), disk.IsUnreadable(err) && len(data) <= first:
+	switch unreadable = disk.IsUnreadable(err); {
+	case errors.Is(err, io.EOF), unreadable && len(data) <= first:
 		clear(data[n:])
-		return nil
-	case !disk.IsUnreadable(err):
-		return err
+		return unreadable, nil
+	case !unreadable:
+		return false, err
 	}
 	half := first + (len(data)-first)/sectorBytes/2*sectorBytes
-	if err := ReadAt(folder, file, data[:half], offset); err != nil {
-		return err
+	inFirst, err := ReadAt(folder, file, data[:half], offset)
+	if err != nil {
+		return false, err
 	}
-	return ReadAt(folder, file, data[half:], offset+int64(half))
+	inSecond, err := ReadAt(folder, file, data[half:], offset+int64(half))
+	return inFirst || inSecond, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"slices"
 
@@ -163,16 +164,35 @@ func findFrames(copies [2][]byte, salt uint32) (frames []found) {
 	return frames
 }
 
+// accountsFor reports that no synced frame can lie only in the sectors that could not be read.
+func accountsFor(frames []found, unreadable [2]bool) bool {
+	if !unreadable[0] && !unreadable[1] {
+		return true
+	}
+	end, closed := 0, false
+	for _, f := range frames {
+		if f.offset != end || f.soundness != whole {
+			return false
+		}
+		end, closed = end+f.size(), len(f.Note) == 0
+	}
+	return closed || !unreadable[0] || !unreadable[1] // each copy has every synced frame
+}
+
 // Recover returns every frame that either copy holds, and leaves them durable in both. It names
 // the copies that it found damaged. A frame that both lack shows as a gap in the numbers.
 func Recover(folder disk.FS, name string, salt uint32) (frames []Frame, damaged []string, err error) {
 	names, copies := Names(name), [2][]byte{}
+	var unreadable [2]bool
 	for i := range copies {
-		if copies[i], err = ReadOne(folder, names[i]); err != nil {
+		if copies[i], unreadable[i], err = readOne(folder, names[i]); err != nil {
 			return nil, nil, err
 		}
 	}
 	all := findFrames(copies, salt)
+	if !accountsFor(all, unreadable) {
+		return nil, nil, fmt.Errorf("%s: %w", name, ErrUnreadable)
+	}
 	if len(all) == 0 {
 		return nil, nil, nil
 	}
