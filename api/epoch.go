@@ -13,7 +13,7 @@ type Recovery struct {
 	Epoch uint64 `json:"epoch"`
 	// FromEpoch is the epoch of the folder or backup that it was made from.
 	FromEpoch uint64 `json:"from_epoch"`
-	// KeptThrough is the last position that it kept. Later ones were given anew.
+	// KeptThrough is the last position that is surely unchanged. Later ones may hold other records.
 	KeptThrough uint64 `json:"kept_through"`
 }
 

@@ -555,7 +555,7 @@ components:
             properties:
               epoch: {type: integer, format: int64, description: The epoch that it began.}
               from_epoch: {type: integer, format: int64, description: The epoch of the folder or backup that it was made from.}
-              kept_through: {type: integer, format: int64, description: The last position that it kept. Later ones were given anew.}
+              kept_through: {type: integer, format: int64, description: The last position that is surely unchanged. Later ones may hold other records.}
 
     Status:
       allOf:

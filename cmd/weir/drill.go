@@ -20,12 +20,12 @@ const drillValidator = "drill"
 
 // drill restores to a validator that has its own CA and is its cluster's only
 // member. So it knows no other validator's address, and none would accept it.
-func drill(cmd *cobra.Command, backup disk.FS, dir string, options folder.RestoreOptions) error {
+func drill(cmd *cobra.Command, backup disk.FS, dir string, options folder.RestoreOptions, acceptTooOld bool) error {
 	site, err := layOutDrill(dir)
 	if err != nil {
 		return cli.Usage(err)
 	}
-	o := offline{config: cli.ConfigFile{Path: site.ConfigPath(drillValidator)}, admitToken: true, newMembers: true, drill: true}
+	o := offline{config: cli.ConfigFile{Path: site.ConfigPath(drillValidator)}, admitToken: true, newMembers: true, drill: true, acceptTooOld: acceptTooOld}
 	recovery, err := restore(cmd, backup, &o, options)
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ type offline struct {
 	config                               cli.ConfigFile
 	epochAbove                           uint64
 	admitToken, newAddresses, newMembers bool
-	drill                                bool
+	drill, acceptTooOld                  bool
 }
 
 // epochFlags declares the flags of a command that begins an epoch.
@@ -35,6 +35,7 @@ func (o *offline) epochFlags(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&o.epochAbove, "epoch-above", 0, "an `epoch` to exceed, if this machine's clock may be behind that of an earlier recovery")
 	cmd.Flags().BoolVar(&o.admitToken, "admit-token", false, "make the configuration's founding token an admin token, if the log does not know it")
 	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
+	cmd.Flags().BoolVar(&o.acceptTooOld, "accept-too-old", false, "go on even if some writes that are undone would get too_old when they are sent again")
 }
 
 func (o *offline) load() (*config.Validator, folder.Founder, error) {
@@ -49,7 +50,7 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	if _, err := pki.PeerConfig(cfg.Name, cfg.PeerTLS); err != nil {
 		return nil, folder.Founder{}, cli.Usagef("peer_tls: %w", err)
 	}
-	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), EpochAbove: o.epochAbove}
+	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), EpochAbove: o.epochAbove, AcceptTooOld: o.acceptTooOld}
 	if !o.drill {
 		founder.Inquire = func(ctx context.Context, address string) (wire.Standing, error) {
 			return transport.Inquire(ctx, cfg.Name, cfg.PeerTLS, address)
@@ -69,7 +70,11 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	return cfg, founder, cli.Usage(err)
 }
 
-func adviseIfLive(err error) error {
+// advise says how to go on from a refusal to begin an epoch.
+func advise(err error) error {
+	if errors.Is(err, folder.ErrBarsUndone) {
+		return fmt.Errorf("%w. Use a folder or a backup that reaches further. If there is none, give --accept-too-old", err)
+	}
 	if !errors.Is(err, folder.ErrLive) {
 		return err
 	}

@@ -35,18 +35,22 @@ and choose the one with the highest last term, and then the highest last entry.`
 					return folder.PlanRecovery(cmd.Context(), dir, options, progress)
 				})
 				if err != nil {
-					return adviseIfLive(err)
+					return advise(err)
 				}
 				if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
 					return err
 				}
 				warning := fmt.Sprintf("Every write after position %d will be lost for good, even if it was acknowledged, "+
 					"and so will any other that this folder lacks.", recovery.End.Position)
+				if recovery.KeptThrough < recovery.End.Position {
+					warning = fmt.Sprintf("Any write after position %d may be lost for good, even if it was acknowledged. The folder's records from there "+
+						"to %d are kept, but the cluster may have given their positions to others.", recovery.KeptThrough, recovery.End.Position)
+				}
 				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
 					return err
 				}
 				if err := recovery.Carry(cmd.Context()); err != nil {
-					return adviseIfLive(err)
+					return advise(err)
 				}
 				return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 			})

@@ -36,11 +36,11 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 			}
 			defer backup.Close()
 			if cmd.Flags().Changed("drill") {
-				return drill(cmd, backup, drillDir, options)
+				return advise(drill(cmd, backup, drillDir, options, o.acceptTooOld))
 			}
 			recovery, err := restore(cmd, backup, &o, options)
 			if err != nil {
-				return adviseIfLive(err)
+				return advise(err)
 			}
 			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 		},
@@ -50,6 +50,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags.BoolVar(&o.newMembers, "new-members", false, "replace the backup's members by the configuration's peers")
 	flags.BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
 	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup, restore all that is intact and name what is lost")
+	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
 	for _, other := range []string{"config", "new-members", "new-addresses", "admit-token"} {
 		cmd.MarkFlagsMutuallyExclusive("drill", other)
@@ -73,6 +74,9 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	})
 	if errors.Is(err, folder.ErrDamaged) {
 		return nil, fmt.Errorf("%w; use another backup, or give --salvage to restore all that is intact", err)
+	} else if errors.Is(err, folder.ErrLostIDs) {
+		return nil, fmt.Errorf("%w. The retry of any other kind cannot be told from a new write. Use another backup, "+
+			"or give --accept-doubles once you know that no gateway will retry such a write", err)
 	} else if err != nil {
 		return nil, err
 	}

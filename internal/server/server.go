@@ -114,7 +114,7 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limit
 	closed := make(chan error, 1)
 	go func() {
 		v.workers.Wait()
-		closed <- v.node.Close()
+		closed <- errors.Join(v.node.SaveCommit(), v.node.Close())
 	}()
 	select {
 	case closeErr := <-closed:

@@ -63,7 +63,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		}
 	}
 	backUp := func(d *memdisk.Disk) error {
-		_, err := backup.Run(ctx, d, s.config(), backup.Options{Path: "memory", Prune: true, SegmentBytes: 16 << 10}, progress)
+		_, err := backup.Run(ctx, d, s.config(), backup.Options{Path: "memory", Rely: true, Prune: true, SegmentBytes: 16 << 10}, progress)
 		return err
 	}
 

@@ -50,8 +50,38 @@ func TestRetentionFollowsOneBackup(t *testing.T) {
 
 	// Another backup in the same place holds nothing of the one that was there.
 	s.must(os.RemoveAll(scratch))
-	s.backUp(scratch)
-	s.checkBackedUp(700)
+	if s.backUp(scratch).Relied {
+		t.Fatal("retention follows a backup that it was not told to")
+	}
+	s.checkBackedUp(0)
+}
+
+func TestABackupThatFindsALossTakesBackItsReport(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	whole := filepath.Join(t.TempDir(), "backup")
+	s.backUpInParts(whole, 4)
+	s.trim(300, 0)
+	for why, patterns := range map[string][]string{
+		"has lost records before":    {"log-segment-*01"},
+		"the cluster has trimmed":    {"log-segment-*02"},
+		"cannot be made again":       {"log-segment-*03", "log-segment-*04"},
+		"neither empty nor a backup": {"*label"},
+	} {
+		dir := s.copyOf(whole)
+		s.backUp(dir, "--rely")
+		other := s.copyOf(dir)
+		for _, pattern := range patterns {
+			for _, path := range append(s.files(dir, pattern), s.files(other, pattern)...) {
+				s.must(os.Remove(path))
+			}
+		}
+		s.refused(why, "backup", other)
+		s.checkBackedUp(800)
+		s.refused(why, "backup", dir)
+		s.checkBackedUp(0)
+		s.refused("reaches only position 0", "trim", "--through", "700", "--yes")
+	}
 }
 
 func TestTheBackedUpPositionStaysInTheLogAndCanComeDown(t *testing.T) {

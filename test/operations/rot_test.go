@@ -40,7 +40,7 @@ func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
 	for range 2 {
 		s.refused(positions, "backup", dir)
 	}
-	s.checkBackedUp(600)
+	s.checkBackedUp(0)
 
 	configPath := s.wiped()
 	s.refused("--salvage", "restore", dir, "--config", configPath, "--all-history")
@@ -209,13 +209,17 @@ func TestASalvageOfAPrunedBackupThatHasLostIDs(t *testing.T) {
 	s.must(os.Remove(s.files(dir, "ids-tombstone-*")[0]))
 	configPath := s.wiped()
 	s.refused("--salvage", "restore", dir, "--config", configPath)
-	if output := s.weir("restore", dir, "--config", configPath, "--salvage"); !strings.Contains(output, fmt.Sprintf("positions 1 to %d,", first-1)) {
+	s.refused("--accept-doubles", "restore", dir, "--config", configPath, "--salvage")
+	if output := s.weir("restore", dir, "--config", configPath, "--salvage", "--accept-doubles"); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
 		t.Fatalf("the IDs before position %d are gone:\n%s", first, output)
 	}
 	s.must(s.Restart(0))
 	s.awaitVoters(0)
 	s.write(100)
 	s.checkLog(0)
+	if kept, _ := s.status(0).KeptSince(1); kept != 1000 {
+		t.Fatalf("no record was lost, and clients are told that the log is unchanged only through %d", kept)
+	}
 }
 
 // checkSalvage requires each record to be restored or named, and all that is still in the files to be restored.

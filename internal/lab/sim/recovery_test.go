@@ -136,6 +136,9 @@ func TestAForcedRecoveryKeepsWhatItsFolderHeld(t *testing.T) {
 
 		last := w.ledger.last
 		common, end := w.ledger.beginEpoch(w.forceRecovery(intact))
+		if recoveries := w.ledger.state.Cluster().Recoveries; recoveries[len(recoveries)-1].KeptThrough > common.Position {
+			w.failf("the recovery says %v, and the log is unchanged only through position %d", recoveries, common.Position)
+		}
 		if end.Position < last {
 			w.reach(lostWrites)
 		}

@@ -84,21 +84,26 @@ func Run(ctx context.Context, dir disk.FS, cfg client.Config, o Options, progres
 
 // RunOn is Run for a cluster that is reached in any way.
 func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, progress *folder.Progress) (Result, error) {
-	found, err := examine(dir)
-	if err != nil {
-		return Result{}, err
-	}
+	found, unusable := examine(dir)
+	r := &run{Options: o, dir: dir, cluster: &cluster{Validators: validators, logID: found.label.LogID, epoch: found.label.Epoch}, progress: progress}
 	progress.Set("reaching the cluster", 0, 0)
-	cluster := &cluster{Validators: validators, logID: found.label.LogID, epoch: found.label.Epoch}
-	if err := prepare(ctx, dir, found, cluster, o.Simulated); err != nil {
-		return Result{}, err
+	if unusable != nil {
+		return Result{}, r.failAfterLoss(ctx, found.label, unusable)
 	}
-	f, err := folder.Open(dir, o.SegmentBytes, o.Simulated)
+	if err := r.lowerReport(ctx, found.label, found.holds()); err != nil {
+		return Result{}, errors.Join(found.broken, err)
+	}
+	err := r.prepare(ctx, found)
+	if err == nil {
+		r.folder, err = folder.Open(dir, o.SegmentBytes, o.Simulated)
+	}
 	if err != nil {
 		return Result{}, err
 	}
-	r := &run{Options: o, dir: dir, folder: f, cluster: cluster, progress: progress}
-	if err := errors.Join(r.catchUp(ctx), f.Close()); err != nil {
+	if err = r.catchUp(ctx); err != nil && r.folder.Damaged() {
+		err = r.failAfterLoss(ctx, r.folder.Label, err)
+	}
+	if err := errors.Join(err, r.folder.Close()); err != nil {
 		return r.result, err
 	}
 	if err := r.report(ctx); err != nil {
@@ -107,58 +112,25 @@ func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, p
 	return r.result, nil
 }
 
-// condition is what a run finds in its folder. An empty folder has the zero one.
-type condition struct {
-	label folder.Label
-	last  record.Mark
-	// broken says why the log ends too early, if it does.
-	broken error
-}
-
-const startAnew = "Keep this backup, whose intact part `weir restore --salvage` can save, and back up into a new folder with --rely"
-
-func examine(dir disk.FS) (condition, error) {
-	if empty, err := folder.IsEmpty(dir); empty || err != nil {
-		return condition{}, err
-	}
-	f, err := folder.Inspect(dir)
-	if err != nil {
-		return condition{}, err
-	}
-	found, lostStart := condition{label: f.Label, last: f.Log.Last(), broken: f.Broken()}, f.LostStart()
-	if err := f.Close(); err != nil {
-		return found, err
-	}
-	if f.Label.Kind != folder.Backup {
-		return found, errors.New("the folder is neither empty nor a backup")
-	}
-	if lostStart != nil {
-		return found, fmt.Errorf("%w. %s", lostStart, startAnew)
-	}
-	return found, nil
-}
-
 // prepare readies the folder for writing, once the cluster has shown that it can fill it.
-func prepare(ctx context.Context, dir disk.FS, found condition, cluster *cluster, simulated folder.Simulated) error {
-	answer, err := cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
+func (r *run) prepare(ctx context.Context, found condition) error {
+	answer, err := r.cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
+	if err == nil && found.broken != nil && !found.label.Finished.IsZero() {
+		found, err = r.mend(ctx, found, answer.Applied)
+	}
 	switch {
 	case err != nil:
 		return err
 	case found.label.Kind != folder.Backup:
-		label := folder.Label{Kind: folder.Backup, LogID: cluster.logID, Epoch: cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0}
-		binary.LittleEndian.PutUint64(label.ID[:], simulated.Draw())
-		binary.LittleEndian.PutUint64(label.ID[8:], simulated.Draw())
-		return label.Write(dir)
+		label := folder.Label{Kind: folder.Backup, LogID: r.cluster.logID, Epoch: r.cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0}
+		binary.LittleEndian.PutUint64(label.ID[:], r.Simulated.Draw())
+		binary.LittleEndian.PutUint64(label.ID[8:], r.Simulated.Draw())
+		return label.Write(r.dir)
 	case found.broken == nil && found.last.Index > 0:
-		return logstore.Vouch(dir, logstore.Options{Archive: true}) // a backup may be moved at will
-	case found.broken == nil || found.label.Finished.IsZero() || found.last.Index >= answer.Applied.Index:
-		return nil
+		return logstore.Vouch(r.dir, logstore.Options{Archive: true}) // a backup may be moved at will
 	}
-	// Opening a broken log cuts it at the break, which only a fresh copy of the rest makes good.
-	if _, err = cluster.Entries(ctx, found.last.Index+1); errors.Is(err, folder.ErrGone) {
-		return fmt.Errorf("%w, and %w. %s", found.broken, err, startAnew)
-	}
-	return err
+	// What is still broken was never finished, or was cut by an earlier release. It is fetched from the break on.
+	return nil
 }
 
 type run struct {
@@ -213,7 +185,7 @@ func (r *run) check(ctx context.Context, budgetBytes int64) error {
 	if err := r.folder.Label.Write(r.dir); err != nil || len(findings.Unmended) == 0 {
 		return err
 	}
-	return fmt.Errorf("the backup now reaches position %d, but it has damage that the cluster can no longer mend, so retention will not follow it further: %s. %s",
+	return fmt.Errorf("the backup now reaches position %d, but it has damage that the cluster can no longer mend, so retention no longer relies on it: %s. %s",
 		r.result.Last, strings.Join(findings.Unmended, ", "), startAnew)
 }
 
@@ -226,7 +198,7 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 			return snapshot, err
 		}
 		had := f.Log.Last()
-		if err := r.checkJoin(ctx, had, end); err != nil {
+		if err := r.checkJoin(ctx, f.Log.Base(), had, end); err != nil {
 			return snapshot, err
 		}
 		err = f.FillLog(ctx, r.cluster, end, r.progress)
@@ -248,13 +220,14 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 	}
 }
 
+const wentBack = "so the cluster's disks have gone back in time; keep this backup as it is"
+
 // checkJoin fails unless the cluster's log goes on from the backup's last entry.
-func (r *run) checkJoin(ctx context.Context, had record.Mark, end *wire.Mark) error {
-	const wentBack = "so the cluster's disks have gone back in time; keep this backup as it is"
+func (r *run) checkJoin(ctx context.Context, base, had record.Mark, end *wire.Mark) error {
 	if had.Index > end.Index {
 		return fmt.Errorf("the backup reaches entry %d, but the cluster only entry %d, %s", had.Index, end.Index, wentBack)
 	}
-	if had.Index == r.folder.Log.Base().Index {
+	if had.Index == base.Index {
 		return nil
 	}
 	entries, err := r.cluster.Entries(ctx, had.Index)

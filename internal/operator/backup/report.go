@@ -6,15 +6,46 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // reportTo is what this backup would say to a cluster in some state.
 func (r *run) reportTo(cluster *wire.Cluster, position uint64) *api.BackupReport {
 	label := r.folder.Label
-	// A log that release 0.1.0 kept knows how far its backup reaches, but not which that is.
-	inherits := cluster.Backup.GetFolder() == "" && cluster.BackedUp > 0 && !label.Extra
-	return &api.BackupReport{ID: label.ID, Folder: r.Path, Position: position, Rely: r.Rely || inherits}
+	return &api.BackupReport{ID: label.ID, Folder: r.Path, Position: position, Rely: r.Rely || inherits(cluster, label)}
+}
+
+// inherits is for a log that release 0.1.0 kept, which knows how far its backup reaches, but not which that is.
+func inherits(cluster *wire.Cluster, label folder.Label) bool {
+	return cluster.Backup.GetFolder() == "" && cluster.BackedUp > 0 && !label.Extra
+}
+
+// lowerReport takes back what the cluster believes of this folder beyond a position. A
+// folder with no label is taken for what is left of the backup that was made at its path.
+func (r *run) lowerReport(ctx context.Context, label folder.Label, position uint64) error {
+	cluster, err := r.clusterNow(ctx)
+	if err != nil || cluster.BackedUp <= position {
+		return err
+	}
+	report := &api.BackupReport{ID: label.ID, Folder: r.Path, Position: position}
+	if label.Kind == folder.Backup {
+		report.Rely = inherits(cluster, label) && position == 0
+	} else {
+		copy(report.ID[:], cluster.Backup.GetId())
+	}
+	if !state.Follows(cluster, report) {
+		return nil
+	}
+	return r.cluster.Admin(ctx, r.cluster.logID, r.cluster.epoch, api.Command{ReportBackup: report})
+}
+
+// failAfterLoss keeps retention from deleting what may now be the only copy, and returns the failure.
+func (r *run) failAfterLoss(ctx context.Context, label folder.Label, failure error) error {
+	if err := r.lowerReport(ctx, label, 0); err != nil {
+		return fmt.Errorf("%w. The cluster could not be told, so its retention may still rely on this folder: %s", failure, err.Error())
+	}
+	return failure
 }
 
 func (r *run) clusterNow(ctx context.Context) (*wire.Cluster, error) {

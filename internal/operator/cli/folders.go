@@ -91,11 +91,14 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 	if s.LostEnd > 0 {
 		fmt.Fprintf(&text, "Lost        the last %d entries, with any records after position %d\n", s.LostEnd, r.End.Position)
 	}
+	for _, gap := range s.LostIDs {
+		fmt.Fprintf(&text, "Lost        the IDs of the trimmed positions %d to %d; a UUIDv7 that may be one of them gets too_old\n", gap.First, gap.Last)
+	}
 	if text.Len() == 0 {
 		text.WriteString("Lost        nothing\n")
 	}
 	if forgotten {
-		text.WriteString("The IDs of those positions are forgotten, so a write that is sent again commits at the end of the log.\n")
+		text.WriteString("A lost record that was not trimmed is undone, so its write commits at the end of the log when it is sent again.\n")
 	}
 	if r.KeptThrough < r.End.Position {
 		fmt.Fprintf(&text, "Order is broken: the records after position %d, through %d, may depend on lost ones.\n"+
@@ -109,7 +112,11 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 // PrintEpoch lists who and what is let in when the new epoch begins.
 func PrintEpoch(w io.Writer, r *folder.Recovery) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "\nEpoch %d begins after position %d, with these:\n", r.Cluster.Epoch, r.End.Position)
+	fmt.Fprintf(&text, "\nThe log is unchanged through position %d. Gateways must send again, and readers undo, all that came later.\n", r.KeptThrough)
+	if r.BarredThrough > 0 {
+		fmt.Fprintf(&text, "The writes that were at positions %d to %d may get too_old. Send those under new IDs, once readers have undone them.\n", r.KeptThrough+1, r.BarredThrough)
+	}
+	fmt.Fprintf(&text, "Epoch %d begins after position %d, with these:\n", r.Cluster.Epoch, r.End.Position)
 	for _, m := range r.Cluster.Roster.Members {
 		kind := "Validator"
 		if m.Replica {

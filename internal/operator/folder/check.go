@@ -143,6 +143,20 @@ func (f *Folder) Broken() error {
 	return f.Lost()
 }
 
+// NeedsMending is Broken, but also counts the loss of a newest file that held no entry.
+// The file before it would otherwise grow past the end that it has in the backup's copies.
+func (f *Folder) NeedsMending() error {
+	if err := f.Broken(); err != nil || f.Log.NewestFile() >= f.Label.NewestFile {
+		return err
+	}
+	return fmt.Errorf("the backup's log once reached file %d, but now ends with file %d", f.Label.NewestFile, f.Log.NewestFile())
+}
+
+// Damaged reports whether any read since the folder was opened has met damage that is not mended.
+func (f *Folder) Damaged() bool {
+	return len(f.Log.Damaged()) > 0 || f.index != nil && (f.index.Damaged() || f.checkSealed() != nil)
+}
+
 // ClearBroken ends the suspicion on a backup whose log has been fetched again.
 func (f *Folder) ClearBroken() error {
 	if f.found.Suspect == "" {

@@ -63,17 +63,33 @@ func (f *Folder) sync() error {
 // FillIDs gets the IDs of the records before the log's start, and of those through
 // the position last that the source has sealed, which a restore then need not index.
 func (f *Folder) FillIDs(ctx context.Context, source Source, cluster *wire.Cluster, last uint64, progress *Progress) error {
+	if err := f.planIDs(cluster); err != nil {
+		return err
+	}
+	through := func() uint64 { return max(f.Log.Base().Position, min(source.SealedThrough(), last)) }
+	if err := f.fetchIDs(ctx, source, through, progress); err != nil {
+		return err
+	}
+	return f.mergeIDs(ctx, progress)
+}
+
+func (f *Folder) planIDs(cluster *wire.Cluster) error {
 	if err := f.openIndex(cluster); err != nil {
 		return err
 	}
 	// While the folder has a record, it keeps any whole ID that it has for it.
 	horizon := cluster.GetHorizon()
 	f.index.SetPlan(ids.Plan{Horizon: min(horizon.GetPosition(), f.Log.Base().Position), HorizonMilli: horizon.GetUnixMilli()})
+	return nil
+}
+
+// fetchIDs asks for its goal before each piece, since a source may turn to a validator that has sealed less.
+func (f *Folder) fetchIDs(ctx context.Context, source Source, goal func() uint64, progress *Progress) error {
 	for {
-		through := max(f.Log.Base().Position, min(source.SealedThrough(), last))
+		through := goal()
 		request := f.index.Want(through)
 		if request == nil {
-			return f.mergeIDs(ctx, progress)
+			return nil
 		}
 		progress.Set("copying IDs", f.index.Sealed(), through)
 		reply, err := source.IDs(ctx, request)
@@ -107,6 +123,7 @@ func (f *Folder) Finish(now time.Time, prune bool) (err error) {
 		}
 	}
 	f.Label.Finished, f.Label.First = now.UTC().Truncate(time.Second), start.Position+1
+	f.Label.IDsBefore, f.Label.NewestFile = f.index.Sealed()+1, f.Log.NewestFile()
 	if err := f.Label.Write(f.dir); err != nil || !prune {
 		return err
 	}

@@ -78,9 +78,13 @@ func open(dir disk.FS, openLog logOpener, o logstore.Options) (f *Folder, err er
 
 func (f *Folder) openIndex(cluster *wire.Cluster) (err error) {
 	if f.index == nil {
-		f.index, err = ids.Open(f.dir, f.reader.Source(), ids.Options{Key: [32]byte(cluster.IndexKey)})
+		f.index, err = f.indexIn(f.dir, cluster)
 	}
 	return err
+}
+
+func (f *Folder) indexIn(dir disk.FS, cluster *wire.Cluster) (*ids.Index, error) {
+	return ids.Open(dir, f.reader.Source(), ids.Options{Key: [32]byte(cluster.IndexKey)})
 }
 
 // Close releases the files, but not the folder's lock.
@@ -129,8 +133,10 @@ func (f *Folder) checkState() error {
 }
 
 // checkSealed fails if the folder has forgotten IDs that it has no records for.
-func (f *Folder) checkSealed() error {
-	if sealed, base := f.index.Sealed(), f.Log.Base().Position; sealed < base {
+func (f *Folder) checkSealed() error { return f.checkSealedThrough(f.Log.Base().Position) }
+
+func (f *Folder) checkSealedThrough(base uint64) error {
+	if sealed := f.index.Sealed(); sealed < base {
 		return fmt.Errorf("the IDs of trimmed records are missing or damaged, from position %d on; the log starts at %d", sealed+1, base+1)
 	}
 	return nil

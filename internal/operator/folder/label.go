@@ -38,6 +38,14 @@ type Label struct {
 	// First is a position from which a backup holds every record, whatever it has pruned.
 	// Releases before 0.3.0 gave none.
 	First uint64 `json:"first,omitempty"`
+	// IDsBefore is the first position whose ID a backup's last finished run had not saved.
+	// Releases through 0.3.0 gave none.
+	IDsBefore uint64 `json:"ids_before,omitempty"`
+	// NewestFile is the number of the last file of the log that a backup's last finished run left.
+	NewestFile uint64 `json:"newest_file,omitempty"`
+	// Committed is how far the log was known to be committed when its forced recovery
+	// began. The recovery then commits all of it, so a second attempt could not tell.
+	Committed uint64 `json:"committed,omitempty"`
 	// Through is the last entry of the backup that is being restored.
 	Through uint64 `json:"through,omitempty"`
 	// Salvaged says that a salvage has been tried in the folder that is being restored.

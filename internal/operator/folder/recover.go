@@ -31,6 +31,8 @@ type Founder struct {
 	SegmentBytes int64
 	// TokenSHA256, unless empty, becomes an admin token if it is not one.
 	TokenSHA256 []byte
+	// AcceptTooOld begins the epoch in spite of ErrBarsUndone.
+	AcceptTooOld bool
 
 	// The new epoch is Now in milliseconds since 1970, or just above EpochAbove
 	// or the folder's own if that is higher. A counter would not do, since a
@@ -53,8 +55,10 @@ type Recovery struct {
 	Before Summary
 	// End is the last entry that the recovery keeps.
 	End record.Mark
-	// KeptThrough is the position through which it keeps every record.
+	// KeptThrough is the position through which every record is surely the one that the cluster committed.
 	KeptThrough uint64
+	// BarredThrough, unless zero, is the last position of the undone writes that may be too old to send again.
+	BarredThrough uint64
 	// Salvaged is nil unless a restore was told to save what it can.
 	Salvaged *Salvaged
 	// Cluster is what the new epoch begins with.
@@ -88,7 +92,6 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	if err != nil {
 		return nil, err
 	}
-	r.label = Label{Kind: Recovering, LogID: r.Before.LogID, Epoch: r.Before.Epoch}
 	if err := f.findDamagedIDs(progress); err != nil {
 		return nil, err
 	}
@@ -107,11 +110,22 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	if err != nil {
 		return nil, err
 	}
-	r.KeptThrough = r.End.Position
+	trimmed, err := f.heldOf(current.Checkpoint.Cluster.Trim.Value())
+	if err != nil {
+		return nil, err
+	}
+	// The rest of the log stays too, but a later leader may have given its positions to other records.
+	r.KeptThrough = min(max(r.Before.Committed, trimmed), r.End.Position)
+	r.label = Label{Kind: Recovering, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Committed: r.KeptThrough}
 	r.staleIDs = f.index.Covered() > r.End.Position
 	if r.staleIDs && (f.index.Sealed() > r.End.Position || f.index.Damaged()) {
 		return nil, fmt.Errorf("the log ends at position %d, but later IDs are sealed in with the earlier ones; "+
 			"use another validator's folder, or a backup", r.End.Position)
+	}
+	if f.index.Forgotten() > 0 {
+		if err := r.checkLimits(f, current.Checkpoint.Cluster); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.force(ctx, current); err != nil {
 		return r, err
@@ -119,8 +133,8 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	return r, f.keepHorizon(r.Cluster, r.snapshot.Checkpoint.DateUnixMilli)
 }
 
-// keepHorizon gives the new epoch a trim that the validator had acted on by a peer's word,
-// and that its log lacks. The records would otherwise be readable without their IDs.
+// keepHorizon gives the new epoch a horizon over all that the folder has forgotten, as by a peer's word of
+// a trim that its log lacks. The records would otherwise be readable without their IDs.
 func (f *Folder) keepHorizon(c *wire.Cluster, unixMilli int64) error {
 	forgotten, through := f.index.Forgotten(), f.Log.Base()
 	if forgotten <= c.Horizon.GetPosition() {
@@ -190,7 +204,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	r.old = old
 	r.AddsToken = len(founder.TokenSHA256) > 0 && !state.Administers(old, founder.TokenSHA256)
 	r.snapshot, err = current.Force(state.Forcing{
-		Index: r.End.Index + 1, KeptThrough: r.KeptThrough,
+		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough,
 		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
 		Members: founder.members(old.Roster), TokenSHA256: founder.TokenSHA256,
 	})
@@ -233,6 +247,9 @@ func (r *Recovery) Carry(ctx context.Context) error {
 		return err
 	}
 	if err := errors.Join(r.beginEpoch(f), f.Close()); err != nil {
+		return err
+	}
+	if err := checkNewEpoch(r.dir); err != nil {
 		return err
 	}
 	return removeLabel(r.dir)

@@ -20,6 +20,8 @@ type RestoreOptions struct {
 	AllHistory bool
 	// Salvage restores all that is intact in a damaged backup, instead of failing.
 	Salvage bool
+	// AcceptDoubles salvages in spite of ErrLostIDs.
+	AcceptDoubles bool
 }
 
 // ErrDamaged fails a restore that is no salvage.
@@ -29,6 +31,17 @@ var ErrDamaged = errors.New("the backup is damaged")
 type restoring struct {
 	Source
 	start record.Mark
+	// skipped are a salvage's losses of trimmed records. The restored log begins after the last.
+	skipped []Loss
+	lostIDs lostIDs
+}
+
+// base is the place before the restored log's first entry.
+func (w restoring) base() record.Mark {
+	if len(w.skipped) == 0 {
+		return w.start
+	}
+	return w.skipped[len(w.skipped)-1].Through
 }
 
 // Restore copies a backup into an empty folder, and forces a recovery there.
@@ -47,12 +60,8 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 	if r.label, err = claim(dir, r.label); err != nil {
 		return nil, err
 	}
-	// A salvage shares nothing with another attempt, which may have seen other damage or none.
-	removeIDs := ids.RemoveDerived
-	if r.label.Salvaged {
-		removeIDs = ids.RemoveAll
-	}
-	if err := removeIDs(dir); err != nil {
+	// Another attempt may have started elsewhere, and forgotten the IDs of records that this one restores.
+	if err := ids.RemoveAll(dir); err != nil {
 		return nil, err
 	}
 	f, err := Open(dir, o.SegmentBytes, o.Simulated)
@@ -72,13 +81,21 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 	if r, err = f.newRecovery(o.Founder); err != nil {
 		return nil, what, err
 	}
+	if err := f.useFinishedIDs(o.Salvage, progress); err != nil {
+		return nil, what, err
+	}
 	plan := f.planWhole
 	if o.Salvage {
 		plan = f.planSalvage
 	}
-	what, current, err := plan(ctx, r, o.AllHistory, progress)
+	what, current, err := plan(ctx, r, o, progress)
 	if err != nil {
 		return nil, what, err
+	}
+	if f.index.ForgetsAny(what.base().Position) {
+		if err := r.checkLimits(f, current.Checkpoint.Cluster); err != nil {
+			return nil, what, err
+		}
 	}
 	r.label = Label{Format: labelFormat, Kind: Restoring, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Through: r.End.Index, Salvaged: o.Salvage}
 	if err := r.force(ctx, current); err != nil {
@@ -92,12 +109,12 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 }
 
 // planWhole also returns the state at the backup's end.
-func (f *Folder) planWhole(ctx context.Context, r *Recovery, allHistory bool, _ *Progress) (what restoring, current state.Snapshot, err error) {
-	if err := cmp.Or(f.lacksStart(allHistory), f.Broken(), f.checkSealed()); err != nil {
+func (f *Folder) planWhole(ctx context.Context, r *Recovery, o RestoreOptions, _ *Progress) (what restoring, current state.Snapshot, err error) {
+	if err := cmp.Or(f.lacksStart(o.AllHistory), f.Broken(), f.checkSealed()); err != nil {
 		return what, current, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	what, r.KeptThrough = restoring{start: f.Log.Base()}, r.End.Position
-	if !allHistory {
+	if !o.AllHistory {
 		if what.start, err = f.dispensable(); err != nil {
 			return what, current, err
 		}
@@ -137,7 +154,9 @@ func claim(dir disk.FS, label Label) (Label, error) {
 		return label, err
 	}
 	label.Salvaged = label.Salvaged || f.Label.Salvaged
-	f.Label.Salvaged = label.Salvaged
+	if f.Label.Salvaged = label.Salvaged; label.Salvaged {
+		f.Label.Through = label.Through // it may end elsewhere, and copies all anew
+	}
 	// A validator that has been started with no cluster to join holds only an identity.
 	blank := f.Label.Kind == Validator && f.Snapshot.Checkpoint == nil && f.Log.Last().Index == 0 && f.Lost() == nil
 	switch err := f.Close(); {
@@ -153,13 +172,25 @@ func claim(dir disk.FS, label Label) (Label, error) {
 }
 
 func (f *Folder) copyFrom(ctx context.Context, what restoring, r *Recovery, progress *Progress) error {
+	// A salvage shares nothing with another attempt, which may have seen other damage or none.
 	if f.Log.Base() != what.start || r.label.Salvaged {
 		if err := f.Log.Reset(what.start); err != nil {
 			return err
 		}
 	}
-	if err := f.FillIDs(ctx, what, r.old, r.End.Position, progress); err != nil {
+	for _, loss := range what.skipped {
+		if err := f.restoreIDs(ctx, what, r, progress); err != nil {
+			return err
+		}
+		if err := f.skip(ctx, what, loss, progress); err != nil {
+			return err
+		}
+	}
+	if err := f.restoreIDs(ctx, what, r, progress); err != nil {
 		return err
 	}
-	return f.fillAndIndexLog(ctx, what, r.End, progress)
+	if err := f.fillAndIndexLog(ctx, what, r.End, progress); err != nil {
+		return err
+	}
+	return f.keepHorizon(r.Cluster, r.snapshot.Checkpoint.DateUnixMilli)
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -28,6 +29,8 @@ type Salvaged struct {
 	LostBefore uint64
 	// LostEnd counts the entries that the backup once had after the last that is saved.
 	LostEnd uint64
+	// LostIDs are of trimmed records. Their retries are too old, as far as limits can stand for them.
+	LostIDs []ids.Gap
 }
 
 // salvage is a damaged backup as a Source. It gives every intact entry, and
@@ -43,24 +46,12 @@ type salvage struct {
 }
 
 // planSalvage is planWhole for a damaged backup.
-func (f *Folder) planSalvage(ctx context.Context, r *Recovery, allHistory bool, progress *Progress) (what restoring, current state.Snapshot, err error) {
-	if err := f.findDamagedIDs(progress); err != nil {
-		return what, current, err
-	}
-	scavenger, err := logstore.Scavenge(f.dir)
+func (f *Folder) planSalvage(ctx context.Context, r *Recovery, o RestoreOptions, progress *Progress) (what restoring, current state.Snapshot, err error) {
+	s, err := f.newSalvage(o.AllHistory)
 	if err != nil {
 		return what, current, err
 	}
-	start, lacksStart := f.Log.Base(), f.lacksStart(allHistory) != nil
-	if oldest, found := scavenger.Start(); found && lacksStart {
-		start = oldest // files may remain from before a gap
-	}
-	// If the log cannot be followed as far as the trim point, all of it is searched.
-	if trimmed, err := f.dispensable(); err == nil && !allHistory && !lacksStart {
-		start = trimmed
-	}
-	s, err := f.findLosses(ctx, scavenger, start, progress)
-	if err != nil {
+	if err := s.findLosses(ctx, o.AllHistory, progress); err != nil {
 		return what, current, err
 	}
 	stateAt := f.Snapshot.Checkpoint.Index
@@ -70,53 +61,136 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, allHistory bool, 
 	if i := slices.IndexFunc(s.losses, func(l Loss) bool { return l.Through.Index > stateAt }); i >= 0 {
 		s.end, s.losses = s.losses[i].After, s.losses[:i]
 	}
-	r.End, r.KeptThrough = s.end, s.keptThrough()
-	r.term = max(r.term, s.end.Term+1)
-	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index}
-	if lacksStart && s.start.Position > 0 && (allHistory || s.start.Position > f.cluster().Trim.GetPosition()) {
-		r.Salvaged.LostBefore = s.start.Position + 1
-	}
-	if current, err = f.stateAt(ctx, s, s.end); err != nil || len(s.losses) == 0 {
-		return restoring{s, s.start}, current, err
-	}
-	key := s.standIns.signer.PublicKey()
-	if current, s.standIns.number, err = current.WithRevokedGateway(s.standIns.gateway, key[:]); err != nil {
+	if current, err = f.stateAt(ctx, s, s.end); err != nil {
 		return what, current, err
 	}
-	// But for its last, the entries of a loss end at other positions than they did.
-	cluster := current.Checkpoint.Cluster
-	if loss, lost := s.lossAt(cluster.Trim.GetIndex()); lost && cluster.Trim.Index != loss.Through.Index {
-		state.MoveTrimBack(cluster, wire.MarkOf(loss.After), loss.After.Position)
+	what = restoring{Source: s, start: s.start}
+	if !o.AllHistory {
+		what.skipped = s.takeTrimmed(current.Checkpoint.Cluster.Trim.Value())
 	}
-	return restoring{s, s.start}, current, nil
+	if what.lostIDs, err = s.findLostIDs(what, current, o); err != nil {
+		return what, current, err
+	}
+
+	r.End, r.KeptThrough = s.end, s.keptThrough()
+	r.term = max(r.term, s.end.Term+1)
+	r.Before.First = min(r.Before.First, s.start.Position+1)
+	r.Before.Last, r.Before.Committed, r.Before.LastTerm, r.Before.LastEntry = s.end.Position, s.end.Position, s.end.Term, s.end.Index
+	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index, LostIDs: what.lostIDs.gaps}
+	if o.AllHistory && f.LostStart() != nil && s.start.Position > 0 {
+		r.Salvaged.LostBefore = s.start.Position + 1
+	}
+	if len(s.losses) > 0 {
+		key := s.standIns.signer.PublicKey()
+		current, s.standIns.number, err = current.WithRevokedGateway(s.standIns.gateway, key[:])
+	}
+	return what, current, err
 }
 
-// findLosses reads the backup from start on.
-func (f *Folder) findLosses(ctx context.Context, scavenger *logstore.Scavenger, start record.Mark, progress *Progress) (*salvage, error) {
-	s := &salvage{asSource: asSource{Folder: f}, scavenger: scavenger, standIns: newStandIns(f.cluster()), start: start, end: start}
-	if sealed := f.index.Sealed(); sealed < start.Position {
-		// A validator needs an ID for every position, and can index only what is in its log.
-		entries := min((start.Position-sealed)/standInsPerEntry+1, start.Index-min(sealed, 1))
-		s.start = record.Mark{Index: start.Index - entries, Term: start.Term, Position: sealed}
-		if s.start.Index == 0 {
-			s.start.Term = 0
-		}
-		s.losses = []Loss{{s.start, start}}
+// newSalvage chooses where to start looking.
+func (f *Folder) newSalvage(allHistory bool) (*salvage, error) {
+	scavenger, err := logstore.Scavenge(f.dir)
+	if err != nil {
+		return nil, err
 	}
+	start, trim := f.Log.Base(), f.cluster().Trim.Value()
+	if f.lacksStart(allHistory) != nil {
+		if oldest, found := scavenger.Start(); found {
+			start = oldest // files may remain from before a gap
+		}
+		if start.Index > trim.Index {
+			start = trim // what the cluster had not trimmed is a loss like any other
+		}
+	} else if trimmed, err := f.dispensable(); err == nil && !allHistory {
+		start = trimmed // if the log cannot be followed that far, all of it is searched
+	}
+	return &salvage{asSource: asSource{Folder: f}, scavenger: scavenger, standIns: newStandIns(f.cluster()), start: start, end: start}, nil
+}
+
+// takeTrimmed takes the losses through the trim point out of the salvage. It never undoes a
+// trimmed record: gateways would send that again, and no reader could go back to undo it.
+func (s *salvage) takeTrimmed(trim record.Mark) (trimmed []Loss) {
+	if s.end.Index < trim.Index {
+		s.losses, s.end = append(s.losses, Loss{s.end, trim}), trim
+	}
+	var later []Loss
+	for _, loss := range s.losses {
+		switch {
+		case loss.After.Index >= trim.Index:
+			later = append(later, loss)
+		case loss.Through.Index < trim.Index:
+			trimmed = append(trimmed, loss)
+		default:
+			if trimmed = append(trimmed, Loss{loss.After, trim}); loss.Through.Index > trim.Index {
+				later = append(later, Loss{trim, loss.Through})
+			}
+		}
+	}
+	s.losses = later
+	return trimmed
+}
+
+// findLostIDs lists the trimmed positions of which the backup has neither the record nor the ID.
+func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreOptions) (lost lostIDs, err error) {
+	var last state.State
+	last.Restore(current)
+	latest := cmp.Or(last.Date().UnixMilli, o.Now.UnixMilli())
+	var setBackFrom int64
+	for _, step := range last.Cluster().GetDateSteps() {
+		setBackFrom = max(setBackFrom, step.From)
+	}
+	for _, loss := range append([]Loss{{Through: what.start}}, what.skipped...) {
+		gaps, err := s.index.Gaps(loss.After.Position+1, loss.Through.Position, max(latest, setBackFrom))
+		if err != nil {
+			return lost, err
+		}
+		lost.gaps = append(lost.gaps, gaps...)
+	}
+	if len(lost.gaps) == 0 {
+		return lost, nil
+	}
+	if i := slices.IndexFunc(lost.gaps, func(gap ids.Gap) bool { return !gap.Barred }); i >= 0 && !o.AcceptDoubles {
+		return lost, fmt.Errorf("%w, at positions %d to %d, and cannot show that each was a UUIDv7 with a true date", ErrLostIDs, lost.gaps[i].First, lost.gaps[i].Last)
+	}
+	next, err := s.dateAfter(what.base())
+	lost.gateways, lost.unixMilli = last.Gateways.Count(), max(cmp.Or(next, latest), setBackFrom)
+	return lost, err
+}
+
+// dateAfter is that of the first intact batch after a mark that has one, or zero.
+func (s *salvage) dateAfter(mark record.Mark) (unixMilli int64, err error) {
+	for mark.Index < s.end.Index {
+		var entries []*raftpb.Entry
+		if entries, mark, err = s.intactFrom(mark.Index + 1); err != nil || len(entries) == 0 {
+			return 0, err
+		}
+		for _, e := range entries {
+			if described, err := record.Describe(e); err != nil || described.Date.UnixMilli != 0 {
+				return described.Date.UnixMilli, err
+			}
+		}
+	}
+	return 0, nil
+}
+
+// findLosses reads the backup from the start on. It moves the start past trimmed records whose IDs are saved.
+func (s *salvage) findLosses(ctx context.Context, allHistory bool, progress *Progress) error {
 	for {
-		progress.Set("looking for intact records", s.end.Position, f.Log.Last().Position)
+		progress.Set("looking for intact records", s.end.Position, s.Log.Last().Position)
 		entries, last, err := s.intactFrom(s.end.Index + 1)
 		if err = errors.Join(err, ctx.Err()); err != nil || len(entries) == 0 {
-			return s, err
+			return err
 		}
 		if first := entries[0].GetIndex(); first > s.end.Index+1 {
 			count, err := countRecords(entries)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			s.losses = append(s.losses, Loss{s.end, record.Mark{Index: first - 1, Term: entries[0].GetTerm(), Position: last.Position - count}})
 		}
-		s.end = last
+		if s.end = last; !allHistory && last.Index <= s.cluster().Trim.GetIndex() && last.Position <= s.index.Sealed() {
+			s.start, s.losses = last, nil
+		}
 	}
 }
 

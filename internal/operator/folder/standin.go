@@ -12,9 +12,6 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// standInsPerEntry sizes the entries that a salvage must invent.
-const standInsPerEntry = 1024
-
 // standIns makes the records that hold the positions of lost ones. They are ordinary
 // records with no payload, of a gateway whose key is revoked from the start, so
 // nothing that reads the log needs to know of them.

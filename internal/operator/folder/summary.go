@@ -51,11 +51,37 @@ func (f *Folder) Summary() (Summary, error) {
 		LastTerm: last.Term, LastEntry: last.Index, LogBytes: f.Log.Bytes(),
 	}
 	if f.Label.Kind != Backup {
-		var committed record.Mark
-		committed, err = f.Log.MarkAt(min(max(f.found.State.Commit, f.Snapshot.Checkpoint.Index), last.Index))
-		s.Committed, s.Suspect = committed.Position, f.found.Suspect
+		s.Suspect = f.found.Suspect
+		s.Committed, err = f.committed()
 	}
 	return s, err
+}
+
+// committed is the last position that a validator's log surely shares with the cluster's. The checkpoint
+// proves nothing: a joiner fetches that from a peer, while its own log may still end in replaced entries.
+func (f *Folder) committed() (uint64, error) {
+	base, last := f.Log.Base(), f.Log.Last()
+	known := f.Label.Committed
+	if f.Label.Kind != Recovering {
+		mark, err := f.Log.MarkAt(min(max(f.found.State.Commit, base.Index), last.Index))
+		if err != nil {
+			return 0, err
+		}
+		known = mark.Position
+	}
+	trimmed, err := f.heldOf(f.cluster().Trim.Value())
+	return min(max(known, trimmed, base.Position, f.index.Forgotten()), last.Position), err
+}
+
+// heldOf returns the position of a mark of the cluster's log if this log has that entry, and otherwise zero.
+func (f *Folder) heldOf(mark record.Mark) (uint64, error) {
+	if mark.Index < f.Log.Base().Index || mark.Index > f.Log.Last().Index {
+		return 0, nil
+	}
+	if own, err := f.Log.MarkAt(mark.Index); err != nil || own != mark {
+		return 0, err
+	}
+	return mark.Position, nil
 }
 
 // Print writes the summary for a person.

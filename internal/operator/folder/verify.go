@@ -64,7 +64,7 @@ func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, erro
 		return Verdict{}, err
 	}
 	if v.note(f.noState); f.Label.Kind == Backup {
-		v.note(errors.Join(f.LostStart(), f.Broken()))
+		v.note(errors.Join(f.LostStart(), f.NeedsMending()))
 	} else {
 		v.note(f.Lost())
 	}
@@ -72,11 +72,10 @@ func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, erro
 	progress.Set("checking IDs", 0, 0)
 	v.note(f.index.Verify())
 	v.note(f.checkSealed())
-	if covered, last := f.index.Covered(), f.Log.Last().Position; covered > last {
-		v.notef("the ID index reaches position %d, but the log ends at %d", covered, last)
-	}
 
-	err = v.checkLog(ctx, progress)
+	if err = v.checkLog(ctx, progress); err == nil {
+		v.note(f.checkInvariants(v.state.Cluster().Horizon.GetPosition()))
+	}
 	v.verdict.Signatures, v.verdict.Lookups = v.signatures.Load(), v.lookups.Load()
 	slices.Sort(v.verdict.Problems)
 	return v.verdict, err

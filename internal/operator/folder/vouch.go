@@ -1,10 +1,14 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
@@ -43,11 +47,25 @@ func (f *Folder) vouchedIdentity(name string) (*wire.Local, error) {
 	if local.Name != name {
 		return nil, fmt.Errorf("the data folder belongs to %q, not to %q", local.Name, name)
 	}
+	if err := f.checkVouchable(); err != nil {
+		return nil, fmt.Errorf("a vouch answers only for a move, but %w", err)
+	}
 	if local.MovedId == 0 {
 		return nil, nil
 	}
 	local.RaftId, local.MovedId = local.MovedId, 0
 	return local, nil
+}
+
+// checkVouchable needs the horizon at the log's end, since the checkpoint may be older than a trim.
+func (f *Folder) checkVouchable() error {
+	var s state.State
+	s.Restore(f.Snapshot)
+	err := f.walk(context.Background(), s.Index()+1, func(entries []*raftpb.Entry) error { return applyAll(&s, entries) }, func(uint64) error { return nil })
+	if err != nil {
+		return err
+	}
+	return f.checkInvariants(s.Cluster().Horizon.GetPosition())
 }
 
 // Vouch takes an operator's word that the named validator's folder was moved on

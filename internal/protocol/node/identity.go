@@ -125,6 +125,15 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	})
 }
 
+// SaveCommit is for a host that is about to Close, and whose workers have ended. A forced
+// recovery has clients undo all that the folder does not know to be committed.
+func (n *Node) SaveCommit() error {
+	if n.Err() != nil {
+		return nil
+	}
+	return n.writer.AppendCommit()
+}
+
 // tendIdentity saves the notes, and follows the ID into and out of the roster.
 func (n *Node) tendIdentity(now time.Time) {
 	id, me := n.peers.Self.RaftID, &n.identity

@@ -18,8 +18,8 @@ const recoveredToken = "recovery"
 type Forcing struct {
 	// Index is the entry with which the new epoch begins.
 	Index, Epoch uint64
-	// KeptThrough is the last position before that entry.
-	KeptThrough uint64
+	// End is the last position before that entry, and KeptThrough the last that is surely unchanged.
+	End, KeptThrough uint64
 	// Members has one voter, the validator that is being recovered.
 	Members []*wire.Member
 	// TokenSHA256, unless empty, is a token that must be able to administer.
@@ -53,12 +53,12 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	}
 
 	// The state may be ahead of the log. Nothing in it may name an index that
-	// the new epoch will give to another entry.
-	if cluster.Trim.GetIndex() >= f.Index {
+	// the new epoch will give to another entry, and readers must be able to go back to KeptThrough.
+	if cluster.Trim.GetIndex() >= f.Index || cluster.Trim.GetPosition() > f.KeptThrough {
 		MoveTrimBack(cluster, nil, 0)
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
-	forced.Checkpoint.DateUnixMilli = cutDates(cluster, s.Checkpoint.DateUnixMilli, f.KeptThrough)
+	forced.Checkpoint.DateUnixMilli = cutDates(cluster, s.Checkpoint.DateUnixMilli, f.End)
 	for _, page := range s.Pages {
 		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}
 		forced.Pages = append(forced.Pages, page)

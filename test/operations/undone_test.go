@@ -1,0 +1,269 @@
+//go:build extras
+
+package operations
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
+)
+
+// history is the writes of a log in their order. Unlike a ledger's, their IDs can be forgotten.
+// A trimmed one that no gateway will retry is nil.
+type history []*client.Entry
+
+// extend commits about count more writes, each with an ID from newID.
+func (s *site) extend(h history, count int, newID func() api.ID) history {
+	s.t.Helper()
+	g := s.gateway(s.key)
+	for range count / batchWrites {
+		var entries []*client.Entry
+		for range batchWrites {
+			entries = append(entries, &client.Entry{ID: newID(), Payload: randomBytes(payloadBytes), NeverSent: true})
+		}
+		s.must(g.Write(s.context(), entries...))
+		h = append(h, entries...)
+	}
+	slices.SortFunc(h, func(a, b *client.Entry) int { return int(a.Result.Position) - int(b.Result.Position) })
+	return h
+}
+
+// startAgain starts a sole validator in a new epoch, and returns what that says is unchanged.
+func (s *site) startAgain() (kept uint64) {
+	s.t.Helper()
+	s.weir("verify", s.DataDir(0))
+	s.must(s.Restart(0))
+	s.awaitVoters(0)
+	kept, _ = s.status(0).KeptSince(1)
+	return kept
+}
+
+// resend sends each write again, as a program that has forgotten the answers would.
+func (s *site) resend(h history) (again history) {
+	s.t.Helper()
+	for _, e := range h {
+		if e != nil {
+			again = append(again, &client.Entry{ID: e.ID, Payload: e.Payload})
+		}
+	}
+	if err := s.gateway(s.key).Write(s.context(), again...); !client.HasReason(err, api.TooOld) {
+		s.must(err)
+	}
+	return again
+}
+
+// checkEpoch holds a new epoch to its word: a reader can go back to kept, no record through that has changed, none
+// of those commits again or is told that it never did, and each later one can be sent again. It returns how many cannot.
+func (s *site) checkEpoch(h history, kept uint64) (barred int) {
+	s.t.Helper()
+	status, c := s.status(0), s.client()
+	c.AcceptEpoch(status.Epoch)
+	if status.FirstPosition > kept+1 {
+		s.t.Fatalf("readers must go back to position %d, and the log starts at %d", kept+1, status.FirstPosition)
+	}
+	for from := status.FirstPosition; from <= kept; {
+		page, err := c.Read(s.context(), client.Query{From: from, Limit: api.MaxPageRecords})
+		s.must(err)
+		for _, r := range page.Records {
+			if r.Position <= kept && (r.ID != h[r.Position-1].ID || !bytes.Equal(r.Payload, h[r.Position-1].Payload)) {
+				s.t.Fatalf("position %d has changed, though all through %d is said to be kept", r.Position, kept)
+			}
+		}
+		from = page.Next
+	}
+	answers := s.resend(h)
+	for i := range h {
+		if h[i] == nil {
+			continue
+		}
+		e := answers[0]
+		was, tooOld := uint64(i+1), e.Result.Reason == api.TooOld
+		answers = answers[1:]
+		switch {
+		case was > kept && tooOld:
+			barred++
+		case was > kept && e.Committed() && e.Result.Position > kept:
+		case was <= kept && e.Committed() && e.Result.Position == was:
+		case was < status.FirstPosition && tooOld && e.InDoubt && e.Result.Position >= was:
+		default:
+			s.t.Fatalf("all through position %d is kept, and the retry of %d got %+v", kept, was, e.Result)
+		}
+	}
+	return barred
+}
+
+// checkAllKept is checkEpoch for one that must keep all through a position, and bar nothing.
+func (s *site) checkAllKept(h history, want uint64) {
+	s.t.Helper()
+	kept := s.startAgain()
+	if barred := s.checkEpoch(h, kept); kept != want || barred > 0 {
+		s.t.Fatalf("the epoch keeps all through position %d, not %d, and %d undone writes cannot be sent again", kept, want, barred)
+	}
+}
+
+func TestARecoveryCallsOnlyCommittedRecordsUnchanged(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.write(200)
+	s.must(s.Stop(s.context(), 0))
+	// As a deposed leader's is, or that of a joiner whose checkpoint came from a peer.
+	var committed uint64
+	s.withEntry(s.DataDir(0), 110, func(log *logstore.Log, stored logstore.State, index uint64) error {
+		mark, err := log.MarkAt(index)
+		s.must(err)
+		committed, stored.Commit = mark.Position, index
+		return log.Append(nil, stored)
+	})
+	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
+	interrupt(t, s.onDiskInMemory(s.DataDir(0)), func(d *memdisk.Disk) error {
+		recovery, err := folder.PlanRecovery(t.Context(), d, folder.RecoveryOptions{Founder: founder}, new(folder.Progress))
+		if err != nil {
+			return err
+		}
+		return recovery.Carry(t.Context())
+	}, func(*memdisk.Disk) error { return nil }, func(d *memdisk.Disk) error {
+		f, err := folder.Inspect(d)
+		if err != nil {
+			return err
+		}
+		if first := f.Snapshot.Checkpoint.Cluster.Recoveries[0]; first.KeptThrough != committed || f.Log.Last().Position != 200 {
+			t.Errorf("of 200 records %d were committed, and the recovery has %d and says %v", committed, f.Log.Last().Position, first)
+		}
+		return f.Close()
+	})
+	s.refused(fmt.Sprintf("after position %d may be lost", committed), "recover", "--config", s.ConfigPath(0))
+}
+
+func TestARecoveryThatWouldBarUndoneWritesIsRefused(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	h := s.extend(nil, 600, client.NewID)
+	s.trim(400, 0)
+	s.must(s.Stop(s.context(), 0))
+	joiner := s.copyOf(s.DataDir(0))
+	s.must(s.Restart(0))
+	s.awaitVoters(0)
+	s.extend(h, 600, client.NewID)
+	s.trim(1000, 0)
+	// A joiner has the newest state, and tombstones with the newest limits, before it has the log.
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.backUp(dir)
+	s.wiped()
+	s.must(os.MkdirAll(s.DataDir(0), 0o700))
+	s.copyOver(joiner, s.DataDir(0))
+	for _, path := range s.files(dir, "state-*") {
+		s.must(os.Rename(path, filepath.Join(s.DataDir(0), filepath.Base(path))))
+	}
+	s.refused("could not be sent again", "recover", "--config", s.ConfigPath(0), "--yes")
+	if output := s.weir("recover", "--config", s.ConfigPath(0), "--yes", "--accept-too-old"); !strings.Contains(output, " may get too_old") {
+		t.Fatalf("the recovery does not name the writes:\n%s", output)
+	}
+	s.checkEpoch(h, s.startAgain())
+}
+
+func TestARestoreOfACutUploadTakesUndoneWritesAgain(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	var h history
+	round := func() {
+		h = s.extend(h, 400, client.NewID)
+		s.backUp(dir)
+		s.trim(uint64(len(h)-100), 0)
+		s.backUp(dir)
+	}
+	round()
+	archive, uploaded := s.copyOf(dir), uint64(len(h))
+	for oldest := s.files(dir, "ids-tombstone-*")[0]; slices.Contains(s.files(dir, "ids-tombstone-*"), oldest); round() {
+		if len(h) > 20_000 {
+			t.Fatal("the backup never merges its tombstones")
+		}
+	}
+	for _, path := range s.files(dir, "ids-*") {
+		s.must(os.Rename(path, filepath.Join(archive, filepath.Base(path))))
+	}
+	s.weir("restore", archive, "--config", s.wiped())
+	s.checkAllKept(h, uploaded)
+}
+
+func TestARestoreKeepsNoTombstoneOfAnotherAttempt(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	h := s.extend(nil, 600, client.NewID)
+	s.backUp(dir)
+	s.trim(400, 0)
+	s.backUp(dir)
+	backed, first := s.onDiskInMemory(dir), memdisk.New()
+	restore := func(into *memdisk.Disk, allHistory bool) error {
+		founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
+		_, err := folder.Restore(t.Context(), backed, into, folder.RestoreOptions{Founder: founder, AllHistory: allHistory}, new(folder.Progress))
+		return err
+	}
+	s.must(restore(first, false))
+	restored := memdisk.New()
+	restored.CrashAt(first.Changes() - 1) // as it removes its label
+	if restore(restored, false) == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	restored.Restart()
+	s.must(restore(restored, true))
+	names, err := restored.List()
+	s.must(err)
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "ids-tombstone") }) {
+		t.Errorf("the whole history is restored, and some of its IDs are forgotten: %v", names)
+	}
+
+	// A folder that is in that state passes neither a check nor a vouch.
+	s.weir("restore", dir, "--config", s.wiped(), "--all-history")
+	s.checkAllKept(h, 600)
+	s.must(s.Stop(s.context(), 0))
+	for _, path := range s.files(dir, "ids-tombstone-*") {
+		s.must(os.Rename(path, filepath.Join(s.DataDir(0), filepath.Base(path))))
+	}
+	s.refused("has forgotten IDs through", "verify", s.DataDir(0))
+	s.move(0)
+	s.refused("has forgotten IDs through", "vouch", "--config", s.ConfigPath(0), "--yes")
+}
+
+func TestASalvageUndoesNoTrimmedRecord(t *testing.T) {
+	t.Parallel()
+	for _, remember := range []string{"0", "forever"} {
+		t.Run(remember, func(t *testing.T) {
+			t.Parallel()
+			s, whole := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+			s.weir("retention", "--remember-ids", remember, "--yes")
+			var h history
+			for range 5 {
+				h = s.extend(h, 200, client.NewID)
+				s.backUp(whole)
+			}
+			s.trim(800, 0)
+			s.backUp(whole)
+
+			lacksAFile := s.copyOf(whole)
+			s.must(os.Remove(s.files(lacksAFile, "log-segment-*")[1]))
+			pruned := s.copyOf(whole)
+			s.backUp(pruned, "--prune")
+			s.must(flipBit(s.files(pruned, "ids-[st][eo]*")[0], 10))
+
+			s.weir("restore", lacksAFile, "--config", s.wiped(), "--salvage")
+			s.checkAllKept(h, 1000)
+
+			s.refused("--salvage", "restore", pruned, "--config", s.wiped())
+			if output := s.weir("restore", pruned, "--config", s.wiped(), "--salvage"); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
+				t.Fatalf("the salvage does not name the IDs that are lost:\n%s", output)
+			}
+			s.checkAllKept(h, 1000)
+		})
+	}
+}
