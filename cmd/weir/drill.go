@@ -60,13 +60,10 @@ func layOutDrill(dir string) (*layout.Folder, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var reserved ports.Set
-	defer reserved.Release()
-	member := layout.Member{Name: drillValidator, Host: ports.Host}
-	for _, port := range []*int{&member.HTTPPort, &member.GRPCPort, &member.PeerPort} {
-		if *port, err = reserved.Reserve(0); err != nil {
-			return nil, err
-		}
+	first, err := ports.FindRow(3)
+	if err != nil {
+		return nil, err
 	}
+	member := layout.Member{Name: drillValidator, Host: ports.Host, HTTPPort: first, GRPCPort: first + 1, PeerPort: first + 2}
 	return layout.Create(dir, layout.Plan{Members: []layout.Member{member}, Drill: true})
 }

@@ -25,6 +25,8 @@ const (
 	lowest   = 11000
 	highest  = 16383
 	attempts = 1000
+	// Ports that no reservation will cover are picked below that range.
+	lowestLoose = 10100
 )
 
 // Set is a group of reservations. The zero value is empty and ready to use.
@@ -45,7 +47,17 @@ func (s *Set) Reserve(port int) (int, error) {
 }
 
 // ReserveRow takes count consecutive free ports, and returns the first.
-func (s *Set) ReserveRow(count int) (first int, err error) {
+func (s *Set) ReserveRow(count int) (first int, err error) { return s.takeAny(count, lowest, highest) }
+
+// FindRow returns the first of count consecutive ports that are free now, for a server that
+// starts later. No Set picks them meanwhile, so that server cannot take a reserved port.
+func FindRow(count int) (first int, err error) {
+	var s Set
+	defer s.Release()
+	return s.takeAny(count, lowestLoose, lowest-1)
+}
+
+func (s *Set) takeAny(count, lowest, highest int) (first int, err error) {
 	for range attempts {
 		first = lowest + rand.IntN(highest-lowest+2-count)
 		if err = s.take(first, count); err == nil {

@@ -34,6 +34,14 @@ func TestReservationKeepsOutOtherSetsButNotTheListener(t *testing.T) {
 	}
 }
 
+func TestPortsFoundForLaterAreNoneThatASetMayPick(t *testing.T) {
+	for range 50 {
+		if first, err := FindRow(3); err != nil || first+2 >= lowest {
+			t.Fatalf("got %d, %v", first, err)
+		}
+	}
+}
+
 func TestEveryPortOfARowIsReserved(t *testing.T) {
 	const count = 5
 	var first, second Set

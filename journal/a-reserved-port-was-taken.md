@@ -1,0 +1,11 @@
+# A test's validator found its reserved port in use
+
+**Found** by one run of CI in five, in `TestATrimmedRangeIsRefusedAndABackupStillHasIt`.
+
+**Cause.** A reservation keeps out outgoing connections and other reservations, but not a server that names the port, since the test's own validator must be able to. So the taker named a port that it had not reserved. Of all the callers of `internal/lab/ports`, only `weir restore --drill` does that: it picked three ports from the reservations' range, let them go as it exited, and `weir serve` listened on them later. Any test that ran meanwhile could reserve one, and whichever server started second failed.
+
+That run kept no record of who held the port, so this is the cause by elimination, and was not seen in the act.
+
+**Fix.** A drill takes its ports from 10100 to 10999, where no reservation is picked (`ports.FindRow`).
+
+**Test.** `TestPortsFoundForLaterAreNoneThatASetMayPick`.
