@@ -55,5 +55,4 @@ Any change to an election moves the simulation's later draws, and two scripts th
 - `TestAVoterIsServedAfterItsWriteBecameTooOld` reached its case in only half of its seeds, for a cause that was not found. It relied on restarts to make the index forget, and for a while repeated the round until they did. It now keeps the voter cut off until a later write of the same gateway is called too old, which puts a limit in the log. That reached the case in 300 seeds of 300, and the test still fails if the probe keeps its ID. The majority still restarts before the cut heals, which passed 60 seeds of 60.
 - `TestTheScrubLeavesASlowDiskToTheWrites` made the disk ten times slower in the instant of its last large write, so the scrub's lead over that write could land on the slow disk. It now waits half a second first. It keeps its limit, and still fails without the scrub's ceiling.
 
-**That pause hides a fault, which is not mended.** Without it, seeds 1 and 33 of 40 fail on `5b50c4b`, with a write waiting 1.1 and 1.4 s against the limit of 1 s. The scrub's lead builds up while it rests, and is added on top of its ceiling: in seed 1 a step read 256 KB under a ceiling of 80.
-Keeping a step within the larger of the ceiling and the lead was tried. It failed 4 seeds of 60, and `TestTheScrubLapsARetainedLogUnderLoad` too. The lead must be spread over several steps, and the pause should then go.
+That pause hid a fault. [A later entry](scrub-holds-a-slow-disk.md) tells how it was mended, and the pause removed.

@@ -21,7 +21,13 @@ func schedule(t *testing.T, validators int, script func(w *world, leader *machin
 // scheduleFrom is schedule for a cluster that is founded in another way.
 func scheduleFrom(t *testing.T, found func(*world), validators int, script func(w *world, leader *machine, followers []*machine), changes ...func(*plan)) {
 	t.Helper()
-	for seed := range uint64(3) {
+	scheduleSeeds(t, 3, found, validators, script, changes...)
+}
+
+// scheduleSeeds is scheduleFrom for a script whose outcome hangs on chance.
+func scheduleSeeds(t *testing.T, seeds uint64, found func(*world), validators int, script func(w *world, leader *machine, followers []*machine), changes ...func(*plan)) {
+	t.Helper()
+	for seed := range seeds {
 		p := plan{
 			validators: validators, segmentBytes: 2 << 10, indexSpan: 32,
 			bound:   api.Bound{MaxBacklog: int64(4 * validators), MaxBacklogBytes: int64(validators * record.MaxBytes)},

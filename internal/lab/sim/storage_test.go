@@ -63,10 +63,10 @@ func TestBadSectorsAreRepairedFromPeers(t *testing.T) {
 }
 
 func TestTheScrubLeavesASlowDiskToTheWrites(t *testing.T) {
-	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+	t.Parallel()
+	scheduleSeeds(t, 41, (*world).found, 3, func(w *world, leader *machine, _ []*machine) {
 		w.plan.payloadBytes = 20_000
 		w.write(leader, 300) // more than the page cache holds
-		w.pass(500 * ms)     // the scrub's lead over those writes is sized for the disk that took them
 		w.plan.payloadBytes, w.plan.bytesPerSecond = 50, 100_000
 		for range 200 {
 			w.pass(100 * ms)

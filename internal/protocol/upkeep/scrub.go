@@ -27,7 +27,7 @@ const (
 	ceilingDoubles = time.Minute
 )
 
-// ceiling limits what a step reads, beyond its lead over the writes, to what the disk can give.
+// ceiling limits what a step reads at once to what the disk can give.
 // Steps through the page cache are quick at any size, so without it they would grow
 // until the first one beyond the cache held a slow disk for seconds.
 type ceiling struct {
@@ -93,10 +93,16 @@ func (u *Upkeep) stepScrub(now time.Time, s *Situation) {
 		return
 	}
 	rate := max(leastScrubRate, float64(log.Bytes())/scrubPass.Seconds())
-	allowed := min(int(rate*min(now.Sub(c.steppedAt), scrubSavings).Seconds()), c.ceiling.at(now)) + scrubLead*c.applied
-	bytes, cursor := max(min(c.size.bytes(), allowed), leastStep), c.cursor
+	ceiling := c.ceiling.at(now)
+	allowed := min(int(rate*min(now.Sub(c.steppedAt), scrubSavings).Seconds()), ceiling) + scrubLead*c.applied
+	left, cursor := max(min(c.size.bytes(), allowed), leastStep), c.cursor
 	c.applied, c.steppedAt, c.idsTurn = 0, now, true
-	u.runScrub(now, s, "scrubbing the log", &c.size, func() (int, error) { return bytes, log.Scrub(&cursor, bytes) }, func(ended time.Time, ok bool) {
+	u.runScrub(now, s, "scrubbing the log", &c.size, func() (int, bool, error) {
+		piece := min(left, ceiling)
+		left -= piece
+		err := log.Scrub(&cursor, piece)
+		return piece, left > 0 && cursor != 0, err
+	}, func(ended time.Time, ok bool) {
 		switch c.cursor = cursor; {
 		case !ok:
 			c.nextAt = ended.Add(troublePause)
@@ -117,11 +123,11 @@ func (u *Upkeep) scrubIDs(now time.Time, s *Situation) {
 	c.idsTurn = false
 	var read int
 	var damage error
-	u.runScrub(now, s, "scrubbing the ID index", &c.idSize, func() (_ int, err error) {
+	u.runScrub(now, s, "scrubbing the ID index", &c.idSize, func() (_ int, _ bool, err error) {
 		if read, err = index.Scrub(&cursor, bytes); errors.Is(err, ids.ErrDamaged) {
 			damage, err = err, nil
 		}
-		return read, err
+		return read, false, err
 	}, func(ended time.Time, ok bool) {
 		if damage != nil {
 			u.options.Logger.Warn("found damage in the ID index, and will repair it", "error", damage)
@@ -133,25 +139,37 @@ func (u *Upkeep) scrubIDs(now time.Time, s *Situation) {
 	})
 }
 
-// runScrub fits the next steps to how long this one takes, and rests after it.
-func (u *Upkeep) runScrub(now time.Time, s *Situation, what string, size *stepSize, read func() (bytes int, err error), done func(ended time.Time, ok bool)) {
+// runScrub reads piece after piece while there are more, and stops early if the disk turns out
+// slow. It fits the next steps to how long this one takes, and rests after it.
+func (u *Upkeep) runScrub(now time.Time, s *Situation, what string, size *stepSize, readPiece func() (bytes int, more bool, err error), done func(ended time.Time, ok bool)) {
 	c, syncDelay, writing := &u.scrub, s.SyncDelay, now.Sub(u.appliedAt) < quietAfter
-	var bytes int
-	u.run(what, func() (err error) {
-		bytes, err = read()
+	var (
+		total, bytes int
+		more         bool
+		began        = now
+		onRead       func(ok bool)
+	)
+	read := func() (err error) {
+		bytes, more, err = readPiece()
 		return err
-	}, func(ok bool) {
+	}
+	onRead = func(ok bool) {
 		ended := u.options.Now()
-		took := ended.Sub(now)
-		size.fit(bytes, took, syncDelay)
-		if took > max(longStep, 2*syncDelay) {
+		if took := ended.Sub(began); took > max(longStep, 2*syncDelay) {
 			c.ceiling = ceiling{max(float64(bytes)*longStep.Seconds()/took.Seconds(), leastStep), ended}
 		}
+		took := ended.Sub(now)
+		if total, began = total+bytes, ended; ok && more && took < longStep {
+			u.run(what, read, onRead)
+			return
+		}
+		size.fit(total, took, syncDelay)
 		if writing {
 			u.rest(ended, took)
 		} else {
 			c.nextAt = ended.Add(took) // readers need the disk too
 		}
 		done(ended, ok)
-	})
+	}
+	u.run(what, read, onRead)
 }
