@@ -23,6 +23,7 @@ type catchUp struct {
 	Laggard
 	// The span from older to latest is measured. newer is the next older.
 	older, newer, latest step
+	straggler            bool
 }
 
 // step is a moment at which a validator was seen to have advanced. The time is

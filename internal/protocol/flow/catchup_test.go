@@ -109,6 +109,16 @@ func TestOnlyANearValidatorJustAfterARestartIsAStraggler(t *testing.T) {
 	}
 }
 
+func TestAStragglerKeepsItsSlackThroughALongSync(t *testing.T) {
+	r := runRace(48*time.Second, time.Second, steady(1800))
+	for _, age := range []time.Duration{10 * time.Second, 35 * time.Second} {
+		if !r.wantedAfterRestart(age) {
+			t.Errorf("%v after the restart it has none", age)
+		}
+		r.now = r.now.Add(25 * time.Second)
+	}
+}
+
 func TestAValidatorWhoseLogIsCurrentGetsSlackHoweverSlowlyItApplies(t *testing.T) {
 	r := runRace(10*time.Second, time.Second, steady(500))
 	if r.laggard.Stored = true; !r.wantedAfterRestart(10 * time.Second) {

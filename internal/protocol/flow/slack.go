@@ -52,10 +52,13 @@ func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 
 // straggles reports whether a validator is worth slack though the cluster can spare it.
 // After a power cut they come back seconds apart, and on equal disks that a rush keeps
-// full, the last would stay behind for as long as it lasts.
+// full, the last would stay behind for as long as it lasts. One that is being helped stays a
+// straggler: in the midst of a long sync it seems to take in nothing, and to be far behind.
 func (s *Slack) straggles(now time.Time, c *catchUp) bool {
 	intake, _ := c.rates(now)
-	return now.Sub(s.RestartedAt) <= afterRestart && (c.Stored || float64(c.latest.lag) <= intake*stragglerLag.Seconds())
+	near := c.Stored || float64(c.latest.lag) <= intake*stragglerLag.Seconds()
+	c.straggler = now.Sub(s.RestartedAt) <= afterRestart && (near || c.straggler && c == s.helped)
+	return c.straggler
 }
 
 func (s *Slack) decide(now time.Time, needed []*catchUp) {

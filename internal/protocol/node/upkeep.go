@@ -26,7 +26,8 @@ func (n *Node) keepUp(now time.Time) {
 	n.upkeep.MeasureSpace(now)
 	// A validator that the majority can do without keeps half its spare, for the
 	// index and the checkpoint that a trim needs.
-	n.holdEntries = n.upkeep.Lacks(n.options.SpareBytes/2) && n.votersWithRoom(now) >= n.peers.Roster().Majority()
+	n.holdEntries = n.upkeep.Lacks(n.options.SpareBytes/2) && n.votersWithRoom(now) >= n.peers.Roster().Majority() ||
+		n.upkeep.IndexNeedsTheDisk(now) && !n.shortOfSpace()
 	s := upkeep.Situation{
 		Rush: n.Ingress.Limiting(), Replaying: n.recovery.reading, Replacing: n.recovery.held, Running: n.running(),
 		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),

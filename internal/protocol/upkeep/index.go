@@ -23,6 +23,9 @@ const (
 	// that lands behind it hardly notices, and no larger than this. It grows if merging falls behind.
 	calmStep           = 32 << 10
 	runsForALargerStep = 256
+
+	// longestPause is how long the log waits for a full index.
+	longestPause = 20 * time.Second
 )
 
 // indexing is the job that writes the ID index.
@@ -48,6 +51,12 @@ func (u *Upkeep) IndexFullFor(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(u.indexing.roomAt)
+}
+
+// IndexNeedsTheDisk reports whether the log should pause for the index. Nothing is applied while
+// that is full, and each of its syncs would wait behind one of a catch-up, which takes seconds.
+func (u *Upkeep) IndexNeedsTheDisk(now time.Time) bool {
+	return u.index != nil && u.index.Full() && u.trouble == nil && u.IndexFullFor(now) < longestPause
 }
 
 func (u *Upkeep) indexDue(now time.Time, s *Situation) bool {
