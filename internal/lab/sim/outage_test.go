@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -60,6 +61,14 @@ func TestTwoVotersThatLackTheStartFetchItInTurn(t *testing.T) {
 		}
 		w.pass(2 * time.Second)
 		leader.start()
+		w.await("a read of a lost record is not called trimmed", func() string {
+			return firstObstacle(followers, func(p *process) string {
+				if _, err := p.node.Reader.Scan(1, 1, api.Filter{}, func(*api.Record) {}); api.ReasonOf(err) != api.Repairing {
+					return fmt.Sprint("gives ", err)
+				}
+				return ""
+			})
+		})
 		w.awaitWholeLogs()
 	})
 }
@@ -108,4 +117,25 @@ func TestNothingIsFoundedOverWhatIsLeftOfALog(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWhatTheScrubHasPassedSurvivesARestartOfAll(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+		w.write(leader, 60)
+		w.pass(6 * time.Second)
+		for _, m := range w.machines {
+			names, err := m.drive.disk.List()
+			for _, name := range names {
+				if strings.HasPrefix(name, "state-") || strings.HasPrefix(name, "log-segment-") {
+					// These are in both copies of a segment's header.
+					err = errors.Join(err, m.drive.disk.FlipByte(name, 20, 1), m.drive.disk.FlipByte(name, min(100, m.sizeOf(name)-1), 1))
+				}
+			}
+			if err != nil {
+				w.failf("flipping bytes: %v", err)
+			}
+		}
+		w.pass(20 * time.Second)
+		w.blackOut(w.now)
+	})
 }

@@ -32,6 +32,8 @@ type Reader struct {
 	applied atomic.Pointer[progress]
 	// archive is set for a backup, which still holds records that the cluster has trimmed.
 	archive bool
+	// lacksStart is set while the log is known to have lost untrimmed records at its start.
+	lacksStart atomic.Bool
 }
 
 type progress struct {
@@ -91,6 +93,17 @@ func (r *Reader) First() uint64 {
 	return max(r.state.Cluster().GetTrim().GetPosition(), r.log.Base().Position) + 1
 }
 
+// SetLacksStart keeps a lost start from being reported as a trim.
+func (r *Reader) SetLacksStart(lacks bool) { r.lacksStart.Store(lacks) }
+
+// checkStart fails if a read from a position, or from the oldest if that is zero, would meet lost records.
+func (r *Reader) checkStart(from uint64) error {
+	if r.lacksStart.Load() && from < r.First() {
+		return r.explain(logstore.ErrTrimmed)
+	}
+	return nil
+}
+
 // Source is the log as the ID index reads it.
 func (r *Reader) Source() ids.Source { return source{r} }
 
@@ -141,6 +154,9 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 }
 
 func (r *Reader) explain(err error) error {
+	if errors.Is(err, logstore.ErrTrimmed) && r.lacksStart.Load() {
+		err = errors.New("it has lost its oldest records, and will fetch them")
+	}
 	if first := r.First(); errors.Is(err, logstore.ErrTrimmed) {
 		failure := api.Errorf(api.Trimmed, "the log has been trimmed, and now starts at position %d", first)
 		failure.FirstPosition = first

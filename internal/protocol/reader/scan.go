@@ -33,6 +33,9 @@ type scan struct {
 
 // Scan is service.Service's.
 func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+	if err := r.checkStart(from); err != nil {
+		return api.Page{}, err
+	}
 	last, first := r.applied.Load().Position, r.First()
 	if from == 0 {
 		from = first

@@ -21,6 +21,9 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 	if _, err := r.numberOf(filter.Gateway); err != nil {
 		return 0, err
 	}
+	if err := r.checkStart(from); err != nil {
+		return 0, err
+	}
 	last, first := r.applied.Load().Position, r.First()
 	start = max(from, first)
 	missesNone := max(from, 1) >= first

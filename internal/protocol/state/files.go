@@ -159,3 +159,14 @@ func HoldsCheckpoint(folder disk.FS) (bool, error) {
 	names, err := folder.List()
 	return slices.Contains(names, checkpointFile), err
 }
+
+// Files is how many files a saved snapshot has.
+func (s Snapshot) Files() int { return len(s.Checkpoint.GetPageVersions()) + 1 }
+
+// CheckFile reads one of them, and fails with ErrNoCheckpoint if it is damaged or missing.
+func (s Snapshot) CheckFile(folder disk.FS, number int) error {
+	if versions := s.Checkpoint.GetPageVersions(); number < len(versions) {
+		return readMessage(folder, pageFile(number, versions[number]), &wire.GatewayPage{})
+	}
+	return readMessage(folder, checkpointFile, &wire.Checkpoint{})
+}

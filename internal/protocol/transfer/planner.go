@@ -73,6 +73,13 @@ func (p *Planner) Advance(now time.Time, s Situation) {
 	case mustReset:
 		p.Resets++
 		p.ReplaceLog(base)
+	case p.Log.Flawed():
+		p.Store(p.Log.MendFlaw, func(err error) {
+			if err == nil {
+				p.Logger.Warn("mended a log file outside its entries")
+			}
+			p.Done(err)
+		})
 	default:
 		if damaged := p.Log.Damaged(); len(damaged) > 0 {
 			// Damage that cannot be mended yet must not hold up the rest.

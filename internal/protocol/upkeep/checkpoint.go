@@ -34,6 +34,8 @@ type checkpoints struct {
 	changedAt    time.Time
 	// wentLast is set from the end of a checkpoint until the index's next step.
 	wentLast bool
+	// damaged is set from when a file of the saved one fails its check until all are saved again.
+	damaged bool
 
 	saving *state.Saving // nil unless one is under way
 	// These are unsavedBytes as it was when that began, and at its last step.
@@ -54,6 +56,9 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 	c := &u.checkpoints
 	if c.saving != nil {
 		return u.trimWaits() || !now.Before(c.nextStepAt)
+	}
+	if c.damaged {
+		return true
 	}
 	if u.options.State.Index() <= c.saved.Checkpoint.Index {
 		return false
@@ -84,7 +89,11 @@ func (u *Upkeep) trimWaits() bool { return u.Checkpointed() < u.inspections.want
 func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 	c := &u.checkpoints
 	if c.saving == nil {
-		c.saving = u.options.State.Snapshot().BeginSave(c.saved)
+		intact := c.saved
+		if c.damaged {
+			intact = state.Snapshot{}
+		}
+		c.saving = u.options.State.Snapshot().BeginSave(intact)
 		c.bytesAtStart, c.bytesAtStep, c.beganAt = c.unsavedBytes, c.unsavedBytes, now
 		u.index.BoundReplay(0, max(c.unsavedBytes/2, u.options.ReplayBytes/leastFlushPart))
 	}
@@ -103,7 +112,7 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 		case !ok:
 			c.saving, u.restUntil = nil, ended.Add(troublePause)
 		case done:
-			c.saving, c.saved, c.wentLast = nil, saving.Snapshot, true
+			c.saving, c.saved, c.wentLast, c.damaged = nil, saving.Snapshot, true, false
 			c.unsavedBytes -= c.bytesAtStart
 		case applied > 0:
 			c.nextStepAt = ended.Add(leastCheckpointRest + min(checkpointRest*ended.Sub(now), slowestStep))

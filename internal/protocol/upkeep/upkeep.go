@@ -94,6 +94,7 @@ type job struct {
 var jobs = []job{
 	{(*Upkeep).inspectionDue, (*Upkeep).inspect},
 	{(*Upkeep).checkpointDue, (*Upkeep).stepCheckpoint},
+	{(*Upkeep).stateFileDue, (*Upkeep).checkStateFile},
 	{(*Upkeep).scrubDue, (*Upkeep).stepScrub},
 	{(*Upkeep).indexDue, (*Upkeep).stepIndex},
 }
@@ -115,6 +116,7 @@ type Upkeep struct {
 	checkpoints checkpoints
 	indexing    indexing
 	scrub       scrub
+	stateFiles  stateFiles
 	space       space
 
 	// trouble is the failure of the job named troubledJob, until that succeeds.
@@ -123,7 +125,9 @@ type Upkeep struct {
 }
 
 // New returns an Upkeep that only inspects until Install is called.
-func New(o Options) *Upkeep { return &Upkeep{options: o, scrub: scrub{passedAt: o.Now()}} }
+func New(o Options) *Upkeep {
+	return &Upkeep{options: o, scrub: scrub{passedAt: o.Now()}, stateFiles: stateFiles{checkedAt: o.Now()}}
+}
 
 // Install takes the snapshot that the folder now holds, and the index.
 func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {

@@ -113,34 +113,7 @@ func (l *Log) overwrite(run *stretch, e *raftpb.Entry, position uint64) error {
 		return err
 	}
 	if run.sequence != l.writer.segment.sequence {
-		if err := l.mendFooter(run); err != nil {
-			return err
-		}
+		return l.mendClosed(run.sequence)
 	}
 	return l.mustHold(run.file.Sync())
-}
-
-// mendFooter gives run's closed segment a new footer if it needs one, as when a repair's
-// zeros have reached the old. No scan could make it: the zeros took state frames too.
-func (l *Log) mendFooter(run *stretch) error {
-	size, err := run.file.Size()
-	if err != nil {
-		return err
-	}
-	old, err := readSummary(run.file, size, run.seed)
-	if err == nil {
-		err = old.readIndex(run.file, run.seed)
-	}
-	if !errors.Is(err, errUnreadable) {
-		return err
-	}
-	var footer []byte
-	err = l.withEntry(run.first, func(s *segment) {
-		footer = encodeFooter(&s.contents, s.seed, size)
-		l.setBytes(s, size+int64(len(footer)))
-	})
-	if err == nil {
-		_, err = run.file.WriteAt(footer, size)
-	}
-	return err
 }

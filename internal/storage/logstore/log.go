@@ -15,7 +15,7 @@
 //
 // It has no goroutines, timers or randomness of its own. One goroutine, the
 // writer, calls Append, Sync, Prove, Rotate and Reset. Any goroutine may call
-// the rest at the same time; of those only Repair and Close wait for the writer.
+// the rest at the same time; of those only Repair, MendFlaw and Close wait for the writer.
 package logstore
 
 import (
@@ -160,6 +160,7 @@ type Log struct {
 	// would bring back what followed it, so a segment that ends there must stay.
 	trimBelow uint64
 	damaged   []record.Mark // by index
+	flawed    uint64        // the sequence of a segment that awaits MendFlaw, or zero
 	// suspect is whether the folder holds a suspicion, and renewed whether a
 	// new State.Local has been synced since Open.
 	suspect, renewed bool

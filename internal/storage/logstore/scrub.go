@@ -8,7 +8,7 @@ import (
 // scrubReadBytes bounds the memory of a Scrub.
 const scrubReadBytes = 1 << 20
 
-// Scrub checks about maxBytes of entries, and lists those that are damaged. It
+// Scrub checks about maxBytes of entries, lists those that are damaged, and notes any flaw around them. It
 // starts at the index in cursor, or at the log's end if that is zero, and moves
 // the cursor back. At the log's start it leaves the cursor zero.
 //
@@ -18,8 +18,11 @@ func (l *Log) Scrub(cursor *uint64, maxBytes int) error {
 	for budget := int64(maxBytes); budget > 0; {
 		if last := l.Last().Index; *cursor == 0 || *cursor > last {
 			*cursor = last
+			if err := l.checkSegmentsAfter(last); err != nil {
+				return err
+			}
 		}
-		run, err := l.stretchEndingAt(*cursor, min(budget, scrubReadBytes))
+		run, gapStart, err := l.stretchEndingAt(*cursor, min(budget, scrubReadBytes))
 		switch {
 		case errors.Is(err, ErrTrimmed):
 			*cursor = 0
@@ -31,12 +34,20 @@ func (l *Log) Scrub(cursor *uint64, maxBytes int) error {
 		case budget < int64(maxBytes) && run.bytes() > budget:
 			return run.file.release()
 		}
+		if gapStart != 0 {
+			if err := l.checkGaps(&run, gapStart); err != nil {
+				return errors.Join(err, run.file.release())
+			}
+		}
 		err = run.fetch(func(index uint64, _ frame, whole bool) bool {
 			if !whole {
 				_ = l.noteDamage(index) // The list is the result.
 			}
 			return true
 		})
+		if err == nil {
+			err = l.checkSegmentsAfter(run.first - 1)
+		}
 		if err != nil {
 			return err
 		}
@@ -49,12 +60,18 @@ func (l *Log) Scrub(cursor *uint64, maxBytes int) error {
 }
 
 // stretchEndingAt plans a read of an entry, and of those before it that fit in budget.
-func (l *Log) stretchEndingAt(index uint64, budget int64) (run stretch, err error) {
+// In the last segment, gapStart is where the frames between it and the entry before begin.
+func (l *Log) stretchEndingAt(index uint64, budget int64) (run stretch, gapStart int64, err error) {
 	err = l.withEntry(index, func(s *segment) {
 		slots := s.slots[:index-s.before.Index]
 		end := slots[len(slots)-1].end()
 		skip := sort.Search(len(slots)-1, func(i int) bool { return end-int64(slots[i].offset) <= budget })
 		run = stretch{file: s.file.hold(), header: &s.header, first: s.before.Index + 1 + uint64(skip), slots: slots[skip:]}
+		if s == l.active() {
+			if gapStart = framesOffset; skip > 0 {
+				gapStart = slots[skip-1].end()
+			}
+		}
 	})
-	return run, err
+	return run, gapStart, err
 }
