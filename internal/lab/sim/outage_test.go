@@ -12,6 +12,7 @@ import (
 
 func TestFailedReadsAtEveryStartCostNoVote(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+		w.plan.payloadBytes = 2000
 		w.write(leader, 60)
 		for range 10 {
 			for _, m := range w.machines {
@@ -20,8 +21,9 @@ func TestFailedReadsAtEveryStartCostNoVote(t *testing.T) {
 				m.start()
 			}
 			w.pass(2 * time.Second)
+			w.awaitService(w.members)
 		}
-	})
+	}, func(p *plan) { p.segmentBytes = 32 << 10 })
 }
 
 func (w *world) awaitWholeLogs() {

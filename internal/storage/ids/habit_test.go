@@ -83,7 +83,8 @@ func TestNoLimitPassesTheHorizonsDate(t *testing.T) {
 	n.sealAndTrim(1)
 	now := dateAt(1) + 16_000
 	n.SetPlan(Plan{Horizon: 1, HorizonMilli: now})
-	if n.settle(Idle); n.Forgotten() != 1 || n.doubted(record.Key{Gateway: 1, ID: timedID(uint64(now), 0, 0)}) {
+	n.settle(Idle)
+	if n.open(); n.Forgotten() != 1 || n.doubted(record.Key{Gateway: 1, ID: timedID(uint64(now), 0, 0)}) {
 		t.Errorf("%d IDs are forgotten, or a new one is too old", n.Forgotten())
 	}
 }
