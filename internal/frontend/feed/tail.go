@@ -75,7 +75,7 @@ func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) err
 		if keepAlive {
 			// Make sure that the silence is the log's. Otherwise a validator that
 			// is cut off from the rest would hold its tails for ever.
-			if err := r.svc.Await(ctx, r.request.MinPosition); err != nil {
+			if err := r.svc.Await(ctx, 0); err != nil {
 				return err
 			}
 		}
