@@ -29,7 +29,9 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 	c := command{from: from, request: m.Request, stored: m.Command}
 	var err error
 	if m.Command.GetTrim() == nil {
-		c.decoded, err = state.Decode(m.Command)
+		if c.decoded, err = state.Decode(m.Command); err == nil {
+			err = state.CheckSize(c.decoded, m.Command)
+		}
 	}
 	switch guard := m.Command.GetGuard(); {
 	case err != nil:

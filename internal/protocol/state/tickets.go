@@ -8,6 +8,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -164,5 +165,5 @@ func Guarded(c *api.Command, trim *wire.Mark, ticket string, guard *wire.Guard) 
 	}
 	stored, err := Encode(c) // a trim needs its text too, by which its repeats are known
 	stored.Trim, stored.Guard = trim, guard
-	return stored, err
+	return stored, cmp.Or(err, CheckSize(c, stored))
 }
