@@ -68,6 +68,16 @@ func TestTheLeadMovesToAFarSiteUnderLoad(t *testing.T) {
 	})
 }
 
+func TestAStoppingLeaderPrefersANearSuccessor(t *testing.T) {
+	withAFarSite(t, func(w *world, far *machine) {
+		old := w.leader().process
+		old.onLoop(old.node.Shutdown)
+		if w.pass(200 * ms); w.leader() == nil || w.leader() == far || w.leader() == old.machine {
+			w.failf("%s leads", w.leader())
+		}
+	})
+}
+
 // A write for an unknown gateway waits for such a barrier.
 func TestABarrierAllowsForTheWayToTheLeader(t *testing.T) {
 	withAFarSite(t, func(w *world, far *machine) {

@@ -69,7 +69,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		if n.peers.Reachable(now, p) {
 			v.Peers = append(v.Peers, leader.Peer{
 				Name: p.Name, Pulse: p.Pulse, Voter: n.peers.Votes(p.Name, p.Pulse.RaftId),
-				Current: !n.progress.behind(p.Pulse.Applied.GetIndex()), Match: matches[p.Pulse.RaftId],
+				Current: !n.progress.behind(p.Pulse.Applied.GetIndex()), Match: matches[p.Pulse.RaftId], RoundTrip: p.RoundTrip,
 			})
 		}
 	}
