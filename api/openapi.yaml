@@ -631,6 +631,7 @@ components:
         backlog: *integer
         backlog_bytes: *integer
         stopped: {type: string, description: Why every write is refused while no credit is given at all.}
+        stalled_s: {type: number, description: How long the log has waited with no commit. It is left out unless that is over 5 seconds.}
         slack: {type: boolean, description: The cluster holds back so that a validator catches up.}
     IngressStatus:
       type: object

@@ -63,6 +63,8 @@ type FlowStatus struct {
 	CommitDelayMS      float64 `json:"commit_delay_ms"`
 	Backlog            int64   `json:"backlog"`
 	BacklogBytes       int64   `json:"backlog_bytes"`
+	// StalledSeconds is how long the log has waited with no commit, once that is longer than a write waits.
+	StalledSeconds float64 `json:"stalled_s,omitempty"`
 	// Slack is true while the cluster holds back so that a validator catches up.
 	Slack bool `json:"slack,omitempty"`
 }

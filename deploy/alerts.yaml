@@ -20,6 +20,7 @@ groups:
         expr: |
           max by (job) (weir_backlog_writes and weir_ready == 1) > 0
           and sum by (job) (rate(weir_writes_committed_total[1m]) + rate(weir_writes_duplicate_total[1m])) == 0
+          or max by (job) (weir_commits_stalled_seconds) >= 60
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -75,6 +75,22 @@ tests:
           - exp_labels: {job: weir, severity: critical}
             exp_annotations: {summary: "weir has a backlog and commits nothing."}
 
+  - name: only repeats are answered, first with working disks and then with none
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 1x20}
+      - {series: 'weir_backlog_writes{job="weir", instance="v1"}', values: 20x20}
+      - {series: 'weir_writes_committed_total{job="weir", instance="v1"}', values: 100x20}
+      - {series: 'weir_writes_duplicate_total{job="weir", instance="v1"}', values: 0+12x20}
+      - {series: 'weir_commits_stalled_seconds{job="weir", instance="v1"}', values: 0x10 60+60x9}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: WeirCommitsStalled, exp_alerts: []}
+      - eval_time: 12m
+        alertname: WeirCommitsStalled
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "weir has a backlog and commits nothing."}
+
   - name: acknowledgements slow down
     interval: 1m
     input_series:

@@ -37,7 +37,7 @@ The exit code is 3 if none of them can take writes. Being over capacity is not a
 			} else {
 				err = overview.Print(cmd.OutOrStdout())
 			}
-			if err == nil && (!overview.Ready || overview.Flow.Stopped != "") {
+			if err == nil && (!overview.Ready || overview.Flow.Stopped != "" || overview.Flow.StalledSeconds > 0) {
 				return cli.WithCode(cli.ExitTryLater, errors.New("no validator that answered can take writes"))
 			}
 			return err

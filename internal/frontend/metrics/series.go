@@ -56,6 +56,7 @@ func (s sink) flow(f *api.FlowStatus) {
 	s.gauge("fair_share_bytes_per_second", "The share of a gateway of weight 1; 0 is no limit.", f.FairBytesPerSecond)
 	s.gauge("commits_per_second", "The cluster's recent rate of committed writes.", f.CommitsPerSecond)
 	s.gauge("commit_delay_seconds", "The recent time to commit, at the leader.", f.CommitDelayMS/1000)
+	s.gauge("commits_stalled_seconds", "How long the log has waited with no commit; 0 unless that is over 5 s.", f.StalledSeconds)
 	s.gauge("backlog_writes", "Accepted, uncommitted writes in the whole cluster.", float64(f.Backlog))
 	s.gauge("backlog_bytes", "Accepted, uncommitted bytes in the whole cluster.", float64(f.BacklogBytes))
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,5 +39,29 @@ func TestARemovalThatHasWaitedTriesTheDisksAgain(t *testing.T) {
 		w.pass(2900 * ms)
 		w.inject(faultNamed("hung disk"), []*machine{hung}, never)
 		w.expectRemovalToWaitFor(hung)
+	})
+}
+
+func TestTheStatusShowsThatNothingCommitsAndWhoseDisksHang(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		expect := func(stalled bool, why string) {
+			for _, m := range w.machines {
+				s := m.process.node.Status()
+				if (s.Flow.StalledSeconds > 0) != stalled || slices.ContainsFunc(s.Validators, func(p api.PeerStatus) bool {
+					return p.Name != leader.name && (p.Why != why || p.Current == stalled)
+				}) {
+					w.failf("%s says %+v and %+v", m, s.Flow, s.Validators)
+				}
+			}
+		}
+		w.pass(10 * time.Second)
+		expect(false, "")
+		w.inject(faultNamed("hung disk"), followers, never)
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(6 * time.Second)
+		expect(true, "its disk is stalled")
+		w.mend(followers)
+		w.pass(5 * time.Second)
+		expect(false, "")
 	})
 }

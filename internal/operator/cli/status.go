@@ -156,6 +156,8 @@ func (o *Overview) state() string {
 		return "NOT TAKING WRITES: no majority has disk space; enlarge the disks, or run `weir trim`"
 	case o.Flow.Stopped != "":
 		return "NOT TAKING WRITES: " + cmp.Or(o.Waiting, string(o.Flow.Stopped))
+	case o.Flow.StalledSeconds > 0:
+		return fmt.Sprintf("NOT TAKING WRITES: nothing has committed for %s s; look for stalled disks among the voters", Number(o.Flow.StalledSeconds))
 	case o.Flow.OverCapacity:
 		return "OVER CAPACITY: gateways above their share are refused, and told when to return"
 	case o.Flow.Slack:

@@ -66,3 +66,10 @@ func TestStatusAfterAManualTrim(t *testing.T) {
 		t.Errorf("got %v and\n%s", err, &got)
 	}
 }
+
+func TestStatusWhileNothingCommits(t *testing.T) {
+	overview := Overview{Status: api.Status{Info: api.Info{LogID: api.LogID{1}}, Ready: true, Flow: api.FlowStatus{StalledSeconds: 40, OverCapacity: true}}}
+	if got := overview.state(); !strings.HasPrefix(got, "NOT TAKING WRITES: nothing has committed for 40 s") {
+		t.Errorf("got %q", got)
+	}
+}

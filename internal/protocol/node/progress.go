@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -24,6 +25,8 @@ type progress struct {
 	links     int                         // steady ones, to voters
 	// bestLinkedAt is when no peer last had more.
 	bestLinkedAt time.Time
+	// movedAt is when the front last moved, or the leader had nothing beyond it.
+	movedAt time.Time
 
 	slack flow.Slack
 }
@@ -37,6 +40,25 @@ func (p *progress) betterLinked(peer *peers.Peer) bool {
 // lag is how many writes a validator is behind the most advanced one.
 func (p *progress) lag(applied record.Mark) uint64 {
 	return max(p.fronts[currentSamples-1].Position, applied.Position) - applied.Position
+}
+
+// stalled is how long nothing has committed, if writes are timing out for that. Otherwise it is zero.
+func (p *progress) stalled() time.Duration {
+	if stalled := p.sampledAt.Sub(p.movedAt); stalled > ingress.WriteTimeout {
+		return stalled
+	}
+	return 0
+}
+
+// leadersLast is the index of the leader's newest entry, or zero if there is no leader.
+func (n *Node) leadersLast() uint64 {
+	if n.leading != nil {
+		return n.raft.Last().Index
+	}
+	if p := n.peers.Named(n.knownLeader().Name); p != nil {
+		return p.Pulse.GetLastIndex()
+	}
+	return 0
 }
 
 func (n *Node) measureProgress(now time.Time) {
@@ -54,6 +76,9 @@ func (n *Node) measureProgress(now time.Time) {
 		if peer.Pulse.Applied.GetIndex() > front.Index {
 			front = peer.Pulse.Applied.Value()
 		}
+	}
+	if front.Index != p.fronts[currentSamples-1].Index || front.Index >= n.leadersLast() {
+		p.movedAt = now
 	}
 	copy(p.fronts[:], p.fronts[1:])
 	p.fronts[currentSamples-1] = front

@@ -39,6 +39,7 @@ func (n *Node) Status() api.Status {
 	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
 	status.Ingress, status.Flow = n.Ingress.Status()
+	status.Flow.StalledSeconds = n.progress.stalled().Round(time.Second).Seconds()
 	for _, token := range cluster.GetTokens() {
 		status.Tokens[token.Name] = api.Role(token.Role)
 	}
@@ -104,10 +105,12 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 		status.Why = "it is " + p.Pulse.Phase
 	case status.Voter && n.swappingIn(p.Pulse.RaftId):
 		status.Voter, status.Why = false, "it is taking the place of its old Raft ID"
-	case behind && p.Pulse.ShortOfSpace:
+	case p.Pulse.ShortOfSpace:
 		status.Why = "its disk is full"
 	case behind && p.SyncDelay() > slowDisk:
 		status.Why = "its disk is slow, or busy catching up"
+	case p.SyncDelay() > hungDisk:
+		status.Why = "its disk is stalled"
 	case behind || applied.Index < n.peers.Roster().GetIndex():
 		status.Why = "it is catching up"
 	case status.Voter && p.Pulse.MembersUnsaved:

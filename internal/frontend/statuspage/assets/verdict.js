@@ -24,6 +24,10 @@ export function judge(status, reasons) {
   if (status.flow.stopped === "no_space" || reasons?.has("no_space")) {
     return verdict("bad", "Out of disk space", "Writes are refused until a majority has room", ...notes);
   }
+  if (status.flow.stalled_s > 0) {
+    return verdict("bad", "Nothing commits",
+      `The log has not moved for ${age(status.flow.stalled_s * 1000)}. Look for stalled disks among the voters`, ...notes);
+  }
   if (status.flow.over_capacity) {
     return verdict("warn", "Over capacity",
       `The cluster takes ${count(status.flow.commits_per_s)} writes a second. The rest are told to wait at their gateways`,
