@@ -1,9 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -29,10 +31,10 @@ func newWriteCommand() *cobra.Command {
 
 If a run is interrupted, run the same command on the same input: it takes up the
 same IDs, so nothing is written twice. If that is over an hour later, or the input
-has only some lines in common with the unfinished run, the command stops and asks
-for --resume or --apart-from. It also stops at a line that a run which is still going
-has sent. Once a run has finished, the same input is new writes. Equal lines are
-always separate writes.
+is another file, or has only some lines in common with the unfinished run, the command
+stops and asks for --resume or --apart-from. It also stops at a line that a run which
+is still going has sent. Once a run has finished, the same input is new writes. Equal
+lines are always separate writes.
 
 Lines may commit in any order unless you give --ordered.`,
 		Example: `  weir write hello
@@ -69,7 +71,13 @@ Lines may commit in any order unless you give --ordered.`,
 				job.Format = bulk.Whole
 			}
 			job.Input, job.InputName, job.Notes = input, name, cmd.ErrOrStderr()
-			return writer.connect(cmd, &job, func() error { return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON) })
+			if writer.namesFile() {
+				if job.Path, err = filepath.Abs(writer.file); err != nil {
+					return err
+				}
+			}
+			err = writer.connect(cmd, &job, func() error { return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON) })
+			return errors.Join(err, job.Close())
 		},
 	}
 	flags := cmd.Flags()
@@ -167,13 +175,15 @@ type textInput struct{ *strings.Reader }
 
 func (textInput) Close() error { return nil }
 
+func (w *writerFlags) namesFile() bool { return w.file != "" && w.file != "-" }
+
 func (w *writerFlags) openInput(cmd *cobra.Command, args []string) (input io.ReadCloser, name string, err error) {
 	switch {
 	case len(args) == 1 && w.file != "":
 		return nil, "", cli.Usagef("give either TEXT or --file, not both")
 	case len(args) == 1:
 		return textInput{strings.NewReader(args[0])}, "the text", nil
-	case w.file != "" && w.file != "-":
+	case w.namesFile():
 		input, err = os.Open(w.file)
 		return input, w.file, cli.Usage(err)
 	case cli.IsTerminal(os.Stdin):

@@ -80,7 +80,9 @@ func TestAnInterruptedFileIsFinishedByRunningItAgain(t *testing.T) {
 
 	u.fails(cli.ExitUsage, "line 1 may have been written by a run", "write", "--file", u.save("edited.txt", "transfer 0\ninserted\n"+text))
 
-	stdout, stderr := u.expect(0, "", "write", "--file", u.save("moved.txt", text))
+	u.fails(cli.ExitUsage, "line 1 may have been written by a run", "write", "--file", u.save("another.txt", text))
+
+	stdout, stderr := u.expect(0, "", "write", "--file", "./"+file)
 	wantText(t, stderr, "resuming")
 	wantText(t, stdout, "committed 12,000 writes between positions 1 and 12000; ")
 	u.wantLogToHold(text)

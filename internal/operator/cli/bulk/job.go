@@ -34,7 +34,9 @@ type Job struct {
 	// Input is checked whole before anything is sent, if it can seek, and must then stay as it was.
 	Input     io.Reader
 	InputName string
-	Format    Format
+	// Path is the Input's absolute one, if it was named.
+	Path   string
+	Format Format
 
 	// FirstID, if set, is the first write's ID, and no note is kept.
 	FirstID api.ID
@@ -61,6 +63,7 @@ type Job struct {
 	fingerprint fingerprint // of a file
 	held        []*os.File  // what has been read ahead from a pipe
 	inputEnded  time.Time   // set before the reader closes its channel
+	expired     []*note     // of a run that is over
 	run         *run        // nil if the IDs are the caller's
 }
 
@@ -72,6 +75,8 @@ type Summary struct {
 	InDoubt    int
 	// TooOld are those in doubt whose IDs the log may have forgotten.
 	TooOld, firstTooOld int
+	// TooLarge are those in doubt that a proxy would not take even alone.
+	TooLarge, firstTooLarge int
 	// First and Last are the lowest and highest positions.
 	First, Last uint64
 }
@@ -79,7 +84,17 @@ type Summary struct {
 // OwnIDs reports whether the caller gives the IDs, so that no note is kept.
 func (j *Job) OwnIDs() bool { return j.Format == JSONLines || j.FirstID != api.ID{} }
 
-// execute calls conclude with the summary before it forgets a finished run, so
+// Close removes the notes of a run that is over. It should be a command's last act, since the
+// repeat of one that is killed between this and its exit is taken for a new job.
+func (j *Job) Close() (err error) {
+	for _, n := range j.expired {
+		err = errors.Join(err, n.remove())
+	}
+	j.expired = nil
+	return err
+}
+
+// execute calls conclude with the summary before it ends a finished run, so
 // that being killed before that is said is still an interruption.
 func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err error) {
 	if file := seekable(j.Input); file != nil {
@@ -103,6 +118,9 @@ func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err er
 	if j.file == nil && err == nil {
 		pause.For(ctx, time.Until(j.inputEnded.Add(j.SignalWait)))
 		err = ctx.Err()
+	}
+	if err == nil && summary.TooLarge > 0 {
+		err = j.tooLargeError(summary)
 	}
 	if err == nil && summary.TooOld > 0 {
 		err = j.tooOldError(summary)

@@ -46,7 +46,7 @@ func (r *longRun) write(lines []string, pipe bool, unansweredAt int, resume ...a
 		job.Input = &trickle{lines: slices.Clone(lines), each: 3}
 	}
 	job.report = func(int, *client.Entry) error { return nil }
-	return job, job.execute(r.Context(), func(Summary) error { return nil })
+	return job, errors.Join(job.execute(r.Context(), func(Summary) error { return nil }), job.Close())
 }
 
 func (r *longRun) interrupt(lines []string, pipe bool, at int) api.ID {

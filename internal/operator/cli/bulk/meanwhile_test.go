@@ -32,7 +32,9 @@ func (d *desk) job(input io.Reader) *Job {
 	return &Job{Gateway: d.log, GatewayName: "shop", Format: Lines, StateDir: d.dir, Notes: io.Discard, InputName: "the input", Input: input}
 }
 
-func (d *desk) run(job *Job) error { return job.Run(d.Context(), io.Discard, false) }
+func (d *desk) run(job *Job) error {
+	return errors.Join(job.Run(d.Context(), io.Discard, false), job.Close())
+}
 
 func (d *desk) must(err error) {
 	d.Helper()

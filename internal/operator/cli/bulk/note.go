@@ -13,6 +13,7 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,6 +27,7 @@ const (
 	noteSuffix  = ".run"
 	reachSuffix = ".reach"
 	hashBytes   = 8
+	sectorBytes = 512
 )
 
 // maxNoted bounds a note at 128 MiB. Later lines are known only by their number. Tests lower it.
@@ -46,6 +48,8 @@ type heading struct {
 	// First names the run, and is its first write's ID. Each later write's is one higher.
 	First   api.ID    `json:"first_id"`
 	Started time.Time `json:"started"`
+	// Source stands for the path of the file that the run read, if it was given one.
+	Source string `json:"source,omitempty"`
 	// ApartFrom names the runs that the user has called other jobs, so that they need not ask in turn.
 	ApartFrom []api.ID `json:"apart_from,omitempty"`
 	fingerprint
@@ -79,6 +83,9 @@ type note struct {
 	file *os.File
 	size int64
 	next uint64 // the number of the next ID to give
+	// unsure is how many IDs the file had room for when it was read, with those that a power cut left blank.
+	unsure uint64
+	syncs  syncer
 }
 
 // nthID counts up from an ID. A UUIDv7 keeps its time, since its last 62 bits are random.
@@ -106,7 +113,7 @@ func readNote(path string) (*note, error) {
 	if n.Version != noteVersion {
 		return nil, fmt.Errorf("%s has version %d, and this weir reads version %d", path, n.Version, noteVersion)
 	}
-	n.sent = parseHashes(hashes)
+	n.sent, n.unsure = parseHashes(hashes, int64(len(first)+1)), uint64(len(hashes)/hashBytes)
 	n.next, n.size = uint64(len(n.sent)), int64(len(first)+1+len(n.sent)*hashBytes)
 	if !n.full() {
 		return n, nil
@@ -119,10 +126,20 @@ func readNote(path string) (*note, error) {
 	return n, nil
 }
 
-func parseHashes(text []byte) []lineHash {
-	hashes := make([]lineHash, len(text)/hashBytes) // part of a hash was never synced, nor its line sent
+// parseHashes reads the part of a note that begins at an offset. What was never synced may be cut
+// short, or be zeros after a power cut. No line from there on was sent.
+func parseHashes(text []byte, offset int64) []lineHash {
+	hashes := make([]lineHash, len(text)/hashBytes)
 	for i := range hashes {
-		hashes[i] = lineHash(binary.BigEndian.Uint64(text[i*hashBytes:]))
+		if hashes[i] = lineHash(binary.BigEndian.Uint64(text[i*hashBytes:])); hashes[i] != 0 {
+			continue
+		}
+		// The zeros may begin with a sector, and so within the hash before.
+		at := i * hashBytes
+		if into := int((offset + int64(at)) % sectorBytes); i > 0 && into > 0 && into < hashBytes && len(bytes.Trim(text[at-into:at], "\x00")) == 0 {
+			i--
+		}
+		return hashes[:i]
 	}
 	return hashes
 }
@@ -143,7 +160,7 @@ func (n *note) readGained() ([]lineHash, error) {
 	if err != nil {
 		return nil, err
 	}
-	gained := parseHashes(text)
+	gained := parseHashes(text, n.size)
 	n.size += int64(len(gained)) * hashBytes
 	return gained, nil
 }
@@ -192,6 +209,38 @@ func (n *note) add(hashes []lineHash, reach fingerprint) (number uint64, err err
 	return number, n.write(text)
 }
 
+// rewrite readies a note that an earlier run left for more lines. That run's sync may have failed,
+// after which Linux keeps the bytes readable, but stores them only if they are written again.
+func (n *note) rewrite() error {
+	text := make([]byte, 0, len(n.sent)*hashBytes)
+	for _, h := range n.sent {
+		text = binary.BigEndian.AppendUint64(text, uint64(h))
+	}
+	if _, err := n.file.WriteAt(text, n.size-int64(len(text))); err != nil {
+		return err
+	}
+	return errors.Join(n.file.Truncate(n.size), n.sync())
+}
+
+// syncer lets one sync run at a time, and remembers a failure, which Linux reports only once.
+type syncer struct {
+	sync.Mutex
+	failure error
+}
+
+// syncFile is how a note reaches the disk. Tests replace it.
+var syncFile = (*os.File).Sync
+
+// sync is safe for concurrent use.
+func (n *note) sync() error {
+	n.syncs.Lock()
+	defer n.syncs.Unlock()
+	if n.syncs.failure == nil {
+		n.syncs.failure = syncFile(n.file)
+	}
+	return n.syncs.failure
+}
+
 func (n *note) write(text []byte) error {
 	written, err := n.file.WriteAt(text, n.size)
 	n.size += int64(written)
@@ -201,10 +250,25 @@ func (n *note) write(text []byte) error {
 // full reports whether earlier runs may have sent lines that the note does not list.
 func (n *note) full() bool { return uint64(len(n.sent)) >= maxNoted }
 
-// forget ends a run for good: the same input will be new writes. A note that
-// came back after a power cut would swallow those, so its removal is synced.
+// expire begins a run's end, and remove completes it. The note is dated so that it can no longer be
+// resumed unasked. It is then harmless if a power cut brings it back, and its removal needs no sync,
+// during which a kill would leave a failed command with nothing to stop its repeat.
+func (n *note) expire() error {
+	return errors.Join(os.Chtimes(n.path, time.Time{}, time.Unix(0, 0)), syncFile(n.file))
+}
+
+// forget ends a run for good: the same input will be new writes.
 func (n *note) forget() error {
-	err := errors.Join(os.Remove(n.path), syncDir(filepath.Dir(n.path)), n.file.Close())
+	defer n.file.Close()
+	if err := n.expire(); err != nil {
+		return err
+	}
+	return n.remove()
+}
+
+// remove leaves the file open, so that its blocks are freed at the command's exit and not before.
+func (n *note) remove() error {
+	err := os.Remove(n.path)
 	if err == nil {
 		os.Remove(n.path + reachSuffix) // most runs have none
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
-// Run writes the input, and prints a summary, or each result in JSON.
+// Run writes the input, and prints a summary, or each result in JSON. The caller then calls Close.
 func (j *Job) Run(ctx context.Context, w io.Writer, asJSON bool) error {
 	out := cli.NewLines(w)
 	results := json.NewEncoder(out)

@@ -71,6 +71,9 @@ func (s *Summary) add(line int, e *client.Entry) {
 	if forgotten(e) {
 		s.TooOld, s.firstTooOld = s.TooOld+1, cmp.Or(s.firstTooOld, line)
 	}
+	if tooLarge(e) {
+		s.TooLarge, s.firstTooLarge = s.TooLarge+1, cmp.Or(s.firstTooLarge, line)
+	}
 	if e.InDoubt {
 		s.InDoubt++
 	}
@@ -200,7 +203,7 @@ func (j *Job) call(ctx context.Context, entries []*client.Entry) error {
 	case j.Patience == 0:
 		return j.Gateway.TryWrite(ctx, entries...)
 	}
-	return j.Gateway.Write(ctx, entries...)
+	return j.writePastTooLarge(ctx, entries)
 }
 
 func (j *Job) write(ctx context.Context, c *chunk) error {
@@ -225,15 +228,17 @@ func (j *Job) write(ctx context.Context, c *chunk) error {
 
 // await waits for a chunk, and gives up on the job if nothing at all commits for too long.
 func (j *Job) await(c *chunk, giveUp context.CancelCauseFunc) {
-	for j.Patience > 0 {
-		before := j.settled()
+	for count, since := j.settled(), time.Now(); j.Patience > 0; {
 		select {
 		case <-c.done:
 			return
-		case <-time.After(j.Patience):
-			if j.settled() == before {
-				giveUp(fmt.Errorf("nothing committed for %v", j.Patience))
-			}
+		case <-time.After(max(j.Patience/20, time.Millisecond)):
+		}
+		if now := j.settled(); now != count {
+			count, since = now, time.Now()
+		} else if time.Since(since) >= j.Patience {
+			giveUp(fmt.Errorf("nothing committed for %v", j.Patience))
+			break
 		}
 	}
 	<-c.done

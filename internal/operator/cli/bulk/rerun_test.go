@@ -187,6 +187,9 @@ func (w *world) run(x *export, outage bool) {
 		return nil
 	}
 	err := job.execute(w.Context(), func(Summary) error { return nil })
+	if err := job.Close(); err != nil {
+		w.Fatal(err)
+	}
 	w.Logf("%q, pipe %t, resume %v, apart from %v, fates %v: %v", x.lines, job.file == nil, x.resume, x.apartFrom, w.log.fates, err)
 	w.account(x, job, reported, err)
 }

@@ -90,7 +90,7 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 	if err != nil {
 		return r, err
 	}
-	if match != nil && time.Since(match.active).Abs() < rerunWindow {
+	if match != nil && time.Since(match.active).Abs() < rerunWindow && !j.readsAnotherFile(match) {
 		if err := r.resume(match.First); err != nil {
 			return r, err
 		}
@@ -113,6 +113,19 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 	return r, err
 }
 
+// source stands for the path of the job's file, or is empty if it has none.
+func (j *Job) source() string {
+	if j.file == nil || j.Path == "" {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uint64(hashOf([]byte(j.Path))))
+}
+
+// readsAnotherFile reports whether the job and a run have two files, which may well be two jobs.
+func (j *Job) readsAnotherFile(n *note) bool {
+	return n.Source != "" && j.source() != "" && n.Source != j.source()
+}
+
 func (r *run) resume(name api.ID) error {
 	if slices.ContainsFunc(r.resumed, func(p *pool) bool { return p.First == name }) {
 		return nil
@@ -124,7 +137,7 @@ func (r *run) resume(name api.ID) error {
 	if r.resumed = append(r.resumed, newPool(n)); r.own == nil {
 		r.own = n
 	}
-	return nil
+	return cannotKeepNotes(n.rewrite())
 }
 
 // checkUnlisted stops a job that would give other IDs to the lines that a full note knows
@@ -202,7 +215,7 @@ func (r *run) giveIDs(items []item) ([]*client.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.own, err = createNote(string(j.folder()), heading{ApartFrom: j.ApartFrom, fingerprint: j.fingerprint}); err != nil {
+		if r.own, err = createNote(string(j.folder()), heading{Source: j.source(), ApartFrom: j.ApartFrom, fingerprint: j.fingerprint}); err != nil {
 			return nil, cannotKeepNotes(err)
 		}
 		r.known[r.own.First.String()] = true
@@ -212,13 +225,14 @@ func (r *run) giveIDs(items []item) ([]*client.Entry, error) {
 		return nil, cannotKeepNotes(err)
 	}
 	for i, entry := range added {
-		entry.ID, entry.NeverSent = nthID(r.own.First, first+uint64(i)), !r.own.full()
+		number := first + uint64(i)
+		entry.ID, entry.NeverSent = nthID(r.own.First, number), !r.own.full() && number >= r.own.unsure
 	}
 	r.begun = true
 	return entries, nil
 }
 
-func (r *run) sync() error { return cannotKeepNotes(r.own.file.Sync()) }
+func (r *run) sync() error { return cannotKeepNotes(r.own.sync()) }
 
 var errLinesMissing = errors.New("lines are missing")
 
@@ -235,17 +249,28 @@ func (r *run) checkWhole() error {
 	return nil
 }
 
-// end lets go of the run's notes, and removes them if it is over.
+// notes returns those that the run holds.
+func (r *run) notes() (notes []*note) {
+	if len(r.resumed) == 0 && r.own != nil {
+		return []*note{r.own}
+	}
+	for _, p := range r.resumed {
+		notes = append(notes, p.note)
+	}
+	return notes
+}
+
+// end lets go of the run's notes, or if it is over, leaves them for Job.Close to remove.
 func (r *run) end(over bool) (err error) {
 	end := (*note).release
 	if over {
-		end = (*note).forget
+		end = (*note).expire
 	}
-	if len(r.resumed) == 0 && r.own != nil {
-		return end(r.own)
+	for _, n := range r.notes() {
+		err = errors.Join(err, end(n))
 	}
-	for _, p := range r.resumed {
-		err = errors.Join(err, end(p.note))
+	if over && err == nil { // a command that fails will be repeated
+		r.job.expired = r.notes()
 	}
 	return err
 }

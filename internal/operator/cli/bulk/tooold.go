@@ -40,7 +40,7 @@ func (j *Job) callPastTooOld(ctx context.Context, entries []*client.Entry) error
 		if j.Ordered && slices.ContainsFunc(entries, forgotten) { // it may be missing, so none may follow it
 			return cli.WithCode(cli.ExitUnknown, err)
 		}
-		entries = slices.DeleteFunc(slices.Clone(entries), func(e *client.Entry) bool { return e.Committed() || forgotten(e) })
+		entries = slices.DeleteFunc(slices.Clone(entries), func(e *client.Entry) bool { return e.Committed() || forgotten(e) || tooLarge(e) })
 		if len(entries) == 0 {
 			return nil
 		}

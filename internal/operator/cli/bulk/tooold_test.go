@@ -92,7 +92,7 @@ func TestARunThatOutlastsTheLogsMemoryDoublesNothing(t *testing.T) {
 				Gateway: gateway, GatewayName: "shop", Input: strings.NewReader(strings.Join(lines, "\n") + "\n"), Format: Lines,
 				StateDir: state, Ordered: ordered, Notes: io.Discard,
 			}
-			return job.Run(t.Context(), io.Discard, false)
+			return errors.Join(job.Run(t.Context(), io.Discard, false), job.Close())
 		}
 		if err := run(6); !client.HasReason(err, api.NoLeader) || !slices.Equal(log.log, lines[:6]) {
 			t.Fatalf("the first run wrote %q, and ended in %v", log.log, err)

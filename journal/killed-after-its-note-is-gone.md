@@ -1,0 +1,27 @@
+# A `weir write` that was killed as it ended was doubled by its repeat
+
+Found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+A kill just after the note had gone gave a failed command, whose repeat wrote every line again. About 5% of random kills hit that time.
+
+## Cause
+
+The command removed its note, synced the folder and closed its connections before it exited.
+
+## Fix
+
+The window is much narrower, and is not closed. A finished run first dates its note so that a repeat must ask, and syncs that. It then removes the note as its last act, with no sync, since a note that a power cut brings back can only cause a question.
+
+## Test
+
+`TestARunThatIsKilledWhileItEndsIsNotDoubled`. A script that spins until the note has gone and kills at once still doubles the run.
+
+## What else was weighed or tried
+
+No call both removes a file and exits. Keeping a finished note for the hour would close the window, but `weir write hello` could then not be run twice, and a finished input is promised to be written anew.
+
+## Cost
+
+A command that is killed after it has printed its result makes its repeat ask.

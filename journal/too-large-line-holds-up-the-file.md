@@ -1,0 +1,27 @@
+# One line that was too large for a proxy held up a whole file
+
+Found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+Behind a proxy with a limit of 100 KB, 4,489 small lines after a large one were never sent.
+
+## Cause
+
+The large line's call never ended, and only 16 chunks may be under way.
+
+## Fix
+
+An unordered run leaves such a line out, writes the rest, exits with 4 and keeps its note.
+
+## Test
+
+`TestALineThatIsTooLargeHoldsUpNoOther`.
+
+## What else was weighed or tried
+
+Trying the line until `--wait` ends would only delay the same answer.
+
+## Cost
+
+None.

@@ -1,0 +1,27 @@
+# A second job with the same text passed for the first one's rerun
+
+Found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+A job from `morning.txt` ended in doubt. One from `noon.txt` with the same text exited with 0 and added no record.
+
+## Cause
+
+Any input with the same lines resumed an unfinished run within the hour, wherever it came from.
+
+## Fix
+
+A note holds a hash of its file's absolute path. If both runs name a file and the paths differ, the command asks.
+
+## Test
+
+`TestAnotherFileWithTheSameTextIsAskedAbout`.
+
+## What else was weighed or tried
+
+The file's inode would be too strict, since a rerun often exports the file again. The same text from the same path, or from a pipe, is just what a retry looks like, so such jobs still need IDs of their own.
+
+## Cost
+
+A rerun from a moved or temporary file needs `--resume`.
