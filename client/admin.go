@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/weirlog/weir/api"
@@ -67,12 +68,14 @@ func (c *Client) FindGateway(ctx context.Context, name string) (api.Gateway, err
 }
 
 // askControl first has a client with no log choose one, if it can do so at once.
-// These requests must also work where there is no log yet.
+// These requests must also work where there is no log yet, but not where there are two.
 func (c *Client) askControl(ctx context.Context, request func(context.Context, *httpTransport) error) error {
 	if len(c.data.endpoints) > 1 {
 		brief, cancel := context.WithTimeout(ctx, min(pollWait, c.timeout))
-		_, _ = c.chooseLog(brief, api.LogID{})
-		cancel()
+		_, err := c.chooseLog(brief, api.LogID{})
+		if cancel(); errors.Is(err, errSplit) {
+			return err
+		}
 	}
 	return c.control.ask(ctx, request)
 }

@@ -15,6 +15,9 @@ import (
 // endpoints to name one.
 const pollWait = time.Second
 
+// errSplit stops a client that was told no log.
+var errSplit = fmt.Errorf("%w: the endpoints do not agree on one log; name the one that you mean by its ID", ErrUnreachable)
+
 // strangerError comes from a validator of another log. That has neither stored
 // nor judged anything, so it counts as unreachable.
 type strangerError struct{ detail string }
@@ -166,8 +169,10 @@ func commonestLog(ctx context.Context, endpoints []Transport, wait time.Duration
 			}
 		}
 	}
-	if tied {
-		return api.LogID{}, fmt.Errorf("%w: the endpoints do not agree on one log; name the one that you mean by its ID", ErrUnreachable)
+	if len(votes) == 0 {
+		return api.LogID{}, fmt.Errorf("%w: no endpoint names a log", ErrUnreachable)
+	} else if tied {
+		return api.LogID{}, errSplit
 	}
 	return leader, nil
 }

@@ -35,6 +35,8 @@ type ringRules struct {
 type ring[T io.Closer] struct {
 	endpoints []T
 	turn      atomic.Uint64
+	// silentSince is when the first request began that callers have given up since the endpoint in use last answered.
+	silentSince atomic.Pointer[time.Time]
 	ringRules
 }
 
@@ -58,8 +60,29 @@ func (r *ring[T]) at(turn uint64) T { return r.endpoints[turn%uint64(len(r.endpo
 
 // leave moves on from the endpoint of a turn, once however many requests failed on it.
 func (r *ring[T]) leave(turn uint64, why error) {
-	if r.turn.CompareAndSwap(turn, turn+1) && r.onFailure != nil {
+	if !r.turn.CompareAndSwap(turn, turn+1) {
+		return
+	}
+	if r.silentSince.Store(nil); r.onFailure != nil && why != nil {
 		r.onFailure(why)
+	}
+}
+
+// silentTooLong takes a request that its caller has given up, and reports whether the endpoint has
+// now answered nothing for the timeout. Callers with shorter deadlines would otherwise never leave it.
+func (r *ring[T]) silentTooLong(turn uint64, began time.Time) bool {
+	if turn != r.turn.Load() {
+		return false
+	}
+	r.silentSince.CompareAndSwap(nil, &began)
+	since := r.silentSince.Load()
+	return since != nil && time.Since(*since) >= r.timeout
+}
+
+// heard takes a request that the endpoint has answered.
+func (r *ring[T]) heard(turn uint64) {
+	if r.silentSince.Load() != nil && turn == r.turn.Load() {
+		r.silentSince.Store(nil)
 	}
 }
 
@@ -76,8 +99,13 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 		first, strangers := r.turn.Load(), 0
 		for i := range uint64(len(r.endpoints)) {
 			failure = r.attempt(ctx, first+i, request)
-			if failure == nil || permanent(failure) || ctx.Err() != nil {
+			if failure == nil || permanent(failure) {
 				return failure
+			}
+			if ended := ctx.Err(); errors.Is(failure, ended) {
+				return failure
+			} else if ended != nil { // gRPC's errors do not wrap it
+				return fmt.Errorf("%w (%w)", failure, ended)
 			}
 			r.leave(first+i, failure)
 			if isStranger(failure) {
@@ -106,7 +134,13 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 func (r *ring[T]) attempt(ctx context.Context, turn uint64, request func(context.Context, T) error) error {
 	patient, cancel := endpoint.WithPatience(r.naming(ctx), r.timeout)
 	defer cancel()
+	began := time.Now()
 	err := asStranger(request(patient, r.at(turn)))
+	if err == nil || patient.Err() == nil {
+		r.heard(turn)
+	} else if ctx.Err() != nil && r.silentTooLong(turn, began) {
+		r.leave(turn, fmt.Errorf("no answer in %v to calls that gave up sooner (%s)", r.timeout, err.Error()))
+	}
 	if err == nil || patient.Err() == nil || ctx.Err() != nil || permanent(err) {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 var (
@@ -76,10 +77,13 @@ func (c *Client) tail(ctx context.Context, r reading, next uint64, filter api.Fi
 	endpoints := len(c.data.endpoints)
 	failures, gaps, strangers := 0, 0, 0
 	for turn := c.data.turn.Load(); ; turn++ {
-		before := next
+		before, began := next, time.Now()
 		err := asStranger(c.follow(ctx, c.data.at(turn), &r, &next, filter, yield))
 		if next != before {
 			failures, gaps = 0, 0
+			c.data.heard(turn)
+		} else if ctx.Err() != nil && c.data.silentTooLong(turn, began) {
+			c.data.leave(turn, nil) // the log may only be idle
 		}
 		if errors.Is(err, ErrGap) {
 			gaps++
@@ -123,9 +127,10 @@ func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint
 	if err := c.checkStart(*r, *next); err != nil {
 		return err
 	}
-	r.since = r.epoch                           // for every later position
-	before, epoch := c.newestEpoch(), uint64(0) // one validator serves the whole stream
-	err := t.Tail(c.naming(ctx), *next, filter, func(page api.Page, stated uint64) (err error) {
+	r.since = r.epoch                                                                   // for every later position
+	before, epoch := c.newestEpoch(), uint64(0)                                         // one validator serves the whole stream
+	arriving := endpoint.WithProgress(c.naming(ctx), func() { quiet.Reset(c.timeout) }) // one record may take longer
+	err := t.Tail(arriving, *next, filter, func(page api.Page, stated uint64) (err error) {
 		if epoch == 0 || stated != 0 && stated != epoch {
 			epoch, err = c.answeredIn(ctx, t, before, stated)
 		}

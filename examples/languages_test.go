@@ -64,6 +64,12 @@ func TestOtherLanguagesWriteThroughTheOutbox(t *testing.T) {
 			if output, err := pay("another").CombinedOutput(); err == nil || !strings.Contains(string(output), "conflict") {
 				t.Errorf("another payload ended with %v: %s", err, output)
 			}
+			// With no locale, as under cron, it must fail or send the same bytes, which are then no conflict.
+			bare := pay(payload)
+			bare.Env = append(bare.Env, "LC_ALL=C")
+			if output, err := bare.CombinedOutput(); err != nil && !strings.Contains(string(output), "LC_ALL") {
+				t.Errorf("with no locale it ended with %v: %s", err, output)
+			}
 			page, err := s.client.Read(t.Context(), client.Query{})
 			if must(t, err); page.Last != 1 || string(page.Records[0].Payload) != payload {
 				t.Errorf("the log holds %+v", page)

@@ -26,6 +26,11 @@ const (
 	opLookupOwn       op = "lookup_own"
 
 	opJoin op = "join" // answers for the oldest call that was made in the Background
+
+	// opCrowd has many tasks write and read through the client, each as the manual says, until
+	// opDisperse. It answers with every entry that was written, and with each reader's view.
+	opCrowd    op = "crowd"
+	opDisperse op = "disperse"
 )
 
 type request struct {
@@ -72,6 +77,8 @@ type response struct {
 	Records []api.Record `json:"records"`
 	Next    uint64       `json:"next"`
 	Last    uint64       `json:"last"`
+	// Views has the IDs that each reader of an opCrowd holds, from position 1.
+	Views [][]api.ID `json:"views"`
 }
 
 type failure string

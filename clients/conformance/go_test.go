@@ -10,6 +10,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,6 +57,8 @@ type goDriver struct {
 	client  *client.Client
 	gateway *client.Gateway
 	entries map[api.ID]*client.Entry
+	// dispersing ends an opCrowd.
+	dispersing atomic.Bool
 }
 
 func (d *goDriver) call(ctx context.Context, r request, answer *response) error {
@@ -88,6 +91,10 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		var err error
 		answer.Last, err = d.client.KeptThrough(ctx, r.Epoch)
 		return err
+	case opCrowd:
+		return (&crowd{goDriver: d, epoch: 1}).run(ctx, answer)
+	case opDisperse:
+		d.dispersing.Store(true)
 	case opAcceptEpoch:
 		d.client.AcceptEpoch(r.Epoch)
 	}

@@ -29,7 +29,7 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	r.format.Flags(flags)
 	flags.Uint64Var(&r.start.From, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
 	flags.Uint64Var(&r.start.Epoch, "epoch", 0, "the `epoch` in which the positions before --from were read; --json prints each record's")
-	flags.BoolVar(&r.start.Rewind, "rewind", false, "if a restore or a forced recovery has given positions out again since --epoch, go back to the first and do not stop")
+	flags.BoolVar(&r.start.Rewind, "rewind", false, "if a restore or a forced recovery has given positions out again since --epoch, go back to the first and do not stop, unless there is a filter")
 	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")
 	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records; 0 is no limit")
 	flags.String("since", "", "print only records from this `time` on; with no zone it is UTC")
@@ -53,6 +53,8 @@ func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.R
 	if r.start.Rewind && r.start.From > 1 && r.start.Epoch == 0 {
 		return cli.Usagef("--rewind needs the --epoch of --from, or it would go back at every start")
 	}
+	// With a filter, the next record printed may lie past the positions to undo, which would then never seem to go back.
+	r.start.Rewind = r.start.Rewind && r.filter.IsZero()
 	return r.connection.Use(func(c *client.Client) error {
 		printer := r.format.Printer(cmd.OutOrStdout(), c.Epoch)
 		return cmp.Or(read(c, printer), printer.Flush())

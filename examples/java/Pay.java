@@ -24,6 +24,12 @@ public class Pay {
             System.err.println("usage: java Pay.java ADDRESS TOKEN_FILE REFERENCE PAYLOAD");
             System.exit(2);
         }
+        // The JVM decodes arguments by the locale, and puts U+FFFD for what it cannot, as under cron.
+        String encoding = System.getProperty("sun.jnu.encoding");
+        if (!(args[2] + args[3]).chars().allMatch(c -> c < 128 || c != 0xFFFD && "UTF-8".equals(encoding))) {
+            System.err.println("the reference or the payload was not read as UTF-8; run this with LC_ALL=C.UTF-8");
+            System.exit(2);
+        }
         String token = Files.readString(Path.of(args[1])).strip();
         // URLEncoder is for forms, where a space is a plus sign. In a path it is %20.
         String reference = URLEncoder.encode(args[2], UTF_8).replace("+", "%20");

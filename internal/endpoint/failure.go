@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,9 @@ import (
 )
 
 const maxErrorBytes = 16 << 10
+
+// ErrNoValidator marks a proxy's word that it got no answer from a validator. One may have seen the request.
+var ErrNoValidator = errors.New("no validator behind it answered")
 
 // failure reads an answer other than 200. Only a validator's is a verdict: a proxy
 // may give any status, and any JSON, after it has passed the request on.
@@ -31,6 +35,8 @@ func (e Endpoint) failure(response *http.Response, target string, epoch uint64) 
 	switch {
 	case status == http.StatusRequestEntityTooLarge:
 		return fmt.Errorf("%s: %w", e.URL, ErrProxyLimit)
+	case status == http.StatusBadGateway, status == http.StatusServiceUnavailable, status == http.StatusGatewayTimeout:
+		return fmt.Errorf("%s answered HTTP %d: %w", e.URL, status, ErrNoValidator)
 	case status >= http.StatusInternalServerError, status < http.StatusMultipleChoices,
 		status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
 		return fmt.Errorf("%s answered HTTP %d", e.URL, status)

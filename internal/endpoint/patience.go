@@ -17,10 +17,15 @@ type patienceKey struct{}
 func WithPatience(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return context.WithValue(ctx, patienceKey{}, func() { timer.Reset(timeout) }), func() {
+	return WithProgress(ctx, func() { timer.Reset(timeout) }), func() {
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// WithProgress has renew called whenever more of an answer under ctx has arrived.
+func WithProgress(ctx context.Context, renew func()) context.Context {
+	return context.WithValue(ctx, patienceKey{}, renew)
 }
 
 // watched makes an answer's body renew the patience of ctx, if that has any.

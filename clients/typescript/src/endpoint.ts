@@ -84,12 +84,16 @@ export class Endpoint {
     }
   }
 
-  /** Yields the whole, non-empty lines of a 200. It reads only as fast as they are taken. */
-  async *lines(request: Request): AsyncGenerator<string, never> {
+  /**
+   * Yields the whole, non-empty lines of a 200. It reads only as fast as they are taken.
+   * onProgress hears whenever more of a long line has arrived.
+   */
+  async *lines(request: Request, onProgress: () => void): AsyncGenerator<string, never> {
     const response = await this.#open(request);
     let partial = "";
     for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
       const lines = chunk.split("\n");
+      if (Math.floor((partial.length + lines[0]!.length) / PROGRESS_BYTES) > Math.floor(partial.length / PROGRESS_BYTES)) onProgress();
       lines[0] = partial + lines[0];
       partial = lines.pop() ?? "";
       if (partial.length > MAX_LINE_BYTES) throw new Error(`${this.#base}: a line is longer than any record`);

@@ -69,7 +69,8 @@ export class Key {
     const bytes = Buffer.from(base64, "base64");
 
     const preamble = text.slice(0, block.index);
-    const line = (label: string) => new RegExp(`^\\uFEFF?${label}:(.*)$`, "m").exec(preamble)?.[1]?.trim();
+    // People type these lines. If one is repeated, the last counts.
+    const line = (label: string) => [...preamble.matchAll(new RegExp(`^\\s*${label}[ \\t]*:(.*)$`, "gim"))].at(-1)?.[1]?.trim();
     const gateway = name.gateway ?? line("Gateway");
     if (gateway === undefined) throw new TypeError("names no gateway; pass one as { gateway }");
     const named = { gateway, version: name.version ?? Number(line("Key-Version") ?? 1) };

@@ -18,6 +18,8 @@ export function shuffled<T>(items: T[]): T[] {
 /** A list of endpoints, of which one is in use. */
 export class Ring<T> {
   #turn = 0;
+  /** When the first request began that callers have given up since the endpoint in use last answered. */
+  #silentSince: number | undefined;
 
   constructor(
     readonly endpoints: T[],
@@ -47,7 +49,23 @@ export class Ring<T> {
   leave(turn: number, why: unknown): void {
     if (turn !== this.#turn) return;
     this.#turn++;
-    this.onFailure(why);
+    this.#silentSince = undefined;
+    if (why !== undefined) this.onFailure(why);
+  }
+
+  /**
+   * Takes a request that its caller has given up, and leaves an endpoint that has now answered nothing for the
+   * timeout. Callers with shorter deadlines would otherwise never do so. With no reason, onFailure is not told.
+   */
+  gaveUp(turn: number, began: number, why: unknown): void {
+    if (turn !== this.#turn) return;
+    this.#silentSince ??= began;
+    if (performance.now() - this.#silentSince >= this.timeoutMs) this.leave(turn, why);
+  }
+
+  /** Takes a request that the endpoint has answered. */
+  heard(turn: number): void {
+    if (turn === this.#turn) this.#silentSince = undefined;
   }
 
   /**
@@ -61,9 +79,14 @@ export class Ring<T> {
     for (let round = 1; ; round++) {
       const failures: unknown[] = [];
       for (const { endpoint, turn } of this.round()) {
+        const began = performance.now();
         try {
-          return await request(endpoint);
+          const answer = await request(endpoint);
+          this.heard(turn);
+          return answer;
         } catch (error) {
+          if (signal?.aborted) this.gaveUp(turn, began, error);
+          else this.heard(turn);
           if (permanent(error)) throw error;
           signal?.throwIfAborted();
           this.leave(turn, error);

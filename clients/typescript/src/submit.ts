@@ -37,7 +37,10 @@ export async function submit(
 ): Promise<Attempt> {
   let attempt: Attempt = { results: [] };
   for (const { endpoint, turn } of ring.round()) {
+    const began = performance.now();
     attempt = await submitTo(cluster, endpoint, batch, signal);
+    if (attempt.error && signal?.aborted) ring.gaveUp(turn, began, attempt.error);
+    else ring.heard(turn);
     if (attempt.error instanceof EpochError || signal?.aborted) break;
     const fault = validatorFault(attempt);
     if (fault) ring.leave(turn, attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));

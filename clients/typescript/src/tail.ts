@@ -43,16 +43,20 @@ export async function* tail(
   let gaps = 0;
   let strangers = 0;
   for (;;) {
-    for (const { endpoint } of round) {
+    for (const { endpoint, turn } of round) {
+      const began = performance.now();
+      const before = next;
       try {
         for await (const page of follow(cluster, endpoint, reading, next, filter, token, signal)) {
           next = page.next;
           failures = gaps = strangers = 0;
+          cluster.ring.heard(turn);
           yield page;
           if (page.done) return;
         }
         strangers = 0;
       } catch (error) {
+        if (signal?.aborted && next === before) cluster.ring.gaveUp(turn, began, undefined); // the log may only be idle
         signal?.throwIfAborted();
         if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw cluster.tell(reading.caller, error);
         if (!(error instanceof StrangerError)) strangers = 0;
@@ -88,7 +92,7 @@ async function* follow(
   const onEpoch = cluster.epochCheck(endpoint, epoch, stream.signal);
   try {
     const request = { path: "/v1/tail", query: { from, ...filter }, token, logId: info.logId, signal: stream.signal, onEpoch };
-    for await (const line of endpoint.lines(request)) {
+    for await (const line of endpoint.lines(request, () => quiet.refresh())) {
       caller?.throwIfAborted();
       cluster.checkEpoch(epoch, 0); // another call may have seen a newer one
       const page = parseLine(line, epoch);

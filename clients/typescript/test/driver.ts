@@ -3,6 +3,7 @@
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import * as weir from "../src/index.js";
+import { Crowd } from "./crowd.js";
 
 interface EntryJson {
   id?: string;
@@ -38,6 +39,7 @@ interface Response {
   records: object[];
   next?: number;
   last?: number;
+  views?: string[][];
 }
 
 const WRITES = { write: "write", try_write: "tryWrite", write_ordered: "writeOrdered", try_write_ordered: "tryWriteOrdered" } as const;
@@ -45,6 +47,7 @@ const WRITES = { write: "write", try_write: "tryWrite", write_ordered: "writeOrd
 let key: weir.Key;
 let client: weir.Client;
 let gateway: weir.Gateway;
+let crowd: Crowd;
 const known = new Map<string | undefined, weir.Entry>();
 
 function toEntry({ id, payload, in_doubt, never_sent }: EntryJson): weir.Entry {
@@ -96,6 +99,15 @@ async function call(request: Request, response: Response): Promise<void> {
       return;
     case "kept_through":
       response.last = await client.keptThrough(request.epoch, options);
+      return;
+    case "crowd": {
+      crowd = new Crowd(client, gateway, options);
+      const { entries, views } = await crowd.run();
+      Object.assign(response, { entries: entries.map(entryJson), views });
+      return;
+    }
+    case "disperse":
+      crowd.dispersing = true;
       return;
     case "accept_epoch":
       client.acceptEpoch(request.epoch);

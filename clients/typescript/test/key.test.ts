@@ -31,9 +31,9 @@ const PKCS8 = { format: "pem", type: "pkcs8" } as const;
 const { privateKey, publicKey } = generateKeyPairSync("ed25519");
 const pem = privateKey.export(PKCS8).toString();
 
-test("a key file reads the same with CRLF, a byte-order mark and blank lines", () => {
+test("a key file reads the same with CRLF, a byte-order mark, blank lines and typed lines", () => {
   const clean = `Gateway: shop-17\nKey-Version: 3\n${pem}`;
-  for (const text of [clean, `\uFEFF${clean.replaceAll("\n", "\r\n\r\n")}`]) {
+  for (const text of [clean, `\uFEFF${clean.replaceAll("\n", "\r\n\r\n")}`, ` gateway : shop-17\nkey-version: 2\nKEY-VERSION:3\n${pem}`]) {
     const key = Key.parse(text);
     assert.deepEqual([key.gateway, key.version], ["shop-17", 3]);
     assert.equal(key.publicKey().toString("base64url"), publicKey.export({ format: "jwk" }).x);

@@ -10,6 +10,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // The exit codes.
@@ -86,7 +87,7 @@ func exitCode(err error) int {
 		return map[api.Outcome]int{api.Refused: ExitTryLater, api.Unknown: ExitUnknown, api.Invalid: ExitRejected}[write.Outcome]
 	case errors.As(err, &answer):
 		return reasonCode(answer.Reason)
-	case errors.Is(err, client.ErrUnreachable), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, client.ErrUnreachable), errors.Is(err, endpoint.ErrNoValidator), errors.Is(err, context.DeadlineExceeded):
 		return ExitTryLater
 	}
 	return ExitFailure

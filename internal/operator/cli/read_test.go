@@ -61,6 +61,7 @@ func TestAReaderIsStoppedByARecoveryOrRewinds(t *testing.T) {
 		u.fails(cli.ExitRecovered, "--from 6 --epoch "+now, one("--from", "7", "--epoch", "1")...)
 		u.fails(cli.ExitUsage, "needs the --epoch", one("--from", "19", "--rewind")...)
 		u.fails(cli.ExitUsage, "is in epoch "+now, one("--from", "19", "--epoch", now+"0")...)
+		u.fails(cli.ExitRecovered, "--from 6 --epoch "+now, one("--from", "19", "--epoch", "1", "--rewind", "--gateway", "shop")...)
 		u.prints("6\t20", one("--from", "6")...)
 		u.prints("6\t20", one("--from", "19", "--epoch", "1", "--rewind")...)
 		u.prints("19\t20", one("--from", "19", "--epoch", now)...)

@@ -113,6 +113,7 @@ func (h *halfHeader) consider(line int, at columns, others []string) {
 var errNoHeader = errors.New("no header row with the columns \"name\" and \"public_key\"; the file must begin with one such as name,public_key,weight")
 
 func (r *List) findHeader(rows *csv.Reader, nearest *halfHeader) (columns, error) {
+	keyAbove := 0 // the line of the first row that holds a key
 	for range headerWithin {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {
@@ -136,8 +137,16 @@ func (r *List) findHeader(rows *csv.Reader, nearest *halfHeader) (columns, error
 		}
 		line, _ := rows.FieldPos(0)
 		if at.name < 0 || at.key < 0 {
-			nearest.consider(line, at, ignored)
+			if nearest.consider(line, at, ignored); keyAbove == 0 && slices.ContainsFunc(cells, isKey) {
+				keyAbove = line
+			}
 			continue
+		}
+		if keyAbove > 0 {
+			return at, fmt.Errorf("line %d: this gateway stands above the header, which is on line %d; move the header to the top", keyAbove, line)
+		}
+		for !filled(strings.TrimSpace(cells[at.count-1])) { // a final separator makes no column
+			at.count--
 		}
 		if twice != "" {
 			return at, fmt.Errorf("line %d: the column %q repeats an earlier one", line, twice)
@@ -146,6 +155,11 @@ func (r *List) findHeader(rows *csv.Reader, nearest *halfHeader) (columns, error
 		return at, nil
 	}
 	return columns{}, errNoHeader
+}
+
+func isKey(cell string) bool {
+	_, err := ParsePublicKey(strings.TrimSpace(cell))
+	return err == nil
 }
 
 func (c *columns) placeOf(heading string) *int {

@@ -48,21 +48,23 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 func TestBadFilesNameTheLineAndTheCause(t *testing.T) {
 	const header = "name,public_key,weight\n"
 	for text, want := range map[string]string{
-		"n\x00a\x00m\x00e\x00":                "save it as UTF-8",
-		"ann,KEY_A\n":                         "no header row",
-		"Merchant ID,Public Key\nann,KEY_A\n": `line 1: the header has no column "name"; if it is one of ["Merchant ID"]`,
-		"Gateway\n\nName;Key\nann;KEY_A\n":    `line 3: the header has no column "public_key"`,
-		header:                                "no gateways",
-		"name,gateway,public_key\n":           `line 1: the column "gateway" repeats`,
-		header + "ann smith,KEY_A\n":          `line 2: the name "ann smith"`,
-		header + "\nann,KEY\n":                "line 3: the public key",
-		header + "ann,KEY_A,\"1,500\"\n":      "line 2: the weight 1,500 could be",
-		header + "ann,KEY_A,2,5\n":            "line 2: 4 cells under 3 headings",
-		header + "ann,KEY_A,NaN\n":            "not a plain number",
-		header + "ann,KEY_A,0\n":              "must be from 0.001",
-		header + "ann,KEY_A\nann,KEY_B\n":     "line 3: ann is also on line 2",
-		header + "\"ann,KEY_A\nbob,KEY_B\n":   "line 2",
-		header + strings.Repeat("ann,\n", 25): "and 15 more bad rows",
+		"n\x00a\x00m\x00e\x00":                        "save it as UTF-8",
+		"ann,KEY_A\n":                                 "no header row",
+		"Merchant ID,Public Key\nann,KEY_A\n":         `line 1: the header has no column "name"; if it is one of ["Merchant ID"]`,
+		"Gateway\n\nName;Key\nann;KEY_A\n":            `line 3: the header has no column "public_key"`,
+		header:                                        "no gateways",
+		"Shops\nann,KEY_A\n" + header + "zoe,KEY_B\n": "line 2: this gateway stands above the header",
+		"name,public_key,weight,\nann,KEY_A,1,500\n":  "line 2: 4 cells under 3 headings",
+		"name,gateway,public_key\n":                   `line 1: the column "gateway" repeats`,
+		header + "ann smith,KEY_A\n":                  `line 2: the name "ann smith"`,
+		header + "\nann,KEY\n":                        "line 3: the public key",
+		header + "ann,KEY_A,\"1,500\"\n":              "line 2: the weight 1,500 could be",
+		header + "ann,KEY_A,2,5\n":                    "line 2: 4 cells under 3 headings",
+		header + "ann,KEY_A,NaN\n":                    "not a plain number",
+		header + "ann,KEY_A,0\n":                      "must be from 0.001",
+		header + "ann,KEY_A\nann,KEY_B\n":             "line 3: ann is also on line 2",
+		header + "\"ann,KEY_A\nbob,KEY_B\n":           "line 2",
+		header + strings.Repeat("ann,\n", 25):         "and 15 more bad rows",
 	} {
 		if _, err := Read(strings.NewReader(withKeys(text))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", text, err, want)

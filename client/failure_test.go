@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+func TestNoCommandIsSentWhileTheEndpointsAreEvenlySplit(t *testing.T) {
+	var cfg client.Config
+	for _, log := range []api.LogID{{1}, {2}} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != api.PathInfo {
+				t.Errorf("log %s got a request for %s", log, r.URL.Path)
+			}
+			_ = json.NewEncoder(w).Encode(api.Info{LogID: log, Epoch: 1})
+		}))
+		defer server.Close()
+		cfg.Endpoints = append(cfg.Endpoints, server.URL)
+	}
+	c, _ := connect(t, cfg)
+	if _, err := c.Admin(t.Context(), api.Command{SetWeight: &api.SetWeight{Name: "shop", Weight: 3}}); !errors.Is(err, client.ErrUnreachable) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+// likeGRPC tells of a cancellation in its own words.
+type likeGRPC struct {
+	client.Transport
+	interrupt func()
+}
+
+func (g likeGRPC) Info(context.Context) (api.Info, error) {
+	g.interrupt()
+	return api.Info{}, errors.New("rpc error: code = Canceled")
+}
+
+func TestAnInterruptedCallWrapsItsContextsError(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	c, _ := connect(t, client.Config{Transports: []client.Transport{likeGRPC{newFake(), interrupt}}})
+	if _, err := c.Read(ctx, client.Query{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v", err)
+	}
+}

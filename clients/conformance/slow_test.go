@@ -1,0 +1,53 @@
+//go:build extras
+
+package conformance
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+func shortCallsFailOver(f *fixture) {
+	f.open(request{}).write(transfers(1)...)
+	for _, call := range []request{{Op: opWrite, Entries: transfers(1)}, {Op: opRead}, {Op: opTail, Limit: 1}} {
+		var used, paused atomic.Int32 // the taps are 1 and 2
+		var both request
+		for n := range int32(2) {
+			tap := f.tap(0, edits{request: func(r *http.Request) {
+				if paused.Load() == n+1 {
+					<-f.Context().Done()
+				} else if r.URL.Path != api.PathInfo {
+					used.Store(n + 1)
+				}
+			}})
+			both = request{Endpoints: append(both.Endpoints, tap.url), CAFile: tap.caFile, TimeoutMS: 1500}
+		}
+		s := f.open(both)
+		s.want(none, call)
+		paused.Store(used.Load())
+		call.DeadlineMS = 800
+		f.await(string(call.Op)+" has left the silent endpoint", func() bool { return s.driver(call).Failure == none })
+	}
+}
+
+// thinLine gives 160 KB a second.
+type thinLine struct{ io.ReadCloser }
+
+func (l thinLine) Read(p []byte) (int, error) {
+	time.Sleep(50 * time.Millisecond)
+	return l.ReadCloser.Read(p[:min(len(p), 8<<10)])
+}
+
+func tailOnAThinLine(f *fixture) {
+	written := f.open(request{}).write(entry{Payload: make([]byte, api.MaxPayloadBytes)})
+	way := f.tap(0, edits{response: func(response *http.Response) error {
+		response.Body = thinLine{response.Body}
+		return nil
+	}}).only()
+	way.TimeoutMS = 1500 // the record takes over two seconds
+	f.wantRecords(f.open(way).want(none, request{Op: opTail, From: 1, Limit: 1}).Records, written)
+}
