@@ -166,20 +166,50 @@ func (m *machine) flipByte() {
 		names, offset = shuffled(m.random, names), m.random.Int64N(200)
 	}
 	for _, name := range names {
-		if value, exists := m.byteAt(name, offset); exists {
-			mask := byte(1) << m.random.IntN(8)
-			if err := m.drive.disk.FlipByte(name, offset, mask); err != nil {
-				m.failf("flipping a byte: %v", err)
-			}
-			m.tell("byte %d of %s is flipped on %s", offset, name, m)
-			m.past.flips, m.past.tainted = append(m.past.flips, flip{name, offset, value ^ mask}), true
-			for _, life := range m.past.lives {
-				life.traceless = true
-			}
+		if m.flipAt(name, offset) {
 			return
 		}
 		offset -= m.sizeOf(name)
 	}
+}
+
+func (m *machine) flipAt(name string, offset int64) (exists bool) {
+	value, exists := m.byteAt(name, offset)
+	if !exists {
+		return false
+	}
+	mask := byte(1) << m.random.IntN(8)
+	if err := m.drive.disk.FlipByte(name, offset, mask); err != nil {
+		m.failf("flipping a byte: %v", err)
+	}
+	m.tell("byte %d of %s is flipped on %s", offset, name, m)
+	m.past.flips, m.past.tainted = append(m.past.flips, flip{name, offset, value ^ mask}), true
+	for _, life := range m.past.lives {
+		life.traceless = true
+	}
+	return true
+}
+
+// flipLastAppend damages what a power cut may have left with no proof of its sync.
+func (m *machine) flipLastAppend() {
+	const lastBytes = 150
+	if name := m.lastSegment(); name != "" {
+		m.flipAt(name, m.sizeOf(name)-1-m.random.Int64N(min(lastBytes, m.sizeOf(name))))
+	}
+}
+
+// lastSegment is the name of the log's newest file, if it has one.
+func (m *machine) lastSegment() (last string) {
+	names, err := m.drive.disk.List()
+	if err != nil {
+		m.failf("listing the folder: %v", err)
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "log-segment-") {
+			last = max(last, name)
+		}
+	}
+	return last
 }
 
 func (m *machine) sizeOf(name string) (size int64) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,18 +10,14 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
-// changeLastSegment changes the newest file of a stopped machine's log.
-func (m *machine) changeLastSegment(change func(name string, size int64) error) {
-	names, err := m.drive.disk.List()
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-segment-") })
-	if err == nil {
-		err = change(slices.Max(names), m.sizeOf(slices.Max(names)))
-	}
+// garbleTail adds rubbish to a stopped machine's log.
+func (m *machine) garbleTail() {
+	err := disk.WithFile(m.drive.disk, m.lastSegment(), func(f disk.File, size int64) error {
+		_, err := f.WriteAt([]byte(strings.Repeat("junk", memdisk.TearBytes)), size)
+		return err
+	})
 	if err != nil {
-		m.failf("changing the last segment: %v", err)
-	}
-	for _, life := range m.past.lives {
-		life.traceless = true
+		m.failf("garbling the log: %v", err)
 	}
 }
 
@@ -40,10 +35,6 @@ func (w *world) blackOutAtCommit(through, victim *machine) {
 	}
 }
 
-func (m *machine) flipLastRecord() {
-	m.changeLastSegment(func(name string, size int64) error { return m.drive.disk.FlipByte(name, size-45, 1) })
-}
-
 func oneSegment(p *plan) { p.segmentBytes = 1 << 20 }
 
 // Only the damaged validator and one that never had the write are back at first.
@@ -57,7 +48,7 @@ func TestABadBitAfterAPowerCutErasesNoWrite(t *testing.T) {
 				damaged, lagging := pickDamaged(leader, followers[0]), followers[1]
 				w.cut([]*machine{lagging}, without(w.machines, lagging), never, wire.Control, wire.Bulk)
 				w.blackOutAtCommit(leader, damaged)
-				damaged.flipLastRecord()
+				damaged.flipAt(damaged.lastSegment(), damaged.sizeOf(damaged.lastSegment())-45)
 				for range 2 { // the second start finds the tail already cut off
 					w.mend([]*machine{damaged, lagging})
 					w.expectNoElection(10 * time.Second)
@@ -78,12 +69,7 @@ func TestGarbledTailsEverywhereHealUnaided(t *testing.T) {
 			schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
 				w.blackOutAtCommit(leader, leader)
 				for _, m := range w.machines {
-					m.changeLastSegment(func(name string, size int64) error {
-						return disk.WithFile(m.drive.disk, name, func(f disk.File, _ int64) error {
-							_, err := f.WriteAt([]byte(strings.Repeat("junk", memdisk.TearBytes)), size)
-							return err
-						})
-					})
+					m.garbleTail()
 				}
 				for _, m := range followers[:wiped] {
 					m.wipe()

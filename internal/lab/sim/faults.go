@@ -86,6 +86,10 @@ var faults = []fault{
 
 	{"lost oldest file", destroying((*machine).loseOldestFile)},
 	{"flipped byte", destroying((*machine).flipByte)},
+	{"flipped last append in a blackout", func(w *world, victims []*machine, until time.Duration) {
+		w.blackOut(until)
+		destroying((*machine).flipLastAppend)(w, victims[:1], w.now)
+	}},
 	{"wipe", destroying((*machine).wipe)},
 	{"restore into an empty folder", destroying((*machine).restoreIntoEmpty)},
 	{"restore over the old files", destroying((*machine).restoreInPlace)},
