@@ -17,6 +17,8 @@ type past struct {
 	flips   []flip
 	// tainted is set once the folder has held a flipped byte, or files of different ages.
 	tainted bool
+	// lostFile is set once it, or a backup that may be put in its place, has lost a file of the log.
+	lostFile bool
 
 	lives  map[uint64]*life // by Raft ID
 	lastID uint64

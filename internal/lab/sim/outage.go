@@ -70,6 +70,7 @@ func (m *machine) loseOldest(alsoPrefixes ...string) {
 		return // it would be the newest too
 	}
 	m.spoil(false)
+	m.past.lostFile = true
 	for _, prefix := range append(alsoPrefixes, segment) {
 		if i := oldest(prefix); i >= 0 {
 			m.tell("%s is deleted on %s", names[i], m)
