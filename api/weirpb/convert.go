@@ -108,9 +108,13 @@ func (x *Record) API() (api.Record, error) {
 	if err != nil {
 		return api.Record{}, err
 	}
+	payload := x.GetPayload()
+	if payload == nil && !x.GetTrimmed() { // protobuf leaves empty bytes out, and JSON would have null
+		payload = []byte{}
+	}
 	return api.Record{
 		Position: x.GetPosition(), Gateway: x.GetGateway(), ID: id, KeyVersion: x.GetKeyVersion(),
-		Payload: x.GetPayload(), Signature: x.GetSignature(), Trimmed: x.GetTrimmed(), Time: api.TimeOf(x.GetTimeUnixMs()),
+		Payload: payload, Signature: x.GetSignature(), Trimmed: x.GetTrimmed(), Time: api.TimeOf(x.GetTimeUnixMs()),
 		BackedUp: x.BackedUp,
 	}, nil
 }
