@@ -20,6 +20,7 @@ type Gateway struct {
 	signer   api.Signer
 	throttle *throttle
 	calls    calls
+	door     door
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
 	orderEpoch atomic.Uint64
@@ -124,6 +125,11 @@ func (g *Gateway) conclude(entries []*Entry, epoch uint64, cause error) error {
 
 // send makes the request that a permit is for.
 func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	if !g.door.enter(ctx) {
+		g.throttle.land(p, 0, false)
+		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil
+	}
+	defer g.door.leave()
 	writes[0].Outbox = g.report()
 	began := time.Now()
 	results, epoch, err := g.client.submit(ctx, call, order, writes)

@@ -61,7 +61,7 @@ func (t *tx) bind(key client.Key, log api.LogID) error {
 
 func (t *tx) mayHaveCommitted() bool {
 	switch {
-	case t.Committed+t.TooOld > 0 || t.Pruned.Through != api.ID{} || t.Binding.Mixed:
+	case t.Committed+t.TooOld > 0 || t.Pruned.hidesCommits() || t.Binding.Mixed:
 		return true
 	case t.Binding.Disowned:
 		return false

@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/outbox"
@@ -28,7 +29,21 @@ func TestAFolderChangesItsGatewayOnlyIfNothingCanHaveCommitted(t *testing.T) {
 	}{
 		"never sent": {func(s *shop) { s.log.SetDown(true); s.put("a") }, true},
 		"rejected":   {func(s *shop) { attempt(s, disowned) }, true},
-		"in doubt":   {func(s *shop) { attempt(s, doubt) }, false},
+		"rejected, and then a prune": {func(s *shop) {
+			attempt(s, disowned)
+			_, err := s.Prune(s.t.Context(), outbox.Pruning{Before: time.Now().Add(time.Hour)})
+			must(s.t, err)
+		}, true},
+		"committed and pruned": {func(s *shop) {
+			s.cfg.Keep, s.cfg.CheckEvery = time.Millisecond, time.Millisecond
+			s.restart()
+			s.commit("a")
+			waitFor(s.t, "the prune", func() bool {
+				pruned, _ := s.Prune(s.t.Context(), outbox.Pruning{Before: time.Now().Add(time.Hour)})
+				return pruned == 1
+			})
+		}, false},
+		"in doubt": {func(s *shop) { attempt(s, doubt) }, false},
 		"in doubt, and then that key is rejected": {func(s *shop) {
 			attempt(s, doubt)
 			s.log.SetDown(true)

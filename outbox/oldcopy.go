@@ -30,7 +30,7 @@ func (s *sender) checkLineage(ctx context.Context) error {
 	if s.search.epoch != held.Epoch {
 		s.search = copySearch{epoch: held.Epoch, from: known + 1}
 	}
-	if err := s.checkUnsent(ctx, l, known+1); err != nil {
+	if err := s.checkUnsent(ctx, l.Unchecked); err != nil {
 		return err
 	}
 	sign, err := s.findLater(ctx, l)
@@ -109,14 +109,19 @@ func (s *sender) findEnd(ctx context.Context, after api.ID, from uint64) (uint64
 	}
 }
 
-// checkUnsent finds a snapshot whose original has sent what waits here, though it may have taken nothing later.
-func (s *sender) checkUnsent(ctx context.Context, l *lineage, from uint64) error {
-	var first []row
+// checkUnsent doubts the transfers through an ID if the log has taken one that seems unsent here.
+// A snapshot's original may have sent it, or a proxy may have repeated it and passed on a refusal.
+func (s *sender) checkUnsent(ctx context.Context, through api.ID) error {
+	var (
+		first []row
+		from  uint64
+	)
 	err := s.store.do(func(t *tx) {
+		from = t.newestCommit().Position + 1
 		first = t.search(t.Lineage.DoubtThrough, 1, func(b *book) bool { return b.Waiting > 0 },
 			func(r record) bool { return r.state() == Waiting && r.exposure() == unsent })
 	})
-	if err != nil || len(first) == 0 || later(first[0].ID, l.Unchecked) {
+	if err != nil || len(first) == 0 || later(first[0].ID, through) {
 		return err
 	}
 	below := first[0].ID
@@ -129,7 +134,7 @@ func (s *sender) checkUnsent(ctx context.Context, l *lineage, from uint64) error
 	}
 	return s.store.do(func(t *tx) {
 		if _, r := t.locate(record.ID); r != nil && r.exposure() == unsent {
-			t.doubtThrough(l.Unchecked)
+			t.doubtThrough(through)
 		}
 	})
 }

@@ -195,7 +195,7 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 		return next, nil
 	})
 	if err == nil && revived {
-		pause.Wake(o.sender.rewind)
+		o.sender.revived.Store(true)
 	}
 	pause.Wake(o.sender.news)
 	return transfer, err

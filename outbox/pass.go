@@ -37,6 +37,8 @@ type claim struct {
 	row row
 	// before is the exposure that it gets back if it has surely not committed.
 	before exposure
+	// mayRenew is the sender's, as it was at the claim.
+	mayRenew bool
 }
 
 func (c *claim) tooLarge() bool { return c.Result.Reason == client.ProxyLimit }
@@ -105,6 +107,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 			}
 		}
 		p.calls -= len(ended)
+		p.ending = p.ending || p.revived.Load()
 		claims, err := p.turn(ended, p.mayClaim(ctx))
 		if failure = cmp.Or(failure, err); err != nil {
 			stop()
@@ -146,6 +149,7 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 	if len(commits) > 0 {
 		p.health.noteCommit()
 		p.amidTooOld = p.amidTooOld && (p.ending || commits[len(commits)-1].row.renewed)
+		p.mayRenew = p.mayRenew && p.amidTooOld
 	}
 	limits := p.window()
 	known := p.store.summary().Disorder
@@ -205,7 +209,7 @@ func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 		if p.after, bytes = old.ID, bytes+old.payloadBytes; payload == nil {
 			continue
 		}
-		c := &claim{row: old, before: old.exposure, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
+		c := &claim{row: old, before: old.exposure, mayRenew: p.mayRenew, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
 		c.NeverSent = old.exposure == unsent || old.exposure == undone
 		c.InDoubt = !c.NeverSent
 		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
@@ -276,7 +280,7 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		next.exposure = sent
 	default:
 		// Only an ID that the log has barred is renewed, since an old copy of the folder would send any other.
-		next.exposure, next.renewed = c.before, next.renewed || c.tooOld()
+		next.exposure, next.renewed = c.before, next.renewed || c.tooOld() && c.mayRenew
 	}
 	t.replace(c.row, next)
 }

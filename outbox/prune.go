@@ -20,7 +20,11 @@ type Pruning struct {
 type pruneCut struct {
 	Through api.ID    `json:"through"`
 	By      time.Time `json:"by"`
+	// OnlyCancelled means that no prune has forgotten a transfer that may have committed.
+	OnlyCancelled bool `json:"only_cancelled,omitempty"`
 }
+
+func (c *pruneCut) hidesCommits() bool { return c.Through != api.ID{} && !c.OnlyCancelled }
 
 // Prune forgets references, and returns how many. It spares every transfer that is
 // waiting, or whose payload is still kept. Putting a forgotten
@@ -33,7 +37,7 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 	pruned, after := 0, api.ID{}
 	err = o.store.repeat(func(t *tx) (more bool) {
 		if later(cut.Through, t.Pruned.Through) {
-			t.Pruned = cut
+			t.Pruned = pruneCut{cut.Through, cut.By, !t.Pruned.hidesCommits()}
 		}
 		rows := t.search(after, stepRows,
 			func(b *book) bool { return !later(b.First, cut.Through) && b.rows() > b.Waiting },
@@ -42,6 +46,7 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 			unsettled := r.State == Lost || r.State == TooOld
 			if after = r.ID; unsettled && which.Lost || !unsettled && r.State != Waiting && r.payloadBytes == 0 {
 				t.replace(r, row{})
+				t.Pruned.OnlyCancelled = t.Pruned.OnlyCancelled && r.State == Cancelled
 				pruned++
 			}
 		}
@@ -70,7 +75,7 @@ func (o *Outbox) findCut(ctx context.Context, before time.Time) (cut pruneCut, e
 			switch after = r.ID; {
 			case r.AcceptedAt.After(now) || r.AcceptedAt.Before(cut.By):
 			case r.AcceptedAt.Before(before):
-				cut = pruneCut{r.ID, r.AcceptedAt}
+				cut = pruneCut{Through: r.ID, By: r.AcceptedAt}
 			default:
 				return false
 			}

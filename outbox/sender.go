@@ -14,6 +14,9 @@ import (
 // not retry by itself, such as a key that is not registered yet.
 const retryAfterError = 2 * time.Second
 
+// awaitAnswers is how long a cancellation waits for the requests that are under way.
+const awaitAnswers = 2 * time.Second
+
 // firstAskingAtMost is how long after a start a question about an unknown reference may wait for the log.
 const firstAskingAtMost = 2 * time.Second
 
@@ -27,17 +30,21 @@ type sender struct {
 	health  health
 	// unstored counts the commits that the store still holds as waiting.
 	unstored atomic.Int64
-	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and search.
+	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and the next two.
 	amidTooOld bool
-	search     copySearch
+	// mayRenew means that since then the log has been asked whether what seems unsent here has committed.
+	mayRenew bool
+	search   copySearch
 	// lastAtStart is the last transfer of earlier starts.
 	lastAtStart api.ID
 	// firstAsking ends once the check of the folder has ended or failed for the first time, or soon after the start.
 	firstAsking context.Context
 	asked       context.CancelFunc
 
-	news    chan struct{} // a transfer has been added or has committed
-	rewind  chan struct{} // ends the pass
+	news   chan struct{} // a transfer has been added or has committed
+	rewind chan struct{} // ends the pass
+	// revived means that a transfer waits again, which the pass may have gone by.
+	revived atomic.Bool
 	pauses  chan chan struct{}
 	stopped chan struct{}
 }
@@ -80,13 +87,19 @@ func (s *sender) run(ctx context.Context) {
 			}
 		}()
 		var paused chan struct{}
+		release := func() {}
 		select {
 		case <-ended:
 		case <-s.rewind:
 		case paused = <-s.pauses:
+			// A request that is cut off would leave its transfers in doubt, and so past cancelling.
+			answering, giveUp := context.WithTimeout(ctx, awaitAnswers)
+			release = s.gateway.Hold(answering)
+			giveUp()
 		}
 		endPass()
 		<-ended
+		release()
 		if paused != nil {
 			paused <- struct{}{}
 			<-paused
@@ -117,6 +130,10 @@ func (s *sender) pass(ctx context.Context) error {
 	if err == nil {
 		err = s.findRenewals(ctx)
 	}
+	if err == nil && s.amidTooOld && !s.mayRenew {
+		err = s.checkUnsent(ctx, s.store.summary().LastID)
+		s.mayRenew = err == nil
+	}
 	if client.HasReason(err, api.RetiredKey) && s.store.summary().Waiting > 0 {
 		// Only a write tells the operators what waits here. An ordered one
 		// keeps to this epoch, in which nothing can commit under this key.
@@ -129,5 +146,6 @@ func (s *sender) pass(ctx context.Context) error {
 		return err
 	}
 	s.health.noteHeldBack(nil)
+	s.revived.Store(false)
 	return newPass(s).run(ctx)
 }

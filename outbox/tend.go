@@ -46,7 +46,11 @@ func (o *Outbox) tend(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if revived || held && !o.store.notices.holdsSending() {
+		if revived {
+			o.sender.revived.Store(true)
+			pause.Wake(o.sender.news)
+		}
+		if held && !o.store.notices.holdsSending() {
 			pause.Wake(o.sender.rewind)
 		}
 	}
