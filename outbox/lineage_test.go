@@ -139,7 +139,7 @@ func TestASnapshotDoubtsWhatItsOriginalHasSentSince(t *testing.T) {
 	t.Parallel()
 	for _, checked := range []bool{true, false} {
 		t.Run(fmt.Sprint("checked=", checked), func(t *testing.T) {
-			disk, old := memdisk.New(), memdisk.New()
+			disk := memdisk.New()
 			s := newShop(t, outbox.Config{}.On(disk))
 			s.awaitCheck()
 			if s.log.SetDown(true); !checked {
@@ -147,7 +147,7 @@ func TestASnapshotDoubtsWhatItsOriginalHasSentSince(t *testing.T) {
 			}
 			s.put("a")
 			must(t, s.Close())
-			old = disk.Clone()
+			old := disk.Clone()
 			s.log.SetDown(false)
 			s.open()
 			s.drain()

@@ -242,9 +242,7 @@ func (o *Outbox) Wait(ctx context.Context, reference string) (Transfer, error) {
 // in the log or may yet be, the error is AlreadySent. An api.NotFound is final too:
 // the reference is barred, since its Put may still be on the way.
 func (o *Outbox) Cancel(reference string) (Transfer, error) {
-	if o.sender.firstAsking.Err() == nil {
-		_, _ = o.Get(reference) // which waits for the log if the reference is unknown
-	}
+	<-o.sender.firstAsking.Done() // the log may show that the folder is an old copy
 	if err := o.barIfUnknown(reference); err != nil {
 		return Transfer{}, err
 	}

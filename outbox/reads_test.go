@@ -36,6 +36,7 @@ func (l *ledger) runOnce() {
 
 // wantAllSent allows no help from the merchant.
 func (l *ledger) wantAllSent() {
+	l.log.SetDown(false)
 	box, err := outbox.Open(l.cfg)
 	must(l.t, err)
 	waitFor(l.t, "every transfer", func() bool {
@@ -83,4 +84,29 @@ func TestFilesThatCannotBeReadAreKeptUntilTheyCan(t *testing.T) {
 			l.wantAllSent()
 		})
 	}
+}
+
+// Zeros in the place of what cannot be read would pass for the journal's end.
+func TestAJournalWhoseEndCannotBeReadIsNotCutShort(t *testing.T) {
+	t.Parallel()
+	l, disk := newLedger(t), memdisk.New()
+	l.cfg = outbox.Config{Dir: l.cfg.Dir, Cluster: l.cfg.Cluster, Key: l.cfg.Key, Log: l.cfg.Log}.On(disk)
+	must(t, l.cfg.Create())
+	box, err := l.trade(l.cfg, "sale", 100, true)
+	must(t, err)
+	must(t, errors.Join(box.Still(func() { disk = disk.Clone() }), box.Close()))
+	l.cfg = l.cfg.On(disk)
+	for _, name := range twin.Names("00000003.journal") {
+		data, err := twin.ReadOne(disk, name)
+		must(t, err)
+		for offset := 4096; offset < len(data); offset += 4096 {
+			must(t, disk.SpoilSector(name, int64(offset)))
+		}
+	}
+	disk.DropCache()
+	if _, err := outbox.Open(l.cfg); !errors.Is(err, twin.ErrUnreadable) {
+		t.Fatalf("it opened with %v", err)
+	}
+	disk.ClearBadSectors()
+	l.wantAllSent()
 }

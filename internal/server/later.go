@@ -24,7 +24,7 @@ func (v *validator) findLater(ctx context.Context, g *state.Gateway, id api.ID, 
 			return found, errStopping
 		}
 		if from = stretch[0]; from != 0 {
-			if found, from, err = v.Reader.Later(g, id, from, stretch[1]); err != nil || found.Position != 0 {
+			if found, from, err = v.Later(g, id, from, stretch[1]); err != nil || found.Position != 0 {
 				return found, err
 			}
 		}

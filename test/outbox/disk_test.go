@@ -96,8 +96,8 @@ func (s *site) notices() []string { return s.files("FORGOTTEN", "OUTDATED") }
 // vouch does what the manual asks of a person whose newest folder is in doubt, only because of a second writer.
 func (s *site) vouch() error {
 	notice := s.folder() + "/store/OUTDATED"
-	text, err := os.ReadFile(notice)
-	if err != nil || !s.shared.Load() || s.onCopy.Load() || strings.Count(string(text), "The log cannot tell") < strings.Count(string(text), "\n") {
+	text, _ := os.ReadFile(notice) // there is seldom one
+	if len(text) == 0 || !s.shared.Load() || s.onCopy.Load() || strings.Count(string(text), "The log cannot tell") < strings.Count(string(text), "\n") {
 		return nil
 	}
 	return os.RemoveAll(notice)

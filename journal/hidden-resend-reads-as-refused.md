@@ -1,0 +1,13 @@
+# A hidden resend made an outbox pay twice, or cancel a paid transfer
+
+**Found by:** A black-box test by a model that had not written the code.
+
+**How it showed:** A proxy repeated a request that had committed, without saying so, and passed on the repeat's refusal. After a trim the outbox renewed the ID and paid again. `DELETE` also called the transfer `cancelled`.
+
+**Cause:** A refusal was taken to speak for every copy of a request.
+
+**Fix:** This is mended only in part. Before it renews an ID, the outbox asks the log for a later ID from just below it. If that is one of its own that seems unsent, it doubts what waits. That covers a gateway's only outbox. We considered never renewing a refused ID, but one refusal in a rush would then strand a lost transfer that was put again. The false cancellation remains, and so does the renewal where another writer's ID hides the outbox's.
+
+**Test:** `TestARefusedTransferThatHasCommittedIsNotRenewed` failed without it.
+
+**Cost:** One more lookup and write before the first of a row of renewals.
