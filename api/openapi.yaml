@@ -99,6 +99,7 @@ paths:
         "401": {$ref: "#/components/responses/Failed"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/lookup/own:
@@ -170,7 +171,9 @@ paths:
         "200":
           description: The status. Counters run from the start of the process.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
   /v1/status/outbox:
     parameters: [{$ref: "#/components/parameters/log"}]
@@ -200,6 +203,7 @@ paths:
         "200":
           description: The log's identity, which is all zeros until this validator has a log.
           content: {application/json: {schema: {$ref: "#/components/schemas/Info"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
         "503": {$ref: "#/components/responses/Later"}
   /healthz:
     get:
@@ -270,6 +274,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/admin/gateways/match:
@@ -287,6 +292,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         "504": {$ref: "#/components/responses/Later"}
   /v1/admin/fetch:

@@ -36,7 +36,7 @@ func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	return answerJSON(ctx, result)
+	return s.answerJSON(ctx, result)
 }
 
 func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
@@ -56,7 +56,7 @@ func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
 	if page.Gateways == nil {
 		page.Gateways = []api.Gateway{} // not null
 	}
-	return answerJSON(ctx, page)
+	return s.answerJSON(ctx, page)
 }
 
 func (s *Server) matchGateways(ctx *fasthttp.RequestCtx) error {
@@ -68,7 +68,7 @@ func (s *Server) matchGateways(ctx *fasthttp.RequestCtx) error {
 	if err = s.unlessRemoved(ctx, err); err != nil {
 		return err
 	}
-	return answerJSON(ctx, page)
+	return s.answerJSON(ctx, page)
 }
 
 func (s *Server) fetch(ctx *fasthttp.RequestCtx) error {
@@ -83,9 +83,7 @@ func (s *Server) fetch(ctx *fasthttp.RequestCtx) error {
 	if err = s.unlessRemoved(ctx, err); err != nil {
 		return err
 	}
-	ctx.SetContentType(typeBytes)
-	ctx.Response.SetBodyRaw(answer)
-	return nil
+	return s.answerBytes(ctx, typeBytes, answer)
 }
 
 // unlessRemoved returns err, unless the validator has learnt meanwhile that the token was removed.
@@ -101,7 +99,7 @@ func (s *Server) setFaults(ctx *fasthttp.RequestCtx) error {
 	if err := s.svc.SetFaults(faults); err != nil {
 		return err
 	}
-	return answerJSON(ctx, api.CommandResult{Message: "faults set"})
+	return s.answerJSON(ctx, api.CommandResult{Message: "faults set"})
 }
 
 // decodeBody refuses a field that is unknown or given twice, and names it.

@@ -79,13 +79,36 @@ func setResult(response *fasthttp.Response, via proxy, result *api.Result) {
 }
 
 // answerJSON is for the routes that are not hot.
-func answerJSON(ctx *fasthttp.RequestCtx, value any) error {
+func (s *Server) answerJSON(ctx *fasthttp.RequestCtx, value any) error {
 	body, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	ctx.SetContentType(typeJSON)
-	ctx.Response.SetBodyRaw(append(body, '\n'))
+	return s.answerBytes(ctx, typeJSON, append(body, '\n'))
+}
+
+// answerBytes charges a large answer for as long as it waits for the client, or refuses it.
+func (s *Server) answerBytes(ctx *fasthttp.RequestCtx, contentType string, body []byte) error {
+	ctx.SetContentType(contentType)
+	if cap(body) <= limits.Allowance {
+		ctx.Response.SetBodyRaw(body)
+		return nil
+	}
+	charged := &chargedBody{bytes.NewReader(body), s.Budget.Bytes.Lease()}
+	if !charged.lease.Grow(cap(body)) {
+		return limits.ErrBytes
+	}
+	ctx.SetBodyStream(charged, len(body))
+	return nil
+}
+
+type chargedBody struct {
+	*bytes.Reader
+	lease limits.Lease
+}
+
+func (b *chargedBody) Close() error {
+	b.lease.Release()
 	return nil
 }
 

@@ -25,5 +25,5 @@ func (s *Server) outbox(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	return answerJSON(ctx, report)
+	return s.answerJSON(ctx, report)
 }

@@ -77,7 +77,7 @@ func (p *parser) writes() {
 	}
 }
 
-// The fields of a write. Those before keyVersion are required.
+// The fields of a write. Those before the signature are required. The ingress calls a missing signature bad.
 const (
 	fieldGateway = iota
 	fieldID
@@ -119,7 +119,7 @@ func (p *parser) single() {
 		}
 		p.skip()
 	}
-	for field := range fieldKeyVersion {
+	for field := range fieldSignature {
 		if cause == nil && !seen[field] {
 			cause = malformed(fieldNames[field], "is missing")
 		}

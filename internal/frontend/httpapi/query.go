@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -25,7 +26,7 @@ func newQuery(ctx *fasthttp.RequestCtx, known ...string) query {
 	for name := range q.args.All() {
 		i := slices.Index(known, string(name))
 		if i < 0 {
-			q.fail(clip(name), "is not a parameter of this route, which takes "+strings.Join(known, ", "))
+			q.fail(clip(name), "is not a parameter of this route, which takes "+cmp.Or(strings.Join(known, ", "), "none"))
 			break
 		}
 		if seen&(1<<i) != 0 {

@@ -31,8 +31,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if err = cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleRead), err); err != nil {
 		return err
 	}
-	answerRecord(ctx, &record)
-	return nil
+	return s.answerRecord(ctx, &record)
 }
 
 func (s *Server) lookupOwn(ctx *fasthttp.RequestCtx) error {
@@ -44,13 +43,11 @@ func (s *Server) lookupOwn(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	answerRecord(ctx, &record)
-	return nil
+	return s.answerRecord(ctx, &record)
 }
 
-func answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) {
-	ctx.SetContentType(typeJSON)
-	ctx.Response.SetBodyRaw(append(appendRecord(make([]byte, 0, 512), record), '\n'))
+func (s *Server) answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) error {
+	return s.answerBytes(ctx, typeJSON, append(appendRecord(make([]byte, 0, 512), record), '\n'))
 }
 
 // records reads its first piece before it answers, so that a failure gets its

@@ -76,6 +76,8 @@ type route struct {
 	handle       func(*fasthttp.RequestCtx) error
 	// writes routes fail with an api.Result rather than an api.Error.
 	writes bool
+	// bare routes take no parameters. The others check their own, but for those that monitors and browsers use.
+	bare bool
 	// probe routes are served past the connection limit too, so that a full
 	// validator does not look dead.
 	probe bool
@@ -93,19 +95,19 @@ func New(svc service.Service, o Options) *Server {
 		{method: post, path: api.PathWrites, handle: s.writeBatch, writes: true},
 		{method: get, path: api.PathRecords, handle: s.records, role: api.RoleRead},
 		{method: get, path: api.PathLookup, handle: s.lookup, role: api.RoleRead},
-		{method: post, path: api.PathOwnLookup, handle: s.lookupOwn},
+		{method: post, path: api.PathOwnLookup, handle: s.lookupOwn, bare: true},
 		{method: get, path: api.PathTail, handle: s.tail, role: api.RoleRead},
-		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead},
+		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead, bare: true},
 		{method: get, path: api.PathOutbox, handle: s.outbox, role: api.RoleRead},
-		{method: get, path: api.PathInfo, handle: s.info},
+		{method: get, path: api.PathInfo, handle: s.info, bare: true},
 		{method: get, path: api.PathHealth, handle: s.health, probe: true},
 		{method: get, path: api.PathReady, handle: s.ready, probe: true},
 		{method: get, path: api.PathMetrics, handle: infallible(scrape), probe: true},
 		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleAdmin},
 		{method: get, path: api.PathGateways, handle: s.gateways, role: api.RoleAdmin},
-		{method: post, path: api.PathMatch, handle: s.matchGateways, role: api.RoleAdmin},
-		{method: post, path: api.PathFetch, handle: s.fetch, role: api.RoleAdmin},
-		{method: post, path: api.PathLab, handle: s.setFaults, role: api.RoleAdmin},
+		{method: post, path: api.PathMatch, handle: s.matchGateways, role: api.RoleAdmin, bare: true},
+		{method: post, path: api.PathFetch, handle: s.fetch, role: api.RoleAdmin, bare: true},
+		{method: post, path: api.PathLab, handle: s.setFaults, role: api.RoleAdmin, bare: true},
 	} {
 		s.routes[r.path] = r
 	}
@@ -200,6 +202,9 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		ctx.SetStatusCode(http.StatusMethodNotAllowed)
 	default:
 		err := s.checkAccess(ctx, r)
+		if err == nil && r.bare {
+			err = newQuery(ctx).err
+		}
 		if err == nil {
 			if r.writes && s.AwaitTurn != nil {
 				s.AwaitTurn()
@@ -253,7 +258,11 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 		}
 	}
 	if r.writes {
-		if cause := service.CheckNamedEpoch(s.svc, ctx.QueryArgs().Peek(api.ParamEpoch)); cause != nil {
+		q := newQuery(ctx, api.ParamEpoch) // a misspelt one must not turn the guard off
+		if q.err != nil {
+			return q.err
+		}
+		if cause := service.CheckNamedEpoch(s.svc, q.args.Peek(api.ParamEpoch)); cause != nil {
 			return cause
 		}
 	}

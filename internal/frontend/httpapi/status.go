@@ -6,9 +6,9 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-func (s *Server) status(ctx *fasthttp.RequestCtx) error { return answerJSON(ctx, s.svc.Status()) }
+func (s *Server) status(ctx *fasthttp.RequestCtx) error { return s.answerJSON(ctx, s.svc.Status()) }
 
-func (s *Server) info(ctx *fasthttp.RequestCtx) error { return answerJSON(ctx, s.svc.Info()) }
+func (s *Server) info(ctx *fasthttp.RequestCtx) error { return s.answerJSON(ctx, s.svc.Info()) }
 
 func (s *Server) health(ctx *fasthttp.RequestCtx) error {
 	if !s.svc.Healthy() {

@@ -75,7 +75,6 @@ func TestWritesAsPeopleSendThem(t *testing.T) {
 var badWrites = []struct{ body, field, message string }{
 	{changed(`"gateway":"shop-17",`, ""), "gateway", "missing"},
 	{changed(`"payload":"aGk/",`, ""), "payload", "missing"},
-	{changed(`,"signature":"c2ln"`, ""), "signature", "missing"},
 	{changed(`"c2ln"`, "null"), "signature", "string"},
 	{changed("payload", "Payload"), "Payload", "not a field"},
 	{changed("{", `{"extra":{"a":[1,{}]},`), "extra", "not a field"},
