@@ -84,6 +84,8 @@ func (c *call) read() error {
 	defer reader.Close()
 
 	reader.StartPage(int(request.GetLimit()))
+	lease := c.Budget.Bytes.Lease()
+	defer lease.Release()
 	var pieces []*[]byte
 	for more := true; more; {
 		piece := feed.NewBuffer()
@@ -92,12 +94,20 @@ func (c *call) read() error {
 			limits.PutBuffer(piece)
 			return err
 		}
-		if !more {
+		if more = more && c.mayKeep(&lease, piece); !more {
 			c.endPage(piece, reader)
 		}
 		pieces = append(pieces, piece)
 	}
 	return c.send(pieces...)
+}
+
+// mayKeep charges a piece that must wait for the rest of its page, which leaves as one message.
+// Pages grow only within a quarter of the budget. That leaves room for writes, and in the
+// transport for every reader's last piece. Otherwise the page ends short.
+func (c *call) mayKeep(lease *limits.Lease, piece *[]byte) bool {
+	b := c.Budget
+	return b.Bytes.Used()+b.Transit.Used() < b.Bytes.Limit()/4 && lease.Grow(cap(*piece))
 }
 
 // tail also serves Tail, whose request is the same less its filter.
