@@ -21,8 +21,9 @@ type Gate struct {
 
 	clock   float64
 	clockAt time.Time
-	step    uint32   // of useStep
-	buckets []bucket // by gateway number
+	step    uint32 // of useStep
+	// buckets and retired go by gateway number.
+	buckets, retired []bucket
 
 	// coreWait is in horizons. It was last short at coresClearAt.
 	coreWait     float64
@@ -148,11 +149,19 @@ func (g *Gate) depth() float64 {
 	return bucketWrites*g.figures.WriteBytes + 2*g.figures.FairRate*g.figures.Horizon.Seconds()
 }
 
+// RetiredKeys, added to a gateway's number, names a bucket apart from the gateway's own.
+// Such keys may still retry their writes, but may have leaked.
+const RetiredKeys = 1 << 31
+
 func (g *Gate) bucket(gateway uint32) *bucket {
-	if missing := int(gateway) + 1 - len(g.buckets); missing > 0 {
-		g.buckets = append(g.buckets, make([]bucket, missing)...)
+	buckets := &g.buckets
+	if gateway >= RetiredKeys {
+		buckets, gateway = &g.retired, gateway-RetiredKeys
 	}
-	return &g.buckets[gateway]
+	if missing := int(gateway) + 1 - len(*buckets); missing > 0 {
+		*buckets = append(*buckets, make([]bucket, missing)...)
+	}
+	return &(*buckets)[gateway]
 }
 
 func (g *Gate) fill(b *bucket) float64 {

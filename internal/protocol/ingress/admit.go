@@ -24,6 +24,14 @@ type candidate struct {
 	offer  flow.Offer
 }
 
+// account is the bucket that the write is charged to.
+func (c *candidate) account() uint32 {
+	if c.record.KeyVersion <= c.gateway.Retired {
+		return c.gateway.Number + flow.RetiredKeys
+	}
+	return c.gateway.Number
+}
+
 // scratch is the working memory of one request.
 type scratch struct {
 	Request
@@ -50,7 +58,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 	var passed ahead
 	kept := s.candidates[:0]
 	for _, c := range s.candidates {
-		if len(kept) > 0 && kept[len(kept)-1].gateway != c.gateway {
+		if len(kept) > 0 && kept[len(kept)-1].account() != c.account() {
 			passed.own = 0
 		}
 		if in.admits(&c, passed, results, s) {
@@ -74,7 +82,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 	default:
 		room := session.room(passed.all)
 		room.Checked = s.screened > 0
-		c.offer = in.gate.Judge(c.gateway.Number, passed.own, float64(c.charge), room)
+		c.offer = in.gate.Judge(c.account(), passed.own, float64(c.charge), room)
 		reason := api.OverCapacity
 		if c.offer.Verdict == flow.OverShare {
 			reason = api.OverShare
@@ -88,7 +96,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 }
 
 func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result) {
-	results[c.at] = in.gate.Refuse(reason, c.gateway.Number, c.charge)
+	results[c.at] = in.gate.Refuse(reason, c.account(), c.charge)
 	in.tally.refused.note(c.gateway.Number)
 }
 
@@ -111,8 +119,8 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 		r.unanswered++
 		r.holdOutboxReport(c, writes[c.at].Outbox)
 		in.session.demand.Accept(c.offer, c.size)
-		in.gate.Hold(c.gateway.Number, c.charge)
-		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge, offer: c.offer}) {
+		in.gate.Hold(c.account(), c.charge)
+		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.account(), size: int32(c.size), charge: c.charge, offer: c.offer}) {
 			in.Wake()
 		}
 		if s.order != nil {

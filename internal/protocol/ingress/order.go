@@ -15,7 +15,7 @@ import (
 // request, and marks it as a chain for the leader, which does the rest.
 func (in *Ingress) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
 	in.submit(&order, writes, results, func() {
-		hideLaterDuplicates(results)
+		hideLaterCommits(results)
 		done()
 	})
 }
@@ -80,9 +80,10 @@ func (in *Ingress) chain(order *api.Order, at int) {
 	open.chains[len(open.chains)-1].Count++
 }
 
-// hideLaterDuplicates makes the committed results a prefix. One that follows a failure is
-// a duplicate, which this attempt did not commit.
-func hideLaterDuplicates(results []api.Result) {
+// hideLaterCommits makes the committed results a prefix. One that follows a failure is usually
+// a duplicate, which this attempt did not commit. Otherwise another copy of the request has
+// committed the writes before it, and it must not be called refused.
+func hideLaterCommits(results []api.Result) {
 	failed := false
 	for i := range results {
 		if results[i].Outcome != api.Committed {
@@ -91,6 +92,8 @@ func hideLaterDuplicates(results []api.Result) {
 			pace := results[i].Pace
 			results[i] = flow.Refusal(api.OutOfOrder)
 			results[i].Pace = pace
+		} else if failed {
+			results[i] = api.Result{Outcome: api.Unknown, Reason: api.TimedOut, Pace: results[i].Pace, Message: "another copy of this request overtook it"}
 		}
 	}
 }

@@ -55,7 +55,7 @@ type session struct {
 type slot struct {
 	request *request // nil once answered, which a timeout does without finding
 	at      int32
-	gateway uint32
+	gateway uint32 // its account at the gate
 	size    int32
 	charge  float32
 	settled bool

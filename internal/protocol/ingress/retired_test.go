@@ -1,0 +1,44 @@
+package ingress
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+func TestARetiredKeyCannotUseUpItsGatewaysShare(t *testing.T) {
+	r := newRig(t, 1000)
+	key, snapshot := r.signer.PublicKey(), r.State.Snapshot()
+	page, err := state.DecodePage(0, &wire.GatewayPage{Gateways: []*wire.GatewayPage_Gateway{
+		{Name: "shop", Weight: 1, Keys: slices.Concat(key[:], key[:]), Retired: 1},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	snapshot.Pages = []*state.Page{page}
+	r.State.Restore(snapshot)
+	r.grant.FairRate, r.grant.HorizonMicros = 1000, 100_000
+	r.give()
+
+	var last *api.Result
+	for range 200 {
+		last = r.write(nil)
+	}
+	want(t, last, api.Refused, api.OverShare)
+	want(t, r.write(func(w *api.Write) { w.KeyVersion = 2 }), "", "")
+}
+
+// Another copy of the request committed the writes that this one was refused.
+func TestOrderedResultsThatSayCommittedAreAPrefix(t *testing.T) {
+	committed := api.Result{Outcome: api.Committed}
+	results := []api.Result{committed, {Outcome: api.Refused}, {Outcome: api.Committed, Duplicate: true}, committed}
+	hideLaterCommits(results)
+	for i, outcome := range []api.Outcome{api.Committed, api.Refused, api.Refused, api.Unknown} {
+		if results[i].Outcome != outcome {
+			t.Errorf("result %d is %+v", i, results[i])
+		}
+	}
+}
