@@ -17,15 +17,15 @@ func (n *Node) learnMembers() {
 	if n.peers.Roster().Index <= known {
 		return
 	}
-	for _, p := range n.peers.Linked() {
-		if applied := p.Pulse.GetApplied().Value(); p.Trusted() && applied.Index > known && n.raft.Holds(applied) {
-			n.options.Log.Info("a peer has seen the members change", "peer", p.Name)
+	for _, pulse := range n.peers.Witnesses() {
+		if applied := pulse.GetApplied().Value(); applied.Index > known && n.raft.Holds(applied) {
+			n.options.Log.Info("a peer has seen the members change", "index", applied.Index)
 			n.stopRaft()
 			// The term comes too: Raft confirms all that it knows to be committed to
 			// any leader of its term, and an older one may hold other entries there.
 			hard := n.writer.State()
-			if p.Pulse.Term > hard.Term {
-				hard.Term, hard.Vote = p.Pulse.Term, 0
+			if pulse.Term > hard.Term {
+				hard.Term, hard.Vote = pulse.Term, 0
 			}
 			n.writer.Save(hard.Term, hard.Vote, applied.Index, nil)
 			return

@@ -74,7 +74,9 @@ type Table struct {
 	origin  time.Time // of the clock in pulses
 	linked  []*Peer   // by name
 	roster  *wire.Roster
-	timeout time.Duration
+	// rosterFrom is the last pulse that brought a newer roster.
+	rosterFrom *wire.Pulse
+	timeout    time.Duration
 }
 
 // New starts linking to the seeds. counter returns the durable counter.
@@ -85,6 +87,20 @@ func New(now time.Time, self Self, h host.Host, seeds map[string]string, counter
 
 // Roster is the newest known, which may be a peer's. It is nil before founding.
 func (t *Table) Roster() *wire.Roster { return t.roster }
+
+// Witnesses returns pulses whose word on what has been applied may be taken: those of the trusted
+// peers, and the one that brought the roster, whose sender may have died since.
+func (t *Table) Witnesses() (pulses []*wire.Pulse) {
+	for _, p := range t.linked {
+		if p.Trusted() {
+			pulses = append(pulses, p.Pulse)
+		}
+	}
+	if from := t.rosterFrom; from != nil && from.Epoch == t.Self.Epoch && bytes.Equal(from.LogId, t.Self.LogID) {
+		pulses = append(pulses, from)
+	}
+	return pulses
+}
 
 // Learn adopts a roster if it is newer.
 func (t *Table) Learn(roster *wire.Roster) {
@@ -256,6 +272,9 @@ func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) (forgot bool)
 		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
 	}
 	if forgot = t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {
+		if pulse.Roster.GetIndex() > t.roster.GetIndex() {
+			t.rosterFrom = pulse
+		}
 		t.Learn(pulse.Roster)
 	}
 	return forgot
