@@ -23,7 +23,7 @@ func newRecoverCommand() *cobra.Command {
 lose acknowledged writes: only what this folder holds is kept. The epoch rises, so that
 clients notice. The other validators then join with empty folders.
 
-It refuses while a majority of the cluster works. Stop every validator first.
+It refuses while any validator of the cluster runs. Stop them all first.
 Run it without --yes on each survivor to see what that holds,
 and choose the one with the highest last term, and then the highest last entry.`,
 		Example: `  weir recover --config v2/weir.yaml`,
@@ -31,6 +31,9 @@ and choose the one with the highest last term, and then the highest last entry.`
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withData(func(dir disk.FS, founder folder.Founder) error {
 				options.Founder = founder
+				if err := folder.PrintAside(cmd.OutOrStdout(), dir); err != nil {
+					return err
+				}
 				recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 					return folder.PlanRecovery(cmd.Context(), dir, options, progress)
 				})

@@ -24,7 +24,7 @@ func newRestoreCommand() *cobra.Command {
 backup's members, tokens and keys. The other members then join with empty folders; do not
 run "weir found". Writes after the backup's end are lost. The backup is left as it is.
 
-It refuses while a majority of the old cluster works. To rehearse, give --drill: that makes
+It refuses while any validator of the old cluster runs. To rehearse, give --drill: that makes
 a cluster of one on this machine, with its own certificates, which cannot touch any other.`,
 		Example: `  weir restore /mnt/backup/weir --config v1/weir.yaml
   weir restore /mnt/backup/weir --drill /tmp/drill`,

@@ -26,7 +26,11 @@ while its validator was stopped. An older one can lose acknowledged writes.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withData(func(dir disk.FS, founder folder.Founder) error {
-				summary, needed, err := folder.ExamineMove(dir, founder.Name)
+				var needed bool
+				summary, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (summary folder.Summary, err error) {
+					summary, needed, err = folder.ExamineMove(cmd.Context(), dir, founder.Name, progress)
+					return summary, err
+				})
 				if err != nil {
 					return err
 				}

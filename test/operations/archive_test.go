@@ -144,6 +144,18 @@ func TestTheCopiesOfAPrunedBackupAddUpToAWholeOne(t *testing.T) {
 	if lines := strings.Count(s.weir("read", "--backup", bucket), "\n"); uint64(lines) != s.last() {
 		t.Fatalf("of %d records, a read gave %d", s.last(), lines)
 	}
+	// A rule of expiry takes the oldest objects first.
+	expired := s.copyOf(bucket)
+	starts := s.files(expired, "log-first-*")
+	for _, start := range starts[:len(starts)-1] {
+		s.must(os.Remove(start))
+	}
+	if lines := strings.Count(s.weir("read", "--backup", expired), "\n"); uint64(lines) != s.last() {
+		t.Fatalf("without the name of its start, a read of %d records gave %d", s.last(), lines)
+	}
+	s.must(os.Remove(s.files(expired, "log-segment-*")[0]))
+	s.refused("has lost records before position", "verify", expired)
+
 	resumed := s.copyOf(bucket)
 	s.write(100)
 	if result := s.backUp(resumed); result.First != 1 || result.Last != s.last() {

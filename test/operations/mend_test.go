@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 // onDiskInMemory copies a folder.
@@ -99,4 +101,110 @@ func TestNoFileOfAMendedBackupSpoilsItsArchive(t *testing.T) {
 			}
 		}
 	}
+}
+
+// failingMends fails every sync of the oldest file of records.
+type failingMends struct{ *memdisk.Disk }
+
+type failingFile struct {
+	disk.File
+	disk *memdisk.Disk
+}
+
+func (d failingMends) Open(name string) (disk.File, error) {
+	f, err := d.Disk.Open(name)
+	if err != nil || name != "log-segment-0000000000000001" {
+		return f, err
+	}
+	return failingFile{f, d.Disk}, nil
+}
+
+func (f failingFile) Sync() error {
+	f.disk.FailSyncs(true)
+	defer f.disk.FailSyncs(false)
+	return f.File.Sync()
+}
+
+func TestAMendThatFailedToSyncIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	s, d := start(t, cluster.Options{Validators: 1}), memdisk.New()
+	s.write(200)
+	_, err := s.inMemory(d, backup.Options{})
+	s.must(err)
+	s.must(d.FlipByte("log-segment-0000000000000001", 4<<10, 1))
+	if _, err := s.inMemory(failingMends{d}, backup.Options{}); err == nil {
+		t.Fatal("the run did not fail with its sync")
+	}
+	s.checkBackedUp(0)
+	_, err = s.inMemory(d, backup.Options{})
+	s.must(err)
+	d.PowerLoss(rand.New(rand.NewPCG(1, 0)))
+	if verdict, err := folder.Verify(t.Context(), d, new(folder.Progress)); err != nil || verdict.ProblemCount > 0 {
+		t.Fatalf("after a power loss the backup has the problems %q, %v", verdict.Problems, err)
+	}
+}
+
+func TestDamageThatNoReadMindsIsReportedAndMended(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.backUpInParts(dir, 2)
+	first := s.files(dir, "log-segment-*")[0]
+	info, err := os.Stat(first)
+	s.must(err)
+	for why, harm := range map[string]spoiler{
+		"copy of the label": {filepath.Join(dir, "folder-label"), 50},
+		"spare copy of the": {filepath.Join(dir, "spare-state-checkpoint"), 50},
+		"damaged footer":    {first, info.Size() - 12},
+		"of its header":     {first, 30},
+	} {
+		s.must(flipBit(harm.file, harm.offset))
+		s.refused(why, "verify", dir)
+		s.backUp(dir, "--repair")
+		s.weir("verify", dir)
+	}
+
+	s.must(s.Stop(s.context(), 0))
+	_, positions := s.damage(s.DataDir(0), 50)
+	s.move(0)
+	s.refused(positions+" is damaged", "vouch", "--config", s.ConfigPath(0), "--yes")
+}
+
+func TestASalvageReadsAFileThatHasLostItsHeader(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.backUpInParts(dir, 2)
+	s.write(60)
+	s.backUp(dir)
+	for _, path := range s.files(dir, "log-segment-*") {
+		d, name := s.onDiskInMemory(dir), filepath.Base(path)
+		s.put(d, name, append(make([]byte, 512), s.get(d, name)[512:]...))
+		if err := s.checkSalvage(d); err != nil {
+			t.Errorf("without the first sector of %s: %v", name, err)
+		}
+	}
+}
+
+// A log that is opened for writing starts from a waypoint, and does not see a bad frame before that.
+func TestABadFrameEarlyInTheNewestFileIsMended(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	for range 4 {
+		s.write(200)
+		s.weir("backup", dir, "--file-size", "400KiB")
+	}
+	s.spoilStateFrame(dir, 400)
+	s.refused("is damaged after byte", "verify", dir)
+	s.weir("backup", dir, "--file-size", "400KiB")
+	s.weir("verify", dir)
+}
+
+// spoilStateFrame flips a bit in the frame that ends the append of the entry with a position, which must be its last.
+func (s *site) spoilStateFrame(path string, position uint64) {
+	s.t.Helper()
+	var entry logstore.Extent
+	s.withEntry(path, position, func(log *logstore.Log, _ logstore.State, index uint64) (err error) {
+		entry, err = log.Locate(index)
+		return err
+	})
+	s.must(flipBit(filepath.Join(path, entry.File), entry.Offset+entry.Bytes))
 }

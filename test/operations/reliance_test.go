@@ -14,6 +14,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
@@ -54,6 +55,43 @@ func TestRetentionFollowsOneBackup(t *testing.T) {
 		t.Fatal("retention follows a backup that it was not told to")
 	}
 	s.checkBackedUp(0)
+}
+
+func TestACopyAtTheSamePathIsAnotherBackup(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(100)
+	s.backUp(dir)
+	s.must(os.Rename(dir, dir+"-unmounted"))
+	s.must(os.CopyFS(dir, os.DirFS(dir+"-unmounted")))
+	s.write(100)
+	for range 2 {
+		if s.backUp(dir).Relied {
+			t.Fatal("retention follows the copy")
+		}
+	}
+	s.checkBackedUp(100)
+}
+
+func TestATrimJustPastTheBackupLeavesItsNextEntry(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(100)
+	backedUp := s.backUp(dir)
+	s.write(100)
+	batch := s.batchFrom(0, 101)
+	if batch.First == 101 { // the trim is rounded down to the backup's last record
+		s.weir("trim", "--through", "101", "--yes")
+	} else {
+		s.weir("trim", "--through", "100", "--yes")
+	}
+	other := filepath.Join(t.TempDir(), "other")
+	s.backUp(other)
+	held, err := state.Load(s.onDiskInMemory(other))
+	s.must(err)
+	if trim := held.Checkpoint.Cluster.Trim; trim.GetPosition() != 100 || trim.GetIndex() > backedUp.LastEntry {
+		t.Fatalf("the backup ends at entry %d, and the trim at %v", backedUp.LastEntry, trim)
+	}
 }
 
 func TestABackupThatFindsALossTakesBackItsReport(t *testing.T) {

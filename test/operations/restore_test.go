@@ -138,8 +138,10 @@ func TestNoEpochBeginsBesideAWorkingMajority(t *testing.T) {
 			s.must(s.Stop(s.context(), 0))
 			s.refused("has a working majority", "recover", "--config", s.ConfigPath(0), "--yes")
 
-			// A survivor with no majority, and an empty validator, are no obstacle.
-			s.must(s.Wipe(1))
+			// A survivor with no majority may be amid an election. An empty validator is no obstacle.
+			s.must(s.Kill(1))
+			s.refused("with no leader at present", "restore", dir, "--config", copied)
+			s.must(s.Wipe(1, 2))
 			s.must(s.Restart(1))
 			s.weir("restore", dir, "--config", copied)
 		})

@@ -4,16 +4,19 @@ package operations
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -266,4 +269,48 @@ func TestASalvageUndoesNoTrimmedRecord(t *testing.T) {
 			s.checkAllKept(h, 1000)
 		})
 	}
+}
+
+func TestARecoveryDropsNothingUnasked(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.weir("retention", "--max-age", "30d", "--remember-ids", "forever", "--yes")
+	h := s.extend(nil, 1200, client.NewID)
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		if sealed, _ := filepath.Glob(filepath.Join(s.DataDir(0), "ids-sealed-*")); len(sealed) > 0 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("no ID was sealed ahead")
+		}
+	}
+	s.must(s.Stop(s.context(), 0))
+	file, err := os.OpenFile(s.files(s.DataDir(0), "log-segment-*")[1], os.O_WRONLY, 0)
+	s.must(err)
+	_, err = file.Write(make([]byte, 512))
+	s.must(errors.Join(err, file.Close()))
+
+	recovery := []string{"recover", "--config", s.ConfigPath(0), "--yes"}
+	s.refused("--drop-from-damage", recovery...)
+	s.withEntry(s.DataDir(0), 1, func(log *logstore.Log, stored logstore.State, _ uint64) error { // as a start does
+		s.must(log.Append(nil, stored))
+		s.must(log.Sync())
+		return log.ClearSuspect()
+	})
+	s.refused("log-aside-", recovery...)
+	s.weir(append(recovery, "--drop-from-damage")...)
+	kept := s.startAgain()
+	if barred := s.checkEpoch(h, kept); barred > 0 || kept == 0 || kept > 200 {
+		t.Fatalf("the recovery kept all through position %d, and bars %d writes", kept, barred)
+	}
+}
+
+func TestARecoveryKeepsWhatItsValidatorCouldRead(t *testing.T) {
+	t.Parallel()
+	s := &site{Cluster: clustertest.Start(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 1 << 20}), t: t, key: seededKey("shop", 1)}
+	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
+	h := s.extend(nil, 1200, client.NewID) // which is past the file's first waypoint
+	s.must(s.Stop(s.context(), 0))
+	s.spoilStateFrame(s.DataDir(0), 100)
+	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
+	s.checkAllKept(h, 1200)
 }

@@ -122,15 +122,23 @@ func (r *run) prepare(ctx context.Context, found condition) error {
 	case err != nil:
 		return err
 	case found.label.Kind != folder.Backup:
-		label := folder.Label{Kind: folder.Backup, LogID: r.cluster.logID, Epoch: r.cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0}
-		binary.LittleEndian.PutUint64(label.ID[:], r.Simulated.Draw())
-		binary.LittleEndian.PutUint64(label.ID[8:], r.Simulated.Draw())
-		return label.Write(r.dir)
-	case found.broken == nil && found.last.Index > 0:
-		return logstore.Vouch(r.dir, logstore.Options{Archive: true}) // a backup may be moved at will
+		return r.labelAnew(folder.Label{Kind: folder.Backup, LogID: r.cluster.logID, Epoch: r.cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0})
+	case found.broken == nil && found.copied:
+		// A copy is another backup, even at the same path on another disk.
+		if err := r.labelAnew(found.label); err != nil {
+			return err
+		}
+		return logstore.Vouch(r.dir, logstore.Options{Archive: true})
 	}
 	// What is still broken was never finished, or was cut by an earlier release. It is fetched from the break on.
 	return nil
+}
+
+// labelAnew gives the folder an ID of its own.
+func (r *run) labelAnew(label folder.Label) error {
+	binary.LittleEndian.PutUint64(label.ID[:], r.Simulated.Draw())
+	binary.LittleEndian.PutUint64(label.ID[8:], r.Simulated.Draw())
+	return label.Write(r.dir)
 }
 
 type run struct {

@@ -22,6 +22,7 @@ type condition struct {
 	reached uint64
 	// broken says why the log ends too early, if it does.
 	broken error
+	copied bool
 }
 
 // holds is the position through which the folder can be relied on.
@@ -41,7 +42,7 @@ func examine(dir disk.FS) (condition, error) {
 	if err != nil {
 		return condition{}, err
 	}
-	found := condition{label: f.Label, base: f.Log.Base(), last: f.Log.Last(), reached: f.Snapshot.Checkpoint.GetIndex(), broken: f.NeedsMending()}
+	found := condition{label: f.Label, base: f.Log.Base(), last: f.Log.Last(), reached: f.Snapshot.Checkpoint.GetIndex(), broken: f.NeedsMending(), copied: f.Copied()}
 	lostStart := f.LostStart()
 	if err := f.Close(); err != nil {
 		return found, err

@@ -24,6 +24,9 @@ type Checks struct {
 	IDBytes int64 `json:"id_bytes,omitempty"`
 	// Unmended is a damaged entry that every run must meet again, or zero.
 	Unmended uint64 `json:"unmended,omitempty"`
+	// Mending is an entry whose mend is not known to be synced, or zero. After a failed
+	// sync Linux reads back what it will never write, so no check would find that out.
+	Mending uint64 `json:"mending,omitempty"`
 }
 
 // Findings is what a check of the log came upon.
@@ -55,6 +58,11 @@ func (f *Folder) CheckLog(ctx context.Context, source Source, budgetBytes int64,
 	c := &logCheck{Folder: f, source: source, progress: progress, seen: map[uint64]bool{}}
 	checks, base, last := &f.Label.Checks, f.Log.Base().Index, f.Log.Last().Index
 	trim := min(max(f.cluster().Trim.GetIndex(), base), last)
+	if unsure := checks.Mending; unsure > base && unsure <= last {
+		if err := c.mend(ctx, unsure); err != nil {
+			return c.Findings, err
+		}
+	}
 	if known := checks.Unmended; known > base && known <= last {
 		if _, err := c.read(ctx, known, known, budgetBytes); err != nil {
 			return c.Findings, err
@@ -66,7 +74,7 @@ func (f *Folder) CheckLog(ctx context.Context, source Source, budgetBytes int64,
 	if err := c.lap(ctx, &checks.Trimmed, base+1, trim, budgetBytes); err != nil {
 		return c.Findings, err
 	}
-	checks.Unmended = c.firstUnmended
+	checks.Unmended, checks.Mending = c.firstUnmended, 0
 	return c.Findings, nil
 }
 
@@ -110,14 +118,21 @@ func (c *logCheck) read(ctx context.Context, from, through uint64, budgetBytes i
 		at.next = index + 1
 		return c.mend(ctx, index)
 	})
-	if errors.Is(err, errBudgetSpent) {
-		err = nil
+	if err == nil || errors.Is(err, errBudgetSpent) {
+		err = c.Log.MendFiles(from, at.next-1)
 	}
 	return at, err
 }
 
 func (c *logCheck) mend(ctx context.Context, index uint64) error {
-	entries, err := c.source.Entries(ctx, index)
+	entries, err := c.Log.Entries(index, index+1, 0) // an earlier mend may still be in the cache
+	if err != nil {
+		entries, err = c.source.Entries(ctx, index)
+	}
+	if err == nil {
+		c.Label.Checks.Mending = index
+		err = c.Label.Write(c.dir)
+	}
 	if err == nil {
 		err = c.Log.Repair(entries[0])
 	}
@@ -152,9 +167,12 @@ func (f *Folder) NeedsMending() error {
 	return fmt.Errorf("the backup's log once reached file %d, but now ends with file %d", f.Label.NewestFile, f.Log.NewestFile())
 }
 
+// Copied reports that the folder's files were copied from another, and that nothing else is amiss.
+func (f *Folder) Copied() bool { return f.found.OnlyMoved }
+
 // Damaged reports whether any read since the folder was opened has met damage that is not mended.
 func (f *Folder) Damaged() bool {
-	return len(f.Log.Damaged()) > 0 || f.index != nil && (f.index.Damaged() || f.checkSealed() != nil)
+	return len(f.Log.Damaged()) > 0 || f.Label.Checks.Mending != 0 || f.index != nil && (f.index.Damaged() || f.checkSealed() != nil)
 }
 
 // ClearBroken ends the suspicion on a backup whose log has been fetched again.

@@ -15,6 +15,12 @@ import (
 // syncEvery is the most that an interrupted copy loses.
 const syncEvery = 16 << 20
 
+// A copy of IDs asks maxPassedOver times for the rest of a file, and then starts over with another.
+const (
+	maxPassedOver = 100
+	maxRestarts   = 3
+)
+
 // Source is committed data to fill a folder from: a cluster, or a backup.
 type Source interface {
 	// Entries returns at least one entry, from an index on.
@@ -85,7 +91,7 @@ func (f *Folder) planIDs(cluster *wire.Cluster) error {
 
 // fetchIDs asks for its goal before each piece, since a source may turn to a validator that has sealed less.
 func (f *Folder) fetchIDs(ctx context.Context, source Source, goal func() uint64, progress *Progress) error {
-	for {
+	for passedOver, restarts := 0, 0; ; {
 		through := goal()
 		request := f.index.Want(through)
 		if request == nil {
@@ -93,11 +99,24 @@ func (f *Folder) fetchIDs(ctx context.Context, source Source, goal func() uint64
 		}
 		progress.Set("copying IDs", f.index.Sealed(), through)
 		reply, err := source.IDs(ctx, request)
-		if err == nil {
-			err = f.index.Accept(reply)
-		}
 		if err != nil {
 			return err
+		}
+		// A tombstone must come from one validator, and behind a proxy each answer may be another's.
+		if f.index.StartsOver(request, reply) {
+			if passedOver++; passedOver <= maxPassedOver {
+				continue
+			}
+			if restarts++; restarts > maxRestarts {
+				return fmt.Errorf("the IDs from position %d on keep coming from different validators; name one with --endpoint", f.index.Sealed()+1)
+			}
+		}
+		sealed := f.index.Sealed()
+		if err := f.index.Accept(reply); err != nil {
+			return err
+		}
+		if passedOver = 0; f.index.Sealed() > sealed {
+			restarts = 0
 		}
 	}
 }
@@ -127,7 +146,7 @@ func (f *Folder) Finish(now time.Time, prune bool) (err error) {
 	if err := f.Label.Write(f.dir); err != nil || !prune {
 		return err
 	}
-	return f.Log.TrimThrough(start.Index)
+	return f.Log.Prune(start.Index)
 }
 
 // reporter returns a visitor for walk that only reports how far it has come.

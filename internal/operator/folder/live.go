@@ -19,9 +19,8 @@ type Inquirer func(ctx context.Context, address string) (wire.Standing, error)
 // ErrLive refuses a new epoch, which would stop a cluster that works and lose its latest writes.
 var ErrLive = errors.New("the cluster is still running")
 
-// checkDown fails if a majority of the old cluster works. One validator that says so is
-// proof, whatever has become of the members since the folder last heard of them.
-// So one that runs and will not say must be taken to work.
+// checkDown fails while any validator of the old cluster runs. One with no majority may be about to win
+// an election, however long that takes, and one that will not say which log it holds may hold this one.
 func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
 	if o.Inquire == nil {
 		return nil
@@ -40,13 +39,18 @@ func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
 	}
 	asking.Wait()
 
-	var mute error
+	var running error
 	for i, standing := range standings {
 		if errors.Is(failures[i], wire.ErrNoStanding) {
-			mute = fmt.Errorf("%w, or may be: a validator listens at %s, and %w", ErrLive, addresses[i], failures[i])
-		} else if failures[i] == nil && standing.Working && standing.LogID == api.LogID(old.LogId) {
+			running = fmt.Errorf("%w, or may be: a validator listens at %s, and %w", ErrLive, addresses[i], failures[i])
+		}
+		if failures[i] != nil || standing.LogID != api.LogID(old.LogId) {
+			continue
+		}
+		if standing.Working {
 			return fmt.Errorf("%w: the validator at %s has a working majority, in epoch %d", ErrLive, addresses[i], standing.Epoch)
 		}
+		running = fmt.Errorf("%w, or may be about to: the validator at %s runs in epoch %d, with no leader at present", ErrLive, addresses[i], standing.Epoch)
 	}
-	return cmp.Or(ctx.Err(), mute)
+	return cmp.Or(ctx.Err(), running)
 }

@@ -24,7 +24,8 @@ func TestWhatCountsAsARunningCluster(t *testing.T) {
 		live    bool
 	}{
 		"silence":                         {},
-		"a survivor with no majority":     {answers: map[string]answer{"a": {Standing: wire.Standing{LogID: ours}}}},
+		"a survivor with no majority":     {map[string]answer{"a": {Standing: wire.Standing{LogID: ours}}}, true},
+		"an empty validator":              {answers: map[string]answer{"a": {}}},
 		"another log":                     {answers: map[string]answer{"a": {Standing: wire.Standing{LogID: api.LogID{2}, Working: true}}}},
 		"one member that will not say":    {map[string]answer{"a": mute}, true},
 		"one member with a majority":      {map[string]answer{"c": working}, true},

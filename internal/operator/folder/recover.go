@@ -76,11 +76,19 @@ type Recovery struct {
 	ageClock int64
 	// staleIDs is set if the ID index knows records after End.
 	staleIDs bool
+	// closeFile is set if the newest file may have a bad frame, which a footer makes harmless.
+	closeFile bool
 }
 
 // PlanRecovery reads the whole of a stopped validator's folder, and changes nothing.
 func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress *Progress) (*Recovery, error) {
 	f, err := Inspect(dir)
+	suspect := err == nil && f.Lost() != nil
+	if suspect { // its validator may have read more of it
+		if err = f.Close(); err == nil {
+			f, err = open(dir, logstore.Preview, logstore.Options{SegmentBytes: o.SegmentBytes})
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +98,10 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	}
 	r, err := f.newRecovery(o.Founder)
 	if err != nil {
+		return nil, err
+	}
+	r.closeFile = suspect
+	if err := f.checkNothingCutOff(); err != nil && !(o.DropFromDamage && errors.Is(err, errCutOff)) {
 		return nil, err
 	}
 	if err := f.findDamagedIDs(progress); err != nil {
@@ -118,8 +130,8 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	r.KeptThrough = min(max(r.Before.Committed, trimmed), r.End.Position)
 	r.label = Label{Kind: Recovering, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Committed: r.KeptThrough}
 	r.staleIDs = f.index.Covered() > r.End.Position
-	if r.staleIDs && (f.index.Sealed() > r.End.Position || f.index.Damaged()) {
-		return nil, fmt.Errorf("the log ends at position %d, but later IDs are sealed in with the earlier ones; "+
+	if r.staleIDs && (f.index.Forgotten() > r.End.Position || f.index.Damaged()) {
+		return nil, fmt.Errorf("the log ends at position %d, but its IDs cannot be parted from later ones; "+
 			"use another validator's folder, or a backup", r.End.Position)
 	}
 	if f.index.Forgotten() > 0 {
@@ -131,6 +143,22 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return r, err
 	}
 	return r, f.keepHorizon(r.Cluster, r.snapshot.Checkpoint.DateUnixMilli)
+}
+
+var errCutOff = errors.New("use another validator's folder or a backup, or give --drop-from-damage to lose all that follows")
+
+// checkNothingCutOff fails with errCutOff if the log ends at damage, and not where its validator stopped.
+func (f *Folder) checkNothingCutOff() error {
+	last := f.Log.Last()
+	if lost := f.Lost(); lost != nil {
+		return fmt.Errorf("%w. It can be read through position %d; %w", lost, last.Position, errCutOff)
+	}
+	held, err := logstore.AsideHolds(f.dir, last.Index+1)
+	if held {
+		return fmt.Errorf("the log ends at position %d, but its validator found damage there, and set later entries aside in log-aside-* files; %w",
+			last.Position, errCutOff)
+	}
+	return err
 }
 
 // keepHorizon gives the new epoch a horizon over all that the folder has forgotten, as by a peer's word of
@@ -238,7 +266,7 @@ func (r *Recovery) Carry(ctx context.Context) error {
 		return err
 	}
 	if r.staleIDs {
-		if err := ids.RemoveDerived(r.dir); err != nil {
+		if err := r.cutIDs(); err != nil {
 			return err
 		}
 	}
@@ -255,6 +283,14 @@ func (r *Recovery) Carry(ctx context.Context) error {
 	return removeLabel(r.dir)
 }
 
+func (r *Recovery) cutIDs() error {
+	f, err := Inspect(r.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.index.Cut(r.End.Position), f.Close())
+}
+
 // beginEpoch commits the whole log with an entry of a new term, and puts the new
 // state at that entry, so that no validator applies an older change of members to it.
 func (r *Recovery) beginEpoch(f *Folder) error {
@@ -262,6 +298,11 @@ func (r *Recovery) beginEpoch(f *Folder) error {
 	local, err := (&wire.Local{Name: r.founder.Name, RaftId: id, LogId: r.Cluster.LogId, Epoch: r.Cluster.Epoch, AgeClockUnixNano: r.ageClock}).Encode()
 	if err != nil {
 		return err
+	}
+	if r.closeFile {
+		if err := f.Log.Rotate(); err != nil {
+			return err
+		}
 	}
 	first := &raftpb.Entry{Index: new(index), Term: new(r.term), Type: raftpb.EntryNormal.Enum()}
 	stored := logstore.State{Term: r.term, Commit: index, Counter: f.found.State.Counter + 1, Local: local}
@@ -271,7 +312,7 @@ func (r *Recovery) beginEpoch(f *Folder) error {
 	if err := f.Log.Sync(); err != nil {
 		return err
 	}
-	if err := f.Log.ClearSuspect(); err != nil {
+	if err := errors.Join(f.Log.ClearSuspect(), f.Log.ClearDoubt()); err != nil {
 		return err
 	}
 	return r.snapshot.Save(r.dir, state.Snapshot{})

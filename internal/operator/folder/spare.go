@@ -2,8 +2,10 @@ package folder
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
@@ -18,6 +20,10 @@ func (s spare) Create(name string) (disk.File, error) { return s.FS.Create(spare
 func (s spare) Open(name string) (disk.File, error)   { return s.FS.Open(sparePrefix + name) }
 func (s spare) Remove(name string) error              { return s.FS.Remove(sparePrefix + name) }
 func (s spare) Rename(from, to string) error          { return s.FS.Rename(sparePrefix+from, sparePrefix+to) }
+
+func (s spare) OpenUncached(name string) (disk.File, error) {
+	return s.FS.OpenUncached(sparePrefix + name)
+}
 
 func (s spare) List() (own []string, err error) {
 	names, err := s.FS.List()
@@ -52,6 +58,23 @@ func (f *Folder) loadState() error {
 		}
 	}
 	return nil
+}
+
+// checkCopies fails if a backup has only one good copy of its label or state.
+func (f *Folder) checkCopies() error {
+	if f.Label.ID == (api.ID{}) { // release 0.1.0 kept one
+		return nil
+	}
+	var failures []error
+	for _, place := range f.Label.Kind.copiesIn(f.dir) {
+		if _, err := disk.ReadChecked(place, labelFile); err != nil {
+			failures = append(failures, fmt.Errorf("one copy of the label cannot be read: %w", err))
+		}
+	}
+	if f.saved[1].Checkpoint == nil {
+		failures = append(failures, errors.New("the spare copy of the checkpoint or the gateways cannot be read"))
+	}
+	return errors.Join(failures...)
 }
 
 // SaveSnapshot durably replaces the folder's state. That mends a damaged copy too.

@@ -14,8 +14,8 @@ import (
 )
 
 // ExamineMove describes the named validator's folder, and reports whether Vouch
-// would change it. It fails if a move alone does not explain the folder's state.
-func ExamineMove(dir disk.FS, name string) (summary Summary, needsVouch bool, err error) {
+// would change it. It reads all of such a folder, and fails if a move alone does not explain its state.
+func ExamineMove(ctx context.Context, dir disk.FS, name string, progress *Progress) (summary Summary, needsVouch bool, err error) {
 	f, err := Inspect(dir)
 	if err != nil {
 		return summary, false, err
@@ -24,7 +24,23 @@ func ExamineMove(dir disk.FS, name string) (summary Summary, needsVouch bool, er
 	if err == nil {
 		summary, err = f.Summary()
 	}
-	return summary, local != nil || f.found.OnlyMoved, errors.Join(err, f.Close())
+	if needsVouch = local != nil || f.found.OnlyMoved; err == nil && needsVouch {
+		err = f.checkUndamaged(ctx, progress)
+	}
+	return summary, needsVouch, errors.Join(err, f.Close())
+}
+
+// checkUndamaged leaves out the runs of IDs that the log can rebuild.
+func (f *Folder) checkUndamaged(ctx context.Context, progress *Progress) error {
+	if err := f.findDamagedIDs(progress); err != nil {
+		return err
+	}
+	if err := f.checkSealed(); err != nil {
+		return fmt.Errorf("a vouch answers only for a move, but %w", err)
+	}
+	return f.walk(ctx, f.Log.Base().Index+1, f.reporter("checking records", progress), func(index uint64) error {
+		return fmt.Errorf("a vouch answers only for a move, but %s is damaged", f.describeEntry(index))
+	})
 }
 
 // vouchedIdentity returns the identity that a vouch brings back, or nil if the

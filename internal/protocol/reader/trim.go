@@ -6,8 +6,9 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// TrimMark returns where a trim through a position ends, rounded down to
-// the end of an entry. It may read the disk.
+// TrimMark returns where a trim through a position ends, rounded down to the end of a batch. It takes
+// no command that follows that, since a backup through the batch may lack it.
+// It may read the disk.
 func (r *Reader) TrimMark(position uint64) (*wire.Mark, error) {
 	last, _ := r.Applied()
 	if position > last {
@@ -22,7 +23,9 @@ func (r *Reader) TrimMark(position uint64) (*wire.Mark, error) {
 		mark, err = r.log.MarkAt(index)
 	}
 	if err == nil && mark.Position > position {
-		mark, err = r.log.MarkAt(index - 1)
+		if mark, err = r.log.MarkAt(index - 1); err == nil {
+			return r.TrimMark(mark.Position)
+		}
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Repairing, "finding position %d: %v", position, err)

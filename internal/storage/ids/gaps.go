@@ -60,12 +60,7 @@ func (x *Index) Bar(gap Gap, gateways int, unixMilli int64) error {
 		// A run needs an entry, and a limit in 1970 bars nothing.
 		w.add(limitEntry(gateway, limitBelow(max(gap.watermark(gateway, unixMilli), 1))))
 	}
-	w.end()
-	if _, err = w.flush(len(w.pending)); err == nil {
-		err = w.commit(w.run.name)
-	}
-	if err != nil {
-		w.discard()
+	if err := w.finish(nil); err != nil {
 		return err
 	}
 	x.install(w.run)

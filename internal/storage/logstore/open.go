@@ -51,7 +51,17 @@ func Open(fs disk.FS, o Options) (*Log, Recovery, error) {
 // OpenReadOnly is Open for verifying a folder or a backup: it changes nothing,
 // and every write fails. One Scrub(math.MaxInt) then checks every entry.
 func OpenReadOnly(fs disk.FS, o Options) (*Log, Recovery, error) {
-	l, found, err := inspect(fs, o, true)
+	return openReadOnly(fs, o, true)
+}
+
+// Preview is OpenReadOnly, but finds the log that Open would. That goes by the newest
+// file's last waypoint, and so keeps the entries after a bad frame that comes before it.
+func Preview(fs disk.FS, o Options) (*Log, Recovery, error) {
+	return openReadOnly(fs, o, false)
+}
+
+func openReadOnly(fs disk.FS, o Options, wholeTail bool) (*Log, Recovery, error) {
+	l, found, err := inspect(fs, o, wholeTail)
 	if err != nil {
 		return nil, Recovery{}, err
 	}
@@ -143,6 +153,11 @@ func (l *Log) mend(found *survey) error {
 	}
 	if err := l.removeBefore(found.chain[0].sequence, found.obsolete); err != nil {
 		return err
+	}
+	if found.pruning() {
+		if err := l.endPrune(); err != nil {
+			return err
+		}
 	}
 	if err := l.resume(found); err != nil {
 		return err

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -31,18 +32,32 @@ type Found struct {
 }
 
 // Scavenge reads the headers of a folder's segments, and changes nothing.
-func Scavenge(fs disk.FS) (*Scavenger, error) {
+func Scavenge(fs disk.FS) (*Scavenger, error) { return scavenge(fs, segmentPrefix, asidePrefix) }
+
+// AsideHolds reports whether a file that Open has set aside has an intact entry at or after an index.
+func AsideHolds(fs disk.FS, index uint64) (bool, error) {
+	s, err := scavenge(fs, asidePrefix)
+	if err != nil {
+		return false, err
+	}
+	found, err := s.From(index)
+	return len(found) > 0, err
+}
+
+func scavenge(fs disk.FS, prefixes ...string) (*Scavenger, error) {
 	names, err := fs.List()
 	if err != nil {
 		return nil, err
 	}
 	s := &Scavenger{fs: &judgedFS{FS: fs}}
-	for _, prefix := range []string{segmentPrefix, asidePrefix} {
+	for _, prefix := range prefixes {
 		for _, number := range numbersIn(names, prefix) {
 			file := scavenged{name: numberedName(prefix, number)}
 			err := s.fs.patiently(func() (bool, error) {
 				err := disk.WithFile(s.fs, file.name, func(f disk.File, size int64) (err error) {
-					file.header, err = readHeader(f, size, anySequence)
+					if file.header, err = readHeader(f, size, anySequence); errors.Is(err, errUnreadable) {
+						file.header, err = inferHeader(f, size)
+					}
 					return err
 				})
 				if err == nil {
@@ -59,6 +74,49 @@ func Scavenge(fs disk.FS) (*Scavenger, error) {
 	}
 	slices.SortStableFunc(s.files, func(a, b scavenged) int { return cmp.Compare(a.previous.Index, b.previous.Index) })
 	return s, nil
+}
+
+// inferHeader gives the seed of a file that has lost its header, and the place before its first intact entry.
+func inferHeader(f disk.File, size int64) (h header, err error) {
+	data, _, err := readSegment(f, size)
+	if err != nil {
+		return h, err
+	}
+	var found bool
+	if h.seed, found, err = inferSeed(f, data); err != nil || !found {
+		return h, cmp.Or(err, errUnreadable)
+	}
+	for frame := range goodFrames(data, framesOffset, h.seed) {
+		if !frame.kind.isEntry() || !frame.intact(h.seed) {
+			continue
+		}
+		described, err := record.Describe(frame.entry())
+		h.previous = record.Mark{Index: frame.mark.Index - 1, Term: frame.mark.Term, Position: frame.mark.Position - uint64(described.Count)}
+		return h, err
+	}
+	return h, errUnreadable
+}
+
+// inferSeed reads it from the last state frame, whose checksum of no data is the seed mixed with its offset.
+// A payload can look like such a frame, so it counts only if it ends the file, or its seed fits the footer.
+func inferSeed(f disk.File, data []byte) (_ seed, found bool, err error) {
+	for offset := int64(len(data)) - frameFixedBytes; offset >= framesOffset; offset-- {
+		s := seed(binary.LittleEndian.Uint32(data[offset+4:]) ^ uint32(offset))
+		if last, ok := parseFrame(data[offset:], s, offset); ok && last.kind.isState() && last.intact(s) {
+			if last.end == int64(len(data)) {
+				return s, true, nil
+			}
+			if _, err = readSummary(f, int64(len(data)), s); errors.Is(err, errUnreadable) {
+				return 0, false, nil
+			}
+			return s, err == nil, err
+		}
+	}
+	return 0, false, nil
+}
+
+func (f *frame) entry() *raftpb.Entry {
+	return &raftpb.Entry{Index: new(f.mark.Index), Term: new(f.mark.Term), Type: raftpb.EntryType(f.kind - kindEntry).Enum(), Data: f.data}
 }
 
 // From returns the first intact entry at or after an index, and those that follow
@@ -91,9 +149,7 @@ func (s *Scavenger) scan(file scavenged, from uint64) (found []Found, err error)
 		for frame := range goodFrames(data, framesOffset, file.seed) {
 			wanted := len(found) == 0 && frame.mark.Index >= from || len(found) > 0 && frame.mark.Index == found[len(found)-1].Mark.Index+1
 			if frame.kind.isEntry() && wanted && frame.intact(file.seed) {
-				e := &raftpb.Entry{Index: new(frame.mark.Index), Term: new(frame.mark.Term), Data: frame.data}
-				e.Type = raftpb.EntryType(frame.kind - kindEntry).Enum()
-				found = append(found, Found{e, frame.mark})
+				found = append(found, Found{frame.entry(), frame.mark})
 			}
 		}
 		return err
@@ -101,7 +157,7 @@ func (s *Scavenger) scan(file scavenged, from uint64) (found []Found, err error)
 	return found, err
 }
 
-// Start is the place before the oldest file that has a good header.
+// Start is the place before the oldest file of which anything can be read.
 func (s *Scavenger) Start() (start record.Mark, found bool) {
 	if len(s.files) == 0 {
 		return start, false

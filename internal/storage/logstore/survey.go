@@ -122,7 +122,7 @@ func (s *survey) readCandidates() ([]candidate, error) {
 	sequences := numbersIn(s.names, segmentPrefix)
 	start, startKnown := 0, len(s.firsts) == 0
 	if len(s.firsts) > 0 {
-		if i := slices.Index(sequences, s.firsts[0]); i >= 0 {
+		if i := slices.Index(sequences, s.firsts[0]); i == 0 || i > 0 && (!s.archive || s.pruning()) {
 			start, startKnown = i, true
 		}
 	}
@@ -137,10 +137,13 @@ func (s *survey) readCandidates() ([]candidate, error) {
 		}
 	}
 	if !startKnown {
-		if cause := segmentName(s.firsts[0]) + ", where the log starts, is missing"; s.archive {
-			s.lostStart = cause
-		} else {
+		switch cause := segmentName(s.firsts[0]) + ", where the log starts, is missing"; {
+		case !s.archive:
 			s.found.add("%s", cause)
+		case slices.Contains(sequences, s.firsts[0]):
+			s.lostStart = "no file says that they were pruned"
+		default:
+			s.lostStart = cause
 		}
 	}
 	s.obsolete = sequences[:start]
