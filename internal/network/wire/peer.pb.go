@@ -1580,11 +1580,14 @@ func (x *Missing) GetIndex() uint64 {
 
 // Fetch asks for one piece of committed data.
 type Fetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
-	Piece         Fetch_Piece            `protobuf:"varint,2,opt,name=piece,proto3,enum=weir.wire.Fetch_Piece" json:"piece,omitempty"`
-	At            uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	Ids           []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
+	Piece   Fetch_Piece            `protobuf:"varint,2,opt,name=piece,proto3,enum=weir.wire.Fetch_Piece" json:"piece,omitempty"`
+	At      uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Ids     []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
+	// Unless zero, it asks for only a part of a page, from this gateway on, counting from 1.
+	// Release 0.3.0 ignores it.
+	PartFrom      uint32 `protobuf:"varint,5,opt,name=part_from,json=partFrom,proto3" json:"part_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1648,13 @@ func (x *Fetch) GetIds() []byte {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *Fetch) GetPartFrom() uint32 {
+	if x != nil {
+		return x.PartFrom
+	}
+	return 0
 }
 
 // Fetched answers a Fetch.
@@ -2050,12 +2060,13 @@ const file_peer_proto_rawDesc = "" +
 	"\apass_to\x18\x02 \x03(\tR\x06passTo\"3\n" +
 	"\aMissing\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcf\x01\n" +
 	"\x05Fetch\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
 	"\x05piece\x18\x02 \x01(\x0e2\x16.weir.wire.Fetch.PieceR\x05piece\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x04R\x02at\x12\x10\n" +
-	"\x03ids\x18\x04 \x01(\fR\x03ids\"?\n" +
+	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x1b\n" +
+	"\tpart_from\x18\x05 \x01(\rR\bpartFrom\"?\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\n" +
 	"CHECKPOINT\x10\x00\x12\x10\n" +

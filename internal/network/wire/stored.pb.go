@@ -1159,8 +1159,11 @@ type GatewayPage struct {
 	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // the index of the entry that last changed it
 	Gateways        []*GatewayPage_Gateway `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	LimitsOnlySince uint64                 `protobuf:"varint,3,opt,name=limits_only_since,json=limitsOnlySince,proto3" json:"limits_only_since,omitempty"` // unless zero, a version from which it differs only in id_limit
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These are never stored. They mark the answer to a Fetch for a part, and say that it does not end the page.
+	PartFrom      uint32 `protobuf:"varint,4,opt,name=part_from,json=partFrom,proto3" json:"part_from,omitempty"`
+	More          bool   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayPage) Reset() {
@@ -1212,6 +1215,20 @@ func (x *GatewayPage) GetLimitsOnlySince() uint64 {
 		return x.LimitsOnlySince
 	}
 	return 0
+}
+
+func (x *GatewayPage) GetPartFrom() uint32 {
+	if x != nil {
+		return x.PartFrom
+	}
+	return 0
+}
+
+func (x *GatewayPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Command is an entry that changes the replicated state.
@@ -1765,11 +1782,13 @@ const file_stored_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12,\n" +
 	"\acluster\x18\x03 \x01(\v2\x12.weir.wire.ClusterR\acluster\x12#\n" +
 	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
-	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\"\x8f\x02\n" +
+	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\"\xc0\x02\n" +
 	"\vGatewayPage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x12*\n" +
-	"\x11limits_only_since\x18\x03 \x01(\x04R\x0flimitsOnlySince\x1a~\n" +
+	"\x11limits_only_since\x18\x03 \x01(\x04R\x0flimitsOnlySince\x12\x1b\n" +
+	"\tpart_from\x18\x04 \x01(\rR\bpartFrom\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x1a~\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +

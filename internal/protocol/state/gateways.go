@@ -15,6 +15,8 @@ import (
 // that changing one of a million costs little. It is part of the format.
 const pageGateways = 4096
 
+const partBytes = 1 << 20
+
 // Gateway is a registered gateway. A change makes a new value.
 type Gateway struct {
 	Name    string
@@ -52,9 +54,24 @@ type Page struct {
 }
 
 // Encode converts the page for sending or storing.
-func (p *Page) Encode() *wire.GatewayPage {
+func (p *Page) Encode() *wire.GatewayPage { return p.encode(p.gateways) }
+
+// EncodePart is Encode for about partBytes of the gateways, from one on, counting from 1.
+// With all the keys that they may have had, a whole page would be too large for a message.
+func (p *Page) EncodePart(from uint32) *wire.GatewayPage {
+	rest := p.gateways[min(int(from-1), len(p.gateways)):]
+	count := 0
+	for size := 0; count < len(rest) && size < partBytes; count++ {
+		size += len(rest[count].Name) + len(rest[count].keys)
+	}
+	part := p.encode(rest[:count])
+	part.PartFrom, part.More = from, count < len(rest)
+	return part
+}
+
+func (p *Page) encode(gateways []Gateway) *wire.GatewayPage {
 	encoded := &wire.GatewayPage{Version: p.Version, LimitsOnlySince: p.limitsOnlySince}
-	for _, g := range p.gateways {
+	for _, g := range gateways {
 		encoded.Gateways = append(encoded.Gateways,
 			&wire.GatewayPage_Gateway{Name: g.Name, Weight: g.Weight, Keys: g.keys, Retired: g.Retired, IdLimit: []byte(g.IDLimit)})
 	}

@@ -53,6 +53,8 @@ func (u *Upkeep) inspect(now time.Time, s *Situation) {
 	u.run("inspecting the log", func() (err error) {
 		if trimThrough != 0 {
 			err = log.TrimThrough(trimThrough)
+		} else {
+			err = log.FinishTrim()
 		}
 		if err == nil && dropAside {
 			err = log.DropAside()

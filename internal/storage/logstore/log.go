@@ -143,9 +143,11 @@ type Log struct {
 	announcing sync.Mutex
 	counter    numberFile
 
-	// trimming is held while segments are removed, and guards first.
+	// trimming is held while segments are removed, and guards first and leftovers.
 	trimming sync.Mutex
 	first    numberFile
+	// leftovers are the segments that have left the log, but whose files could not be removed yet.
+	leftovers []uint64
 
 	// mu is never held across a read, a write or a sync.
 	mu sync.Mutex

@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -32,6 +33,22 @@ func (l *Log) TrimThrough(index uint64) error {
 	return errors.Join(releaseAll(files), l.removeBefore(first.sequence, sequencesOf(trimmed)))
 }
 
+// FinishTrim tries again to remove the files that a failed trim has left, if there are any.
+func (l *Log) FinishTrim() error {
+	l.trimming.Lock()
+	defer l.trimming.Unlock()
+	if len(l.leftovers) == 0 {
+		return nil
+	}
+	if err := l.writable(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	first := l.segments[0].sequence
+	l.mu.Unlock()
+	return l.removeBefore(first, nil)
+}
+
 // forget accounts for segments that have left l.segments, and returns their
 // files for release. The caller holds mu.
 func (l *Log) forget(segments []*segment) []*sharedFile {
@@ -54,6 +71,7 @@ func sequencesOf(segments []*segment) []uint64 {
 // the given earlier ones. With that record Open can tell a trim, finished or
 // not, from the loss of a file.
 func (l *Log) removeBefore(first uint64, earlier []uint64) error {
+	l.leftovers = append(l.leftovers, earlier...)
 	err := l.first.set(l.fs, first)
 	if disk.IsFull(err) {
 		// With no record, Open starts at the oldest segment that it finds.
@@ -65,8 +83,8 @@ func (l *Log) removeBefore(first uint64, earlier []uint64) error {
 	if err := l.mustHold(l.fs.SyncDir()); err != nil {
 		return err
 	}
-	for _, sequence := range earlier {
-		if err := l.fs.Remove(segmentName(sequence)); err != nil {
+	for ; len(l.leftovers) > 0; l.leftovers = l.leftovers[1:] {
+		if err := l.fs.Remove(segmentName(l.leftovers[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("trim the log: %w", err)
 		}
 	}

@@ -1,0 +1,31 @@
+# A lost oldest file became a trim, and spread
+
+**Found** by a black-box test by a model that had not written the code.
+
+**How it showed.** A validator's oldest segment was deleted. It rejoined without those records, and answered `trimmed` for them. Two disks were then replaced while it led, and the records were on no validator.
+
+**Cause.** The start-up recorded the new start as a trim. Nothing compared a log's start with the trim point, and a joiner adopted the leader's start.
+
+## The fix
+
+`transfer/start.go` looks for proof: a voter that holds records from before this log's start, which no known trim has reached. While there is one, the validator refuses reads of those records as `repairing`, does not ask to join, and hands over the lead. Once the leader holds them, it gives up its Raft ID and copies the log again. A voter does that only if the others are a current majority, and voters go in the order of their names.
+
+A joiner starts past the trim point only if every voter is in reach and none holds more. `weir verify --cluster` reports different starts.
+
+## What was weighed and not built
+
+Setting every segment aside when `log-first-N` names a missing one is two lines. It misses a clean-up that takes that file too, and folders in which an earlier release has already recorded the loss. It also needs room for two logs, and leaves nothing usable if all validators lose the file.
+
+Demanding that no log start past the trim point would stop clusters that were restored with `--all-history`. It would also misfire after a power cut, when a validator has acted on a trim that it no longer knows to be committed.
+
+## What is left
+
+If `log-first-N` is gone too, and no voter that holds the records is in reach, nothing shows the loss. The validator then votes, and says `trimmed`, until one is. In a cluster of two neither can be spared, so the validator keeps its vote and the status says what it lacks.
+
+## Cost
+
+The whole log is copied, and not only the lost file. After a restore with `--all-history`, a joiner waits until every voter is in reach.
+
+## Tests
+
+`TestALostOldestFileIsFetchedAgain`, `TestTwoVotersThatLackTheStartFetchItInTurn`, `TestAJoinerDoesNotCopyALateStartWhileAVoterIsAway` and `TestVerifyFindsAValidatorThatStartsLate` each fail without their part of the fix. The simulation deletes oldest files, and every run now ends by checking that no member starts past the trim point. The first script passes with and without a retention.
