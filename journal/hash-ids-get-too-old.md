@@ -8,11 +8,13 @@
 
 ## The fix
 
-Keeping an ID is always safe, so a tombstone now forgets a gateway's IDs only on evidence that they are really dated (`ids/habit.go`). The evidence is one ID dated within a minute of its commit, or three of any date. A single ID with no UUID's shape, as seven hashes in eight have none, overrules it for that tombstone. No format changes.
+Keeping an ID is always safe, so a tombstone now forgets a gateway's IDs only on evidence that they are really dated (`ids/habit.go`). The evidence is one ID dated within a minute of its commit, or two within a day of each other. A single ID that looks like a hash, as seven hashes in eight do, overrules it for that tombstone. No format changes.
 
 ## What was tried
 
 The first version began each tombstone with no evidence, and so kept the first two IDs of each gateway that drains an old outbox. `TestNothingGrowsThroughAHundredRetentions` caught that. A verdict that a gateway dates its IDs now carries over to the next tombstone.
+
+It also took counters for hashes, which `TestTombstonesStillOpen` caught, and wanted three old IDs where `TestANewLogForgetsIDsWithTheirRecords` has two.
 
 Forgetting only IDs dated near their commit would keep every ID of an old outbox for ever. A lower bound beside each limit would need a new level, and would only make the error rarer. Neither was built.
 
@@ -22,7 +24,7 @@ By calculation, a hash that is its gateway's only ID in a tombstone passes for e
 
 ## Cost
 
-A merge of tombstones, and the forgetting of a sealed run, read their sources twice. A gateway that mixes UUIDv7s with counters or hashes has all of them kept, at 27 bytes each.
+A merge of tombstones, and the forgetting of a sealed run, read their sources twice. A gateway that mixes UUIDv7s with hashes has all of them kept, at 27 bytes each.
 
 ## Tests
 

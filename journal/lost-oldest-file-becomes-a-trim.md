@@ -12,7 +12,9 @@
 
 A joiner starts past the trim point only if every voter is in reach and none holds more. `weir verify --cluster` reports different starts.
 
-## What was weighed and not built
+## What was tried, and what was only weighed
+
+The first version demanded that the leader had applied as far as this log's start. Seed 710842 lost a file that ended in entries which never committed, and waited for ever.
 
 Setting every segment aside when `log-first-N` names a missing one is two lines. It misses a clean-up that takes that file too, and folders in which an earlier release has already recorded the loss. It also needs room for two logs, and leaves nothing usable if all validators lose the file.
 

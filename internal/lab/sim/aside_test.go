@@ -48,9 +48,10 @@ func TestAReplicaDeletesWhatItHasSetAside(t *testing.T) {
 		replica := w.addMachine()
 		replica.start()
 		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: replica.name, Address: replica.address(), Replica: new(true)}})
-		w.write(leader, 100)
 		w.pass(3 * time.Second)
+		w.write(leader, 100)
+		w.pass(time.Second)
 		replica.breakChain()
 		replica.awaitMended()
-	})
+	}, func(p *plan) { p.bound.MaxBacklogBytes *= 2 })
 }

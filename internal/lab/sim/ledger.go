@@ -338,10 +338,7 @@ func (l *ledger) lookUp(p *process, of *write) bool {
 
 func (l *ledger) checkReadError(p *process, err error) {
 	failure, _ := errors.AsType[*api.Error](err)
-	if failure != nil && failure.Reason == api.Repairing && p.past.lostFile {
-		return
-	}
-	if err != nil && (failure == nil || failure.Reason != api.Trimmed && !p.past.tainted && !p.diskFailed) {
+	if err != nil && (failure == nil || failure.Reason != api.Trimmed && !p.past.tainted && !p.diskFailed && !p.refusesRightly(failure)) {
 		l.w.failf("%s cannot read from a sound disk: %v", p, err)
 	}
 }

@@ -97,6 +97,8 @@ type process struct {
 	compared    uint64 // the position through which its log has been checked
 	// diskFailed excuses an exit.
 	diskFailed bool
+	// readFailed is set once a spell has failed one of its reads.
+	readFailed bool
 	// unforwarded counts the attempts at each content that it accepted and may forward.
 	unforwarded map[*content]int
 	sessions    map[uint64]*session
@@ -132,7 +134,7 @@ func (m *machine) start() {
 		p.wake()
 	case errors.Is(err, node.ErrForked):
 		m.emptyForked(err)
-	case p.diskFailed || errors.Is(err, syscall.ENOSPC):
+	case p.diskFailed || p.stoppedByRead(err) || errors.Is(err, syscall.ENOSPC):
 		m.exit(err)
 	default:
 		m.failf("%s cannot start: %v", m, err)
@@ -244,7 +246,7 @@ func (p *process) turn() {
 		p.emptySuperseded(err)
 	case errors.Is(err, node.ErrForked):
 		p.emptyForked(err)
-	case err != nil && !p.diskFailed && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):
+	case err != nil && !p.diskFailed && !p.stoppedByRead(err) && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):
 		p.failf("%s stopped: %v", p, err)
 	case err != nil:
 		p.reach("exit on a disk failure")

@@ -31,7 +31,7 @@ func (n *Node) newPlanner() *transfer.Planner {
 func (n *Node) fetch(now time.Time) {
 	trim, _ := n.retention.TrimPoint()
 	n.transfers.Advance(now, transfer.Situation{
-		Trimmed: trim.Position, Votes: n.votes() && n.reachesBase(), Spared: func() bool { return n.spared(now) },
+		Trimmed: trim.Index, Votes: n.votes() && n.reachesBase(), Spared: func() bool { return n.spared(now) },
 		Index: n.index, Applied: n.applied.Index, Busy: n.recovery.held || n.peers.Self.RaftID == 0,
 		CannotReach: func(base record.Mark) bool {
 			return n.running() && !n.raft.Holds(base) && n.writer.Idle() ||

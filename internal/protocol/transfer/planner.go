@@ -45,7 +45,7 @@ type Situation struct {
 	Busy bool
 	// CannotReach reports that its log will never come to a mark by itself.
 	CannotReach func(record.Mark) bool
-	// Trimmed is the position of the newest committed trim that it knows of.
+	// Trimmed is the index of the newest committed trim that it knows of.
 	Trimmed uint64
 	// Votes is set if it takes part as a voter. Spared reports that the others are a sound majority without it.
 	Votes  bool
@@ -110,7 +110,7 @@ func (p *Planner) repairsTurn() bool {
 func (p *Planner) baseToReach(now time.Time, s Situation) (base record.Mark, mustReset bool) {
 	if leader := p.leadingPeer(now); leader != nil {
 		theirs := leader.Pulse.Base.Value()
-		if theirs.Index > s.Applied && s.CannotReach(theirs) && p.mayStartAfter(now, theirs.Position) || p.mustCopyAgain(now, leader, s) {
+		if theirs.Index > s.Applied && s.CannotReach(theirs) && p.mayStartAfter(now, theirs.Index) || p.mustCopyAgain(now, leader, s) {
 			return theirs, true
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // start is what the validator knows of where logs should start.
 type start struct {
-	// trimmed is the highest trim point of which this run has heard.
+	// trimmed is the index of the highest trim point of which this run has heard.
 	trimmed uint64
 	// lackingSince is zero unless a voter holds what this log lacks.
 	lackingSince time.Time
@@ -31,24 +31,26 @@ func (p *Planner) LackedStartFor(now time.Time) time.Duration {
 
 func (p *Planner) watchStart(now time.Time, s Situation) {
 	p.start.trimmed = max(p.start.trimmed, s.Trimmed)
-	if p.start.lackingSince = cmp.Or(p.start.lackingSince, now); !p.heldElsewhere(now, p.Log.Base().Position) {
+	if p.start.lackingSince = cmp.Or(p.start.lackingSince, now); !p.heldElsewhere(now, p.Log.Base().Index) {
 		p.start.lackingSince = time.Time{}
 	}
 }
 
-// holds reports whether a peer has the record at a position, and no trim is known to have reached that.
-func (p *Planner) holds(peer *peers.Peer, position uint64) bool {
-	return position > max(p.start.trimmed, peer.Pulse.Base.GetPosition()) && position <= peer.Pulse.Applied.GetPosition()
+// startsBefore reports whether a peer's log starts before an entry that no trim is known to have reached.
+func (p *Planner) startsBefore(peer *peers.Peer, index uint64) bool {
+	return index > max(p.start.trimmed, peer.Pulse.Base.GetIndex())
 }
 
-func (p *Planner) heldElsewhere(now time.Time, position uint64) bool {
-	return position > p.start.trimmed && slices.ContainsFunc(p.Peers.Voters(now), func(peer *peers.Peer) bool { return p.holds(peer, position) })
+func (p *Planner) heldElsewhere(now time.Time, index uint64) bool {
+	return index > p.start.trimmed && slices.ContainsFunc(p.Peers.Voters(now), func(peer *peers.Peer) bool {
+		return p.startsBefore(peer, index) && index <= peer.Pulse.Applied.GetIndex()
+	})
 }
 
-// mayStartAfter reports whether a log may do without the records through a position: they
+// mayStartAfter reports whether a log may do without the entries through an index: they
 // are trimmed, or every voter has been heard, and none has them.
-func (p *Planner) mayStartAfter(now time.Time, position uint64) bool {
-	if position <= p.start.trimmed {
+func (p *Planner) mayStartAfter(now time.Time, index uint64) bool {
+	if index <= p.start.trimmed {
 		return true
 	}
 	for _, m := range p.Peers.Roster().Members {
@@ -56,13 +58,13 @@ func (p *Planner) mayStartAfter(now time.Time, position uint64) bool {
 			return false
 		}
 	}
-	return !p.heldElsewhere(now, position)
+	return !p.heldElsewhere(now, index)
 }
 
-// mustCopyAgain reports whether to drop this log for the leader's, which starts earlier. A leader
-// knows of every trim once it has applied an entry of its own term.
+// mustCopyAgain reports whether to drop this log for the leader's, which starts earlier. A leader knows of every
+// trim once it has applied an entry of its own term. It need not reach this log's start, which may never have committed.
 func (p *Planner) mustCopyAgain(now time.Time, leader *peers.Peer, s Situation) bool {
-	if !p.holds(leader, p.Log.Base().Position) || leader.Pulse.Applied.GetTerm() != leader.Pulse.Term {
+	if !p.startsBefore(leader, p.Log.Base().Index) || leader.Pulse.Applied.GetTerm() != leader.Pulse.Term {
 		return false
 	}
 	if !s.Votes {
@@ -70,7 +72,7 @@ func (p *Planner) mustCopyAgain(now time.Time, leader *peers.Peer, s Situation) 
 	}
 	// That costs the vote, so voters that lack as much go in the order of their names.
 	goesFirst := func(peer *peers.Peer) bool {
-		return peer.Name < p.Peers.Self.Name && peer.In(api.PhaseFollower) && p.holds(leader, peer.Pulse.Base.GetPosition())
+		return peer.Name < p.Peers.Self.Name && peer.In(api.PhaseFollower) && p.startsBefore(leader, peer.Pulse.Base.GetIndex())
 	}
 	return s.Spared() && !slices.ContainsFunc(p.Peers.Voters(now), goesFirst)
 }

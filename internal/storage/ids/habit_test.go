@@ -69,7 +69,7 @@ func TestAHashAmongDatedIDsKeepsThemAll(t *testing.T) {
 			n.history.commitNow(1, -1000)
 			n.history.commitNow(2, -3600_000)
 		}
-		n.history.commit(record.Key{Gateway: 1, ID: api.ID{0xfe, 0xdc}})
+		n.history.commit(hashedKey(1))
 		if forget(); n.doubted(longAgo) || !n.doubted(n.history.key(1000)) {
 			t.Error("only the gateway without a hash should have a limit")
 		}
