@@ -24,7 +24,8 @@ func PrintAside(w io.Writer, dir disk.FS) error {
 		}
 		fmt.Fprintf(&text, "  %s was %s, and holds %s\n", file.Name, file.Segment, holds)
 	}
-	text.WriteString("If they hold records that the log lacks, copy the folder. Then give each its old name, and run this again.\n\n")
+	text.WriteString("If they hold records that the log lacks, copy the folder. Then give each its old name, and run this again.\n" +
+		"The log will count as damaged at its end, so add --drop-from-damage once the position that it reaches is right.\n\n")
 	_, err = io.WriteString(w, text.String())
 	return err
 }

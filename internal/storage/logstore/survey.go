@@ -99,10 +99,29 @@ func takeSurvey(fs disk.FS, strideBytes int64, archive bool) (*survey, error) {
 	if err := s.findTail(candidates[:linked]); err != nil {
 		return nil, err
 	}
+	if err := s.dropUnprovenStart(); err != nil {
+		return nil, err
+	}
 	if err := s.judge(candidates[len(s.chain):]); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
+}
+
+// dropUnprovenStart gives up a chain that may start after entries which never committed, since a log's
+// base counts as committed. A trim or a reset shows that it is, but the loss of the first files does not.
+func (s *survey) dropUnprovenStart() error {
+	if s.archive || len(s.chain) == 0 {
+		return nil
+	}
+	first := s.chain[0]
+	if first.restarts || slices.Contains(s.firsts, first.sequence) || first.before.Index <= s.state.Commit {
+		return nil
+	}
+	s.found.add("the segments before %s are missing", first.name())
+	err := s.close()
+	s.chain, s.footerless, s.tail, s.state = nil, nil, tail{}, State{}
+	return err
 }
 
 func (s *survey) precedesLastStart(c candidate) bool {

@@ -91,5 +91,8 @@ func (l *Log) removeBefore(first uint64, earlier []uint64) error {
 	if l.first.exists {
 		return nil
 	}
+	if err := unlessFull(l.first.set(l.fs, first)); err != nil { // the removals have made room
+		return fmt.Errorf("trim the log: %w", err)
+	}
 	return l.mustHold(l.fs.SyncDir())
 }
