@@ -27,7 +27,7 @@ type door struct {
 // enter reports whether a request may leave. If so, it must be followed by leave.
 func (d *door) enter(ctx context.Context) bool {
 	return d.when(ctx, func() bool {
-		open := d.holds == 0 && ctx.Err() == nil
+		open := d.holds == 0
 		if open {
 			d.requests++
 		}
