@@ -30,6 +30,8 @@ type Reader struct {
 	index   atomic.Pointer[ids.Index]
 
 	applied atomic.Pointer[progress]
+	// reached spares each read of a range a search, while the log has dates that are ahead.
+	reached atomic.Pointer[reachedDate]
 	// archive is set for a backup, which still holds records that the cluster has trimmed.
 	archive bool
 	// lacksStart is set while the log is known to have lost untrimmed records at its start.

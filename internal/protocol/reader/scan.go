@@ -21,6 +21,8 @@ type scan struct {
 	filter   api.Filter
 	only     uint32  // the number of the filter's gateway, or zero
 	stretch  stretch // which a scan never leaves
+	// tooEarly is set if the stretch was surely written before the range, so that only its dates count.
+	tooEarly bool
 	through  uint64
 	visit    func(*api.Record)
 
@@ -48,15 +50,15 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 		return api.Page{}, err
 	}
 	s := scan{
-		gateways: &r.state.Gateways, filter: filter, only: only, stretch: stretch{last: endless, doubtAfter: endless}, visit: visit,
+		gateways: &r.state.Gateways, filter: filter, only: only, stretch: stretch{last: endless}, visit: visit,
 		recordsLeft: limit,
 	}
 	if filter.HasRange() {
-		all, err := r.stretches()
+		all, err := r.stretches(last)
 		if err != nil {
 			return api.Page{}, err
 		}
-		if from, s.stretch, err = r.enter(all, from, last, &filter); err != nil {
+		if from, err = r.enter(&s, all, from, last); err != nil {
 			return api.Page{}, r.explain(err)
 		}
 	}
@@ -79,13 +81,21 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 	return s.page, nil
 }
 
-// enter returns the stretch in which a scan goes on. One that has come to a new stretch seeks anew.
-func (r *Reader) enter(all stretches, from, last uint64, filter *api.Filter) (start uint64, s stretch, err error) {
-	if s = all.from(from)[0]; from != s.first || from == 1 || filter.Since.IsZero() {
-		return from, s, nil
+// enter sets the stretch in which a scan goes on. One that has come to a new stretch seeks anew.
+func (r *Reader) enter(s *scan, all stretches, from, last uint64) (start uint64, err error) {
+	if s.stretch = all.from(from)[0]; s.filter.Since.IsZero() {
+		return from, nil
 	}
-	start, _, err = r.seekRange(all, from, last, filter)
-	return start, all.from(start)[0], err
+	if from == s.stretch.first && from > 1 {
+		if from, _, err = r.seekRange(all, from, last, &s.filter); err != nil {
+			return 0, err
+		}
+		s.stretch = all.from(from)[0]
+	}
+	if s.stretch.last < last {
+		_, s.tooEarly, err = r.seekSure(all, s.stretch.last+1, last, s.filter.Since)
+	}
+	return from, err
 }
 
 func (r *Reader) numberOf(gateway string) (uint32, error) {
@@ -105,18 +115,19 @@ func (s *scan) passes(d record.Date) bool {
 
 // completes reports whether no record after a batch can be in the range.
 func (s *scan) completes(d record.Date) bool {
-	return s.passes(d) && s.stretch.isLast() && !s.stretch.doubts(d)
+	return s.passes(d) && s.stretch.isSure(d)
 }
 
 func (s *scan) take(batch *record.Batch) (stoppedAt uint64, err error) {
-	wanted := s.stretch.doubts(batch.Date) && s.stretch.takesDoubted(&s.filter)
+	var wanted bool
 	switch {
-	case wanted:
-	case !s.passes(batch.Date):
-		wanted = !datedBefore(batch.Date, s.filter.Since)
 	case s.completes(batch.Date):
 		s.page.Done = true
 		return batch.Last(), nil
+	case !s.tooEarly && !s.stretch.isSure(batch.Date):
+		wanted = true
+	case !s.passes(batch.Date):
+		wanted = !datedBefore(batch.Date, s.filter.Since)
 	case !s.stretch.unordered:
 		s.page.Next = min(s.stretch.last, s.page.Last) + 1
 		return batch.Last(), nil

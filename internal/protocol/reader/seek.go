@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -28,15 +29,17 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 	start = max(from, first)
 	missesNone := max(from, 1) >= first
 	if !filter.Since.IsZero() {
-		all, err := r.stretches()
+		all, err := r.stretches(last)
 		if err != nil {
 			return 0, err
 		}
 		var afterEarlier bool
-		if start, afterEarlier, err = r.seekRange(all, start, last, &filter); err != nil {
+		if start, afterEarlier, err = r.seekRange(all, start, last, &filter); err == nil && !missesNone && afterEarlier {
+			missesNone, err = r.noneTrimmedIsDatedIn(all.from(from), first, last, &filter)
+		}
+		if err != nil {
 			return 0, r.explain(err)
 		}
-		missesNone = missesNone || afterEarlier
 	}
 	if !missesNone {
 		failure := api.Errorf(api.Trimmed, "the log now starts at position %d, and the trimmed records may include some that were asked for", first)
@@ -46,48 +49,79 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 	return start, nil
 }
 
-// seekRange skips the records that are known to be earlier than the filter's range. It
-// reports whether the trimmed records are so too, if the first of them precede from.
+// seekRange skips the records that do not belong to the filter's range. It reports whether it
+// met a sure date before the range, which shows that all before from were written too early.
 func (r *Reader) seekRange(all stretches, from, last uint64, filter *api.Filter) (start uint64, afterEarlier bool, err error) {
-	start = from
+	opens, afterEarlier, err := r.seekSure(all, from, last, filter.Since)
+	if err != nil {
+		return 0, false, err
+	}
 	for _, s := range all.from(from) {
-		through := min(s.last, last)
-		afterEarlier = afterEarlier || start <= last && s.doubtAfter != endless && !s.behind && filter.Since.After(time.UnixMilli(s.doubtAfter))
-		switch {
-		case start > last, s.unordered, s.behind && s.takesDoubted(filter):
+		if s.last >= opens {
+			break
+		}
+		if start = max(from, s.first); s.unordered {
 			return start, afterEarlier, nil
-		case s.endsBefore(filter.Since):
-			start, afterEarlier = through+1, true
-		default:
-			var met bool
-			if start, met, err = r.seekTime(start, through, filter.Since); err != nil {
-				return 0, false, err
-			}
-			if afterEarlier = afterEarlier || met && !s.behind; start <= through {
-				return start, afterEarlier, nil
+		}
+		if s.mayBeDatedIn(filter) {
+			if start, _, err = r.seekTime(start, s.last, filter.Since); err != nil || start <= s.last {
+				return start, afterEarlier, err
 			}
 		}
 	}
-	return start, afterEarlier, nil
+	return opens, afterEarlier, nil
 }
 
-// seekTime skips the records between two positions of one stretch that are known to be earlier than
-// t. It reports whether it met any, which shows that all before them are earlier too.
-func (r *Reader) seekTime(from, last uint64, t time.Time) (start uint64, afterEarlier bool, err error) {
+// seekSure skips to the last sure date before t, if there is one from a position on.
+func (r *Reader) seekSure(all stretches, from, last uint64, t time.Time) (start uint64, found bool, err error) {
+	for _, s := range slices.Backward(all.from(from)) {
+		if s.sureFrom > s.sureThrough || s.sureFrom > t.UnixMilli() {
+			continue
+		}
+		below := t
+		if s.sureThrough < t.UnixMilli() {
+			below = time.UnixMilli(s.sureThrough + 1)
+		}
+		start, met, err := r.seekTime(max(from, s.first), min(s.last, last), below)
+		if err != nil || met.Known && s.isSure(met) {
+			return start, true, err
+		}
+	}
+	return from, false, nil
+}
+
+// noneTrimmedIsDatedIn reports whether no record before first can carry a date of the filter's range.
+func (r *Reader) noneTrimmedIsDatedIn(all stretches, first, last uint64, filter *api.Filter) (bool, error) {
+	for _, s := range all {
+		switch {
+		case s.first >= first || !s.mayBeDatedIn(filter):
+		case s.last < first || first > last || s.unordered:
+			return false, nil
+		default:
+			oldest, err := r.describe(first)
+			return !reaches(oldest.Date, filter.Since), err
+		}
+	}
+	return true, nil
+}
+
+// seekTime skips the records between two positions of one stretch that are known to be
+// earlier than t. It returns the date of the last that it met, which is not Known if it met none.
+func (r *Reader) seekTime(from, last uint64, t time.Time) (start uint64, met record.Date, err error) {
 	start, before, err := r.bisect(from, last, t)
 	if err != nil || start == from || before.Known {
-		return start, start > from, err
+		return start, before, err
 	}
 	// Undated batches come just before, and may be in the range. They repeat the date of
 	// the last dated one, so a search for that finds where they begin.
 	if before.UnixMilli == 0 {
-		return from, false, nil
+		return from, before, nil
 	}
 	if start, _, err = r.bisect(from, start-1, time.UnixMilli(before.UnixMilli)); err != nil {
-		return 0, false, err
+		return 0, record.Date{}, err
 	}
 	dated, err := r.describe(start)
-	return start, dated.Date.Known, err
+	return start, dated.Date, err
 }
 
 // bisect finds the first position from low to high that reaches t, or else high+1,

@@ -8,21 +8,22 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // stretch is the positions between two steps of the dates, which never go back within it.
 // Nearly every log is one stretch. Its times are in milliseconds since 1970.
+//
+// Where two dates contradict each other, neither is believed. A date is sure if no later one, nor
+// the present, is below it, and no earlier one that the present has reached is above it. A range
+// is all between the last sure date before it and the first after it, and whatever is dated in it.
 type stretch struct {
 	first, last uint64
-	// latest is no earlier than any of its records, dated or not.
-	latest int64
-	// A date after doubtAfter is in doubt, since other dates contradict it. Its records
-	// may really be from any time from mayBeFrom through mayBeThrough.
-	doubtAfter, mayBeFrom, mayBeThrough int64
-	// behind is set if the clocks seem to have been behind throughout.
-	behind bool
+	// Its dates lie from earliest through latest.
+	earliest, latest      int64
+	sureFrom, sureThrough int64
 	// unordered is set if it holds steps that the state has forgotten.
 	unordered bool
 }
@@ -30,57 +31,87 @@ type stretch struct {
 const endless = math.MaxInt64
 
 var errDatesInDoubt = hint.Errorf(api.CatchingUp, hint.CatchUp,
-	"the log's last time is ahead of this validator's clock, and it cannot tell which is right until a majority of the clocks agree; ask another")
+	"the log has times that are ahead of this validator's clock, and it cannot tell which is right until a majority of the clocks agree; ask another")
 
-func (s *stretch) isLast() bool { return s.last == endless }
-
-func (s *stretch) doubts(d record.Date) bool { return d.UnixMilli > s.doubtAfter }
-
-// takesDoubted reports whether the records whose dates are in doubt may belong to the filter's range.
-func (s *stretch) takesDoubted(f *api.Filter) bool {
-	return s.doubtAfter != endless && !f.Since.After(time.UnixMilli(s.mayBeThrough)) &&
-		(f.Until.IsZero() || f.Until.After(time.UnixMilli(s.mayBeFrom)))
+func (s *stretch) isSure(d record.Date) bool {
+	return s.sureFrom <= d.UnixMilli && d.UnixMilli <= s.sureThrough
 }
 
-// endsBefore reports whether every record is earlier than t, by its date and in truth.
-func (s *stretch) endsBefore(t time.Time) bool { return t.UnixMilli() > s.latest }
+// mayBeDatedIn reports whether any of its dates may lie in the filter's range.
+func (s *stretch) mayBeDatedIn(f *api.Filter) bool {
+	return s.unordered || f.Since.UnixMilli() <= s.latest && (f.Until.IsZero() || f.Until.After(time.UnixMilli(s.earliest)))
+}
 
-// stretches divides the log. The later of two dates that contradict each other is
-// believed, and the present time most of all, unless a leap forward has undone it.
-func (r *Reader) stretches() (stretches, error) {
-	floor := int64(endless) // the earliest date that is believed, among those of later stretches
-	if now, agreed := r.TimeOfDay(); !now.IsZero() && r.state.Date().WellAfter(now) {
-		if !agreed {
-			// To believe the dates may hide records, and to believe one clock may hide a trim.
-			return nil, errDatesInDoubt
-		}
-		floor = now.UnixMilli()
+// stretches divides the log, whose last position is given.
+func (r *Reader) stretches(last uint64) (stretches, error) {
+	date, cluster := r.state.Date(), r.state.Cluster()
+	steps := cluster.GetDateSteps()
+	now, agreed := r.TimeOfDay()
+	isAhead := func(unixMilli int64) bool { return !now.IsZero() && record.Date{UnixMilli: unixMilli}.WellAfter(now) }
+	if !agreed && (isAhead(date.UnixMilli) || slices.ContainsFunc(steps, func(step *wire.DateStep) bool { return isAhead(step.From) })) {
+		// To believe the dates may hide records, and to believe one clock may hide a trim.
+		return nil, errDatesInDoubt
 	}
-	steps := r.state.Cluster().GetDateSteps()
 	all := make(stretches, len(steps)+1)
-	for i := len(steps); i >= 0; i-- {
+	all[0] = stretch{first: 1, unordered: len(steps) == state.MaxDateSteps}
+	for i, step := range steps {
+		all[i].last, all[i].latest = step.Position-1, step.From
+		all[i+1] = stretch{first: step.Position, earliest: step.To}
+	}
+	all[len(steps)].last, all[len(steps)].latest = endless, endless
+
+	var reached int64
+	for i := range all {
 		s := &all[i]
-		*s = stretch{first: 1, last: endless, latest: endless}
-		if i < len(steps) {
-			end := steps[i]
-			s.last, s.latest = end.Position-1, max(end.From, end.To)
-			if all[i+1].behind {
-				s.latest = all[i+1].latest
-			} else if end.To < end.From {
-				floor = min(floor, end.To)
-			}
-			s.behind = i > 0 && end.To > end.From && floor >= steps[i-1].From
-			s.unordered = i == 0 && len(steps) == state.MaxDateSteps
+		if s.sureFrom = max(reached, s.earliest); s.unordered {
+			s.sureFrom = endless
 		}
-		s.doubtAfter, s.mayBeThrough = floor, floor
-		if i > 0 {
-			start := steps[i-1]
-			if s.first, s.mayBeFrom = start.Position, min(start.From, start.To, floor); s.behind {
-				s.doubtAfter, s.mayBeFrom, s.mayBeThrough = 0, start.From, s.latest
+		latest := s.latest
+		if s.last != endless && isAhead(latest) {
+			var err error
+			if latest, err = r.latestReached(s, last, now); err != nil {
+				return nil, r.explain(err)
 			}
 		}
+		reached = max(reached, latest)
+	}
+	lowest := int64(endless)
+	if isAhead(date.UnixMilli) {
+		lowest = now.UnixMilli()
+	}
+	for i := range slices.Backward(all) {
+		all[i].sureThrough, lowest = lowest, min(lowest, all[i].earliest)
 	}
 	return all, nil
+}
+
+// reachedDate is an answer of latestReached, which holds until the present comes to next.
+type reachedDate struct {
+	last         uint64
+	latest, next int64
+}
+
+// latestReached finds the latest date that the present has reached, in a stretch that ends ahead of it.
+func (r *Reader) latestReached(s *stretch, last uint64, now time.Time) (int64, error) {
+	present := now.UnixMilli()
+	if known := r.reached.Load(); known != nil && known.last == s.last && known.latest <= present && present < known.next {
+		return known.latest, nil
+	}
+	if s.earliest > present {
+		return 0, nil
+	}
+	if s.unordered || s.last > last {
+		return present, nil
+	}
+	next, before, err := r.bisect(max(s.first, r.First()), s.last, time.UnixMilli(present+1))
+	latest := max(before.UnixMilli, s.earliest)
+	if err == nil && next <= s.last {
+		var ahead record.Description
+		if ahead, err = r.describe(next); err == nil {
+			r.reached.Store(&reachedDate{s.last, latest, ahead.Date.UnixMilli})
+		}
+	}
+	return latest, err
 }
 
 // stretches is those of a log, in order.

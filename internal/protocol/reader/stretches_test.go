@@ -1,7 +1,6 @@
 package reader
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -38,16 +37,17 @@ func TestReadsByTimeAcrossWrongDates(t *testing.T) {
 			{403, 405, []uint64{3, 4, 5, 6}, true}, {399, 401, []uint64{1}, true}, {405, 407, []uint64{7}, false}, {900, 901, []uint64{3, 4, 5}, false},
 		}},
 		"ahead, and nothing written since": {[]int64{400, 402, 900, 900}, 404, 0, []read{
-			{403, 405, []uint64{3, 4}, false}, {399, 401, []uint64{1}, true}, {406, 407, nil, false},
+			{403, 405, []uint64{3, 4}, false}, {399, 401, []uint64{1}, true}, {406, 407, []uint64{3, 4}, false},
 		}},
 		"ahead twice": {[]int64{400, 900, 402, 903, 404}, 404, 0, []read{
 			{401, 402, []uint64{2}, true}, {403, 404, []uint64{4}, true}, {300, 399, nil, true},
 		}},
 		"behind, and put right": {[]int64{400, 402, 0, 10, 11, 404, 406}, 406, 0, []read{
-			{403, 405, []uint64{3, 4, 5, 6}, true}, {0, 401, []uint64{1, 4, 5}, true}, {11, 12, []uint64{5}, true}, {405, 0, []uint64{7}, false},
+			{403, 405, []uint64{1, 2, 3, 4, 5, 6}, true}, {0, 401, []uint64{1, 2, 3, 4, 5}, true}, {11, 12, []uint64{1, 2, 3, 4, 5}, true}, {405, 0, []uint64{7}, false},
 		}},
-		"still behind":                {[]int64{400, 402, 10, 11}, 11, 0, []read{{401, 403, []uint64{2}, false}}},
-		"the wrong dates are trimmed": {[]int64{400, 900, 402, 404, 406}, 406, 3, []read{{405, 0, []uint64{5}, false}}},
+		"still behind":                      {[]int64{400, 402, 10, 11}, 11, 0, []read{{401, 403, []uint64{2}, false}}},
+		"the wrong dates are trimmed":       {[]int64{400, 900, 402, 404, 406, 901, 902}, 902, 3, []read{{902, 0, []uint64{7}, false}}},
+		"behind, and nothing written since": {[]int64{400, 402, 10, 11}, 404, 0, []read{{401, 405, []uint64{1, 2, 3, 4}, false}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
@@ -69,14 +69,22 @@ func TestReadsByTimeAcrossWrongDates(t *testing.T) {
 	}
 }
 
-func TestRecordsDatedBehindDoNotHideATrim(t *testing.T) {
-	s := newScript(t)
-	s.commitOn(400, 402)
-	s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
-	s.commitOn(10, 11, 404)
-	_, _, err := s.search(10, api.Filter{Since: day(399), Until: day(401)})
-	if failure, _ := errors.AsType[*api.Error](err); failure == nil || failure.Reason != api.Trimmed {
-		t.Errorf("it gave %v", err)
+func TestWrongDatesDoNotHideATrim(t *testing.T) {
+	for name, c := range map[string]struct {
+		trimmed, kept []int64
+		since         int64
+	}{
+		"the kept are behind":   {[]int64{400, 402}, []int64{10, 11, 404}, 399},
+		"the trimmed are ahead": {[]int64{400, 900}, []int64{402, 404}, 899},
+	} {
+		s := newScript(t)
+		s.TimeOfDay = func() (time.Time, bool) { return day(404), true }
+		s.commitOn(c.trimmed...)
+		s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
+		s.commitOn(c.kept...)
+		if _, _, err := s.search(10, api.Filter{Since: day(c.since), Until: day(c.since + 2)}); api.ReasonOf(err) != api.Trimmed {
+			t.Errorf("where %s, it gave %v", name, err)
+		}
 	}
 }
 
@@ -107,6 +115,50 @@ func TestARangeHoldsEveryRecordDatedInItWhateverTheClocksDid(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// Each spell is shorter than its offset, and than any step by which it is put right.
+func TestARangeHoldsAllThatWasWrittenInItOrReportsATrim(t *testing.T) {
+	var trimmed, done int
+	for seed := range uint64(400) {
+		random, s := rand.New(rand.NewPCG(seed, 2)), newScript(t)
+		var written, dates []int64
+		var trim uint64
+		now, offset, trimAt := int64(10_000), int64(0), random.IntN(60)
+		for i := range 30 {
+			if i > 0 && random.IntN(5) == 0 {
+				offset = []int64{0, 0, -2000, -1000, 1000, 2000}[random.IntN(6)]
+			}
+			now += 1 + random.Int64N(3)
+			written, dates = append(written, now), append(dates, now+offset)
+			if s.commitOn(now + offset); i == trimAt {
+				trim = s.log.Last().Position
+				s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
+			}
+		}
+		s.TimeOfDay = func() (time.Time, bool) { return day(now + 1), true }
+		for range 30 {
+			since := 10_000 + random.Int64N(70) + []int64{0, 0, 0, -1000, 1000}[random.IntN(5)]
+			until := since + 1 + random.Int64N(20)
+			got, page, err := s.search(1+random.IntN(20), api.Filter{Since: day(since), Until: day(until)})
+			if trim > 0 && api.ReasonOf(err) == api.Trimmed {
+				trimmed++
+				continue
+			}
+			if s.must(err); page.Done {
+				done++
+			}
+			for i := range written {
+				belongs := since <= written[i] && written[i] < until || since <= dates[i] && dates[i] < until
+				if belongs && !slices.Contains(got, uint64(i+1)) {
+					t.Fatalf("seed %d: days %d to %d leave out position %d of %v, trimmed through %d", seed, since, until, i+1, dates, trim)
+				}
+			}
+		}
+	}
+	if trimmed == 0 || done < 1000 {
+		t.Errorf("%d searches met a trim, and %d were complete", trimmed, done)
 	}
 }
 

@@ -32,7 +32,7 @@ func (s *State) takeDate(d *record.Description) {
 }
 
 // undoes reports whether the dates leap forward as far as they last went back, to
-// beyond where they had been. That suggests that the clocks were behind in between.
+// beyond where they had been. No reader needs such a step, but old logs must replay to the same state.
 func undoes(leap, back *wire.DateStep) bool {
 	return back.To < back.From && leap.From < back.From && leap.To >= back.From &&
 		leap.To-leap.From >= back.From-back.To-record.DateTolerance.Milliseconds()
