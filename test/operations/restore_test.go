@@ -210,3 +210,37 @@ func TestADrillLeavesTheLiveClusterAlone(t *testing.T) {
 		t.Fatal("the live cluster's epoch rose")
 	}
 }
+
+func TestARestoredClusterCommitsOnlyOnAMajorityOfItsMembers(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 5}), filepath.Join(t.TempDir(), "backup")
+	s.write(100)
+	s.backUp(dir)
+	s.must(s.Wipe(upTo(5)...))
+	s.weir("restore", dir, "--config", s.ConfigPath(0))
+	s.must(s.Restart(0, 1, 2))
+	s.write(20, 0, 1, 2)
+
+	s.must(s.Kill(2))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	early := s.newEntries(1)[0]
+	if err := s.gateway(s.key, 0, 1).Write(ctx, early); err == nil {
+		t.Fatalf("two of five validators gave %+v", early.Result)
+	}
+	s.await(0, "the reason for waiting", func(status api.Status) bool { return strings.Contains(status.Waiting, "have not rejoined") })
+	s.must(s.Restart(2))
+	s.must(s.gateway(s.key, 0, 1, 2).Write(s.context(), early))
+	s.must(s.enter(early))
+
+	// A seat goes when its member votes, and when it is no longer meant to.
+	s.must(s.Restart(3))
+	_, err := s.Admin(s.context(), api.Command{AddValidator: &api.AddValidator{Name: s.Name(4), Address: s.status(0).Validators[4].Address, Replica: new(true)}})
+	s.must(err)
+	s.awaitVoters(0, 1, 2, 3)
+	s.must(s.RemoveValidator(s.context(), 3))
+	s.awaitVoters(0, 1, 2)
+	s.must(s.Kill(2))
+	s.write(20, 0, 1)
+	s.checkLog(0, 1)
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // castInDoubt is the context of a vote from a validator that has cut a garbled tail
@@ -63,6 +65,9 @@ func (r *Raft) unanimous(now time.Time, b *ballot) bool {
 		if id := r.Peers.Roster().Member(p.Name).Voter; id != p.Pulse.RaftId {
 			delete(awaited, id)
 		}
+	}
+	for _, m := range r.Peers.Roster().Members {
+		delete(awaited, wire.SeatOf(m.Name)) // it has never held an entry
 	}
 	for id := range b.granted {
 		delete(awaited, id)
