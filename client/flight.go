@@ -166,7 +166,9 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 	}
 	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes)
 	for i := range group {
-		group[i].take(results[i], epoch)
+		if results[i].Reason != Paused { // one that never left keeps the result of its last attempt
+			group[i].take(results[i], epoch)
+		}
 	}
 	if err == nil && ctx.Err() != nil && !allSettled(group) {
 		// One caller's giving up is no reason to pause the others.
