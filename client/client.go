@@ -46,8 +46,9 @@ type Config struct {
 	// to the log that most of its endpoints hold at its first call.
 	LogID api.LogID
 	// Epoch, if set, is the epoch that the caller last saw, so that a recovery
-	// forced since then is reported as an EpochError. Without it, a read that starts
-	// past a position that any recovery has given out again gets that error.
+	// forced since then is reported as an EpochError. Without it, that error comes to a write
+	// on a log that has ever been recovered, and to a read that starts past a position that any
+	// recovery has given out again.
 	Epoch uint64
 
 	// Timeout is how long one validator gets to answer or to send more of its answer, how long a read goes on
@@ -76,6 +77,8 @@ type Client struct {
 	info     api.Info  // zero until a validator of the log has answered
 	accepted uint64    // the epoch that the caller knows of
 	newest   uint64    // the highest epoch seen
+	// named is whether the caller has given an epoch, in the Config or to AcceptEpoch.
+	named bool
 	// readers is the epoch of the positions that reads give with none. It follows accepted,
 	// but not past a recovery of which only other calls have been told; see AcceptEpoch.
 	readers uint64
@@ -100,7 +103,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		timeout: cmp.Or(cfg.Timeout, DefaultTimeout), log: cfg.LogID,
-		accepted: cfg.Epoch, newest: cfg.Epoch, readers: cmp.Or(cfg.Epoch, firstEpoch),
+		accepted: cfg.Epoch, newest: cfg.Epoch, named: cfg.Epoch != 0, readers: cmp.Or(cfg.Epoch, firstEpoch),
 	}
 	rules := ringRules{timeout: c.timeout, onFailure: cfg.OnFailure, naming: c.naming}
 	c.data, c.control = newRing(data, rules), newRing(control, rules)

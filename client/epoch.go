@@ -38,6 +38,7 @@ func (c *Client) AcceptEpoch(epoch uint64) {
 	defer c.mu.Unlock()
 	c.accepted = max(c.accepted, epoch)
 	c.newest = max(c.newest, epoch)
+	c.named = c.named || epoch != 0
 	if c.toldReaders >= epoch || c.toldOthers < epoch {
 		c.readers = max(c.readers, epoch)
 	}
@@ -119,6 +120,17 @@ func (c *Client) newestEpoch() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.newest
+}
+
+// checkWriter stops a writer that has never said which epoch it knows, if the log has had a
+// recovery. That may have lost what the program wrote before it last started.
+func (c *Client) checkWriter() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.named || len(c.info.Recoveries) == 0 {
+		return nil
+	}
+	return &EpochError{Known: firstEpoch, Now: c.info.Epoch}
 }
 
 // reading is the epochs of one read or tail, which it fixes when it begins.

@@ -192,6 +192,9 @@ func (g *Gateway) awaitLogID(ctx context.Context, call uint64, waiting []outgoin
 // knew none when the call began. If it cannot, it tells the entries why.
 func (g *Gateway) logID(ctx context.Context, call uint64, waiting []outgoing) (api.LogID, uint64, error) {
 	info, err := g.client.identity(ctx, call)
+	if err == nil {
+		err = g.client.checkWriter()
+	}
 	if err == nil && info.Signatures != g.key.Scheme {
 		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.key.Scheme)
 	}

@@ -67,6 +67,9 @@ func (k Key) Format(f fmt.State, _ rune) {
 	fmt.Fprintf(f, "key %d of gateway %q", max(k.Version, 1), k.Gateway)
 }
 
+// MarshalText keeps the secret out of JSON, such as a log's. To store a key, use SaveKey.
+func (k Key) MarshalText() ([]byte, error) { return fmt.Append(nil, k), nil }
+
 // SaveKey writes a key to a new file that only its owner can read. It never
 // overwrites one. An Ed25519 key is PKCS#8 in PEM. The gateway's name and the
 // key's version stand above it, where other PEM readers ignore them.

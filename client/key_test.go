@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,6 +79,11 @@ func TestPrintingAKeyShowsNoSecret(t *testing.T) {
 		if got, want := fmt.Sprintf(verb+", "+verb, testKey, gateway), `key 1 of gateway "shop", gateway "shop"`; got != want {
 			t.Errorf("%s prints %s", verb, got)
 		}
+	}
+	var logged strings.Builder
+	slog.New(slog.NewJSONHandler(&logged, nil)).Info("starting", "key", testKey, "settings", struct{ Key client.Key }{testKey})
+	if !strings.HasSuffix(logged.String(), `"key":"key 1 of gateway \"shop\"","settings":{"Key":"key 1 of gateway \"shop\""}}`+"\n") {
+		t.Errorf("a log in JSON has %s", &logged)
 	}
 }
 

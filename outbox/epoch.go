@@ -27,6 +27,7 @@ func (s *sender) followEpoch(ctx context.Context) error {
 			continue
 		}
 		held, epoch := s.store.summary(), s.client.Epoch()
+		s.client.AcceptEpoch(epoch) // the store has the one to compare it with
 		switch {
 		case err != nil:
 			return err

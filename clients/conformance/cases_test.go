@@ -53,6 +53,7 @@ var cases = []struct {
 	{name: "a new epoch stops the client", run: newEpoch},
 	{name: "a write sent again after a recovery is really sent", cluster: single, run: resendAfterRecovery},
 	{name: "a reader that resumes after a recovery is stopped", cluster: single, run: readerAfterRecovery},
+	{name: "a writer with no epoch hears of any recovery", cluster: single, run: writerWithNoEpoch},
 	{name: "a running write keeps its epoch", cluster: single, run: runningWriteKeepsItsEpoch},
 	{name: "a running tail keeps its epoch", cluster: single, run: runningTailKeepsItsEpoch},
 	{name: "an ordered call keeps the epoch of the one before", cluster: single, run: orderKeepsItsEpoch},

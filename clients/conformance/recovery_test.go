@@ -49,7 +49,7 @@ func resendThrough(f *fixture, way request) {
 	s := f.open(way)
 	lost := s.write(transfers(2)...)
 	forceRecovery()
-	others := f.open(request{}).write(transfers(3)...)
+	others := f.newcomer().write(transfers(3)...)
 
 	// Nothing has told this client of the recovery, so it has to ask.
 	rise := s.want(epochRose, request{Op: opWrite, Entries: lost[:1]})
@@ -70,7 +70,7 @@ func readerAfterRecovery(f *fixture) {
 	forceRecovery := f.saveLog()
 	f.open(request{}).write(transfers(13)...)
 	forceRecovery()
-	entries = append(entries, f.open(request{}).write(transfers(20)...)...)
+	entries = append(entries, f.newcomer().write(transfers(20)...)...)
 
 	for _, op := range []op{opRead, opTail} {
 		for _, epoch := range []uint64{0, 1} {
@@ -91,6 +91,21 @@ func readerAfterRecovery(f *fixture) {
 		s.want(epochRose, request{Op: op, From: 19, Limit: 1})
 	}
 	f.wantLog(entries)
+}
+
+func writerWithNoEpoch(f *fixture) {
+	forceRecovery := f.saveLog()
+	lost := f.open(request{}).write(transfers(1)...)
+	forceRecovery()
+
+	restarted := f.open(request{})
+	var rise response
+	for _, op := range []op{opWrite, opTryWrite, opWriteOrdered} {
+		rise = restarted.want(epochRose, request{Op: op, Entries: transfers(1)})
+		f.wantResult(rise.Entries[0], api.Refused, client.Paused)
+	}
+	restarted.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
+	f.wantLog(restarted.write(lost...))
 }
 
 func suppliedID(f *fixture) {

@@ -18,6 +18,9 @@ func (f *fixture) epoch() uint64 {
 	return f.open(request{}).want(none, request{Op: opRead}).Epoch
 }
 
+// newcomer is a client with no past, and so writes in any epoch.
+func (f *fixture) newcomer() session { return f.open(request{Epoch: f.epoch()}) }
+
 // shutter lets no answer through a tap while it is set.
 type shutter struct{ atomic.Bool }
 
@@ -61,7 +64,7 @@ func runningTailKeepsItsEpoch(f *fixture) {
 	f.await("the tail has begun", tap.tailing)
 	shut.Store(true)
 	forceRecovery()
-	f.open(request{}).write(transfers(5)...)
+	f.newcomer().write(transfers(5)...)
 	s.want(none, request{Op: opAcceptEpoch, Epoch: f.epoch()})
 	shut.Store(false)
 
@@ -88,7 +91,7 @@ func namedEpochIsKept(f *fixture) {
 	s := f.open(request{})
 	page := s.want(none, request{Op: opRead})
 	forceRecovery()
-	f.open(request{}).write(transfers(5)...)
+	f.newcomer().write(transfers(5)...)
 	now := f.epoch()
 
 	for _, accepted := range []uint64{page.Epoch, now} {
@@ -107,7 +110,7 @@ func othersLeaveTheGuardOn(f *fixture) {
 	writer := f.open(request{})
 	writer.write(transfers(2)...)
 	forceRecovery()
-	f.open(request{}).write(transfers(5)...)
+	f.newcomer().write(transfers(5)...)
 
 	for _, op := range []op{opRead, opTail} {
 		for _, other := range []request{{Op: opRead}, {Op: opRead, Gateway: gatewayName}, {Op: opTail, Limit: 5}} {

@@ -114,6 +114,7 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 			return err
 		}
 		job.Log = info.LogID
+		c.AcceptEpoch(info.Epoch) // a run keeps no positions, and its rerun sends every line again
 		return use()
 	})
 }

@@ -149,11 +149,21 @@ func keyAt(position int) client.Key {
 	return client.Key{Gateway: "shop", Version: 2, Secret: [api.KeyBytes]byte{2}}
 }
 
+// gatewayOf writes in the log's present epoch, whatever recoveries a sample has had.
+func gatewayOf(t *testing.T, c *client.Client, key client.Key) *client.Gateway {
+	t.Helper()
+	if info, err := c.Identity(t.Context()); err == nil { // otherwise the write will say why
+		c.AcceptEpoch(info.Epoch)
+	}
+	g, err := c.Gateway(key)
+	must(t, err)
+	return g
+}
+
 // commit sends the writes that belong at some positions, and checks that they are there.
 func commit(t *testing.T, c *client.Client, first, last int) (entries []*client.Entry) {
 	t.Helper()
-	g, err := c.Gateway(keyAt(first))
-	must(t, err)
+	g := gatewayOf(t, c, keyAt(first))
 	for position := first; position <= last; position++ {
 		entries = append(entries, entryAt(position))
 	}

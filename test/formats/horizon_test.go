@@ -20,8 +20,7 @@ import (
 // resend sends the write for a position. All but every tenth have a UUIDv7.
 func resend(t *testing.T, c *client.Client, position int) api.Result {
 	t.Helper()
-	g, err := c.Gateway(keyAt(1))
-	must(t, err)
+	g := gatewayOf(t, c, keyAt(1))
 	e := entryAt(position)
 	if position%10 != 0 {
 		binary.BigEndian.PutUint64(e.ID[:], uint64(1_700_000_000_000+position)<<16|7<<12)

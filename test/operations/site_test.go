@@ -85,7 +85,11 @@ func (s *site) client(nodes ...int) *client.Client { return s.connect(s.config(n
 
 func (s *site) gateway(key client.Key, nodes ...int) *client.Gateway {
 	s.t.Helper()
-	g, err := s.client(nodes...).Gateway(key)
+	c := s.client(nodes...)
+	if info, err := c.Info(s.context()); err == nil { // some tests begin with the validators down
+		c.AcceptEpoch(info.Epoch)
+	}
+	g, err := c.Gateway(key)
 	s.must(err)
 	return g
 }

@@ -28,7 +28,8 @@ export interface Config {
   logId?: string;
   /**
    * The epoch that the caller last saw, so that a recovery forced since then is an EpochError.
-   * Without it, a read that starts past a position that any recovery has given out again gets that error.
+   * Without it, that error comes to a write on a log that has ever been recovered, and to a read
+   * that starts past a position that any recovery has given out again.
    */
   epoch?: number;
   /**

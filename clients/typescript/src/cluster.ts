@@ -32,6 +32,7 @@ export class Cluster {
   #info: Info | undefined;
   #accepted: number; // the epoch that the caller knows of
   #newest: number; // the highest epoch seen
+  #named: boolean; // whether the caller has given an epoch, in the Config or to acceptEpoch
   // The epoch of the positions that reads give with none. It follows #accepted, but not past a recovery of which only others have been told.
   #readers: number;
   readonly #told: Record<Caller, number> = { reader: 0, other: 0 };
@@ -44,6 +45,7 @@ export class Cluster {
     this.#bulk = ring.fanOut();
     this.#logId = logId;
     this.#accepted = this.#newest = epoch;
+    this.#named = epoch !== 0;
     this.#readers = epoch || FIRST_EPOCH;
   }
 
@@ -66,6 +68,7 @@ export class Cluster {
   }
 
   acceptEpoch(epoch: number): void {
+    this.#named ||= epoch !== 0;
     if (this.#told.reader >= epoch || this.#told.other < epoch) this.#readers = Math.max(this.#readers, epoch);
     this.#accepted = Math.max(this.#accepted, epoch);
     this.#newest = Math.max(this.#newest, epoch);
@@ -150,6 +153,14 @@ export class Cluster {
   checkStart({ epoch, since }: Reading, from: number): void {
     const info = this.#info!;
     if (since < epoch && from - 1 > keptSince(info, since)) throw new EpochError(since, info.epoch);
+  }
+
+  /**
+   * Stops a writer that has never said which epoch it knows, if the log has had a
+   * recovery. That may have lost what the program wrote before it last started.
+   */
+  checkWriter(): void {
+    if (!this.#named && this.#info?.recoveries.length) throw new EpochError(FIRST_EPOCH, this.#info.epoch);
   }
 
   /** See Client.keptThrough. */

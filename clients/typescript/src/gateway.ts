@@ -209,6 +209,7 @@ export class Gateway {
     const { cluster, key } = this.#sender;
     try {
       const { logId, epoch, signatures } = await cluster.identity(target.epoch, signal);
+      cluster.checkWriter();
       Object.assign(target, { logId, epoch: target.epoch || epoch });
       if (signatures === key.scheme) return;
       const message = `the log takes ${signatures} signatures, and this key makes ${key.scheme} ones`;
