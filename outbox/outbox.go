@@ -154,6 +154,9 @@ func (o *Outbox) closeStore() error {
 	return cmp.Or(err, o.folder.watched.Close())
 }
 
+// Format keeps the key's secret out of anything that prints an Outbox.
+func (o *Outbox) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "outbox %q", o.cfg.Dir) }
+
 // Close stops sending and unlocks the folder. It returns the error with which the
 // store failed, if it did. Nothing is lost if a program ends without it.
 func (o *Outbox) Close() error { return o.close() }

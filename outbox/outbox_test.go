@@ -502,3 +502,10 @@ func TestAPutThatComesAfterItsCancellingIsRefused(t *testing.T) {
 	s.commit("other")
 	s.wantLog("other")
 }
+
+func TestPrintingAnOutboxShowsNoSecret(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	if printed := fmt.Sprintf("%+v", s.Outbox); strings.Contains(printed, fmt.Sprint(s.cfg.Key.Secret)) {
+		t.Error("it prints as ", printed)
+	}
+}

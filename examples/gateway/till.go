@@ -32,12 +32,14 @@ func tillHandler(box *outbox.Outbox) http.Handler {
 		}
 		t.Reference = r.PathValue("reference")
 		payload, _ := json.Marshal(t) // the same bytes for the same transfer, however the till spaced it
-		switch _, err := box.Put(t.Reference, payload); {
+		switch held, err := box.Put(t.Reference, payload); {
+		case held.State == outbox.TooOld && err == nil:
+			http.Error(w, "this transfer will not be sent again, and only the log's backup can show whether it was paid", http.StatusGone)
 		case err == nil:
 			w.WriteHeader(http.StatusAccepted)
 		case client.HasReason(err, api.Malformed):
 			http.Error(w, err.Error(), http.StatusBadRequest)
-		case client.HasReason(err, api.Conflict):
+		case client.HasReason(err, api.Conflict), client.HasReason(err, outbox.WasCancelled):
 			http.Error(w, err.Error(), http.StatusConflict)
 		default: // full, or stopped
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
