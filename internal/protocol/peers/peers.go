@@ -69,11 +69,12 @@ type Table struct {
 	// Superseded is set when a peer is in a later epoch of the same log.
 	Superseded bool
 
-	host    host.Host
-	counter func() uint64
-	origin  time.Time // of the clock in pulses
-	linked  []*Peer   // by name
-	roster  *wire.Roster
+	host      host.Host
+	addresses addresses
+	counter   func() uint64
+	origin    time.Time // of the clock in pulses
+	linked    []*Peer   // by name
+	roster    *wire.Roster
 	// rosterFrom is the last pulse that brought a newer roster.
 	rosterFrom *wire.Pulse
 	timeout    time.Duration
@@ -82,7 +83,7 @@ type Table struct {
 // New starts linking to the seeds. counter returns the durable counter.
 func New(now time.Time, self Self, h host.Host, seeds map[string]string, counter func() uint64) *Table {
 	h.SetPeers(seeds)
-	return &Table{Self: self, host: h, counter: counter, origin: now, timeout: leastTimeout}
+	return &Table{Self: self, host: h, counter: counter, origin: now, timeout: leastTimeout, addresses: addresses{configured: seeds}}
 }
 
 // Roster is the newest known, which may be a peer's. It is nil before founding.
@@ -108,11 +109,7 @@ func (t *Table) Learn(roster *wire.Roster) {
 		return
 	}
 	t.roster = roster
-	addresses := map[string]string{}
-	for _, m := range roster.Members {
-		addresses[m.Name] = m.Address
-	}
-	t.host.SetPeers(addresses)
+	t.dial()
 }
 
 // SetLog records the log that this validator now belongs to.
@@ -336,7 +333,7 @@ func (t *Table) Dismiss(now time.Time, p *Peer) {
 	t.Pulse(now, p, &wire.Pulse{})
 }
 
-// Tend drops dead links and fits the timeout to the round trips.
+// Tend drops dead links, seeks those that are missing, and fits the timeout to the round trips.
 func (t *Table) Tend(now time.Time) {
 	for _, p := range t.linked {
 		if max(now.Sub(p.heard[wire.Control]), now.Sub(p.heard[wire.Bulk])) > deadLinkTimeouts*t.timeout {
@@ -345,6 +342,7 @@ func (t *Table) Tend(now time.Time) {
 			t.host.Drop(p.Name)
 		}
 	}
+	t.takeTurnsAtAddresses(now)
 	var trips []time.Duration
 	for _, p := range t.Voters(now) {
 		trips = append(trips, p.RoundTrip)
