@@ -70,3 +70,21 @@ func TestARemovedValidatorIsToldOnlyThatUntilItIsAddedAgain(t *testing.T) {
 		w.write(other, 1)
 	})
 }
+
+// The voter that is away would go on ignoring that name, though it might need its vote.
+func TestARemovedNameIsNotAddedAgainWhileAVoterIsAway(t *testing.T) {
+	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+		removed, away := followers[0], followers[1]
+		w.remove(removed)
+		w.separate([]*machine{away}, w.now+2*time.Second)
+		for _, want := range []api.Reason{api.Rejected, ""} {
+			got := api.TimedOut
+			w.pass(1500 * ms)
+			add := w.newCommand(&api.Command{AddValidator: &api.AddValidator{Name: removed.name, Address: removed.address()}})
+			w.try(leader.process, add, func(_ api.CommandResult, err error) { got = api.ReasonOf(err) })
+			if w.pass(time.Second); got != want {
+				w.failf("the addition got %q, want %q", got, want)
+			}
+		}
+	})
+}

@@ -41,13 +41,37 @@ func (l *Leader) answerQuestions(now time.Time) {
 		case q.previews():
 			l.answer(q.command, l.options.PreviewRetention(q.decoded.PreviewRetention), nil)
 		case q.stored.GetGuard().GetTicket() == nil:
-			l.refuse(q.command, l.issueTicket())
+			l.refuse(q.command, l.ticketFor(now, q.decoded))
 		default:
 			result, err := l.onMove(now, q.command)
 			l.answer(q.command, result, err)
 		}
 		return true
 	})
+}
+
+// ticketFor issues a ticket, or rejects the command. With no ticket, no copy of it can take effect later.
+func (l *Leader) ticketFor(now time.Time, c *api.Command) error {
+	if c != nil && c.AddValidator != nil {
+		if err := l.view(now).checkReturn(c.AddValidator.Name); err != nil {
+			return err
+		}
+	}
+	return l.issueTicket()
+}
+
+// checkReturn lets a removed name be used again only while every voter can hear of that.
+// One that missed it would go on ignoring the name, even if it needed that vote.
+func (v *View) checkReturn(name string) error {
+	if !slices.Contains(v.Cluster.Removed, name) {
+		return nil
+	}
+	for _, m := range v.Cluster.Roster.Members {
+		if p := v.peer(m.Name); m.Voter != 0 && m.Name != v.Name && (p == nil || !p.Current) {
+			return api.Errorf(api.Rejected, "%s was once removed, and %s is not current, so it would go on ignoring that name: bring it back first, or use a new name", name, m.Name)
+		}
+	}
+	return nil
 }
 
 func (c *command) previews() bool { return c.decoded != nil && c.decoded.PreviewRetention != nil }
