@@ -12,7 +12,7 @@ The state went only by sessions and credit. A disk was blamed only if its valida
 
 ## Fix
 
-Each validator notes how long the leader has held entries while no member has applied a new one. Past the 5 s for which a write waits, that is `flow.stalled_s` in the status. `weir status` then exits with 3, and the status page says so. A full disk, or one whose sync has taken over 2.5 s, is named whether or not its validator is behind.
+Each validator notes how long the leader has held entries while no member has applied a new one. Past the 5 s for which a write waits, that is `flow.stalled_s` in the status. `weir status` then exits with 3, and the status page says so. A full disk, or one whose sync has taken over 5 s, is named whether or not its validator is behind.
 
 ## Test
 

@@ -4,10 +4,15 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
-// hungDisk is a longer sync than any on which a cluster is expected to work.
-const hungDisk = 2500 * time.Millisecond
+const (
+	// hungDisk is a delay at which no write can be answered in time.
+	hungDisk = ingress.WriteTimeout
+	// longestSyncWait keeps a shutdown within the 30 s that the systemd unit gives it.
+	longestSyncWait = 3 * time.Second
+)
 
 // Shutdown begins a graceful stop: the validator takes no new writes, and hands
 // over if it leads.
@@ -30,13 +35,11 @@ func (n *Node) Drained() bool {
 
 // longestDrain allows for a handover to any voter, which takes several round trips and syncs in a row.
 func (n *Node) longestDrain(now time.Time) time.Duration {
-	var roundTrip time.Duration
+	var roundTrip, sync time.Duration
 	for _, p := range n.peers.Voters(now) {
-		roundTrip = max(roundTrip, p.RoundTrip)
+		if roundTrip = max(roundTrip, p.RoundTrip); p.SyncDelay() <= hungDisk {
+			sync = max(sync, p.SyncDelay())
+		}
 	}
-	sync := n.peers.MedianSyncDelay(now, n.writer.Delay())
-	if sync > hungDisk {
-		sync = 0 // waiting would not help
-	}
-	return 5*n.peers.Timeout() + 4*roundTrip + 6*sync
+	return 5*n.peers.Timeout() + 4*roundTrip + 6*min(sync, longestSyncWait)
 }

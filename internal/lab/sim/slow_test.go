@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func (w *world) slowSyncs(sync time.Duration) {
+	w.plan.syncDelay = sync
+	w.offerFor(2*slowCapacity, 8*time.Second)
+}
+
+func TestOnSlowDisksAStoppingLeaderWaitsForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	schedule(t, 3, func(w *world, _ *machine, _ []*machine) {
+		w.slowSyncs(700 * ms)
+		leader := w.leader()
+		old := leader.process
+		old.onLoop(old.node.Shutdown)
+		w.offerUntil(slowCapacity, without(w.machines, leader), func() bool { return leader.process != old })
+		if w.leader() == nil {
+			w.failf("it stopped before another led")
+		}
+		w.plan.syncDelay = 10 * ms
+	}, slowDisks, func(p *plan) { p.segmentBytes = 64 << 20 }) // a new file takes so many syncs that the disk would count as hung
+}
+
+func TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt(t *testing.T) {
+	t.Parallel()
+	schedule(t, 3, func(w *world, _ *machine, _ []*machine) {
+		w.slowSyncs(600 * ms)
+		leader := w.leader()
+		leader.drive.hungUntil = never
+		w.offerUntil(2*slowCapacity, w.machines, func() bool { return w.leader() != nil && w.leader() != leader })
+		if attempts := w.report.Reached["handing over: its disk is stalled"]; attempts != 1 {
+			w.failf("it took %d attempts", attempts)
+		}
+		w.plan.syncDelay = 10 * ms
+	}, slowDisks)
+}

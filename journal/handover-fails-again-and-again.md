@@ -1,0 +1,27 @@
+# On slow disks, a leader whose disk hung failed to hand over
+
+Found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+With syncs of 600 ms in a rush, a leader whose disk hung tried to hand over every 3 s, and still led after 40 s.
+
+## Cause
+
+Raft gives a successor one election timeout to store the log, and flow control keeps more than that waiting at such disks.
+
+## Fix
+
+This is only partly fixed. Every handover now waits for four of the successor's syncs and round trips, so the first attempt succeeds. It still took 12 s, where 5 s are promised. In the simulation, 7 s of that pass before the leader blames its own disk, since that must be four times slower than the median.
+
+## Test
+
+`TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt`, in the simulation, which failed without the fix. `test/known` still shows the 12 s.
+
+## What else was weighed
+
+A lower factor was not tried. It would risk elections whenever all the disks are slow.
+
+## Cost
+
+No writes are taken while the successor catches up.
