@@ -12,11 +12,11 @@ The signal kills the export, which closes the pipe. It reaches the command's con
 
 ## Fix
 
-A run that read a pipe counts as finished only if no signal has come by 0.1 s after the pipe's end. That also covers a supervisor that signals the two processes one after the other.
+A run that read a pipe counts as finished only if no signal has come by 0.1 s after the pipe's end. That also covers a supervisor that signals the two processes one after the other. With `--format whole` the wait comes before the payload is sent, since the signal may have cut that short.
 
 ## Test
 
-`TestASignalThatIsSeenAfterThePipesEndKeepsTheRun`.
+`TestASignalThatIsSeenAfterThePipesEndKeepsTheRun` and `TestAWholePayloadThatASignalCutShortIsNotSent`.
 
 ## What else was weighed or tried
 

@@ -127,6 +127,20 @@ func TestASignalThatIsSeenAfterThePipesEndKeepsTheRun(t *testing.T) {
 	})
 }
 
+func TestAWholePayloadThatASignalCutShortIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t)
+		ctx, interrupt := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond, interrupt)
+		job := d.job(&trickle{lines: []string{"the first half"}, each: 1})
+		job.Format, job.SignalWait = Whole, 2*time.Millisecond
+		if err := job.Run(ctx, io.Discard, false); !errors.Is(err, context.Canceled) {
+			t.Fatalf("the job ended with %v", err)
+		}
+		d.wantEachOnce()
+	})
+}
+
 // livePipe is a run that is going, for a test in a synctest bubble.
 type livePipe struct {
 	job   *Job

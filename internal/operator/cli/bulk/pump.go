@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -111,6 +112,10 @@ func (j *Job) read(ctx context.Context, chunks chan<- *chunk) {
 		return j.Input.Read(p)
 	})
 	for next, err := range j.Format.items(input, j.file == nil) {
+		if j.file == nil && j.Format == Whole { // no line break shows that it is complete
+			j.inputEnded = time.Now()
+			pause.For(ctx, j.SignalWait)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -125,7 +130,7 @@ func (j *Job) read(ctx context.Context, chunks chan<- *chunk) {
 		}
 	}
 	if flush(); ctx.Err() == nil {
-		j.inputEnded = time.Now()
+		j.inputEnded = cmp.Or(j.inputEnded, time.Now())
 		close(chunks)
 	}
 }
