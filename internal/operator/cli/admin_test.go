@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/ports"
@@ -92,6 +94,16 @@ func TestFoundingASecuredCluster(t *testing.T) {
 	u.ok("gateway", "add", "shop", strings.TrimSpace(u.ok("gateway", "keygen", "shop")))
 	u.prints("position 1", "write", "--key", "shop.key", "over HTTPS")
 	u.prints("position 2", "write", "--key", "shop.key", "--grpc", "over gRPC with TLS")
+}
+
+// The validator's disk did not mount, or its peers have yet to reach it.
+func TestNoSecondLogIsFoundedWhileTheProfileNamesOne(t *testing.T) {
+	u := newUser(t).with("WEIR_PROFILE=weir-cluster/profile.yaml")
+	u.ok("init", "oak="+ports.Address(freePorts(t)))
+	u.must(config.PinProfile(filepath.Join(u.dir, "weir-cluster", "profile.yaml"), api.LogID{1}))
+	u.start(u.command("serve", "--config", "weir-cluster/oak/weir.yaml"))
+	u.fails(cli.ExitUsage, "no validator holds it", "found")
+	u.eventually("NOT FOUNDED", "status")
 }
 
 func TestAGatewaysKeysThroughItsLife(t *testing.T) {

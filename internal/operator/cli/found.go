@@ -43,7 +43,6 @@ func Found(ctx context.Context, cfg client.Config, settings api.Found, progress 
 	if err := poll(func() error { return sendFound(ctx, cfg, settings) }); err != nil {
 		return api.Info{}, err
 	}
-	cfg.LogID = api.LogID{} // if the profile named one, the founder either held it or was empty
 	var info api.Info
 	err := poll(func() (err error) {
 		info, err = allReady(ctx, cfg)
@@ -55,16 +54,22 @@ func Found(ctx context.Context, cfg client.Config, settings api.Found, progress 
 	return info, nil
 }
 
-// sendFound sends the command to the validator whose name sorts first.
+// sendFound sends the command to a validator that holds a log, where it changes nothing. Only
+// if nothing speaks of a log does it go to the one whose name sorts first, which founds one.
 func sendFound(ctx context.Context, cfg client.Config, settings api.Found) error {
 	var first Answer[api.Info]
 	for _, answer := range Survey(ctx, cfg, (*client.Client).Info) {
 		if answer.Err != nil {
 			return answer.Err
 		}
-		if first.Endpoint == "" || answer.Value.Validator < first.Value.Validator {
+		holds, firstHolds := answer.Value.LogID != api.LogID{}, first.Value.LogID != api.LogID{}
+		if first.Endpoint == "" || !firstHolds && (holds || answer.Value.Validator < first.Value.Validator) {
 			first = answer
 		}
+	}
+	if cfg.LogID != (api.LogID{}) && first.Value.LogID == (api.LogID{}) {
+		return Usagef("the profile names log %s, and no validator holds it; look for their data folders, or restore a backup. "+
+			"To found another log in its place, take log_id out of the profile", cfg.LogID)
 	}
 	// A validator with no log cannot call a token wrong, since a log that it has
 	// yet to join might know it. Its status needs nothing but the token.
