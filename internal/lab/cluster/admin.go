@@ -106,6 +106,12 @@ func (c *Cluster) WaitReady(ctx context.Context, nodes ...int) error {
 	for _, i := range nodes {
 		err := c.retry(ctx, "wait for "+c.Name(i), func(ctx context.Context) error {
 			status, err := c.Status(ctx, i)
+			if err == nil && status.Phase == api.PhaseRemoved {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				c.nodes[i].removed = true // by an operator, in an earlier run
+				return nil
+			}
 			if err == nil && !status.Ready {
 				return fmt.Errorf("it is not ready in phase %s: %s", status.Phase, status.Waiting)
 			}

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
@@ -98,7 +99,18 @@ func TestWritesSurviveAKillAndASecondRun(t *testing.T) {
 	if output := weir("read"); !strings.Contains(output, "hello") || !strings.Contains(output, "again") {
 		t.Errorf("read: %s", output)
 	}
+	weir("validator", "remove", "v3")
+	for deadline := time.Now().Add(time.Minute); strings.Contains(weir("validator", "list"), "v3") && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+	}
 	if err := second.stop(); err != nil {
+		t.Fatal(err)
+	}
+
+	third := begin(t, o)
+	third.until("Ctrl-C")
+	weir("write", "without v3")
+	if err := third.stop(); err != nil {
 		t.Fatal(err)
 	}
 

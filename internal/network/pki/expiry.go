@@ -25,6 +25,9 @@ func Expiries(v *config.Validator) map[string]time.Time {
 		return pair.value.Leaf.NotAfter
 	}
 	expiries := map[string]time.Time{"peer": expiry(v.PeerTLS.Cert, v.PeerTLS.Key)}
+	if _, err := PeerConfig(v.Name, v.PeerTLS); err != nil && time.Now().Before(expiries["peer"]) {
+		expiries["peer"] = time.Time{}
+	}
 	if v.ClientTLS.Cert != "" {
 		expiries["client"] = expiry(v.ClientTLS.Cert, v.ClientTLS.Key)
 	}

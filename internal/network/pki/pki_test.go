@@ -93,3 +93,17 @@ func TestOnlyACertificateNearItsEndIsWarnedOf(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesThatWouldFailAStartHaveNoExpiry(t *testing.T) {
+	ca, other := must(NewAuthority()), must(NewAuthority())
+	good := must(ca.IssuePeer("v1", time.Hour))
+	for name, v := range map[string]*config.Validator{
+		"another's pair": validator(t, ca.Cert, must(ca.IssuePeer("v2", time.Hour))),
+		"another CA":     validator(t, other.Cert, good),
+		"a cut bundle":   validator(t, ca.Cert[:100], good),
+	} {
+		if expires := Expiries(v)["peer"]; !expires.IsZero() {
+			t.Errorf("with %s, it expires at %v", name, expires)
+		}
+	}
+}

@@ -1,15 +1,18 @@
 package layout
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/pki"
 )
 
@@ -128,20 +131,25 @@ func (f *Folder) Renew(names []string, life time.Duration) ([]Member, error) {
 	return members, f.writeBrowserCA()
 }
 
+// ErrReplacing means that AddCA made no CA, so a key that has leaked is still the newest.
+var ErrReplacing = errors.New("no new CA was made, because a replacement is under way; install the bundles, and finish it with " +
+	"`weir certs renew` and `weir certs drop-old-ca`. If this folder has leaked since it began, then replace the CA once more")
+
 // AddCA puts a new CA into every bundle, and signs with it from now on. While an
-// earlier one is still trusted it adds no third.
+// earlier one is still trusted it only writes the bundles again, and returns ErrReplacing.
 func (f *Folder) AddCA() error {
-	if len(f.state.Authorities) == 1 {
-		ca, err := f.newest().successor()
-		if err != nil {
-			return err
-		}
-		f.state.Authorities = append(f.state.Authorities, ca)
-		if err := f.save(); err != nil {
-			return err
-		}
+	if len(f.state.Authorities) > 1 {
+		return cmp.Or(f.writeBundles(writeFile), ErrReplacing)
 	}
-	return f.writeBundles()
+	ca, err := f.newest().successor()
+	if err != nil {
+		return err
+	}
+	f.state.Authorities = append(f.state.Authorities, ca)
+	if err := f.save(); err != nil {
+		return err
+	}
+	return f.writeBundles(writeFile)
 }
 
 // DropOldCA leaves only the newest CA in every bundle, once it has signed every certificate.
@@ -159,7 +167,7 @@ func (f *Folder) DropOldCA() error {
 	if err := f.save(); err != nil {
 		return err
 	}
-	return f.writeBundles()
+	return f.writeBundles(writeFile)
 }
 
 // ClientsNeedNewBundle reports whether a CA is being replaced that could not
@@ -205,6 +213,13 @@ func (f *Folder) hosts(members ...Member) []string {
 	hosts := append([]string{pki.ServerName, "localhost", "127.0.0.1", "::1"}, f.state.Plan.AlsoHosts...)
 	for _, m := range members {
 		hosts = append(hosts, m.Host)
+		// A validator that has moved names its new host in its own file, which may have left this folder.
+		var moved config.Validator
+		if config.DecodeYAML(f.ConfigPath(m.Name), &moved) == nil {
+			if host, _, err := net.SplitHostPort(moved.Peers[m.Name]); err == nil && checkHost(host) == nil {
+				hosts = append(hosts, host)
+			}
+		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(hosts)))
 }
@@ -233,15 +248,15 @@ func (f *Folder) writeBrowserCA() error {
 	return writeFile(filepath.Join(f.dir, browserCAFile), cert)
 }
 
-func (f *Folder) writeBundles() error {
+func (f *Folder) writeBundles(write func(path string, contents []byte) error) error {
 	var bundle []byte
 	for _, ca := range f.state.Authorities {
 		bundle = append(bundle, ca.Cert...)
 	}
 	for _, m := range f.Members() {
-		if err := writeFile(filepath.Join(f.ValidatorDir(m.Name), bundleFile), bundle); err != nil {
+		if err := write(filepath.Join(f.ValidatorDir(m.Name), bundleFile), bundle); err != nil {
 			return err
 		}
 	}
-	return writeFile(filepath.Join(f.dir, bundleFile), bundle)
+	return write(filepath.Join(f.dir, bundleFile), bundle)
 }

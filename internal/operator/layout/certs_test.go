@@ -76,3 +76,27 @@ func TestEndorsementsStayWithinWhatClientsFollow(t *testing.T) {
 		t.Errorf("a client port shows %d endorsements, which is over five, or nginx.conf lacks %q", shown, setting)
 	}
 }
+
+func TestLayingOutAgainKeepsTheOperatorsBundles(t *testing.T) {
+	f := must(Create(t.TempDir(), threeHosts()))
+	bundles := []string{filepath.Join(f.dir, bundleFile), filepath.Join(f.ValidatorDir("v1"), bundleFile)}
+	for _, path := range bundles {
+		check(t, os.WriteFile(path, []byte("another CA"), 0o600))
+	}
+	must(Create(f.dir, threeHosts()))
+	check(t, f.Add(must(ParseMembers([]string{"v4=d.example"}, f.Members()))...))
+	for _, path := range bundles {
+		if got := string(must(os.ReadFile(path))); got != "another CA" {
+			t.Errorf("%s now holds %.30q", path, got)
+		}
+	}
+}
+
+func TestARenewalCoversTheHostThatAValidatorHasMovedTo(t *testing.T) {
+	f := must(Create(t.TempDir(), threeHosts()))
+	moved := f.Config(f.Members()[0])
+	moved.Peers[moved.Name] = "new.example:7403"
+	check(t, f.WriteConfig(moved))
+	must(f.Renew([]string{moved.Name}, time.Hour))
+	check(t, must(clientPair.load(f.ValidatorDir(moved.Name))).VerifyHostname("new.example"))
+}

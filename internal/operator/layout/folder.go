@@ -218,7 +218,7 @@ func (f *Folder) WriteConfig(v config.Validator) error {
 
 // complete writes whatever is missing, and leaves the operator's edits alone.
 func (f *Folder) complete() error {
-	if err := f.writeBundles(); err != nil {
+	if err := f.writeBundles(writeIfMissing); err != nil {
 		return err
 	}
 	for _, m := range f.Members() {
@@ -279,6 +279,13 @@ func (f *Folder) save() error {
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func writeIfMissing(path string, contents []byte) error {
+	if exists(path) {
+		return nil
+	}
+	return writeFile(path, contents)
 }
 
 // writeFile replaces path at once with a private file, unless it already holds contents.

@@ -210,7 +210,8 @@ func TestCARotatesWithNoRestartAndNoOutage(t *testing.T) {
 			}
 		}
 	}
-	check(t, cmp.Or(f.AddCA(), f.AddCA()))
+	check(t, f.AddCA())
+	expectError(t, f.AddCA(), "no new CA was made")
 	if got := len(f.state.Authorities); got != 2 {
 		t.Fatalf("%d CAs after repeating the step", got)
 	}
