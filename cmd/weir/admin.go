@@ -72,14 +72,6 @@ func (a *admin) settings(cmd *cobra.Command) (*cli.Overview, error) {
 	return overview, err
 }
 
-func (a *admin) currentSettings(cmd *cobra.Command) (*cli.Overview, error) {
-	cfg, err := a.connection.Config()
-	if err != nil {
-		return nil, err
-	}
-	return cli.GatherCurrentOverview(cmd.Context(), cfg)
-}
-
 // naming completes a command that takes one NAME, or none if that is optional, and only sends it on.
 func naming(cmd *cobra.Command, command func(*api.Named) api.Command) *cobra.Command {
 	var a admin

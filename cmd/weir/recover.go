@@ -55,6 +55,7 @@ and choose the one with the highest last term, and then the highest last entry.`
 				if err := recovery.Carry(cmd.Context()); err != nil {
 					return advise(err)
 				}
+				o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster.Epoch)
 				return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 			})
 		},

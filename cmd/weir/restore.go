@@ -42,6 +42,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 			if err != nil {
 				return advise(err)
 			}
+			o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster.Epoch)
 			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 		},
 	}

@@ -38,11 +38,6 @@ A change that would delete records or IDs at once says how many, and asks.`,
 			}
 			change, changed := api.RetentionChange{}, cmd.Flags().Changed
 			upgraded := overview.Retention.RememberIDSeconds != nil
-			if !upgraded && (changed("max-bytes") || changed("max-age") || changed("only-backed-up")) {
-				if overview, err = a.currentSettings(cmd); err != nil { // since the limits that stay are sent back
-					return err
-				}
-			}
 			if changed("max-bytes") {
 				change.MaxBytes, overview.Retention.MaxBytes = &wanted.MaxBytes, wanted.MaxBytes
 			}
@@ -60,8 +55,9 @@ A change that would delete records or IDs at once says how many, and asks.`,
 				overview.Retention.RememberIDSeconds = change.RememberIDSeconds
 			}
 			if change != (api.RetentionChange{}) {
-				if !upgraded { // it would also remove a limit that is left out
-					change.MaxBytes, change.MaxSeconds = &overview.Retention.MaxBytes, &overview.Retention.MaxSeconds
+				// Such a validator removes a limit that is left out, and one that was read first may be out of date.
+				if !upgraded && (change.MaxBytes == nil || change.MaxSeconds == nil) {
+					return cli.Usagef("until every validator has left release 0.2.0, give both --max-bytes and --max-age, with 0 for no limit")
 				}
 				if err := a.confirmRetention(cmd, &confirm, &change); err != nil {
 					return err

@@ -4,9 +4,12 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -160,4 +163,17 @@ func TestForcedRecoveryOfADamagedFolder(t *testing.T) {
 	s.write(1000, 0, 1)
 	s.checkRetries(s.last(), 0, 1)
 	s.checkLog(0, 1)
+}
+
+func TestASecondRestoreGetsAHigherEpochWhateverTheClockShows(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(20)
+	s.backUp(dir)
+	s.restore(dir, s.ledger, "--epoch-above", fmt.Sprint(time.Now().Add(time.Hour).UnixMilli()))
+	first := s.status(0).Epoch
+	s.restore(dir, s.ledger)
+	if second := s.status(0).Epoch; second <= first {
+		t.Fatalf("epoch %d was followed by %d", first, second)
+	}
 }

@@ -219,18 +219,22 @@ func TestARestoredClusterCommitsOnlyOnAMajorityOfItsMembers(t *testing.T) {
 	s.must(s.Wipe(upTo(5)...))
 	s.weir("restore", dir, "--config", s.ConfigPath(0))
 	s.must(s.Restart(0, 1, 2))
+	for i := range 3 {
+		s.await(i, "writes to resume", func(status api.Status) bool { return status.Ready })
+	}
 	s.write(20, 0, 1, 2)
 
+	g := s.gateway(s.key, 0, 1)
 	s.must(s.Kill(2))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	early := s.newEntries(1)[0]
-	if err := s.gateway(s.key, 0, 1).Write(ctx, early); err == nil {
+	if err := g.Write(ctx, early); err == nil {
 		t.Fatalf("two of five validators gave %+v", early.Result)
 	}
 	s.await(0, "the reason for waiting", func(status api.Status) bool { return strings.Contains(status.Waiting, "have not rejoined") })
 	s.must(s.Restart(2))
-	s.must(s.gateway(s.key, 0, 1, 2).Write(s.context(), early))
+	s.must(g.Write(s.context(), early))
 	s.must(s.enter(early))
 
 	// A seat goes when its member votes, and when it is no longer meant to.

@@ -212,9 +212,9 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 			s.serveUnder(i, i, last)
 		}
 	}
-	// Commands pass between the two releases, and an old validator keeps the limit that one does not name.
+	// Commands pass between the two releases.
 	s.oldDoes("retention", "--max-bytes", "1TiB", "--endpoint", s.URL(0))
-	s.weir("retention", "--max-age", "30d", "--endpoint", s.URL(last))
+	s.weir("retention", "--max-bytes", "1TiB", "--max-age", "30d", "--endpoint", s.URL(last))
 	s.refused("remembered for ever until", "retention", "--remember-ids", "0", "--yes")
 	s.move(0, s.old) // there is still a way back
 	s.move(0, current)

@@ -53,14 +53,16 @@ func (a *Age) Set(text string) error {
 }
 
 func (a *Age) String() string {
-	age := time.Duration(*a) * time.Second
+	const secondsInADay, longestDuration = Age(day / time.Second), Age(math.MaxInt64 / time.Second)
 	switch {
-	case age == 0:
+	case *a == 0:
 		return "0"
-	case age%day == 0:
-		return fmt.Sprintf("%dd", age/day)
+	case *a%secondsInADay == 0:
+		return fmt.Sprintf("%dd", int64(*a/secondsInADay))
+	case *a > longestDuration:
+		return fmt.Sprintf("%ds", int64(*a))
 	}
-	return age.String()
+	return (time.Duration(*a) * time.Second).String()
 }
 
 // Type names the value in the help.

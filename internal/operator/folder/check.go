@@ -106,7 +106,7 @@ type pause struct {
 }
 
 func (c *logCheck) read(ctx context.Context, from, through uint64, budgetBytes int64) (pause, error) {
-	at, report := pause{from, budgetBytes}, c.reporter("checking records", c.progress)
+	at, report := pause{from, budgetBytes}, c.reporter(c.progress)
 	err := c.walkThrough(ctx, from, through, func(entries []*raftpb.Entry) error {
 		for _, e := range entries {
 			if at = (pause{e.GetIndex() + 1, at.budgetBytes - int64(len(e.Data))}); at.budgetBytes <= 0 {

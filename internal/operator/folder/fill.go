@@ -150,10 +150,10 @@ func (f *Folder) Finish(now time.Time, prune bool) (err error) {
 }
 
 // reporter returns a visitor for walk that only reports how far it has come.
-func (f *Folder) reporter(doing string, progress *Progress) func([]*raftpb.Entry) error {
+func (f *Folder) reporter(progress *Progress) func([]*raftpb.Entry) error {
 	return func(entries []*raftpb.Entry) error {
 		mark, err := f.Log.MarkAt(entries[0].GetIndex())
-		progress.Set(doing, mark.Position, f.Log.Last().Position)
+		progress.Set("checking records", mark.Position, f.Log.Last().Position)
 		return err
 	}
 }

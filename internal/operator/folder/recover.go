@@ -101,7 +101,7 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return nil, err
 	}
 	r.closeFile = suspect
-	if err := f.checkNothingCutOff(); err != nil && !(o.DropFromDamage && errors.Is(err, errCutOff)) {
+	if err := f.checkNothingCutOff(); err != nil && (!o.DropFromDamage || !errors.Is(err, errCutOff)) {
 		return nil, err
 	}
 	if err := f.findDamagedIDs(progress); err != nil {
@@ -217,7 +217,7 @@ func (f *Folder) findDamagedIDs(progress *Progress) error {
 func (f *Folder) replay(ctx context.Context, from uint64, progress *Progress) (state.Snapshot, error) {
 	var s state.State
 	s.Restore(f.Snapshot)
-	report := f.reporter("checking records", progress)
+	report := f.reporter(progress)
 	err := f.walk(ctx, from,
 		func(entries []*raftpb.Entry) error { return errors.Join(report(entries), applyAll(&s, entries)) },
 		func(index uint64) error { return &logstore.DamageError{Index: index} })

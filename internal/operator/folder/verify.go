@@ -103,7 +103,7 @@ func (v *verifier) checkLog(ctx context.Context, progress *Progress) error {
 	v.state.Restore(v.Snapshot)
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	report := v.reporter("checking records", progress)
+	report := v.reporter(progress)
 	err := v.walk(ctx, v.Log.Base().Index+1, func(entries []*raftpb.Entry) error {
 		if err := applyAll(&v.state, entries); err != nil {
 			return err

@@ -38,7 +38,7 @@ func (f *Folder) checkUndamaged(ctx context.Context, progress *Progress) error {
 	if err := f.checkSealed(); err != nil {
 		return fmt.Errorf("a vouch answers only for a move, but %w", err)
 	}
-	return f.walk(ctx, f.Log.Base().Index+1, f.reporter("checking records", progress), func(index uint64) error {
+	return f.walk(ctx, f.Log.Base().Index+1, f.reporter(progress), func(index uint64) error {
 		return fmt.Errorf("a vouch answers only for a move, but %s is damaged", f.describeEntry(index))
 	})
 }

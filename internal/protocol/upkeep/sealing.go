@@ -45,8 +45,8 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		plan.HorizonMilli = u.options.State.Date().UnixMilli
 	}
 
-	bytes, age := cluster.GetRetainBytes(), time.Duration(cluster.GetRetainSeconds())*time.Second
-	short := bytes > 0 && bytes < longRetentionBytes || age > 0 && age < longRetention
+	bytes, age := cluster.GetRetainBytes(), cluster.GetRetainSeconds()
+	short := bytes > 0 && bytes < longRetentionBytes || age > 0 && age < int64(longRetention.Seconds())
 	retained := max(u.inspections.logBytes, runsInARetention*leastRunBytes)
 	if bytes > 0 && (age == 0 || bytes < retained) {
 		retained = bytes

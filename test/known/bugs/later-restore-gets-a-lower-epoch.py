@@ -1,4 +1,4 @@
-"""One backup is restored twice, the first time under a clock that is an hour ahead of the second's. The later restore must win.
+"""One backup is restored twice, on two hosts, the first time under a clock that is an hour ahead of the second's. The later restore must win.
 
 The first restore gets its epoch from --epoch-above, which stands in for that clock. With --control it gets none.
 """
@@ -16,7 +16,7 @@ straggler.stop()
 for v in cluster:
     v.stop()
     shutil.rmtree(v.data)
-cluster.must("restore", ROOT / "backup", "--config", cluster[0].config)
+cluster.must("restore", ROOT / "backup", "--config", cluster[1].config)
 for v in cluster:
     v.start()
 paid = [cluster.write(b"paid") for _ in range(20)]
