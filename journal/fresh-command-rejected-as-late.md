@@ -12,7 +12,7 @@ A leader issued tickets from its memory. A deposed one gave a ticket of its old 
 
 ## Fix
 
-A ticket, a preview or a move is answered only after a majority has followed the leader since the request came (`leader/questions.go`). It uses Raft's read index. A ticket and a move wait for no disk, so a leader that cannot commit can still be moved.
+A ticket, a preview or a move is answered only after a majority has followed the leader since the request came (`leader/questions.go`). It uses Raft's read index. A ticket and a move wait for no disk, so a leader that cannot commit can still be moved. Until its first commit Raft gives no index, so then the leader goes by a majority's later pulses.
 
 ## Test
 
@@ -20,7 +20,7 @@ A ticket, a preview or a move is answered only after a majority has followed the
 
 ## What else was weighed
 
-A read barrier at the validator that takes the request would make a lagging follower refuse commands, and would not cover moves. Testing the ticket's term first in `runOnce` would make old logs replay differently.
+A read barrier at the validator that takes the request would make a lagging follower refuse commands, and would not cover moves. The first version used only the read index. `TestUncommittedTailStaysBoundedAcrossElections` then failed, since a leader that had never committed could not be moved, and `TestALeaderThatHasNeverCommittedStillTakesAMove` now holds that. Testing the ticket's term first in `runOnce` would make old logs replay differently.
 
 ## Cost
 

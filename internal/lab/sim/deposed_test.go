@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // A paused leader wakes to a request before it hears that it has been deposed.
@@ -51,6 +52,21 @@ func TestALeaderThatCannotCommitStillTakesAMove(t *testing.T) {
 			func(result api.CommandResult, _ error) { answer = result.Message })
 		if w.pass(200 * ms); answer != "handing over to "+followers[0].name {
 			w.failf("it answered %q", answer)
+		}
+	})
+}
+
+// Raft gives no read index until the leader has committed in its term.
+func TestALeaderThatHasNeverCommittedStillTakesAMove(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		w.cut([]*machine{leader, followers[0]}, followers[1:], w.now+time.Second, wire.Bulk)
+		for _, next := range []*machine{followers[0], leader} {
+			w.try(w.leader().process, w.newCommand(&api.Command{MoveLeader: &api.Named{Name: next.name}}), nil)
+			for deadline := w.now + 400*ms; w.leader() != next; w.pass(10 * ms) { // the others soon shun it
+				if w.now > deadline {
+					w.failf("%s was to lead, and %s does", next, w.leader())
+				}
+			}
 		}
 	})
 }

@@ -38,6 +38,7 @@ type reader struct {
 	deadline time.Time // zero for none
 	// indexOnly is set if it need not wait for its index to be applied.
 	indexOnly bool
+	since     time.Time // when it came, if so
 	done      func(ok bool)
 }
 
@@ -59,10 +60,10 @@ func (r *Raft) roundTripTo(id uint64) time.Duration {
 	return 0
 }
 
-// ConfirmLeader calls done(true) once a majority has followed the leader at some time
+// ConfirmLeader calls done(true) once a majority has known no later term at some time
 // after the call, or done(false) at the deadline. Unlike Barrier, it waits for no disk.
 func (r *Raft) ConfirmLeader(deadline time.Time, done func(ok bool)) {
-	r.reads.add(reader{deadline: deadline, indexOnly: true, done: done})
+	r.reads.add(reader{deadline: deadline, indexOnly: true, since: r.Writer.now(), done: done})
 }
 
 func (q *reads) add(next reader) {
@@ -81,7 +82,10 @@ func (q *reads) advance(now time.Time, r *Raft) {
 	q.onApplied(r.Applied.Index)
 	if now.Sub(q.sweptAt) >= sweepEvery {
 		q.sweptAt = now
-		q.fail(func(waiting reader) bool { return !waiting.deadline.IsZero() && now.After(waiting.deadline) })
+		q.finish(false, func(waiting reader) bool { return !waiting.deadline.IsZero() && now.After(waiting.deadline) })
+	}
+	if r.Leading() && !r.Established() { // Raft gives no index yet, so the pulses must do
+		q.finish(true, func(waiting reader) bool { return waiting.indexOnly && r.Peers.InTermSince(now, waiting.since, r.term) })
 	}
 	// Raft drops a request without a word when there is no leader, or a new one.
 	inFlight := len(q.asked) > 0 && now.Sub(q.askedAt) < r.Peers.Timeout()/4+r.Peers.RoundTrip()*2
@@ -118,15 +122,15 @@ func (q *reads) onApplied(applied uint64) {
 	}
 }
 
-func (q *reads) failAll() { q.fail(func(reader) bool { return true }) }
+func (q *reads) failAll() { q.finish(false, func(reader) bool { return true }) }
 
-func (q *reads) fail(which func(reader) bool) {
+func (q *reads) finish(ok bool, which func(reader) bool) {
 	for _, list := range []*[]reader{&q.queued, &q.asked, &q.answered} {
 		*list = slices.DeleteFunc(*list, func(waiting reader) bool {
 			if !which(waiting) {
 				return false
 			}
-			waiting.done(false)
+			waiting.done(ok)
 			return true
 		})
 	}

@@ -21,6 +21,21 @@ func (t *Table) BulkLag(now time.Time, p *Peer) (lag time.Duration, known bool) 
 	return now.Sub(t.origin) - time.Duration(p.lastBeat.EchoMicros)*time.Microsecond, true
 }
 
+// InTermSince reports whether a majority, this validator included, was in no later term at some time
+// after since. An echo is the earliest that its pulse can have been sent, by this validator's clock.
+func (t *Table) InTermSince(now, since time.Time, term uint64) bool {
+	agreed := 0
+	if t.Votes(t.Self.Name, t.Self.RaftID) {
+		agreed++
+	}
+	for _, p := range t.Voters(now) {
+		if p.Pulse.Term <= term && time.Duration(p.Pulse.EchoMicros)*time.Microsecond > since.Sub(t.origin) {
+			agreed++
+		}
+	}
+	return agreed >= t.roster.Majority()
+}
+
 // Distance is the part of a link's lag that no queue explains. A queue raises the
 // round trip too, so that counts only up to the timeout, unless it has never been less.
 func (t *Table) Distance(p *Peer) time.Duration { return max(min(p.RoundTrip, t.timeout), p.leastTrip) }
