@@ -579,6 +579,7 @@ components:
             first_position: {$ref: "#/components/schemas/Count"}
             last_position: {$ref: "#/components/schemas/Count"}
             backed_up: {$ref: "#/components/schemas/Count"}
+            forked_from: {type: array, items: {type: string}, description: Members that have applied other entries than this one.}
             clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}
             voters: {type: integer, description: "Votes in the cluster, counting those of validators that are down or rejoining."}

@@ -13,6 +13,8 @@ type Status struct {
 	RaftID string `json:"raft_id"`
 	Term   uint64 `json:"term"`
 	Leader string `json:"leader,omitempty"`
+	// ForkedFrom names the members that have applied other entries than this one, as after a rollback.
+	ForkedFrom []string `json:"forked_from,omitempty"`
 
 	FirstPosition uint64 `json:"first_position"` // the oldest record that can be read
 	LastPosition  uint64 `json:"last_position"`  // the newest that it has applied

@@ -167,6 +167,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
 
+      - alert: WeirLogForked
+        expr: weir_forked_members > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds other acknowledged writes than another validator."
+
       - alert: WeirDiskDamage
         expr: weir_damaged_entries > 0 or increase(weir_repairs_total[1h]) > 0
         labels: {severity: warning}

@@ -323,6 +323,18 @@ tests:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "No majority of weir agrees on the time, so new records get none."}
 
+  - name: a validator meets another with a different log
+    interval: 1m
+    input_series:
+      - {series: 'weir_forked_members{job="weir", instance="v1"}', values: 0x5 1x5}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WeirLogForked, exp_alerts: []}
+      - eval_time: 8m
+        alertname: WeirLogForked
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: critical}
+            exp_annotations: {summary: "v1 holds other acknowledged writes than another validator."}
+
   - name: the scrub's last pass becomes three days old
     interval: 1m
     input_series:

@@ -289,6 +289,17 @@ func TestAlertsForDamage(t *testing.T) {
 	s.fires("WeirDiskDamage")
 }
 
+func TestAlertsForAFork(t *testing.T) {
+	s := healthy(t, cluster.Options{})
+	clustertest.Fork(t, s.Cluster, func() {
+		for range 10 {
+			s.commit()
+		}
+	})
+	s.hold(5*time.Minute, func(now, _ sample) bool { return now.sum("weir_forked_members") > 0 })
+	s.fires("WeirLogForked")
+}
+
 func TestAlertsForAStoppedBackup(t *testing.T) {
 	s := healthy(t, cluster.Options{Validators: 3})
 	archive := filepath.Join(t.TempDir(), "archive")

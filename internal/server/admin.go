@@ -32,9 +32,15 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 // prepare checks a command against the state, and converts it for the log.
 func (v *validator) prepare(ctx context.Context, command *api.Command, caller service.Caller) (*wire.Command, error) {
 	s := v.node.State
+	if state.AloneAfterRecovery(s.Cluster()) && command.AddValidator == nil && command.RemoveValidator == nil {
+		return nil, errAlone
+	}
 	// Below the third level the log cannot tell a token from an earlier one of its name, so only current knowledge will do.
 	if command.Trim != nil || command.ReportBackup != nil || s.Level() < record.Level3 {
-		if err := v.Await(ctx, 0); err != nil {
+		if err := v.mayRead(); err != nil {
+			return nil, err
+		}
+		if err := v.awaitCurrent(ctx); err != nil {
 			return nil, err
 		}
 	}

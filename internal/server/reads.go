@@ -8,6 +8,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (
@@ -30,14 +31,10 @@ func (v *validator) Await(ctx context.Context, minPosition uint64) error {
 		return err
 	}
 	if minPosition == 0 {
-		if v.barrier(ctx, readWait) {
-			return nil
+		if err := v.awaitCurrent(ctx); err != nil || !state.AloneAfterRecovery(v.node.State.Cluster()) {
+			return err
 		}
-		if v.Ready() {
-			return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is behind the cluster; ask another")
-		}
-		return hint.Errorf(api.NoLeader, hint.CatchUp,
-			"this validator cannot confirm with a leader that it is current; ask another, or name a min_position")
+		return errAlone
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
@@ -52,6 +49,17 @@ func (v *validator) Await(ctx context.Context, minPosition uint64) error {
 			return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has applied only through position %d", last)
 		}
 	}
+}
+
+func (v *validator) awaitCurrent(ctx context.Context) error {
+	if v.barrier(ctx, readWait) {
+		return nil
+	}
+	if v.Ready() {
+		return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is behind the cluster; ask another")
+	}
+	return hint.Errorf(api.NoLeader, hint.CatchUp,
+		"this validator cannot confirm with a leader that it is current; ask another, or name a min_position")
 }
 
 func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {

@@ -21,9 +21,12 @@ const (
 )
 
 var (
-	errRemoved      = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator has been removed from the cluster; ask another")
-	errNoLog        = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has no log yet; ask another")
-	errReplaying    = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is replaying its log, so it cannot tell whether the token has been removed; ask another")
+	errRemoved   = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator has been removed from the cluster; ask another")
+	errNoLog     = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has no log yet; ask another")
+	errReplaying = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is replaying its log, so it cannot tell whether the token has been removed; ask another")
+	errForked    = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator's log has forked from another's, so it serves no records; see `weir status`")
+	errAlone     = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is the only voter since a recovery or a restore, so it cannot tell "+
+		"whether it is current; start the others, remove those that are gone, or for a read name a min_position")
 	errOldTokenList = hint.Errorf(api.CatchingUp, hint.CatchUp,
 		"this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another")
 )
@@ -65,6 +68,8 @@ func (v *validator) mayRead() error {
 		return errReplaying
 	case v.removed.Load():
 		return errRemoved
+	case v.node.Stranded():
+		return errForked
 	case v.tokens.expired(time.Now()):
 		return errOldTokenList
 	}

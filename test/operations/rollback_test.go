@@ -3,40 +3,16 @@
 package operations
 
 import (
-	"os"
-	"path/filepath"
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
-
-// snapshot acts as one of a stopped validator's disk. Its links keep the files' birth times.
-func (s *site) snapshot(i int) (rollBack func()) {
-	dir, kept, contents := s.DataDir(i), s.t.TempDir(), map[string][]byte{}
-	list := func() []os.DirEntry {
-		files, err := os.ReadDir(dir)
-		s.must(err)
-		return files
-	}
-	for _, file := range list() {
-		name := file.Name()
-		data, err := os.ReadFile(filepath.Join(dir, name))
-		s.must(err)
-		contents[name] = data
-		s.must(os.Link(filepath.Join(dir, name), filepath.Join(kept, name)))
-	}
-	return func() {
-		for _, file := range list() {
-			s.must(os.Remove(filepath.Join(dir, file.Name())))
-		}
-		for name, data := range contents {
-			s.must(os.Link(filepath.Join(kept, name), filepath.Join(dir, name)))
-			s.must(os.WriteFile(filepath.Join(dir, name), data, 0o600))
-		}
-	}
-}
 
 func TestAForkedSoleVoterIsShownUpByABackupAndByAReplica(t *testing.T) {
 	t.Parallel()
@@ -51,7 +27,7 @@ func TestAForkedSoleVoterIsShownUpByABackupAndByAReplica(t *testing.T) {
 	s.write(batchWrites, 0)
 	s.weir("backup", backup)
 	s.must(s.Stop(s.context(), 0))
-	rollBack, last := s.snapshot(0), s.last()
+	rollBack, last := clustertest.Snapshot(t, s.DataDir(0)), s.last()
 	restart()
 	s.write(batchWrites, 0)
 	s.weir("backup", backup)
@@ -82,4 +58,53 @@ func TestAForkedSoleVoterIsShownUpByABackupAndByAReplica(t *testing.T) {
 	if now := s.status(replica).LastPosition; now != held {
 		t.Errorf("the replica has followed position %d with another log's records, through %d", held, now)
 	}
+}
+
+// readOnce gives a validator a second to answer. With a minPosition the read is not linearizable.
+func (s *site) readOnce(i int, minPosition uint64) error {
+	cfg := s.config(i)
+	cfg.Timeout = time.Second
+	ctx, cancel := context.WithTimeout(s.context(), 2*time.Second)
+	defer cancel()
+	_, err := s.connect(cfg).Read(ctx, client.Query{From: 1, MinPosition: minPosition})
+	return err
+}
+
+func TestAValidatorThatHasMetAForkServesNoRecords(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.awaitVoters(0, 1, 2)
+	clustertest.Fork(t, s.Cluster, func() {
+		for range 10 {
+			s.answerTo(datedID(0))
+		}
+	})
+	for _, i := range []int{1, 2} {
+		s.await(i, "the fork", func(status api.Status) bool { return len(status.ForkedFrom) > 0 })
+	}
+	if s.readOnce(1, 1) == nil {
+		t.Error("the validator that is alone with its log has served it")
+	}
+	if output, _ := s.run("status"); !strings.Contains(output, "FORKED") {
+		t.Error(output)
+	}
+}
+
+// Its folder looks the same as a snapshot of itself, on which the cluster has long since moved on.
+func TestARecoveredValidatorVouchesForNothingWhileItIsAlone(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.write(batchWrites)
+	s.must(s.Stop(s.context(), 0, 1, 2))
+	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
+	s.must(s.Restart(0))
+	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
+	s.refused("only voter", "gateway", "revoke", "shop", "--timeout", "1s")
+	if s.readOnce(0, 0) == nil {
+		t.Error("it has served a linearizable read")
+	}
+	s.weir("validator", "remove", "v2")
+	s.weir("validator", "remove", "v3")
+	s.await(0, "a cluster of one", func(status api.Status) bool { return len(status.Validators) == 1 })
+	s.weir("gateway", "revoke", "shop")
 }

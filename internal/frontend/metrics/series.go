@@ -38,6 +38,7 @@ func (s sink) validator(v *api.Status) {
 	}
 	s.flag("is_leader", "1 while this validator leads.", v.Phase == api.PhaseLeader)
 	s.flag("has_leader", "1 while this validator knows of a leader.", v.Leader != "")
+	s.gauge("forked_members", "Members that have applied other entries than this validator.", float64(len(v.ForkedFrom)))
 	s.gauge("term", "The Raft term.", float64(v.Term))
 	s.gauge("first_position", "The oldest record that can be read here.", float64(v.FirstPosition))
 	s.gauge("last_position", "The newest record applied here.", float64(v.LastPosition))

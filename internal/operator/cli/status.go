@@ -73,6 +73,7 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 	refused := map[string]float64{}
 	for name, view := range views {
 		o.Versions[name] = view.Version
+		o.ForkedFrom = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.ForkedFrom, view.ForkedFrom))))
 		o.Unresolved += view.Ingress.Unresolved
 		if view.Waiting != "" {
 			o.Waits[name] = view.Waiting
@@ -146,6 +147,8 @@ func (o *Overview) Print(w io.Writer) error {
 
 func (o *Overview) state() string {
 	switch {
+	case len(o.ForkedFrom) > 0:
+		return "FORKED: acknowledged writes differ between validators (" + strings.Join(o.ForkedFrom, ", ") + "); keep every data folder, since each may hold the only copy of some"
 	case o.LogID == (api.LogID{}) && slices.ContainsFunc(o.Validators, func(v api.PeerStatus) bool { return v.Phase == api.PhaseRecovering }):
 		return "NO USABLE LOG: data folders hold what is left of one, so keep them; start every validator, or see `weir recover` and `weir restore`"
 	case o.LogID == (api.LogID{}):

@@ -73,6 +73,7 @@ func (n *Node) tick(now time.Time) {
 		n.options.Log.Info("new leader", "leader", known.Name, "term", known.Term)
 	}
 	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
+	n.tendForks(now)
 }
 
 // earliest ignores a zero time.

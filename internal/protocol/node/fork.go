@@ -2,7 +2,10 @@ package node
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/weirlog/weir/internal/protocol/peers"
 )
@@ -34,10 +37,46 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs)
 	// While a committed entry waits to be applied, it may have given others a vote.
 	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
-	if differs || lacks {
-		if p.Distrust = "its log has forked from this one"; n.soleVoter() {
-			n.onForgot()
-		}
+	n.forks.note(p, differs)
+	if !differs && !lacks && !p.Pulse.Forked {
+		return false
 	}
-	return differs || lacks
+	if p.Distrust = "its log has forked from this one"; n.soleVoter() && (differs || lacks) {
+		n.onForgot()
+	}
+	return true
 }
+
+// forks is the members whose applied entries have differed from this validator's. Only the one
+// that has applied more can see that, so it tells the other.
+type forks struct {
+	// proven has an entry for each, which is true if its latest pulse was the proof.
+	proven map[string]bool
+	// stranded is set while there are any, and this validator is not in a working majority.
+	stranded atomic.Bool
+}
+
+func (f *forks) note(p *peers.Peer, differs bool) {
+	if _, known := f.proven[p.Name]; known || differs || p.Pulse.Forked {
+		if f.proven == nil {
+			f.proven = map[string]bool{}
+		}
+		f.proven[p.Name] = differs
+	}
+}
+
+// tendForks forgets a fork once that member is removed, or is current beside this one.
+func (n *Node) tendForks(now time.Time) {
+	maps.DeleteFunc(n.forks.proven, func(name string, _ bool) bool {
+		member := n.peers.Roster().Member(name)
+		return member == nil || n.Current() && n.peerStatus(now, member).Current
+	})
+	n.forks.stranded.Store(len(n.forks.proven) > 0 && !n.Current())
+}
+
+// ForkedFrom names those members.
+func (n *Node) ForkedFrom() []string { return slices.Sorted(maps.Keys(n.forks.proven)) }
+
+// Stranded reports whether the validator has met a fork, and is not in a working majority.
+// Others may then give other records for its positions. Any goroutine may call it.
+func (n *Node) Stranded() bool { return n.forks.stranded.Load() }

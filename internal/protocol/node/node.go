@@ -108,6 +108,7 @@ type Node struct {
 
 	identity   identity
 	lineage    lineage
+	forks      forks
 	recovery   recovery
 	recall     recall
 	leading    *leader.Leader // nil unless it leads

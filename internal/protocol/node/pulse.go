@@ -51,7 +51,9 @@ func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	if n.wasRemoved(p.Name) {
 		n.peers.Dismiss(now, p)
 	} else {
-		n.peers.Pulse(now, p, n.pulse())
+		pulse := n.pulse()
+		pulse.Forked = n.forks.proven[p.Name]
+		n.peers.Pulse(now, p, pulse)
 	}
 }
 

@@ -86,3 +86,9 @@ func Administers(c *wire.Cluster, tokenSHA256 []byte) bool {
 		return t.Role == string(api.RoleAdmin) && bytes.Equal(t.Sha256, tokenSHA256)
 	})
 }
+
+// AloneAfterRecovery reports whether no other listed validator has got a vote since a recovery or a
+// restore. The one voter cannot tell that from a snapshot of its disk, which the others have left behind.
+func AloneAfterRecovery(c *wire.Cluster) bool {
+	return c.GetRegrowing() && len(c.Conf.GetVoters()) == 1
+}

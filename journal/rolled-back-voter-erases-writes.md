@@ -1,0 +1,19 @@
+# A voter on a snapshot of its disk erases acknowledged writes
+
+**Found** as a known gap, and shown by a black-box test by a model that had not written the code. The loss has no fix. What follows it is mended in part.
+
+**How it showed.** Twenty writes committed on two validators of three. One of them went back to a snapshot, and started beside the third, while the other holder was down. The writes were gone, in the same epoch. When the holder returned, it served its records and the others theirs, at the same positions, and nothing raised an alarm.
+
+**Why the loss has no fix.** Take a second history, in which the two stop at the moment of the snapshot, and the holder dies for good. Their disks hold the same bytes in both, and they hear the same messages. In the second they are a healthy majority, which must elect a leader and commit. So they do in the first.
+
+**What is mended.** A validator that finds that a member has applied other entries now remembers it, and tells that member, which may have applied too little to see it. Each ignores the other, so neither folder is overwritten. One that is outside a working majority serves no records. The status says `FORKED`, and `WeirLogForked` fires, until that member is removed or has rejoined with an empty folder.
+
+**What is left.**
+
+- Logs are compared by term. If both sides elected a leader in the same term, and wrote as many entries, the fork does not show. The first version of the test met that by chance. A random leap of the term at each start of a bare majority would close it, and was not tried.
+- A holder that was killed before it stored the commit index cannot know that its last entries were acknowledged, and they are replaced.
+- A validator forgets a fork when it restarts, and serves reads with a `min_position` until it meets the other side again.
+
+**Cost.** One field in the pulse, which 0.3.0 ignores.
+
+**Tests.** `TestAValidatorThatHasMetAForkServesNoRecords` and `TestAlertsForAFork`. The first script still fails for the loss, but the holder no longer serves its side.
