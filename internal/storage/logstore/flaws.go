@@ -55,7 +55,7 @@ func (l *Log) hold(sequence uint64) (held heldSegment, err error) {
 
 // checkSegmentsAfter checks the segments whose entries, if they have any, follow an index.
 func (l *Log) checkSegmentsAfter(index uint64) error {
-	if readOnly := l.writable() != nil; readOnly {
+	if errors.Is(l.writable(), ErrReadOnly) {
 		return nil // nothing could be mended
 	}
 	l.mu.Lock()
