@@ -61,6 +61,10 @@ func (c *client) Read(p []byte) (int, error) {
 		c.moving.Store(true)
 		return 0, io.EOF
 	}
+	if c.idle && c.socket != nil { // fasthttp starts a request's time only at the end of its first TLS record
+		c.socket.LimitOnceHeard(headerTimeout)
+		defer c.socket.LimitOnceHeard(0)
+	}
 	first := !c.Heard()
 	n, err := c.Conn.Read(p)
 	if first && err == nil && c.socket != nil && !c.Surplus() && bytes.HasPrefix(p[:n], singleWrite) {

@@ -15,8 +15,8 @@ const (
 	groupSize = 48
 	// longestRun is how long rounds follow one another before the rest of the validator gets a turn.
 	longestRun = time.Millisecond
-	// sweepEvery is how often connections are checked for having been idle too long.
-	sweepEvery = 10 * time.Second
+	// sweepEvery is how often connections are checked for having been idle or slow for too long.
+	sweepEvery = 2 * time.Second
 )
 
 // Cores shares the cores between the rounds and the rest of a validator.
@@ -62,6 +62,8 @@ type seat struct {
 	stage stage
 	// since is when it reached its stage.
 	since time.Time
+	// begun is when the first bytes came of a TLS record that has yet to end, or zero.
+	begun time.Time
 	pending
 }
 
@@ -262,6 +264,11 @@ func (r *rounds) share(clients []*client, work func(*desk, []*client)) {
 // settle acts on the stages at which the desks have left some connections.
 func (r *rounds) settle(clients []*client, now time.Time) {
 	for _, c := range clients {
+		if heard := c.socket.TakeHeard(); c.stage != resting {
+			c.begun = time.Time{}
+		} else if heard && c.begun.IsZero() {
+			c.begun = now
+		}
 		switch c.since = now; {
 		case c.stage == ended:
 			r.end(c)
@@ -276,7 +283,8 @@ func (r *rounds) settle(clients []*client, now time.Time) {
 
 func (r *rounds) sweep(now time.Time, stopping bool) {
 	for c := range r.set.All() {
-		if c.stage == resting && (stopping || now.Sub(c.since) >= limits.IdleTimeout) {
+		slow := !c.begun.IsZero() && now.Sub(c.begun) >= headerTimeout
+		if c.stage == resting && (stopping || slow || now.Sub(c.since) >= limits.IdleTimeout) {
 			r.end(c)
 		}
 	}

@@ -3,8 +3,11 @@ package httpapi
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -46,5 +49,30 @@ func TestTheRoundsReadATLSRecordThatComesInParts(t *testing.T) {
 	}
 	if grouped := d.fake.Grouped.Load(); int(grouped) < len(cuts)-1 {
 		t.Errorf("only %d writes went through the rounds", grouped)
+	}
+}
+
+// Such a record yields no plain text, with which the time for a request would begin.
+func TestATLSRecordThatNeverEndsIsCutOffOnAUsedConnection(t *testing.T) {
+	for name, first := range map[string]string{"in the rounds": rawWrite(goodWrite), "with fasthttp": healthCheck} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := openSecured(t, config.Limits{})
+			slow, idle := d.call(), d.call()
+			for _, c := range []*caller{slow, idle} {
+				c.send(first)
+				c.next()
+			}
+			line := slow.Conn.(*tls.Conn).NetConn()
+			_, err := line.Write([]byte{23, 3, 3, 1, 0, 0}) // the first byte of 256
+			check(t, err)
+			check(t, line.SetReadDeadline(time.Now().Add(4*headerTimeout)))
+			if _, err := io.Copy(io.Discard, line); errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Error("it was not cut off")
+			}
+			if idle.send(first); idle.next().status != http.StatusOK {
+				t.Error("an idle connection was cut off too")
+			}
+		})
 	}
 }

@@ -40,6 +40,9 @@ type Socket struct {
 	readable, hungUp bool
 	// unsent is what a Write could not send while detached.
 	unsent []byte
+	// heard is set by a detached Read that gets bytes, and patience is LimitOnceHeard's.
+	heard    bool
+	patience time.Duration
 }
 
 type listener struct{ net.Listener }
@@ -68,7 +71,7 @@ func (s *Socket) Detach() error {
 		return errors.Join(err, copyErr)
 	}
 	s.attached.Close()
-	s.attached, s.readable, s.hungUp = nil, false, false
+	s.attached, s.readable, s.hungUp, s.heard = nil, false, false, false
 	return nil
 }
 
@@ -94,16 +97,30 @@ func (s *Socket) HungUp() bool { return s.hungUp }
 // Blocked reports whether a detached socket holds bytes that only Attach can send.
 func (s *Socket) Blocked() bool { return len(s.unsent) > 0 }
 
+// TakeHeard reports whether a detached socket has read any bytes since the last call.
+func (s *Socket) TakeHeard() (heard bool) {
+	heard, s.heard = s.heard, false
+	return heard
+}
+
+// LimitOnceHeard makes the next bytes that an attached socket reads set its read deadline
+// to some time after them. Zero undoes that.
+func (s *Socket) LimitOnceHeard(patience time.Duration) { s.patience = patience }
+
 func (s *Socket) Read(p []byte) (int, error) {
 	if s.attached != nil {
-		return s.attached.Read(p)
+		n, err := s.attached.Read(p)
+		if n > 0 && err == nil && s.patience > 0 {
+			err, s.patience = s.attached.SetReadDeadline(time.Now().Add(s.patience)), 0
+		}
+		return n, err
 	}
 	if !s.readable {
 		return 0, ErrEmpty
 	}
 	n, err := receive(s.fd, p)
 	s.readable = err == nil && (n == len(p) || s.hungUp)
-	if n == 0 && err == nil {
+	if s.heard = s.heard || n > 0; n == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return n, err
