@@ -12,16 +12,16 @@ The token was judged by the checkpoint, in which it was alive. Entries were serv
 
 ## Fix
 
-A backup gets only entries that have been applied. After a start, a validator also refuses every read with `catching_up` until its state has reached the commit index that its folder held (`node/recall.go`).
+A backup gets only entries that have been applied. After a start, a validator also holds every read, for up to 3 s, until its state has reached the commit index that its folder held (`node/recall.go`).
 
 ## Test
 
-`TestABackupGetsNoEntryThatTheStateHasNotSeen` failed without the fix. `TestAValidatorThatIsReplayingGivesNoTokenARecord` covers the refusal.
+`TestABackupGetsNoEntryThatTheStateHasNotSeen` failed without the fix. `TestAReadWaitsForTheReplayAndIsNotRefusedForIt` covers the wait.
 
 ## What else was weighed
 
-Refusing the status too would hide why a validator is not serving, and it holds no records.
+The first version refused reads until the replay had ended. The black box then found a validator, stopped by damage, that refused a `min_position` which it had reached. That broke a promise, so reads now wait, and are served if the replay is stuck.
 
 ## Cost
 
-Reads with `min_position` are refused during the replay, and for as long as damage stops it.
+Reads wait during the replay. If it is stuck or takes over 3 s, a removed token can read records from before its removal, as at a validator that is cut off.

@@ -10,6 +10,7 @@ import (
 )
 
 func (v *validator) Fetch(ctx context.Context, encoded []byte) ([]byte, error) {
+	v.awaitRecall(ctx)
 	if err := v.mayRead(); err != nil {
 		return nil, err
 	}

@@ -37,8 +37,10 @@ type loop struct {
 	wakeUp  chan struct{}
 	stopped chan struct{}
 	stop    func()
-	// removed and recalled are the node's Removed and Recalled, for other goroutines.
-	removed, recalled atomic.Bool
+	// removed is the node's Removed, for other goroutines.
+	removed atomic.Bool
+	// recalled is closed once the node is no longer Recalling.
+	recalled chan struct{}
 	// turnedAfter is the time from started to the latest turn.
 	started     time.Time
 	turnedAfter atomic.Int64
@@ -52,7 +54,7 @@ func newLoop() *loop {
 		events: make(chan linkEvent, queuedEvents), calls: make(chan func(), queuedEvents),
 		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
-	l.started = time.Now()
+	l.started, l.recalled = time.Now(), make(chan struct{})
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
 	for worker, count := range []int{
 		host.LogWriter: 1, host.LogAhead: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers,
@@ -122,6 +124,7 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.node.Ingress.Close()
 	timer := time.NewTimer(0)
 	var due time.Time
+	recalled := sync.OnceFunc(func() { close(l.recalled) })
 	for shutdown := ctx.Done(); l.node.Err() == nil && !l.node.Drained(); {
 		select {
 		case event := <-l.events:
@@ -144,7 +147,9 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		l.turnedAfter.Store(int64(time.Since(l.started)))
 		l.removed.Store(l.node.Removed())
-		l.recalled.Store(l.node.Recalled())
+		if !l.node.Recalling() {
+			recalled()
+		}
 	}
 	return l.node.Err()
 }

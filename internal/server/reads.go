@@ -27,6 +27,7 @@ func (l *loop) refresh() bool {
 }
 
 func (v *validator) Await(ctx context.Context, minPosition uint64) error {
+	v.awaitRecall(ctx)
 	if err := v.mayRead(); err != nil {
 		return err
 	}

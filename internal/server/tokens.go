@@ -21,11 +21,10 @@ const (
 )
 
 var (
-	errRemoved   = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator has been removed from the cluster; ask another")
-	errNoLog     = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has no log yet; ask another")
-	errReplaying = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is replaying its log, so it cannot tell whether the token has been removed; ask another")
-	errForked    = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator's log has forked from another's, so it serves no records; see `weir status`")
-	errAlone     = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is the only voter since a recovery or a restore, so it cannot tell "+
+	errRemoved = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator has been removed from the cluster; ask another")
+	errNoLog   = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has no log yet; ask another")
+	errForked  = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator's log has forked from another's, so it serves no records; see `weir status`")
+	errAlone   = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is the only voter since a recovery or a restore, so it cannot tell "+
 		"whether it is current; start the others, remove those that are gone, or for a read name a min_position")
 	errOldTokenList = hint.Errorf(api.CatchingUp, hint.CatchUp,
 		"this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another")
@@ -57,6 +56,21 @@ func (v *validator) confirmTokens(ctx context.Context) {
 	}
 }
 
+// awaitRecall holds a read while the start's replay may yet remove its token, which is checked
+// again afterwards. If the replay is stuck, the validator serves what it has, as if it were cut off.
+func (v *validator) awaitRecall(ctx context.Context) {
+	select {
+	case <-v.recalled:
+		return
+	default: // so that later reads make no timer
+	}
+	select {
+	case <-v.recalled:
+	case <-ctx.Done():
+	case <-time.After(readWait):
+	}
+}
+
 // mayRead refuses where a removed token could still look valid. Status is not
 // held to it, since that is how an operator finds out what is wrong.
 func (v *validator) mayRead() error {
@@ -64,8 +78,6 @@ func (v *validator) mayRead() error {
 	case v.node.State.Cluster() == nil:
 		// It knows only the founding token, and records may arrive while the read waits.
 		return errNoLog
-	case !v.recalled.Load():
-		return errReplaying
 	case v.removed.Load():
 		return errRemoved
 	case v.node.Stranded():

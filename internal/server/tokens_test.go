@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -36,16 +37,18 @@ func TestAnOldListOfTokensAdmitsNobody(t *testing.T) {
 	}
 }
 
-func TestAValidatorThatIsReplayingGivesNoTokenARecord(t *testing.T) {
-	v := &validator{loop: newLoop()}
-	defer v.stop()
-	v.node = foundedAlone(t).node // its own loop has not yet seen the replay end
-	_, scanned := v.Scan(0, 1, api.Filter{}, nil)
-	_, fetched := v.Fetch(t.Context(), nil)
-	for _, err := range []error{scanned, fetched, v.Await(t.Context(), 1)} {
-		if !errors.Is(err, errReplaying) {
-			t.Errorf("got %v", err)
-		}
+func TestAReadWaitsForTheReplayAndIsNotRefusedForIt(t *testing.T) {
+	for name, replay := range map[string]time.Duration{"it ends": time.Second, "it hangs": time.Hour} {
+		replayed := foundedAlone(t)
+		synctest.Test(t, func(t *testing.T) {
+			v := &validator{loop: &loop{node: replayed.node, recalled: make(chan struct{}), stopped: make(chan struct{})}}
+			close(v.stopped) // so that the read ends where it would ask the loop
+			began, ends := time.Now(), time.AfterFunc(replay, func() { close(v.recalled) })
+			defer ends.Stop()
+			if _, err := v.Fetch(t.Context(), []byte{0x10, 2}); !errors.Is(err, errStopping) || time.Since(began) != min(replay, readWait) {
+				t.Errorf("when %s, the read got %v after %v", name, err, time.Since(began))
+			}
+		})
 	}
 }
 

@@ -30,7 +30,7 @@ func (n *Node) OnLinkDown(peer string) {
 // OnMessage takes a message from a peer.
 func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	now := n.options.Now()
-	if !n.hearsPeers() || n.wasRemoved(peer) {
+	if n.Recalling() || n.wasRemoved(peer) {
 		n.peers.Ignore(now, peer, lane)
 		return
 	}

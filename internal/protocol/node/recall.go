@@ -5,25 +5,18 @@ package node
 type recall struct {
 	// through is the commit index that the folder held at the start.
 	through uint64
-	done    bool
-	// needsPeers is set once the replay cannot go on without them.
-	needsPeers bool
+	over    bool
 }
 
-// Recalled reports whether the state holds all that the folder knew to be committed at the start.
-func (n *Node) Recalled() bool {
+// Recalling reports whether the validator is on that way, and can go on without its peers.
+// Once false, it stays so.
+func (n *Node) Recalling() bool {
 	r := &n.recall
-	r.done = r.done || n.running() || n.State.Index() >= min(r.through, n.log.Last().Index)
-	return r.done
+	r.over = r.over || n.running() || n.State.Index() >= min(r.through, n.log.Last().Index) || n.replayNeedsPeers()
+	return !r.over
 }
 
-// hearsPeers is false while the validator can get by itself to where it knows whom to believe.
-func (n *Node) hearsPeers() bool {
-	r := &n.recall
-	if n.Recalled() || r.needsPeers {
-		return true
-	}
-	// Only a peer's word of a trim can make room on a full disk.
-	r.needsPeers = !n.reachesBase() || n.recovery.blockedAt != 0 || n.shortOfSpace() && (n.index.Full() || n.peers.Self.RaftID == 0)
-	return r.needsPeers
+// replayNeedsPeers covers a full disk, on which only a peer's word of a trim can make room.
+func (n *Node) replayNeedsPeers() bool {
+	return !n.reachesBase() || n.recovery.blockedAt != 0 || n.shortOfSpace() && (n.index.Full() || n.peers.Self.RaftID == 0)
 }

@@ -28,7 +28,7 @@ func TestABackupGetsNoEntryThatTheStateHasNotSeen(t *testing.T) {
 	later := r.applied.Index
 	r.restartBeforeACheckpoint()
 
-	if r.Recalled() {
+	if !r.Recalling() {
 		t.Error("it trusts its checkpoint")
 	}
 	var got *wire.Fetched
@@ -36,7 +36,7 @@ func TestABackupGetsNoEntryThatTheStateHasNotSeen(t *testing.T) {
 	if r.await("it answers", func() bool { return got != nil }); len(got.Entries) > 0 {
 		t.Errorf("it gave entry %d before it had applied it", later)
 	}
-	if r.await("it trusts its state", r.Recalled); r.State.Index() < later {
+	if r.await("it trusts its state", func() bool { return !r.Recalling() }); r.State.Index() < later {
 		t.Errorf("it trusts a state as of entry %d", r.State.Index())
 	}
 }
