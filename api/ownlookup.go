@@ -35,3 +35,26 @@ func (r *OwnLookup) Signed(log LogID) []byte {
 	}
 	return signed
 }
+
+// An outbox's IDs end in OutboxMark and three bytes for its folder.
+const (
+	OutboxMark = "\x0b\x0c"
+	// outboxSearch begins the second half of no UUIDv7, and is above that of all.
+	outboxSearch = "\xff\xff\xff" + OutboxMark
+)
+
+// OutboxSearch returns the ID with which to ask LaterFrom for the IDs of one outbox's folder, or
+// of any if folder is zero, whose first half is above id's. Older validators give others' too.
+func OutboxSearch(id ID, folder [3]byte) ID {
+	copy(id[8:], outboxSearch+string(folder[:]))
+	return id
+}
+
+// AnswersLater reports whether an ID that the log holds answers a LaterFrom about another.
+func AnswersLater(asked, id ID) bool {
+	if id.Version() != 7 || string(id[:]) <= string(asked[:]) {
+		return false
+	}
+	folder := [3]byte(asked[13:])
+	return string(asked[8:13]) != outboxSearch || string(id[11:13]) == OutboxMark && (folder == [3]byte{} || folder == [3]byte(id[13:]))
+}

@@ -10,4 +10,4 @@
 
 **Test:** `TestNothingIsSentUntilAValidatorHasAnswered` failed when an error counted as an answer. It replaces a test that demanded sending behind a proxy that blocks lookups.
 
-**Cost:** An outbox sends nothing behind such a proxy, or to validators of release 0.2.0, and `problems` says why. With a shared name, a start makes one lookup for each write of the others since the stop. An idle outbox writes to its journal once a minute.
+**Cost:** An outbox sends nothing behind such a proxy, or to validators of release 0.2.0, and `problems` says why. An idle outbox writes to its journal once a minute.

@@ -68,7 +68,7 @@ func (r *recovery) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.store.do(func(t *tx) { t.Epoch = r.epoch }); err != nil {
+	if err := r.store.do(func(t *tx) { t.Epoch, t.Lineage.From = r.epoch, min(t.Lineage.From, kept+1) }); err != nil {
 		return err
 	}
 	held := r.store.summary()
@@ -77,7 +77,11 @@ func (r *recovery) run(ctx context.Context) error {
 }
 
 func (t *tx) undoneRows(after api.ID) []row {
-	return t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 }, func(r record) bool { return r.exposure() == undone })
+	rows := t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 }, func(r record) bool { return r.exposure() == undone })
+	for i := range rows {
+		rows[i].exposure = undone // as it is stored, even if it is in doubt
+	}
+	return rows
 }
 
 func asSent(_ context.Context, old []row) ([]row, error) {

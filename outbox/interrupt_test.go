@@ -41,7 +41,7 @@ func (b between) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Reco
 
 func (s *shop) restartBehind(b between) {
 	b.Transport = s.log.Cluster().Transports[0]
-	s.cfg.Cluster = client.Config{Transports: []client.Transport{b}}
+	s.cfg.Cluster, s.cfg.Unordered = client.Config{Transports: []client.Transport{b}}, false
 	s.restart()
 }
 

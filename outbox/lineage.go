@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
@@ -14,11 +13,8 @@ import (
 // them again. Nothing on the disk shows a snapshot, so every start is in doubt until the log has
 // been asked for a later ID of the folder. Its IDs end in a tag, which tells them from others'.
 
-// An ID ends in these two bytes, and three for the folder.
-const (
-	outboxTag = "\x0b\x0c"
-	tagAt     = len(api.ID{}) - 5
-)
+// tagAt is where an ID has api.OutboxMark, and then three bytes for the folder.
+const tagAt = len(api.ID{}) - 5
 
 // lineage is what the store knows of being a copy.
 type lineage struct {
@@ -31,10 +27,17 @@ type lineage struct {
 	Floor api.ID `json:"floor,omitzero"`
 	// Unchecked was the last ID or the floor at a start since which the log has not answered. Until it has, nothing is sent.
 	Unchecked api.ID `json:"unchecked,omitzero"`
+	// From is the first position at which the log may have a later ID. Unused means that the folder had then taken nothing.
+	From   uint64 `json:"from,omitempty"`
+	Unused bool   `json:"unused,omitempty"`
+	// Unvouched is the last transfer that may have been sent, unless a person deletes the notice.
+	Unvouched api.ID `json:"unvouched,omitzero"`
 	// Converted means that the files then came from release 0.2.0, whose IDs have no tag.
 	Converted bool `json:"converted,omitempty"`
 	// DoubtThrough is the last transfer that may have been sent, whatever its row says.
 	DoubtThrough api.ID `json:"doubt_through,omitzero"`
+	// DoubtEpoch is the one in which that was last found. What a later one's recovery has looked up holds again.
+	DoubtEpoch uint64 `json:"doubt_epoch,omitempty"`
 	// LacksRenewals means that some of those may have committed under a renewed ID, whatever their rows say.
 	LacksRenewals bool `json:"lacks_renewals,omitempty"`
 }
@@ -53,7 +56,10 @@ func (t *tx) noteStart(born time.Time) {
 		t.doubtThrough(l.Unchecked)
 	}
 	if l.Born = born.UTC(); l.Unchecked == (api.ID{}) {
-		l.Unchecked = cmp.Or(t.highestID(), beforeAll)
+		l.Unchecked, l.Unused, l.From = cmp.Or(t.highestID(), beforeAll), t.Taken == 0, 0
+	}
+	if l.From == 0 {
+		l.From = t.newestCommit().Position + 1
 	}
 }
 
@@ -69,7 +75,9 @@ func (t *tx) newTag() { t.Lineage.Tag = rand.Uint32() | 1<<31 }
 
 func (t *tx) doubtAll() { t.doubtThrough(t.LastID) }
 
-func (t *tx) doubtThrough(id api.ID) { t.Lineage.DoubtThrough = laterOf(t.Lineage.DoubtThrough, id) }
+func (t *tx) doubtThrough(id api.ID) {
+	t.Lineage.DoubtThrough, t.Lineage.DoubtEpoch = laterOf(t.Lineage.DoubtThrough, id), t.Epoch
+}
 
 func (t *tx) highestID() api.ID { return laterOf(t.LastID, t.Lineage.Floor) }
 
@@ -83,11 +91,19 @@ func (t *tx) raiseFloor() {
 func (t *tx) nextID() api.ID {
 	id := idAfter(t.highestID())
 	binary.BigEndian.PutUint32(id[len(id)-4:], t.Lineage.Tag)
-	copy(id[tagAt:], outboxTag)
+	copy(id[tagAt:], api.OutboxMark)
 	return id
 }
 
+func (l *lineage) folderBytes() [3]byte {
+	return [3]byte(binary.BigEndian.AppendUint32(nil, l.Tag)[1:])
+}
+
+func folderBytesOf(id api.ID) [3]byte { return [3]byte(id[len(id)-3:]) }
+
+func fromAnOutbox(id api.ID) bool { return string(id[tagAt:][:len(api.OutboxMark)]) == api.OutboxMark }
+
 // gave reports whether an ID bears the folder's tag.
 func (l *lineage) gave(id api.ID) bool {
-	return bytes.HasPrefix(id[tagAt:], []byte(outboxTag)) && binary.BigEndian.Uint32(id[len(id)-4:])<<8 == l.Tag<<8
+	return fromAnOutbox(id) && folderBytesOf(id) == l.folderBytes()
 }

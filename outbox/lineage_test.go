@@ -169,8 +169,10 @@ func TestASnapshotDoubtsWhatItsOriginalHasSentSince(t *testing.T) {
 func (s *shop) beside() *shop {
 	other := &shop{t: s.t, log: s.log, cfg: s.cfg.On(memdisk.New())}
 	other.cfg.Dir = s.t.TempDir()
+	time.Sleep(2 * time.Millisecond) // so that it is made after every ID so far
 	must(s.t, other.cfg.Create())
 	other.open()
+	other.awaitCheck()
 	s.t.Cleanup(func() { _ = other.Close() })
 	return other
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -23,14 +24,11 @@ func (s *sender) checkLineage(ctx context.Context) error {
 		return nil
 	}
 	l := &held.Lineage
-	var known uint64
-	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
-		return err
-	}
 	if s.search.epoch != held.Epoch {
-		s.search = copySearch{epoch: held.Epoch, from: known + 1}
+		s.search = copySearch{epoch: held.Epoch, from: l.From}
 	}
-	if err := s.checkUnsent(ctx, l.Unchecked); err != nil {
+	hiding, err := s.checkUnsent(ctx, l.Unchecked, l.From)
+	if err != nil {
 		return err
 	}
 	sign, err := s.findLater(ctx, l)
@@ -38,43 +36,47 @@ func (s *sender) checkLineage(ctx context.Context) error {
 		return err
 	}
 	return s.store.do(func(t *tx) {
-		switch {
+		switch sign := cmp.Or(sign, hiding); {
 		case sign == nil:
 		case l.Converted || l.gave(sign.ID):
-			verdict := "This folder is an old copy"
-			if l.Converted {
-				verdict += ", unless others write as its gateway"
-			}
-			t.post(outdated, "%s: by position %d the log took the later transfer %s. The folder may lack any that was accepted after %s.",
-				verdict, sign.Position, sign.ID, l.Unchecked)
-			t.doubtThrough(l.Unchecked)
-			// Those taken since then have not left, unless the copy was made before the original had asked.
-			if _, r := t.locate(sign.ID); r != nil || sign.Trimmed {
-				t.doubtThrough(s.lastAtStart)
-			}
-			t.Lineage.LacksRenewals = true
-			t.newTag()
-		default:
+			t.noteOldCopy(sign, s.lastAtStart)
+		case sign.Trimmed:
 			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has trimmed another writer's later ID %s, by position %d, and "+
 				"perhaps some of this folder's with it. If you know that this is the newest folder, only delete this notice.", sign.ID, sign.Position)
+			t.Lineage.Unvouched = s.lastAtStart
+		default:
+			t.post(outdated, "This folder had never taken a transfer, and another outbox of its gateway has since sent %s, at position %d. "+
+				"See whether that one's disk should be mounted here. If this is meant to be a second outbox, only delete this notice.", sign.ID, sign.Position)
 		}
 		t.Lineage.Unchecked, t.Lineage.Converted = api.ID{}, false
 		t.raiseFloor()
 	})
 }
 
-// lastBeside returns the highest UUIDv7 with the same first half. No ID of a folder lies between
-// the two, and the ID index can rule out anything above this one without a search.
-func lastBeside(id api.ID) api.ID {
-	binary.BigEndian.PutUint64(id[8:], 0xbfff_ffff_ffff_ffff)
-	return id
+func (t *tx) noteOldCopy(sign *api.Record, lastAtStart api.ID) {
+	l, verdict := &t.Lineage, "This folder is an old copy"
+	if l.Converted {
+		verdict += ", unless others write as its gateway"
+	}
+	t.post(outdated, "%s: by position %d the log took the later transfer %s. The folder may lack any that was accepted after %s.",
+		verdict, sign.Position, sign.ID, l.Unchecked)
+	// A copy from before the original had asked shares some later transfers with it. Those come before all that it lacks.
+	shared := lastAtStart
+	if _, r := t.locate(sign.ID); r == nil && later(shared, sign.ID) {
+		shared = sign.ID
+	}
+	t.doubtThrough(laterOf(l.Unchecked, shared))
+	l.LacksRenewals = true
+	t.newTag()
 }
 
 // findLater returns the record of a later ID that is the folder's or may hide one, or nil if there is none.
 func (s *sender) findLater(ctx context.Context, l *lineage) (*api.Record, error) {
-	search, after := &s.search, lastBeside(l.Unchecked)
+	search, after := &s.search, api.OutboxSearch(l.Unchecked, l.folderBytes())
 	if l.Converted {
 		after = l.Unchecked
+	} else if l.Unused { // it may lie beneath the mount point of the real one
+		after = api.OutboxSearch(l.Unchecked, [3]byte{})
 	}
 	for search.end == 0 || search.from < search.end {
 		record, err := s.gateway.FindLater(ctx, after, search.from)
@@ -83,9 +85,10 @@ func (s *sender) findLater(ctx context.Context, l *lineage) (*api.Record, error)
 			return nil, nil
 		case err != nil:
 			return nil, err
-		case record.Trimmed, l.Converted, l.gave(record.ID):
+		case record.Trimmed, l.Converted, api.AnswersLater(after, record.ID):
 			return &record, nil
 		}
+		// A validator of release 0.3.0 names every later ID of the gateway.
 		if search.from = record.Position + 1; search.end == 0 {
 			if search.end, err = s.findEnd(ctx, after, search.from); err != nil {
 				return nil, err
@@ -109,32 +112,54 @@ func (s *sender) findEnd(ctx context.Context, after api.ID, from uint64) (uint64
 	}
 }
 
-// checkUnsent doubts the transfers through an ID if the log has taken one that seems unsent here.
-// A snapshot's original may have sent it, or a proxy may have repeated it and passed on a refusal.
-func (s *sender) checkUnsent(ctx context.Context, through api.ID) error {
-	var (
-		first []row
-		from  uint64
-	)
-	err := s.store.do(func(t *tx) {
-		from = t.newestCommit().Position + 1
-		first = t.search(t.Lineage.DoubtThrough, 1, func(b *book) bool { return b.Waiting > 0 },
-			func(r record) bool { return r.state() == Waiting && r.exposure() == unsent })
+// checkBeforeRenewing is for a proxy that has repeated a request, and passed on the refusal of the repeat.
+func (s *sender) checkBeforeRenewing(ctx context.Context) error {
+	var known uint64
+	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
+		return err
+	}
+	_, err := s.checkUnsent(ctx, s.store.summary().LastID, known+1)
+	return err
+}
+
+func seemsUnsent(r record) bool {
+	return (r.state() == Waiting || r.state() == Lost) && (r.exposure() == unsent || r.exposure() == undone)
+}
+
+// checkUnsent doubts the transfers through an ID if the log has taken one that seems unsent here, as from
+// a snapshot's original. It returns another writer's trimmed ID if such a transfer may lie hidden under that.
+func (s *sender) checkUnsent(ctx context.Context, through api.ID, from uint64) (hiding *api.Record, err error) {
+	var first []row
+	err = s.store.do(func(t *tx) {
+		first = t.search(api.ID{}, 1, func(b *book) bool { return b.Waiting+b.Lost > 0 },
+			func(r record) bool { return seemsUnsent(r) && t.decode(r).exposure != sent })
 	})
 	if err != nil || len(first) == 0 || later(first[0].ID, through) {
-		return err
+		return nil, err
 	}
 	below := first[0].ID
 	binary.BigEndian.PutUint64(below[:], binary.BigEndian.Uint64(below[:])-1)
-	record, err := s.gateway.FindLater(ctx, lastBeside(below), from)
-	if client.HasReason(err, api.NotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return s.store.do(func(t *tx) {
-		if _, r := t.locate(record.ID); r != nil && r.exposure() == unsent {
-			t.doubtThrough(through)
+	for goOn := true; goOn && err == nil; {
+		record, failure := s.gateway.FindLater(ctx, api.OutboxSearch(below, folderBytesOf(below)), from)
+		if client.HasReason(failure, api.NotFound) {
+			break
+		} else if failure != nil {
+			return nil, failure
 		}
-	})
+		err = s.store.do(func(t *tx) {
+			_, r := t.locate(record.ID)
+			switch goOn, from = false, record.Position+1; {
+			case r != nil && seemsUnsent(r):
+				t.doubtThrough(through)
+			case r != nil:
+				goOn = true
+			case record.Trimmed && !t.Lineage.gave(record.ID):
+				hiding = &record
+			}
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return hiding, nil
 }

@@ -255,6 +255,9 @@ func (o *Outbox) Cancel(reference string) (Transfer, error) {
 			if r.State == Cancelled {
 				return r, nil
 			}
+			if t.store.notices.holdsSending() && !later(r.ID, t.Lineage.Unvouched) {
+				r.exposure = sent
+			}
 			if withSender = r.exposure == claimed; r.exposure != unsent {
 				return r, api.Errorf(AlreadySent, "reference %q has been sent and is now %s, so it cannot be cancelled", reference, r.State)
 			}

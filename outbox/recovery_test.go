@@ -34,7 +34,7 @@ func (s *shop) restoreFrom(backup fakelog.Backup, damaged ...int) {
 }
 
 func TestRestoringOneBackupTwiceLosesOnlyWhatItLacks(t *testing.T) {
-	s := newShop(t, forgetful)
+	s := newUnorderedShop(t, forgetful)
 	s.commitAndForget("a", "b")
 	backup := s.log.Copy()
 	s.restoreFrom(backup)
@@ -45,7 +45,7 @@ func TestRestoringOneBackupTwiceLosesOnlyWhatItLacks(t *testing.T) {
 }
 
 func TestANewerBackupBringsLostTransfersBack(t *testing.T) {
-	s := newShop(t, forgetful)
+	s := newUnorderedShop(t, forgetful)
 	older := s.log.Copy()
 	s.commitAndForget("a", "b")
 	newer := s.log.Copy()
@@ -57,7 +57,7 @@ func TestANewerBackupBringsLostTransfersBack(t *testing.T) {
 }
 
 func TestASalvageLosesOnlyWhatWasDamaged(t *testing.T) {
-	s := newShop(t, forgetful)
+	s := newUnorderedShop(t, forgetful)
 	s.commitAndForget("a", "b", "c")
 	s.restoreFrom(s.log.Copy(), 2)
 	s.await("a", outbox.Committed)

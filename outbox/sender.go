@@ -131,7 +131,7 @@ func (s *sender) pass(ctx context.Context) error {
 		err = s.findRenewals(ctx)
 	}
 	if err == nil && s.amidTooOld && !s.mayRenew {
-		err = s.checkUnsent(ctx, s.store.summary().LastID)
+		err = s.checkBeforeRenewing(ctx)
 		s.mayRenew = err == nil
 	}
 	if client.HasReason(err, api.RetiredKey) && s.store.summary().Waiting > 0 {

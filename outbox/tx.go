@@ -115,7 +115,7 @@ func (t *tx) locate(id api.ID) (*book, record) {
 
 func (t *tx) decode(r record) row {
 	decoded := r.row()
-	if !later(decoded.ID, t.Lineage.DoubtThrough) && decoded.State != Cancelled && decoded.exposure != undone {
+	if !later(decoded.ID, t.Lineage.DoubtThrough) && decoded.State != Cancelled && (decoded.exposure != undone || t.Epoch <= t.Lineage.DoubtEpoch) {
 		decoded.exposure = sent
 	}
 	return decoded

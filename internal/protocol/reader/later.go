@@ -1,7 +1,6 @@
 package reader
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/weirlog/weir/api"
@@ -9,8 +8,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// laterRecords bounds the gateway's records that one search reads, most of them in vain once one is later.
-const laterRecords = 64
+// laterRecords bounds the gateway's records that one search reads.
+const laterRecords = 1024
 
 // Later searches some of the positions from first through last for a gateway's UUIDv7 above id.
 // If it finds none, it returns the position from which to go on, or zero at the end of the log.
@@ -19,7 +18,7 @@ func (r *Reader) Later(g *state.Gateway, id api.ID, first, last uint64) (found a
 		return r.trimmedLater(g, id, first, min(last, held-1))
 	}
 	page, err := r.Scan(first, laterRecords, api.Filter{Gateway: g.Name}, func(stored *api.Record) {
-		if found.Position == 0 && stored.ID.Version() == 7 && bytes.Compare(stored.ID[:], id[:]) > 0 {
+		if found.Position == 0 && api.AnswersLater(id, stored.ID) {
 			found = api.Record{Position: stored.Position, Time: stored.Time, Gateway: g.Name, ID: stored.ID, Payload: []byte{}, Signature: []byte{}}
 		}
 	})

@@ -23,6 +23,8 @@ type Log struct {
 	*servicetest.Fake
 	// ProxyLimit, if set, is the most bytes of payload that a proxy passes in one request.
 	ProxyLimit atomic.Int64
+	// Searches counts the requests for a later ID.
+	Searches atomic.Int64
 
 	mu      sync.Mutex
 	info    api.Info
@@ -163,8 +165,12 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 			found, err = l.LookupOwn(ctx, &request)
 			return err
 		}
+		l.Searches.Add(1)
 		for _, found = range l.Records() {
 			if found.Position >= request.LaterFrom && found.ID.Version() == 7 && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
+				if found.Position > l.trimmed && !api.AnswersLater(request.ID, found.ID) {
+					continue
+				}
 				if found.Position <= l.trimmed { // only the highest is left
 					highest := slices.MaxFunc(l.Records()[:l.trimmed], func(a, b api.Record) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 					found = api.Record{Position: l.trimmed, ID: highest.ID, Trimmed: true}

@@ -165,7 +165,7 @@ func findFrames(copies [2][]byte, salt uint32) (frames []found) {
 }
 
 // accountsFor reports that no synced frame can lie only in the sectors that could not be read.
-func accountsFor(frames []found, unreadable [2]bool) bool {
+func accountsFor(frames []found, copies [2][]byte, unreadable [2]bool) bool {
 	if !unreadable[0] && !unreadable[1] {
 		return true
 	}
@@ -176,7 +176,8 @@ func accountsFor(frames []found, unreadable [2]bool) bool {
 		}
 		end, closed = end+f.size(), len(f.Note) == 0
 	}
-	return closed || !unreadable[0] || !unreadable[1] // each copy has every synced frame
+	// Each copy has every synced frame, unless it has been cut short.
+	return closed || !unreadable[0] && len(copies[0]) >= len(copies[1]) || !unreadable[1] && len(copies[1]) >= len(copies[0])
 }
 
 // Recover returns every frame that either copy holds, and leaves them durable in both. It names
@@ -190,7 +191,7 @@ func Recover(folder disk.FS, name string, salt uint32) (frames []Frame, damaged 
 		}
 	}
 	all := findFrames(copies, salt)
-	if !accountsFor(all, unreadable) {
+	if !accountsFor(all, copies, unreadable) {
 		return nil, nil, fmt.Errorf("%s: %w", name, ErrUnreadable)
 	}
 	if len(all) == 0 {

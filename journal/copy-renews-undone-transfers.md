@@ -1,0 +1,13 @@
+# A copy of a folder paid lost transfers twice
+
+**Found by:** A black-box test by a model that had not written the code.
+
+**How it showed:** A copy from after a restore gave new IDs to ten `lost` transfers that its original had since paid, and that had been trimmed.
+
+**Cause:** The fix for lost-transfer-cannot-be-put-again exempted `undone` rows from every doubt.
+
+**Fix:** The store notes the epoch of its last doubt, and only a later recovery's lookup overrides it. `checkUnsent` also covers `lost` and `undone` rows, for snapshots. A snapshot can still renew one whose ID lies under a higher trimmed ID that it knows to have committed, since a healthy outbox looks the same.
+
+**Test:** `TestACopyDoesNotRenewWhatARestoreUndid` failed without it.
+
+**Cost:** Nothing.

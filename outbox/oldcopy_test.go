@@ -1,0 +1,132 @@
+package outbox_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/outbox"
+)
+
+// wantHeld fails unless a notice comes before what waits has been sent.
+func (s *shop) wantHeld() {
+	s.t.Helper()
+	s.log.SetDown(false)
+	if waitFor(s.t, "a verdict", func() bool { return s.Status().Forgot || s.Status().Waiting == 0 }); !s.Status().Forgot {
+		s.t.Fatalf("there is no notice, and the log holds %q", s.log.Payloads())
+	}
+}
+
+// stopAndCopy returns a copy of the stopped outbox's disk, and starts the outbox again.
+func (s *shop) stopAndCopy(copyOf func() *memdisk.Disk) *memdisk.Disk {
+	must(s.t, s.Close())
+	defer s.open()
+	return copyOf()
+}
+
+// expiredShop has committed "first", and has dropped its payload.
+func expiredShop(t *testing.T, disk *memdisk.Disk) *shop {
+	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: time.Millisecond}.On(disk))
+	s.commit("first")
+	waitFor(t, "the payload to go", func() bool { return s.Status().Bytes == int64(128+2*len("first")) })
+	return s
+}
+
+func (s *shop) undoAll() {
+	s.log.Restore(0)
+	waitFor(s.t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
+}
+
+func TestACopyDoesNotRenewWhatARestoreUndid(t *testing.T) {
+	t.Parallel()
+	for name, copyOf := range copies {
+		t.Run(name, func(t *testing.T) {
+			disk := memdisk.New()
+			s := expiredShop(t, disk)
+			s.undoAll()
+			old := s.stopAndCopy(func() *memdisk.Disk { return copyOf(disk) })
+			s.commit("first")
+			s.log.HideLater()
+			s.forgetAll()
+			s.restartOn(old)
+			s.put("first")
+			s.await("first", outbox.TooOld)
+		})
+	}
+}
+
+func TestARestoreHidesNoOldCopy(t *testing.T) {
+	disk := memdisk.New()
+	s := expiredShop(t, disk)
+	old := s.stopAndCopy(disk.Copy)
+	s.undoAll()
+	s.commit("later", "first")
+	s.log.SetDown(true)
+	s.restartOn(old)
+	s.put("later")
+	s.wantHeld()
+}
+
+func TestAnUnusedFolderBeneathAnotherPaysNothingTwice(t *testing.T) {
+	beneath := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(beneath))
+	must(t, s.Close())
+	time.Sleep(2 * time.Millisecond) // IDs are dated to the millisecond
+	s.beside().commit("a")
+	s.log.SetDown(true)
+	s.open()
+	s.put("a")
+	s.wantHeld()
+}
+
+func TestAnotherWritersTrimmedIDMayHideASnapshotsBacklog(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("first")
+	other := s.beside()
+	s.log.SetDown(true)
+	s.put("a")
+	time.Sleep(2 * time.Millisecond)
+	other.put("other")
+	time.Sleep(2 * time.Millisecond)
+	old := s.stopAndCopy(disk.Clone)
+	s.log.SetDown(false)
+	s.drain()
+	other.drain()
+	s.log.HideLater()
+	s.forgetAll()
+	s.restartOn(old)
+	s.wantHeld()
+	wantRefusal(t, outbox.AlreadySent)(s.Cancel("a"))
+}
+
+func TestAnOldCopyCancelsItsRepeatsAfterATrimAndARestart(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("first")
+	old := s.stopAndCopy(disk.Copy)
+	s.commit("a")
+	s.log.HideLater()
+	s.log.SetDown(true)
+	time.Sleep(2 * time.Millisecond)
+	s.restartOn(old)
+	s.put("a")
+	s.restart()
+	s.wantHeld()
+	_, err := s.Cancel("a")
+	must(t, err)
+}
+
+func TestAStartDoesNotAskAboutEachWriteOfAnotherWriter(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.commit("first")
+	must(t, s.Close())
+	other := s.beside()
+	other.putMany(300)
+	other.drain()
+	before := s.log.Searches.Load()
+	s.open()
+	if s.commit("next"); s.log.Searches.Load()-before > 5 {
+		t.Errorf("it asked %d times", s.log.Searches.Load()-before)
+	}
+}
