@@ -8,9 +8,10 @@
 
 ## The fix
 
-- `logstore/tear.go` asks whether a power cut explains the first bad frame: the file ends inside it, or one of its sectors holds only zeros. Then the append was never synced. Where the checksum can place the flaw in one bit or one byte of a header, only that place counts, so a payload's own zeros hide nothing.
+- `logstore/tear.go` asks whether a power cut explains the first bad frame: the file ends inside it, or one of its sectors holds only zeros. Then the append was never synced. A batch is never stored with 512 zeros in a row, so a payload's own zeros hide nothing.
+- A frame that is whole but for one bit, or one byte of its header, is damage. The folder is suspect, as for any other.
 - Any other flaw leaves the file `log-doubt`, until the validator has caught up with a leader.
-- A vote in doubt is marked, and a candidate counts it only if the election is unanimous among the voters that still have their Raft IDs (`consensus/doubt.go`). A committed entry is on a majority and only a minority have lost anything, so one of those would have refused. Rubbish at the end of every validator's log therefore heals by itself.
+- A vote in doubt is marked, and a candidate counts it only if the election is unanimous (`consensus/doubt.go`). A committed entry is on a majority and only a minority have lost anything, so one of those would have refused. Rubbish at the end of every validator's log therefore heals by itself.
 - A sole voter's election is always unanimous, so it makes the counter's file durable before each answer (`Log.Prove`).
 
 ## What was tried first
@@ -21,7 +22,22 @@
 
 **Judging by the peers' pulses** was weighed too. A peer that lacks the entry when it sends a pulse may still get it from the old leader. Only a vote promises that it will not.
 
+## What a second test found
+
+A black-box test of this fix, by a model that had not written it, erased the write in four more ways.
+
+| Way | Cause | Change |
+| --- | --- | --- |
+| The write's other holder started on a moved or empty folder | Unanimity left out voters that had given up their IDs | It leaves out nobody |
+| Both holders had one bad bit | Every flaw was only doubted, so a majority of them healed by itself | One bad bit is suspect, so that cluster stops |
+| The folder was moved and vouched for | The tail was judged only in a folder with no suspicion | A move alone no longer excuses it |
+| A whole bad byte, in a payload with 1,100 zeros | The zeros passed for a sector that was never written | Such payloads are compressed, with each run in a block of its own |
+
+Two older tests of the log store used one flipped bit to stand for a tear. They now use more, and demand the same.
+
 ## What is left
+
+If every copy of a write is garbled in more than one bit, that is the same as rubbish that a power cut left on a majority. The cluster then heals, and loses the write, where it should stop.
 
 A disk that returns synced sectors as zeros, or a synced file as shorter, looks just like a power cut. That is a sync that was not honest, which the promise excludes, and only peers' notes can show it. Several wrong bytes that lie wholly in the file's last twenty can pass for its end in the same way.
 
@@ -30,9 +46,10 @@ A validator of 0.3.0 counts a marked vote like any other, so the rule holds once
 ## Cost
 
 - A cluster pays nothing while it runs. After a garbled tail, it waits for the absent voters if the others are no majority without that one.
-- A sole voter makes two syncs for each group of writes.
+- A sole voter makes two syncs for each group of writes. With syncs of 2 s, it answered 17 of 20 writes `unknown`, against 4 of 25 before (one run each).
+- The leader looks for a run of zeros in each batch.
 - The simulation no longer counts a validator in doubt among the healthy majority, as with any other damage. In return, a flipped byte no longer excuses a broken promise there.
 
 ## Tests
 
-`TestABadBitAfterAPowerCutErasesNoWrite` and `TestASoleVoterKnowsThatItsLastWriteIsDamaged` fail with the marking and the second sync switched off. `TestGarbledTailsEverywhereHealUnaided` holds the other side. `logstore/tear_test.go` tries flips, rubbish and tears at each place of an append, and the crash tests demand that no power cut leaves doubt. The first script, on ext4, passes with three voters and with one.
+`TestBadBitsAfterAPowerCutEraseNoWrite` and `TestASoleVoterKnowsThatItsLastWriteIsDamaged` fail with the marking and the second sync switched off. `TestGarbledTailsEverywhereHealUnaided` holds the other side. `logstore/tear_test.go` tries flips, rubbish and tears at each place of an append, and the crash tests demand that no power cut leaves doubt. The first script, on ext4, passes with three voters and with one.

@@ -68,9 +68,9 @@ func (m *machine) rotten() bool {
 // identity is the Raft ID that the folder can be trusted with, or zero, and the
 // commit index that it would restart from.
 func (m *machine) identity() (id, commit uint64) {
-	onDisk, trusted := m.durable()
+	onDisk, trusted, inDoubt := m.durable()
 	var local wire.Local
-	if !trusted || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
+	if !trusted || inDoubt || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
 		return 0, 0
 	}
 	life := m.past.lives[local.RaftId]
@@ -194,9 +194,13 @@ func (m *machine) flipAt(name string, offset int64) (exists bool) {
 
 // flipLastAppend damages what a power cut may have left with no proof of its sync.
 func (m *machine) flipLastAppend() {
-	const lastBytes = 150
+	const lastBytes, maxFrameHeader = 150, 30
 	if name := m.lastSegment(); name != "" {
-		m.flipAt(name, m.sizeOf(name)-1-m.random.Int64N(min(lastBytes, m.sizeOf(name))))
+		// One bad bit is surely damage. Two might be a power cut's rubbish.
+		offset := m.sizeOf(name) - 1 - m.random.Int64N(min(lastBytes, m.sizeOf(name)))
+		if m.flipAt(name, offset); m.chance(0.7) && offset < m.sizeOf(name)-maxFrameHeader {
+			m.flipAt(name, offset+1)
+		}
 	}
 }
 

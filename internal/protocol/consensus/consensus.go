@@ -329,9 +329,9 @@ func (r *Raft) noteVoters(conf *raftpb.ConfState) {
 }
 
 // give hands Raft a message that has passed every guard.
-func (r *Raft) give(now time.Time, m *raftpb.Message) {
+func (r *Raft) give(m *raftpb.Message) {
 	if grantsVote(m) {
-		r.count(now, m)
+		r.count(m)
 	} else {
 		_ = r.node.Step(m) // it fails only for a response from a node that is not a member
 	}
@@ -342,7 +342,7 @@ func (r *Raft) deliver(m *raftpb.Message) {
 		m.Context = castInDoubt
 	}
 	if m.GetTo() == r.id {
-		r.give(r.Writer.now(), m)
+		r.give(m)
 		return
 	}
 	switch peer := r.Peers.WithID(m.GetTo()); {

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"bytes"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -32,7 +31,7 @@ func grantsVote(m *raftpb.Message) bool {
 func (r *Raft) InDoubt() bool { return r.Doubt && !r.reads.caughtUp }
 
 // count gives Raft a granted vote, as soon as it may count.
-func (r *Raft) count(now time.Time, m *raftpb.Message) {
+func (r *Raft) count(m *raftpb.Message) {
 	b := &r.election.votes
 	if m.GetType() == raftpb.MsgPreVoteResp {
 		b = &r.election.preVotes
@@ -50,7 +49,7 @@ func (r *Raft) count(now time.Time, m *raftpb.Message) {
 		}
 	}
 	b.granted[m.GetFrom()] = true
-	if len(b.held) > 0 && r.unanimous(now, b) {
+	if len(b.held) > 0 && r.unanimous(b) {
 		counted, b.held = append(counted, b.held...), nil
 	}
 	for _, vote := range counted {
@@ -58,14 +57,9 @@ func (r *Raft) count(now time.Time, m *raftpb.Message) {
 	}
 }
 
-// unanimous leaves out the voters that have given up their IDs: they are among the minority.
-func (r *Raft) unanimous(now time.Time, b *ballot) bool {
+// unanimous waits even for a voter that has given up its ID, since its folder may hold the only good copy.
+func (r *Raft) unanimous(b *ballot) bool {
 	awaited := r.node.Status().Config.Voters.IDs()
-	for _, p := range r.Peers.Members(now) {
-		if id := r.Peers.Roster().Member(p.Name).Voter; id != p.Pulse.RaftId {
-			delete(awaited, id)
-		}
-	}
 	for _, m := range r.Peers.Roster().Members {
 		delete(awaited, wire.SeatOf(m.Name)) // it has never held an entry
 	}

@@ -56,7 +56,7 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 		}
 	default:
 	}
-	r.give(now, m)
+	r.give(m)
 }
 
 // ProvesLoss reports whether a message shows that the leader has seen this Raft ID

@@ -233,7 +233,7 @@ func TestAPayloadCannotForgeAFrame(t *testing.T) {
 		forged := frame{kind: kindState, synced: start + 1}
 		e, _ := batchAfter(record.Mark{}, 1, 1, forged.encode(nil, own.active().seed, start+17+record.RowsHeaderBytes))
 		check(t, l.Append(entriesOf(e), State{}))
-		check(t, d.FlipByte(segmentName(1), start, 1)) // a torn header
+		check(t, errors.Join(d.FlipByte(segmentName(1), start, 1), d.FlipByte(segmentName(1), start+1, 1))) // a garbled header
 
 		if _, found := mustOpen(t, d, Options{}); (found.Suspect != "") != (guess == 2) {
 			t.Errorf("with salt %d guessed for 2, suspect is %q", guess, found.Suspect)

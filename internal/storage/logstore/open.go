@@ -84,9 +84,10 @@ func inspect(folder disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the log: %w", err)
 	}
+	if !o.Archive {
+		found.judgeTail(o.SectorBytes)
+	}
 	suspicion := found.suspicion()
-	found.garbled = !o.Archive && !suspicion.any() && len(found.chain) > 0 &&
-		found.tail.garbled(found.tail.data, found.chain[len(found.chain)-1].seed, o.SectorBytes)
 	if suspicion.any() {
 		found.state.Commit = min(found.state.Commit, found.tail.last.Index)
 	}

@@ -323,6 +323,22 @@ func (s *survey) judge(unusable []candidate) error {
 	return nil
 }
 
+// judgeTail tells a torn write from one that may have been synced, unless the folder is suspect for more than a move.
+func (s *survey) judgeTail(sectorBytes int64) {
+	if len(s.chain) == 0 || s.suspicion().Cause != "" {
+		return
+	}
+	last := s.chain[len(s.chain)-1]
+	switch s.tail.kindOfTail(s.tail.data, last.seed, sectorBytes) {
+	case garbled:
+		s.garbled = true
+	case damaged:
+		s.found.add("%s is damaged after byte %d, in its last write", last.name(), s.tail.end)
+		s.salvage(s.tail.evidence)
+	case torn:
+	}
+}
+
 // salvage takes what it can from a state that lies beyond the usable log. Commit
 // is not among it, since entries of the usable log may have been replaced by then.
 func (s *survey) salvage(beyond evidence) {

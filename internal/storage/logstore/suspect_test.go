@@ -219,7 +219,8 @@ func TestATornTailInAMovedFolderIsNeverTakenForEntries(t *testing.T) {
 	f.write(5)
 	torn, mark := batchAfter(f.log.Last(), f.model.state.Term, 1, []byte("record"))
 	check(t, f.log.Append(entriesOf(torn), f.model.state))
-	flipData(t, f, mark.Index)
+	extent, err := f.log.Locate(mark.Index)
+	check(t, errors.Join(err, f.disk.FlipByte(extent.File, extent.Offset+extent.Bytes-1, 0xff))) // one bit would be damage
 	f.disk = f.disk.Copy()
 	check(t, Vouch(f.disk, f.options))
 

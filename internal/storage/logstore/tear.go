@@ -14,39 +14,55 @@ const (
 	maxHeaderBytes = frameFixedBytes + 5*binary.MaxVarintLen64
 )
 
-// garbled reports whether the flaw that ends a prefix is none that a power cut makes.
-// A cut leaves the file short, or leaves zeros in the sectors that it kept from being
-// written. Either shows that the append was never synced. Other wrong bytes show nothing.
-func (p *prefix) garbled(data []byte, s seed, sectorBytes int64) bool {
+// tailKind is what the bytes after a prefix are.
+type tailKind uint8
+
+const (
+	// torn is what a power cut leaves: a short file, or zeros in the sectors that
+	// it kept from being written. Either shows that the append was never synced.
+	torn tailKind = iota
+	// garbled is other wrong bytes, which show nothing: some disks leave rubbish at a power cut.
+	garbled
+	// damaged is a frame that is whole but for one bit, or one byte of its header.
+	damaged
+)
+
+// kindOfTail judges the flaw that ends a prefix.
+func (p *prefix) kindOfTail(data []byte, s seed, sectorBytes int64) tailKind {
 	rest := data[min(p.flaw, int64(len(data))):]
 	if len(rest) == 0 || p.flaw == p.end && isPartOf(encodeFooter(&p.contents, s, p.end), rest) {
+		return torn
+	}
+	hasHole := func(from, to int64) bool {
+		for sector := from - from%sectorBytes; sector < to; sector += sectorBytes {
+			if len(bytes.TrimLeft(data[max(sector, p.end):min(sector+sectorBytes, int64(len(data)))], "\x00")) == 0 {
+				return true
+			}
+		}
 		return false
 	}
-	// A payload may have zeros of its own, and a wrong byte can make the last header seem
-	// to run past the file's end. So a flaw that the checksum can place is judged by its place.
-	from, to := p.flaw, p.flaw+int64(min(len(rest), maxHeaderBytes))
+	var wrong int64
+	var placed, looksTorn bool
 	switch f, parsed := parseFrame(rest, s, p.flaw); {
 	case !parsed:
-		if i, found := wrongHeaderByte(data[from:to], s, p.flaw); found {
-			from, to = from+i, from+i+1
-		} else if headerRunsOut(rest) {
-			return false
-		}
+		header := rest[:min(len(rest), maxHeaderBytes)]
+		wrong, placed = wrongHeaderByte(header, s, p.flaw)
+		wrong, looksTorn = p.flaw+wrong, headerRunsOut(rest) || hasHole(p.flaw, p.flaw+int64(len(header)))
 	case f.data == nil:
-		return false
+		return torn
 	default:
-		to = f.end
-		if back, found := wrongBit(f.dataSum^s.sum(f.offset, f.data), len(f.data)); found {
-			from, to = to-back-1, to-back
-		}
+		wrong, placed = wrongBit(f.dataSum^s.sum(f.offset, f.data), len(f.data))
+		wrong, looksTorn = f.end-1-wrong, hasHole(p.flaw, f.end)
 	}
-	for sector := from - from%sectorBytes; sector < to; sector += sectorBytes {
-		appended := data[max(sector, p.end):min(sector+sectorBytes, int64(len(data)))]
-		if len(bytes.TrimLeft(appended, "\x00")) == 0 {
-			return false
-		}
+	// A wrong byte can make the last header seem to run past the file's end, and an
+	// earlier release stored payloads' own zeros. But a checksum may also point by chance.
+	switch placed = placed && !hasHole(wrong, wrong+1); {
+	case placed && !looksTorn:
+		return damaged
+	case placed || !looksTorn:
+		return garbled
 	}
-	return true
+	return torn
 }
 
 // isPartOf reports whether found is the start of written, but for zeros.

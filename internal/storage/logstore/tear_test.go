@@ -37,9 +37,6 @@ func (a lastAppend) openAfter(t *testing.T, change func(f disk.File) error) (*me
 	changed := a.disk.Clone()
 	check(t, disk.WithFile(changed, a.file, func(f disk.File, _ int64) error { return change(f) }))
 	_, found := mustOpen(t, changed, a.options)
-	if found.Suspect != "" {
-		t.Fatalf("the folder is suspect: %s", found.Suspect)
-	}
 	return changed, found
 }
 
@@ -50,7 +47,7 @@ func overwrite(offset int64, with []byte) func(disk.File) error {
 	}
 }
 
-func TestAnyFlippedBitInTheLastAppendLeavesDoubt(t *testing.T) {
+func TestNoFlippedBitInTheLastAppendPassesForATear(t *testing.T) {
 	// The payload's own zeros must not pass for a sector that was never written.
 	a := newLastAppend(t, make([]byte, 2*DefaultSectorBytes))
 	written := contentOf(t, a.disk)[a.file]
@@ -59,7 +56,7 @@ func TestAnyFlippedBitInTheLastAppendLeavesDoubt(t *testing.T) {
 			if offset > a.from+100 && offset < a.to-100 && bit != int(offset%8) {
 				continue
 			}
-			if _, found := a.openAfter(t, overwrite(offset, []byte{written[offset] ^ 1<<bit})); !found.Doubt {
+			if _, found := a.openAfter(t, overwrite(offset, []byte{written[offset] ^ 1<<bit})); !found.Doubt && found.Suspect == "" {
 				t.Fatalf("bit %d of byte %d, of %d to %d, passed for a tear", bit, offset, a.from, a.to)
 			}
 		}
@@ -70,7 +67,7 @@ func TestGarbageInTheLastAppendLeavesDoubt(t *testing.T) {
 	a := newLastAppend(t, bytes.Repeat([]byte("record"), 300))
 	for offset := a.from; offset+32 <= a.to; offset += 7 {
 		for _, garbage := range []string{"\x00", "\xff", "junk"} {
-			if _, found := a.openAfter(t, overwrite(offset, []byte(strings.Repeat(garbage, 32)[:32]))); !found.Doubt {
+			if _, found := a.openAfter(t, overwrite(offset, []byte(strings.Repeat(garbage, 32)[:32]))); !found.Doubt || found.Suspect != "" {
 				t.Fatalf("%q from byte %d, of %d to %d, passed for a tear", garbage, offset, a.from, a.to)
 			}
 		}
@@ -88,7 +85,7 @@ func TestATornAppendLeavesNoDoubt(t *testing.T) {
 		}
 	}
 	for name, tear := range tears {
-		if _, found := a.openAfter(t, tear); found.Doubt {
+		if _, found := a.openAfter(t, tear); found.Doubt || found.Suspect != "" {
 			t.Errorf("%s, of %d to %d, left doubt", name, a.from, a.to)
 		}
 	}
@@ -96,7 +93,7 @@ func TestATornAppendLeavesNoDoubt(t *testing.T) {
 
 func TestDoubtOutlivesTheTailUntilItIsCleared(t *testing.T) {
 	a := newLastAppend(t, []byte("record"))
-	folder, _ := a.openAfter(t, overwrite(a.to-1, []byte{0xff}))
+	folder, _ := a.openAfter(t, overwrite(a.from, []byte("some rubbish")))
 	for _, want := range []bool{true, false} {
 		folder.PowerLoss(a.rng)
 		l, found := mustOpen(t, folder, a.options)
@@ -104,5 +101,22 @@ func TestDoubtOutlivesTheTailUntilItIsCleared(t *testing.T) {
 			t.Fatalf("Doubt is %t", found.Doubt)
 		}
 		check(t, l.ClearDoubt())
+	}
+}
+
+func TestOneBadBitInTheLastAppendIsSuspect(t *testing.T) {
+	a := newLastAppend(t, bytes.Repeat([]byte("record"), 100))
+	if _, found := a.openAfter(t, overwrite(a.from+300, []byte{contentOf(t, a.disk)[a.file][a.from+300] ^ 1})); found.Suspect == "" {
+		t.Errorf("it opens with %+v", found)
+	}
+}
+
+func TestAVouchKeepsTheDoubt(t *testing.T) {
+	a := newLastAppend(t, []byte("record"))
+	check(t, disk.WithFile(a.disk, a.file, func(f disk.File, _ int64) error { return overwrite(a.from, []byte("some rubbish"))(f) }))
+	moved := a.disk.Copy()
+	check(t, Vouch(moved, a.options))
+	if _, found := mustOpen(t, moved, a.options); !found.Doubt {
+		t.Errorf("it opens with %+v", found)
 	}
 }
