@@ -12,7 +12,7 @@
 
 A log's base counts as committed. So if neither a record of the start nor the stored commit index shows that it is, the start-up sets every segment aside (`dropUnprovenStart`). The simulation found that case, in which a validator went on from an entry that had been replaced.
 
-A joiner starts past the trim point only if every voter is in reach and none holds more. `weir verify --cluster` reports different starts.
+A joiner starts past the trim point only if no voter holds more. It must have heard them all, or in a restored log a majority. `weir verify --cluster` reports different starts.
 
 ## What was tried, and what was only weighed
 
@@ -28,7 +28,7 @@ If `log-first-N` is gone too, and no voter that holds the records is in reach, n
 
 ## Cost
 
-The whole log is copied, and not only the lost file. After a restore with `--all-history`, a joiner waits until every voter is in reach.
+The whole log is copied, and not only the lost file.
 
 ## Tests
 

@@ -15,11 +15,11 @@
 
 ## What was weighed and not built
 
-Dropping a page with `posix_fadvise` and reading it again cannot show that the page was dropped. Writing a probe proves nothing about reads, and needs space. Keeping the vote until the peers have shown a majority without it would cover a spell of any length, but the log is opened before the node can talk.
+Writing a probe proves nothing about reads, and needs space. Keeping the vote until the peers have shown a majority without it would cover a spell of any length, but the log is opened before the node can talk.
 
 ## What is left
 
-If some blocks of a drive fail for over ten seconds while others work, they are bad sectors by any test. The files are then set aside and kept, and `weir recover` says how to put them back. macOS has no read that surely bypasses its cache, and btrfs answers some direct reads from memory, so there only the ten seconds protect. A file system that refuses `O_DIRECT` never shows a bad sector, and its validator exits.
+If some blocks of a drive fail for over ten seconds while others work, they are bad sectors by any test. The files are then set aside and kept, and `weir recover` says how to put them back. macOS has no read that surely bypasses its cache, and ZFS has a cache of its own, so there only the ten seconds may protect. `O_DIRECT` alone [proved too little](outage-passes-for-damage-with-data-journal.md).
 
 ## Cost
 

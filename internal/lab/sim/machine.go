@@ -97,8 +97,8 @@ type process struct {
 	compared    uint64 // the position through which its log has been checked
 	// diskFailed excuses an exit.
 	diskFailed bool
-	// readFailed is set once a spell has failed one of its reads.
-	readFailed bool
+	// readFailedAt is when a spell last failed one of its reads, or zero.
+	readFailedAt time.Duration
 	// unforwarded counts the attempts at each content that it accepted and may forward.
 	unforwarded map[*content]int
 	sessions    map[uint64]*session

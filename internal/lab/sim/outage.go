@@ -43,20 +43,21 @@ func (p *process) readThroughSpell(f disk.File, data []byte, offset int64) (int,
 	n, err := f.ReadAt(data, offset)
 	if p.drive.disk.ReadsToFail() == 0 {
 		p.reach("failed read")
-		p.readFailed = true
+		p.readFailedAt = p.now
 	}
 	return n, err
 }
 
 // stoppedByRead reports whether a process's last error is a read that the spell has failed.
 func (p *process) stoppedByRead(err error) bool {
-	return p.readFailed && (errors.Is(err, syscall.EIO) || errors.Is(err, disk.ErrOutage))
+	return p.readFailedAt != 0 && (errors.Is(err, syscall.EIO) || errors.Is(err, disk.ErrOutage))
 }
 
 // refusesRightly reports whether these faults explain why a read was sent to another validator.
 func (p *process) refusesRightly(refusal *api.Error) bool {
 	lacks := p.named(p.name).past.lostFile && strings.Contains(refusal.Message, "lost its oldest records")
-	return refusal.Reason == api.Repairing && (p.readFailed || lacks)
+	justFailed := p.readFailedAt != 0 && (p.now-p.readFailedAt < time.Second || strings.Contains(refusal.Message, syscall.EIO.Error()))
+	return refusal.Reason == api.Repairing && (justFailed || lacks)
 }
 
 func (f folder) OpenUncached(name string) (disk.File, error) {

@@ -144,6 +144,8 @@ func (n *Node) obstacle(now time.Time) string {
 		return "the cluster does not list it: run `weir validator add`, or shut it down"
 	case !n.running() && n.recovery.blockedAt != 0:
 		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.recovery.blockedAt)
+	case n.transfers.AwaitsStart():
+		return "the leader's log starts past the trim point, so it waits for a voter that has the rest; start every voter, or remove those that are gone"
 	case n.transfers.LacksStart():
 		return fmt.Sprintf("it has lost the records before position %d, and fetches its log again once the others can spare its vote", n.log.Base().Position+1)
 	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:

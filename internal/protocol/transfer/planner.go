@@ -108,6 +108,7 @@ func (p *Planner) repairsTurn() bool {
 // baseToReach is where the log must start: its own base, or the leader's if the
 // entries up to that can no longer be had, or this log has lost some after it.
 func (p *Planner) baseToReach(now time.Time, s Situation) (base record.Mark, mustReset bool) {
+	p.start.awaited = false
 	if leader := p.leadingPeer(now); leader != nil {
 		theirs := leader.Pulse.Base.Value()
 		if theirs.Index > s.Applied && s.CannotReach(theirs) && p.mayStartAfter(now, theirs.Index) || p.mustCopyAgain(now, leader, s) {

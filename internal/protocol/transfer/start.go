@@ -19,6 +19,7 @@ type start struct {
 	trimmed uint64
 	// lackingSince is zero unless a voter holds what this log lacks.
 	lackingSince time.Time
+	awaited      bool
 }
 
 // LacksStart reports whether a voter holds untrimmed records from before the start of this log.
@@ -47,19 +48,30 @@ func (p *Planner) heldElsewhere(now time.Time, index uint64) bool {
 	})
 }
 
-// mayStartAfter reports whether a log may do without the entries through an index: they
-// are trimmed, or every voter has been heard, and none has them.
+// mayStartAfter reports whether a log may do without the entries through an index: they are trimmed,
+// or no voter has them. After a restore all may start late, and there a majority's word is enough,
+// since only a minority may have lost files. A dead voter could otherwise never be replaced.
 func (p *Planner) mayStartAfter(now time.Time, index uint64) bool {
 	if index <= p.start.trimmed {
 		return true
 	}
-	for _, m := range p.Peers.Roster().Members {
-		if m.Voter != 0 && m.Name != p.Peers.Self.Name && !p.Peers.Reachable(now, p.Peers.Named(m.Name)) {
-			return false
+	roster, heardAll, lacking := p.Peers.Roster(), true, 0
+	for _, m := range roster.Members {
+		heardAll = heardAll && (m.Voter == 0 || m.Name == p.Peers.Self.Name || p.Peers.Reachable(now, p.Peers.Named(m.Name)))
+	}
+	for _, peer := range p.Peers.Voters(now) {
+		if !p.startsBefore(peer, index) {
+			lacking++
 		}
 	}
-	return !p.heldElsewhere(now, index)
+	restored := len(p.State.Cluster().GetRecoveries()) > 0
+	may := (heardAll || restored && lacking >= roster.Majority()) && !p.heldElsewhere(now, index)
+	p.start.awaited = !may
+	return may
 }
+
+// AwaitsStart reports whether the validator needs the leader's log, and may not copy it since it starts too late.
+func (p *Planner) AwaitsStart() bool { return p.start.awaited }
 
 // mustCopyAgain reports whether to drop this log for the leader's, which starts earlier. A leader knows of every
 // trim once it has applied an entry of its own term. It need not reach this log's start, which may never have committed.

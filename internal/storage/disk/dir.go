@@ -105,7 +105,7 @@ func (d *Dir) OpenUncached(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := withDescriptor(f.(osFile).File, "bypass the page cache", bypassCache); err != nil {
+	if f, err = bypassCache(f.(osFile)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil

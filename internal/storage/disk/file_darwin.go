@@ -36,7 +36,9 @@ func stopReadAhead(fd int) error {
 }
 
 // bypassCache is the most that macOS offers. It may still answer from pages that it has.
-func bypassCache(fd int) error {
-	_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
-	return err
+func bypassCache(f osFile) (File, error) {
+	return f, withDescriptor(f.File, "bypass the page cache", func(fd int) error {
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
+		return err
+	})
 }

@@ -1,0 +1,34 @@
+//go:build extras
+
+package operations
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+func TestARestoredLogThatStartsLateTakesAJoinerWhileAVoterIsDown(t *testing.T) {
+	t.Parallel()
+	s, all, backup := start(t, cluster.Options{Validators: 5}), upTo(5), filepath.Join(t.TempDir(), "backup")
+	s.write(1000)
+	s.trim(900, all...)
+	s.weir("backup", backup)
+	for _, i := range all {
+		s.must(s.Wipe(i))
+	}
+	s.weir("restore", backup, "--config", s.ConfigPath(0), "--all-history")
+	s.must(s.Restart(all...))
+	s.awaitVoters(all...)
+	if first := s.status(0).FirstPosition; first == 1 {
+		t.Fatal("the restored log starts at the beginning")
+	}
+	s.must(s.Kill(4))
+	s.must(s.Wipe(3))
+	s.must(s.Restart(3))
+	s.await(3, "its vote", func(status api.Status) bool {
+		return status.Phase == api.PhaseFollower || status.Phase == api.PhaseLeader
+	})
+}
