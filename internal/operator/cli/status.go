@@ -41,17 +41,6 @@ func GatherOverview(ctx context.Context, cfg client.Config) (*Overview, error) {
 	return newOverview(Survey(ctx, cfg, (*client.Client).Status))
 }
 
-// GatherCurrentOverview is GatherOverview among validators that have applied every earlier command.
-// A status may be stale, but the list of gateways is served only after a read barrier.
-func GatherCurrentOverview(ctx context.Context, cfg client.Config) (*Overview, error) {
-	return newOverview(Survey(ctx, cfg, func(c *client.Client, ctx context.Context) (api.Status, error) {
-		if _, err := c.FindGateway(ctx, "any"); err != nil && !client.HasReason(err, api.NotFound) {
-			return api.Status{}, err
-		}
-		return c.Status(ctx)
-	}))
-}
-
 func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 	o := &Overview{MostRefused: []api.RefusedGateway{}, Waits: map[string]string{}, Versions: map[string]string{}, Silent: map[string]string{}}
 	views := map[string]api.Status{} // by name, since proxies may lead to one validator twice

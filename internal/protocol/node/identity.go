@@ -127,11 +127,11 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 
 // SaveCommit is for a host that is about to Close, and whose workers have ended. A forced
 // recovery has clients undo all that the folder does not know to be committed.
-func (n *Node) SaveCommit() error {
-	if n.Err() != nil {
-		return nil
+func (n *Node) SaveCommit() (err error) {
+	if n.Err() == nil {
+		err = n.writer.AppendCommit()
 	}
-	return n.writer.AppendCommit()
+	return err
 }
 
 // tendIdentity saves the notes, and follows the ID into and out of the roster.
