@@ -17,7 +17,7 @@ When one of these versions rises, read its rows again.
 | gRPC retries by itself only a stream that no server processed | gRPC-Go 1.85.0: `shouldRetry` in `stream.go` | No test; service configurations are off | None |
 | gRPC hands back each buffer that it is given | Not promised: `preprocessData` drops one that a reset overtakes | `TestAnswerThatTheTransportDropsIsForgotten` | Mended: 48,000 cancelled reads left 5 MB charged to their connection. |
 | A client finishes or resets each message that it begins | Not promised: once the server resets the stream, gRPC-Go's client just stops | `TestMessageThatTheServerCutsOffIsForgotten` | Mended: one oversized request closed its connection 34 s later, under its other calls. |
-| `Stop` ends a graceful stop at once | Not promised: `stop` in `server.go` first waits for handshakes | No test | Left: a silent connection to the gRPC port delays the exit by up to 10 s. Writes have been answered by then. |
+| `Stop` ends a graceful stop at once | Not promised: `stop` in `server.go` first waits for handshakes | `TestASilentConnectionDoesNotDelayShutdown` | `Shutdown` closes connections that are still in their handshake |
 | Our own check of peer certificates runs on every handshake, in both directions | Go 1.26.8, `tls.Config.VerifyConnection`; resumption is off | `TestOnlyPeerCertificatesOfTheCAGetAnAnswer` | None |
 | Only a key's holder can sign for it | `crypto/ed25519` accepts keys of small order, so we refuse to register them | `TestAKeyThatAnyoneCanSignForIsRefused`, `TestSigningVectors` | None |
 | A proxy sends a POST on only if it was never sent or says that it was, and passes refusals through | HAProxy 2.6's manual, `retry-on`; observed in nginx 1.22 | `TestNoRefusalIsResentAndNoUpstreamIsShunnedForOne`, `TestRefusalsGetThroughWhenNoUpstreamIsReady` | Mended: with no leader HAProxy answered 503 itself, so writes were `unknown` and `min_position` reads failed. |

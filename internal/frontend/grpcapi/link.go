@@ -24,6 +24,7 @@ const readBufferBytes = 32 << 10
 type linkListener struct {
 	net.Listener
 	transit *limits.Quota
+	running context.Context
 }
 
 func (l linkListener) Accept() (net.Conn, error) {
@@ -31,7 +32,28 @@ func (l linkListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLink(c, l.transit), nil
+	link := newLink(c, l.transit)
+	return handshaking{link, context.AfterFunc(l.running, func() { link.Close() })}, nil
+}
+
+// handshaking is a link that Shutdown closes if its handshake is not over. gRPC
+// itself waits for every handshake, even when it is told to stop at once.
+type handshaking struct {
+	*link
+	spare func() bool
+}
+
+// SetDeadline sees the handshake end, well or badly: gRPC then lifts its deadline.
+func (h handshaking) SetDeadline(t time.Time) error {
+	if t.IsZero() {
+		h.spare()
+	}
+	return h.link.SetDeadline(t)
+}
+
+func (h handshaking) Close() error {
+	h.spare()
+	return h.link.Close()
 }
 
 // link is a connection that accounts for what gRPC's transport holds on its

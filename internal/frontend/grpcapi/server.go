@@ -114,7 +114,7 @@ func (s *Server) Serve(l net.Listener) error {
 		config.NextProtos = []string{"h2"}
 		l = tls.NewListener(l, config)
 	}
-	err := s.grpc.Serve(linkListener{s.Budget.Listen(l, 0), &s.Budget.Transit})
+	err := s.grpc.Serve(linkListener{s.Budget.Listen(l, 0), &s.Budget.Transit, s.running})
 	if errors.Is(err, grpc.ErrServerStopped) {
 		return nil
 	}
