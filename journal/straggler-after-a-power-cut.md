@@ -13,7 +13,9 @@
 
 With a start five seconds late, three whole runs of the case took 45, 52 and 61 s before, and 36, 46 and 50 s after, on a loaded host. All six passed, so that case was not kept as a test.
 
-**Cost.** A validator whose index is full acknowledges later. The index of a default cluster is full only if it is two million writes behind.
+**The same for one voter.** `TestFollowerKeepsForwardingThroughFiveLeaderChanges` failed twice on a loaded host, with a restarted voter still behind after a minute. On equal disks that a rush keeps full, a voter gains only by syncing less often, and stragglers were helped only after the leader's own restart. A voter that has been back in reach for five seconds, and would need over twenty more by itself, is now a straggler too (`TestAVoterThatCameBackAloneGetsSlackOnlyIfItNeedsIt`).
+
+**Cost.** After a short fault of one voter in a rush, the cluster may give up a fifth of its rate for up to a minute. A validator whose index is full acknowledges later. The index of a default cluster is full only if it is two million writes behind.
 
 **What is left.** A voter that is over eight seconds behind, in a cluster that can spare it, gets no slack, and catches up when the rush ends.
 

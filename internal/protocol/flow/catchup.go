@@ -7,6 +7,8 @@ type Laggard struct {
 	Name string
 	// Run tells its restarts apart, since each begins a new catch-up.
 	Run uint64
+	// LinkedAt is when it last came in reach.
+	LinkedAt time.Time
 	// Position is how far it has applied, and Lag how many writes the front is ahead of that.
 	Position, Lag uint64
 	// Stored is set while its log is current, so that only applying is behind. It waits for the ID

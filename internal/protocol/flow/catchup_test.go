@@ -109,6 +109,28 @@ func TestOnlyANearValidatorJustAfterARestartIsAStraggler(t *testing.T) {
 	}
 }
 
+func TestAVoterThatCameBackAloneGetsSlackOnlyIfItNeedsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		intake float64
+		back   time.Duration
+		want   bool
+	}{
+		"it does not gain": {1000, 10 * time.Second, true}, "it gains": {1400, 10 * time.Second, false},
+		"it has long been back": {1000, 2 * time.Minute, false},
+	} {
+		var s Slack
+		now := time.Unix(1e9, 0)
+		l := Laggard{Name: "v2", LinkedAt: now.Add(4*time.Second - c.back), Lag: 5000, Helpable: true}
+		for range 4 {
+			now, l.Position, l.Lag = now.Add(time.Second), l.Position+uint64(c.intake), l.Lag+1000-uint64(c.intake)
+			s.Observe(now, []Laggard{l}, true)
+		}
+		if s.Wanted() != c.want {
+			t.Errorf("where %s, slack is %v", name, s.Wanted())
+		}
+	}
+}
+
 func TestAStragglerKeepsItsSlackThroughALongSync(t *testing.T) {
 	r := runRace(48*time.Second, time.Second, steady(1800))
 	for _, age := range []time.Duration{10 * time.Second, 35 * time.Second} {

@@ -95,13 +95,14 @@ const (
 
 // The limits that say when a validator is helped to catch up, and when one leaves the service.
 const (
-	worthSlack    = 0.85             // of the cluster's rate, that a validator must manage so as to gain under slack
-	catchUpWindow = 5 * time.Second  // over one to two of which it is measured, and in which it must gain
-	leastSpan     = 2 * time.Second  // before which that measure says nothing
-	longestSync   = 30 * time.Second // for which it may not advance at all
-	slackPause    = time.Minute      // after slack that did not help
-	afterRestart  = time.Minute      // for which stragglers are helped
-	stragglerLag  = 8 * time.Second  // behind the front, at most
+	worthSlack     = 0.85             // of the cluster's rate, that a validator must manage so as to gain under slack
+	catchUpWindow  = 5 * time.Second  // over one to two of which it is measured, and in which it must gain
+	leastSpan      = 2 * time.Second  // before which that measure says nothing
+	longestSync    = 30 * time.Second // for which it may not advance at all
+	slackPause     = time.Minute      // after slack that did not help
+	afterRestart   = time.Minute      // for which stragglers are helped
+	unaidedCatchUp = 20 * time.Second // that one which came back alone may need
+	stragglerLag   = 8 * time.Second  // behind the front, at most
 
 	congestedAfter = 250 * time.Millisecond // outlasts the lag that a pause of either process leaves behind
 	leastClear     = time.Second            // for which a link must be clear before it is used again

@@ -55,9 +55,12 @@ func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 // full, the last would stay behind for as long as it lasts. One that is being helped stays a
 // straggler: in the midst of a long sync it seems to take in nothing, and to be far behind.
 func (s *Slack) straggles(now time.Time, c *catchUp) bool {
-	intake, _ := c.rates(now)
+	intake, gain := c.rates(now)
 	near := c.Stored || float64(c.latest.lag) <= intake*stragglerLag.Seconds()
-	c.straggler = now.Sub(s.RestartedAt) <= afterRestart && (near || c.straggler && c == s.helped)
+	allBack, isBack := now.Sub(s.RestartedAt) <= afterRestart, now.Sub(c.LinkedAt) <= afterRestart
+	// One that came back alone is first left to catch up by itself, which costs the cluster nothing.
+	stuck := isBack && now.Sub(c.LinkedAt) > catchUpWindow && float64(c.latest.lag) > gain*unaidedCatchUp.Seconds()
+	c.straggler = near && (allBack || stuck) || c.straggler && c == s.helped && (allBack || isBack)
 	return c.straggler
 }
 

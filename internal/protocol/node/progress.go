@@ -108,7 +108,7 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 		switch applied := peer.Pulse.Applied.Value(); {
 		case p.behind(applied.Index):
 			behind = append(behind, flow.Laggard{
-				Name: peer.Name, Run: peer.Pulse.Run, Position: applied.Position, Lag: p.lag(applied),
+				Name: peer.Name, Run: peer.Pulse.Run, LinkedAt: peer.LinkedAt, Position: applied.Position, Lag: p.lag(applied),
 				Stored: !p.behind(matches[peer.Pulse.RaftId]), Helpable: !n.peers.Roster().Member(peer.Name).Replica,
 			})
 		case n.peers.Votes(peer.Name, peer.Pulse.RaftId):
