@@ -54,6 +54,9 @@ type Config struct {
 	// Timeout is how long one validator gets to answer or to send more of its answer, how long a read goes on
 	// retrying, and how long a Tail stays with a validator that has no records.
 	Timeout time.Duration
+	// MaxConnections, if set, is shared evenly among the Endpoints, each of which gets at least
+	// one. A request that finds no connection within the Timeout has not left.
+	MaxConnections int
 	// OnFailure, if set, hears why the client left a validator. It may be called
 	// from several goroutines at once.
 	OnFailure func(error)

@@ -23,7 +23,7 @@ type httpTransport struct{ endpoint.Endpoint }
 func newHTTPTransports(cfg Config) ([]*httpTransport, error) {
 	endpoints, err := endpoint.New(cfg.Endpoints, endpoint.Options{
 		Token: cfg.Token, TLS: cfg.TLS,
-		HandshakeTimeout: cmp.Or(cfg.Timeout, DefaultTimeout), IdleConnections: maxRequestsInFlight,
+		HandshakeTimeout: cmp.Or(cfg.Timeout, DefaultTimeout), IdleConnections: maxRequestsInFlight, MaxConnections: cfg.MaxConnections,
 	})
 	transports := make([]*httpTransport, len(endpoints))
 	for i := range endpoints {

@@ -11,3 +11,5 @@
 **Test:** `TestARefusedTransferThatHasCommittedIsNotRenewed` failed without it.
 
 **Cost:** One more lookup and write before the first of a row of renewals.
+
+**Why the false cancellation stays:** A repeat that reaches a validator which never saw the first copy is the same, byte for byte, as a first attempt, and so is its refusal. Neither side can tell that a proxy is there. With no majority, the log cannot be asked either. So the outbox could only refuse to cancel any transfer that has been refused, which ends that ability for all who have a sound proxy or none.

@@ -113,7 +113,8 @@ func (s *store) beginCheckpoint() (*checkpoint, error) {
 		return nil, err
 	}
 	if s.journal != nil {
-		err = s.journal.Close()
+		s.files.closed.Add(s.files.journal.Swap(0))
+		err = errors.Join(s.journal.Close(), s.cancels.close())
 	}
 	s.journal, s.journalNumber, s.checkpointWanted, s.shelf.dirty = next, s.journalNumber+1, false, 0
 	maps.DeleteFunc(s.shelf.payloads, func(_ uint32, count int64) bool { return count == 0 })
@@ -165,10 +166,14 @@ func (s *store) write(c *checkpoint) error {
 		return err
 	}
 	needed := c.files()
-	return removeFiles(s.folder, func(name string) bool {
+	err = removeFiles(s.folder, func(name string) bool {
 		s.progress.Add(1)
 		return !needed[name] && storeFile.MatchString(name)
 	})
+	if err != nil {
+		return err
+	}
+	return s.measureFiles(needed, c.journal)
 }
 
 func (s *store) build(c *checkpoint, index *refindex.Index) error {
@@ -202,6 +207,7 @@ func (c *checkpoint) files() map[string]bool {
 	}
 	both(catalogName(c.journal))
 	both(journalName(c.journal))
+	needed[cancelsName(c.journal)] = true
 	for _, entry := range c.Books {
 		both(entry.name())
 		for _, p := range entry.Payloads {

@@ -128,3 +128,34 @@ func TestRunningTimeAddsUpOverRestarts(t *testing.T) {
 		s.wantKept(keep*3/10, 0)
 	})
 }
+
+func TestAClockThatIsALittleSlowPrunesNothingEarly(t *testing.T) {
+	for name, putRight := range map[string]bool{"for good": false, "until the transfer has committed": true} {
+		t.Run(name, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
+				before := time.Now()
+				offset.Store(int64(-30 * time.Minute))
+				if s.commit("a"); putRight {
+					offset.Store(0)
+				}
+				s.wantKept(keep+time.Minute, 0)
+				s.restart()
+				s.wantPruned(before, 0)
+				s.wantPruned(before.Add(time.Minute), 1)
+			})
+		})
+	}
+}
+
+func TestASlowClockPrunesNoUndatedCommitByATimeThatItHasNotReached(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
+		s.log.Date = func(uint64) api.Time { return api.Time{} }
+		before := time.Now()
+		offset.Store(int64(-30 * time.Minute))
+		s.commit("a")
+		s.wantKept(keep+time.Minute, 0)
+		s.wantPruned(before, 0)
+		offset.Store(0)
+		s.wantPruned(time.Now(), 1)
+	})
+}

@@ -9,7 +9,8 @@ import (
 
 // Disorder is a stretch of an ordered outbox's transfers that the log holds in another order.
 // A salvage causes one: it keeps the records after a damaged part of a backup, so those
-// that were in that part can only be sent again behind them.
+// that were in that part can only be sent again behind them. If the log has since forgotten
+// their positions, it is the stretch in which that may have happened.
 type Disorder struct {
 	// From is the reference of the first transfer that has been overtaken, and Through
 	// that of the last one that has overtaken any.
@@ -24,11 +25,42 @@ type Disorder struct {
 func (t *tx) checkOrder(found *row) {
 	for _, overtaken := range t.committedPast(found.Position, api.ID{}, 1) {
 		if later(found.ID, overtaken.ID) {
-			if t.Disorder.Epoch != t.Epoch {
-				t.Disorder = Disorder{From: overtaken.Reference, Epoch: t.Epoch, NoticedAt: t.now}
-			}
-			t.Disorder.Through = found.Reference
+			t.noteDisorder(overtaken.Reference, found.Reference)
 		}
+	}
+}
+
+func (t *tx) noteDisorder(from, through string) {
+	if t.Disorder.Epoch != t.Epoch {
+		t.Disorder = Disorder{From: from, Epoch: t.Epoch, NoticedAt: t.now}
+	}
+	t.Disorder.Through = through
+}
+
+// resent is the stretch of transfers that the latest restore may have undone.
+type resent struct {
+	// Reference is that of First.
+	Reference string `json:"reference"`
+	First     api.ID `json:"first"`
+	Last      api.ID `json:"last"`
+}
+
+// noteResent is for a restore that has kept the log through a position, before any row is revised.
+func (t *tx) noteResent(kept uint64) {
+	unfinished := t.Waiting > 0 && !later(t.Oldest, t.Resent.Last)
+	for _, first := range t.committedPast(kept, api.ID{}, 1) {
+		if !unfinished || later(t.Resent.First, first.ID) {
+			t.Resent.Reference, t.Resent.First = first.Reference, first.ID
+		}
+		t.Resent.Last = t.LastID
+	}
+}
+
+// doubtOrder is for a transfer whose position the log has forgotten. A salvage may
+// have kept it, and lost those before it, and nothing is left to show otherwise.
+func (t *tx) doubtOrder(forgotten *row) {
+	if later(forgotten.ID, t.Resent.First) && !later(forgotten.ID, t.Resent.Last) {
+		t.noteDisorder(t.Resent.Reference, forgotten.Reference)
 	}
 }
 
@@ -37,6 +69,6 @@ func (d *Disorder) problem(lasts time.Duration) error {
 	if d.Epoch == 0 || time.Since(d.NoticedAt) > lasts {
 		return nil
 	}
-	return fmt.Errorf("the transfers from %q through %q are not in the log in the order of their acceptance, "+
-		"because a restore kept later ones and lost earlier ones; tell the log's readers", d.From, d.Through)
+	return fmt.Errorf("the transfers from %q through %q may not be in the log in the order of their acceptance, "+
+		"because a restore may have kept later ones and lost earlier ones; tell the log's readers", d.From, d.Through)
 }

@@ -124,7 +124,7 @@ func (e *expiry) drop(ctx context.Context, m mark, through uint64) error {
 // expired returns a row without its payload, which Prune may then take. So it
 // first replaces dates that came from a slow clock with the latest that could be right.
 func (m mark) expired(r row) row {
-	r.payloadBytes = 0
+	r.payloadBytes, r.loggedBy = 0, m.Log
 	if m.Log.Sub(m.Clock) > slowClock && !r.CommittedAt.After(m.Clock) {
 		r.AcceptedAt, r.CommittedAt = m.Log, m.Log
 	}

@@ -16,10 +16,11 @@ const formatVersion = 2
 // Each checkpoint begins a journal, and the files that it writes bear that journal's number.
 func journalName(journal uint32) string    { return fmt.Sprintf("%08d.journal", journal) }
 func catalogName(journal uint32) string    { return fmt.Sprintf("%08d.catalog", journal) }
+func cancelsName(journal uint32) string    { return fmt.Sprintf("%08d.cancels", journal) }
 func bookName(book, journal uint32) string { return fmt.Sprintf("%08d-%08d.book", book, journal) }
 
 // storeFile matches the files that checkpoints make and remove. It captures the first number, and the kind.
-var storeFile = regexp.MustCompile(`^(\d+)(?:-\d+)?\.(journal|catalog|book|index)(\.[ab](\.tmp)?)?$`)
+var storeFile = regexp.MustCompile(`^(\d+)(?:-\d+)?\.(journal|catalog|cancels|book|index)(\.[ab](\.tmp)?)?$`)
 
 // catalog is the store as it stood when a journal began.
 type catalog struct {
@@ -44,6 +45,8 @@ type summary struct {
 	// No waiting row is below Oldest.
 	Oldest   api.ID    `json:"oldest"`
 	OldestAt time.Time `json:"oldest_at"`
+	// stuckAt is when the first row that is Lost or TooOld was accepted.
+	stuckAt time.Time
 }
 
 // facts are what a step may set. A slice among them is replaced, never changed.
@@ -53,6 +56,7 @@ type facts struct {
 	// Epoch is the one that every stored position belongs to.
 	Epoch    uint64   `json:"epoch"`
 	Disorder Disorder `json:"disorder,omitzero"`
+	Resent   resent   `json:"resent,omitzero"`
 	Binding  binding  `json:"binding"`
 	Lineage  lineage  `json:"lineage"`
 	Ages     ages     `json:"ages"`
@@ -106,7 +110,9 @@ type row struct {
 	// payloadBytes is zero once the payload has been dropped.
 	payloadBytes int
 	payloadAt    place
-	exposure     exposure
+	// loggedBy, if known, is a date of the log's by which it had committed. It is set when the payload expires.
+	loggedBy time.Time
+	exposure exposure
 	// renewed means that its ID was too old for the log. See logID.
 	renewed bool
 }
@@ -142,7 +148,7 @@ func (r *row) size() int64 { return rowSize(len(r.Reference), r.payloadBytes) }
 
 // in returns the row in another state than Committed.
 func (r row) in(state State) row {
-	r.State, r.Position, r.Epoch, r.CommittedAt = state, 0, 0, time.Time{}
+	r.State, r.Position, r.Epoch, r.CommittedAt, r.loggedBy = state, 0, 0, time.Time{}, time.Time{}
 	return r
 }
 
@@ -151,6 +157,8 @@ func (r row) in(state State) row {
 //
 //	id(16) state(1) exposure(1) payloadBytes(4) journal(4) offset(4) acceptedAt(8) committedAt(8) position(8) epoch(8)
 //	digest(16) referenceBytes(1) reference
+//
+// Once the payload has expired, journal and offset may together hold loggedBy, with loggedBit set.
 type record []byte
 
 const (
@@ -158,6 +166,8 @@ const (
 	referenceAt = headBytes + 17
 	// renewedBit shares the byte of the exposure.
 	renewedBit = 0x80
+	// loggedBit is above any journal's number.
+	loggedBit = 1 << 63
 )
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld}
@@ -182,10 +192,12 @@ func (r *row) appendHead(b []byte) []byte {
 	if r.renewed {
 		b[len(b)-1] |= renewedBit
 	}
-	for _, n := range [...]uint32{uint32(r.payloadBytes), r.payloadAt.journal, r.payloadAt.offset} {
-		b = binary.BigEndian.AppendUint32(b, n)
+	b = binary.BigEndian.AppendUint32(b, uint32(r.payloadBytes))
+	at := uint64(r.payloadAt.journal)<<32 | uint64(r.payloadAt.offset)
+	if r.payloadBytes == 0 && r.loggedBy.UnixMilli() > 0 {
+		at = loggedBit | uint64(r.loggedBy.UnixMilli())
 	}
-	for _, n := range [...]uint64{uint64(r.AcceptedAt.UnixMilli()), uint64(r.CommittedAt.UnixMilli()), r.Position, r.Epoch} {
+	for _, n := range [...]uint64{at, uint64(r.AcceptedAt.UnixMilli()), uint64(r.CommittedAt.UnixMilli()), r.Position, r.Epoch} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
 	return b
@@ -203,6 +215,9 @@ func (r record) row() row {
 		payloadAt:    place{r.journal(), binary.BigEndian.Uint32(r[26:])},
 		exposure:     r.exposure(),
 		renewed:      r[17]&renewedBit != 0,
+	}
+	if at := binary.BigEndian.Uint64(r[22:]); at&loggedBit != 0 {
+		decoded.payloadAt, decoded.loggedBy = place{}, time.UnixMilli(int64(at&^loggedBit)).UTC()
 	}
 	if decoded.State == Committed {
 		decoded.CommittedAt, decoded.Position, decoded.Epoch = r.timeAt(38), r.position(), binary.BigEndian.Uint64(r[54:])

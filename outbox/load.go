@@ -68,7 +68,8 @@ func (s *store) load(mayBeNew bool) error {
 		}
 		t := s.begin()
 		t.fail(t.adopt(text, names))
-		t.replay(number, journals)
+		t.replay(number, journals, numbersOf("cancels", names))
+		t.findOldestStuck()
 		s.applied = t.summary
 		return t.err
 	}
@@ -118,7 +119,7 @@ func (t *tx) adopt(text []byte, names []string) error {
 }
 
 // replay applies the journals from the catalog's own on.
-func (t *tx) replay(first uint32, journals []uint32) {
+func (t *tx) replay(first uint32, journals, cancels []uint32) {
 	s, lacks := t.store, !slices.Contains(journals, first)
 	if s.journalNumber = first; lacks {
 		t.post(outdated, "Both copies of %s are missing. It held the outbox's latest changes.", journalName(first))
@@ -146,6 +147,12 @@ func (t *tx) replay(first uint32, journals []uint32) {
 			t.fail(err)
 			t.apply(changes)
 			t.Frames = frame.Number
+		}
+	}
+	for _, number := range cancels {
+		if number >= first && t.cancelAgain(number) && !lacks {
+			lacks = true
+			t.post(outdated, "Both copies of %s lack the last changes, which were made after the transfer with ID %s.", journalName(number), t.LastID)
 		}
 	}
 	if t.findOldest(); lacks { // the changes that are gone may have claimed or renewed any of them

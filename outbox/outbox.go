@@ -31,6 +31,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
@@ -46,6 +47,7 @@ type Config struct {
 	// Dir is a folder that Create has made. Once a transfer may have committed, it belongs to one gateway and one log for good.
 	Dir string
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
+	// Its MaxConnections is by default an eighth of the limit on open files.
 	Cluster client.Config
 	Key     client.Key
 	// Unordered lets transfers commit in another order than that in which they were accepted. One
@@ -81,7 +83,10 @@ func (c *Config) complete() error {
 	if c.clock == nil {
 		c.clock = time.Now
 	}
-	return nil
+	// In a stall each request takes a connection, which must not leave the store without files.
+	room, err := limits.ShareDescriptors()
+	c.Cluster.MaxConnections = cmp.Or(c.Cluster.MaxConnections, room.Outbound())
+	return err
 }
 
 // Outbox is an open folder, and the goroutines that empty it. It is safe for
@@ -261,10 +266,7 @@ func (o *Outbox) Cancel(reference string) (Transfer, error) {
 			if withSender = r.exposure == claimed; r.exposure != unsent {
 				return r, api.Errorf(AlreadySent, "reference %q has been sent and is now %s, so it cannot be cancelled", reference, r.State)
 			}
-			next := r.in(Cancelled)
-			next.payloadBytes = 0
-			t.replace(r, next)
-			return next, nil
+			return t.cancel(r), nil
 		})
 	}
 	transfer, err := cancel()

@@ -172,7 +172,7 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 		return nil, err
 	}
 	if now := p.store.summary().Disorder; now.Epoch != known.Epoch {
-		p.cfg.Log.Error("a restore has put transfers out of order; the status names them", "from", now.From)
+		p.cfg.Log.Error("a restore may have put transfers out of order; the status names them", "from", now.From)
 	}
 	return claims, nil
 }
@@ -275,7 +275,9 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		next.State, next.payloadBytes = Cancelled, 0
 	case c.tooOld() && c.InDoubt:
 		p.cfg.Log.Error("a transfer may have committed so long ago that the log has forgotten it", "reference", next.Reference, "id", c.ID)
-		next.State, next.exposure = TooOld, sent
+		if next.State, next.exposure = TooOld, sent; !p.cfg.Unordered {
+			t.doubtOrder(&next)
+		}
 	case c.InDoubt || c.Committed():
 		next.exposure = sent
 	default:

@@ -10,7 +10,8 @@ import (
 
 // Pruning says which references to forget.
 type Pruning struct {
-	// Before spares those that were accepted at this time or later.
+	// Before spares those that were accepted at this time or later. Since this machine's clock may
+	// have been slow, it also spares those that may have committed since by the log's.
 	Before time.Time
 	// Lost includes those that are Lost or TooOld, and so gives them up.
 	Lost bool
@@ -44,7 +45,7 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 			func(r record) bool { return !later(r.id(), cut.Through) })
 		for _, r := range rows {
 			unsettled := r.State == Lost || r.State == TooOld
-			if after = r.ID; unsettled && which.Lost || !unsettled && r.State != Waiting && r.payloadBytes == 0 {
+			if after = r.ID; unsettled && which.Lost || !unsettled && r.State != Waiting && r.payloadBytes == 0 && !t.mayBeSince(&r, which.Before) {
 				t.replace(r, row{})
 				t.Pruned.OnlyCancelled = t.Pruned.OnlyCancelled && r.State == Cancelled
 				pruned++
@@ -56,6 +57,18 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 		return 0, err
 	}
 	return pruned, ctx.Err()
+}
+
+// clocksDiffer is how far a caller's present may be ahead of this machine's.
+const clocksDiffer = time.Minute
+
+// mayBeSince reports that a row's own date cannot be believed to lie before a time. A commit that
+// the log has not dated has only this machine's word, which a time that it has not reached puts in doubt.
+func (t *tx) mayBeSince(r *row, since time.Time) bool {
+	if r.loggedBy.IsZero() {
+		return r.State == Committed && since.Sub(t.now) > clocksDiffer
+	}
+	return !r.loggedBy.Before(since)
 }
 
 // findCut returns the last transfer that was accepted before a time. It goes by the order of

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
 )
@@ -83,5 +84,20 @@ func TestAnOrderThatASalvageHasBrokenIsReported(t *testing.T) {
 	named := slices.ContainsFunc(status.Problems, func(p string) bool { return strings.Contains(p, `"charge" through "tip"`) })
 	if !named || status.OutOfOrder.From != "charge" || status.OutOfOrder.Through != "tip" {
 		t.Fatalf("the log holds %q, and the status is %+v", s.log.Payloads(), status)
+	}
+}
+
+func TestAnOrderThatTheLogHasForgottenSinceASalvageIsReported(t *testing.T) {
+	s := newShop(t, outbox.Config{CheckEvery: time.Millisecond})
+	s.commit("before", "charge", "refund", "tip")
+	s.log.Judge(always(api.Result{Outcome: api.Unknown, Reason: api.NoLeader, RetryAfterMS: 1}))
+	s.log.RestoreFrom(s.log.Copy(), 2)
+	waitFor(t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
+	must(t, s.Close())
+	s.forgetAll()
+	s.open()
+	s.await("tip", outbox.TooOld)
+	if named := s.Status().OutOfOrder; named.From != "charge" || named.Through != "tip" {
+		t.Fatalf("it names %+v", named)
 	}
 }

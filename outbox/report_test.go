@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/outbox"
@@ -27,4 +28,24 @@ func TestTheClusterHearsOfTheWholeOutboxAndThatItHasEmptied(t *testing.T) {
 	if most.Load() < transfers*9/10 || most.Load() >= transfers || last.Load() != 0 {
 		t.Errorf("the highest report was %d, and the last %d", most.Load(), last.Load())
 	}
+}
+
+func TestTheClusterHearsOfALostTransferUntilItIsPutAgain(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		var last atomic.Pointer[api.OutboxReport]
+		s.log.Judge(func(w api.Write) api.Result { last.Store(&w.Outbox); return api.Result{} })
+		s.commit("a")
+		s.wantKept(keep+time.Minute, 0)
+		s.undoAll()
+		s.await("a", outbox.Lost)
+		for _, next := range []string{"b", "c"} {
+			if s.commit(next); last.Load().Waiting != 1 || int64(last.Load().OldestMS) < keep.Milliseconds() {
+				s.t.Fatalf("with %s it reported %+v", next, last.Load())
+			}
+			s.restart()
+		}
+		if s.commit("a", "d"); last.Load().Waiting != 0 {
+			s.t.Fatalf("at last it reported %+v", last.Load())
+		}
+	})
 }

@@ -65,11 +65,17 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s.lastAtStart = store.summary().LastID
 	s.firstAsking, s.asked = context.WithTimeout(context.Background(), firstAskingAtMost)
 	s.gateway.SendOldestFirst()
-	s.gateway.ReportOutbox(func() (int64, time.Duration) {
-		held := store.summary()
-		return held.Waiting - s.unstored.Load(), held.oldestAge()
-	})
+	s.gateway.ReportOutbox(s.report)
 	return s, nil
+}
+
+// report counts every accepted transfer that may be missing from the log, since operators close a month by it.
+func (s *sender) report() (missing int64, oldest time.Duration) {
+	held := s.store.summary()
+	if oldest = held.oldestAge(); !held.stuckAt.IsZero() {
+		oldest = max(oldest, time.Since(held.stuckAt))
+	}
+	return held.Waiting - s.unstored.Load() + held.Lost + held.TooOld, oldest
 }
 
 func (s *sender) run(ctx context.Context) {

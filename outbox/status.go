@@ -38,7 +38,7 @@ type Status struct {
 	// Pace is the cluster's latest limit in writes a second, or zero for none.
 	Pace float64 `json:"pace"`
 
-	// OutOfOrder is the latest stretch in which an ordered outbox could not keep its order.
+	// OutOfOrder is the latest stretch in which an ordered outbox may not have kept its order.
 	OutOfOrder Disorder `json:"out_of_order,omitzero"`
 
 	// Problems is empty if the outbox is healthy. Being paced is no problem.

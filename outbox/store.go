@@ -54,6 +54,7 @@ type store struct {
 	reader        payloadReader
 	journal       *twin.Journal
 	journalNumber uint32
+	cancels       cancelList
 	// checkpointing is nil unless a checkpoint is being written.
 	checkpointing    chan *checkpoint
 	checkpointWanted bool
@@ -63,6 +64,7 @@ type store struct {
 	steps    chan step
 	durable  atomic.Pointer[summary]
 	progress atomic.Uint64
+	files    fileSizes
 	// onSettled hears of the references that have stopped waiting, once that is on disk.
 	onSettled func(references []string)
 
@@ -223,6 +225,9 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 	if len(g.settled) > 0 {
 		g.findOldest()
 	}
+	if g.Lost != s.applied.Lost || g.TooOld != s.applied.TooOld || len(g.settled) > 0 {
+		g.findOldestStuck()
+	}
 	if !reflect.DeepEqual(&g.facts, &s.applied.facts) {
 		text, err := json.Marshal(g.facts)
 		g.fail(err)
@@ -237,11 +242,16 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 		return nil, g.err
 	}
 	s.applied = g.summary
+	s.files.journal.Store(2 * s.journal.Size())
 	s.noteEmptyJournals()
 	synced = make(chan error, 1)
 	go func() {
 		if changed {
-			if err := s.journal.Sync(); err != nil {
+			err := s.journal.Sync()
+			if err == nil {
+				err = s.cancels.add(s.folder, s.journalNumber, g.cancelled)
+			}
+			if err != nil {
 				synced <- err
 				return
 			}
@@ -287,7 +297,7 @@ func (s *store) close() error {
 }
 
 func (s *store) closeFiles() error {
-	err := errors.Join(s.reader.close(), s.references.adopt(nil, 0))
+	err := errors.Join(s.reader.close(), s.cancels.close(), s.references.adopt(nil, 0))
 	if s.journal != nil {
 		err = errors.Join(err, s.journal.Close())
 	}

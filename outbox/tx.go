@@ -19,6 +19,8 @@ type tx struct {
 	err   error
 	// payloads and changes are what its frame will hold.
 	payloads, changes []byte
+	// cancelled is the IDs that callers have cancelled.
+	cancelled []byte
 	// settled lists the references that have stopped waiting.
 	settled []string
 }
@@ -191,5 +193,15 @@ func (t *tx) findOldest() {
 	}
 	for _, r := range t.inState(Waiting, t.Oldest, 1) {
 		t.Oldest, t.OldestAt = r.ID, r.AcceptedAt
+	}
+}
+
+func (t *tx) findOldestStuck() {
+	if t.stuckAt = (time.Time{}); t.Lost+t.TooOld == 0 {
+		return
+	}
+	stuck := func(r record) bool { return r.state() == Lost || r.state() == TooOld }
+	for _, r := range t.search(api.ID{}, 1, func(b *book) bool { return b.Lost+b.TooOld > 0 }, stuck) {
+		t.stuckAt = r.AcceptedAt
 	}
 }

@@ -69,6 +69,8 @@ type Options struct {
 	HandshakeTimeout time.Duration
 	// IdleConnections is how many are kept for each endpoint.
 	IdleConnections int
+	// MaxConnections, if set, is shared evenly, so that an endpoint that hangs leaves the others theirs.
+	MaxConnections int
 }
 
 // New returns an Endpoint for each URL, all on one Transport.
@@ -81,6 +83,9 @@ func New(urls []string, o Options) ([]Endpoint, error) {
 		MaxIdleConnsPerHost: o.IdleConnections,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
+	}
+	if o.MaxConnections > 0 {
+		shared.MaxConnsPerHost = max(o.MaxConnections/max(len(urls), 1), 1)
 	}
 	endpoints := make([]Endpoint, len(urls))
 	for i, text := range urls {

@@ -216,7 +216,7 @@ components:
         pace: {type: number, description: The cluster's limit in writes a second. Zero is no limit.}
         out_of_order:
           type: object
-          description: The latest stretch of references that an ordered outbox could not keep in order.
+          description: The latest stretch of references that an ordered outbox may not have kept in order.
           required: [from, through, epoch, noticed_at]
           properties:
             from: {type: string}

@@ -32,7 +32,7 @@ func Serve(ctx context.Context, listener net.Listener, box *outbox.Outbox, token
 		return err
 	}
 	h := newHandler(box, token)
-	h.budget.CapConnections(room.Clients, room.Visitors)
+	h.budget.CapConnections(room.Callers(), room.Visitors)
 	server := &http.Server{
 		Handler:           h,
 		BaseContext:       func(net.Listener) context.Context { return ctx },

@@ -32,3 +32,9 @@ func ShareDescriptors() (Descriptors, error) {
 	visitors := min(limit/16, mostVisitors)
 	return Descriptors{OpenFiles: limit, Clients: limit - min(limit/2, ownDescriptors) - 2*visitors, Visitors: visitors}, nil
 }
+
+// Outbound is the room for an outbox's connections to its cluster.
+func (d Descriptors) Outbound() int { return d.OpenFiles / 8 }
+
+// Callers is Clients for an outbox, which has Outbound connections in place of a peer port.
+func (d Descriptors) Callers() int { return d.Clients + d.Visitors - d.Outbound() }

@@ -1,14 +1,14 @@
 """Follows "Closing a month" in docs/runbook.md, for a gateway that reports and is not silent.
-The steps must find every transfer that was accepted before the cut-off, or send the operator to that gateway.
+The status must cover every transfer that was accepted before the cut-off, or send the operator to that gateway.
 
-    (no flag)    one waiting payload is damaged, so the transfer is lost
-    --two-outboxes  no damage: the gateway has a second outbox, which still has the old key after a rotation
-    --control       no damage, and one outbox
+    (no flag)       the gateway has a second outbox, which still has the old key after a rotation
+    --lost          one outbox, of which one waiting payload is damaged
+    --control       with either: the old key is kept, or nothing is damaged
 """
 import re
 from lab import *
 
-control, two = "--control" in sys.argv, "--two-outboxes" in sys.argv
+control, two = "--control" in sys.argv, "--lost" not in sys.argv
 cluster = Cluster(3).found()
 box = holder = Outbox(cluster)
 sales = [f"january-{i:03}" for i in range(20)]
