@@ -16,7 +16,7 @@ A joiner starts past the trim point only if no voter holds more. It must have he
 
 ## What was tried, and what was only weighed
 
-The first version demanded that the leader had applied as far as this log's start. Seed 710842 lost a file that ended in entries which never committed, and waited for ever.
+The first version demanded that the leader had applied as far as this log's start. Seed 710842 lost a file that ended in entries which never committed, and waited for ever. Two seeds in 10,000 then dropped the log while a start was still reading it, and the validator exited on that read's error. It now ignores such a read.
 
 Setting every segment aside whenever `log-first-N` names a missing one is two lines. It misses a clean-up that takes that file too, and folders in which an earlier release has already recorded the loss. It also needs room for two logs, and leaves nothing usable if all validators lose the file.
 

@@ -192,10 +192,11 @@ func (n *Node) place(commit uint64) {
 		}
 		mark, err = n.log.MarkAt(from)
 	}, func() {
-		n.recovery.reading = false
-		if err != nil {
+		switch n.recovery.reading = false; {
+		case n.phase != placing || n.recovery.held: // the log may have been replaced meanwhile
+		case err != nil:
 			n.Fail(fmt.Errorf("finding where to resume the log: %w", err))
-		} else if n.phase == placing {
+		default:
 			n.applied = mark
 			n.enter(replaying)
 		}
