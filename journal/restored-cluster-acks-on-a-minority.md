@@ -1,27 +1,36 @@
-# A restored cluster acknowledged writes on a minority
+# A restored cluster acknowledges writes on a minority
 
-It was found by a black-box test by a model that had not written the code.
+It was found by a black-box test by a model that had not written the code. **It is open:** one fix was tried, and undone.
 
-## How it showed
+## How it shows
 
-Three of five validators had rejoined after a restore, and one of them stopped. The other two acknowledged a write, and it was gone with their disks.
+Three of five validators have rejoined after a restore, and one of them stops. The other two acknowledge a write, and it is gone with their disks.
 
 ## Cause
 
-Writes resumed once the voters were a majority of the members, and then needed only a majority of those voters.
-
-## Fix
-
-The change of members that lets writes resume also gives each absent member an empty seat among Raft's voters, unless the voters' majority is large enough without. The change that promotes or removes the member takes its seat away. The leader works this out, and the entry is an ordinary change of Raft's configuration, so old logs and older validators apply it as before.
-
-## Test
-
-`TestARestoredClusterCommitsOnlyOnAMajorityOfItsMembers`, which failed before the fix.
+Writes resume once the voters are a majority of the members, and then need only a majority of those voters.
 
 ## What was tried
 
-Waiting for more members would have broken the promise of writes with a majority. Seats in the roster would have needed a new field, and a change to how entries are applied.
+In 0223e69 the change of members that let writes resume also gave each absent member an empty seat among Raft's voters, which its promotion or removal took away. That ended the bug, and needed no new format.
 
-## Cost
+## How it failed
 
-With three of five rejoined, the loss of one stops writes, as it does after two lost disks. A leader of release 0.3.0 does not take seats away; the next newer one does.
+Black-box tests then showed four new bugs, which were worse than the old one.
+
+- `seats-stop-a-regrowing-cluster`: the seats came with a promotion that did not check for a healthy majority of the new configuration. With one of the first three voters dead, six of seven validators had no leader. If its disk was lost, only another forced recovery helped.
+- `seats-hide-a-full-disk` and `full-disk-beside-empty-seats-stops-commands`: a voter with a full disk took itself for one that the majority could spare, so writes, commands and trims hung. The alert for no validator to spare stayed silent too.
+- `seats-shorten-the-election-timeout`: the timeout was fitted to two near voters while Raft needed a far third, so nobody was elected.
+
+The last three have one root. Raft counted the seats, but `Roster.Majority` and `Roster.Voters` did not, and about a dozen places rely on those, as does the simulation's check of quorums.
+
+## What is left to try
+
+- Seats that the roster counts too, so that there is one notion of a majority. The leader must hold the seats, and writes, back until the healthy voters are a majority of the members, while promotions go on. Validators of 0.3.0 would still count without them.
+- Leave Raft alone, and hold back each answer until a majority of the members have stored the write. Reads would have to wait likewise.
+
+Waiting for more members before writes resume would break the promise of writes with a majority.
+
+## Test
+
+`test/known/bugs/restored-cluster-acks-on-a-minority.py` shows the bug.

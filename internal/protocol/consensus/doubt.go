@@ -4,8 +4,6 @@ import (
 	"bytes"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // castInDoubt is the context of a vote from a validator that has cut a garbled tail
@@ -60,9 +58,6 @@ func (r *Raft) count(m *raftpb.Message) {
 // unanimous waits even for a voter that has given up its ID, since its folder may hold the only good copy.
 func (r *Raft) unanimous(b *ballot) bool {
 	awaited := r.node.Status().Config.Voters.IDs()
-	for _, m := range r.Peers.Roster().Members {
-		delete(awaited, wire.SeatOf(m.Name)) // it has never held an entry
-	}
 	for id := range b.granted {
 		delete(awaited, id)
 	}

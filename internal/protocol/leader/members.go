@@ -33,7 +33,7 @@ func (l *Leader) changeMembers(v *View) {
 			l.trial = trial
 			continue
 		}
-		change, err := state.ConfChange(v.Cluster, step, m, learner)
+		change, err := state.ConfChange(step, m, learner)
 		if err != nil {
 			l.options.Fail(err)
 			return
@@ -64,8 +64,6 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 		return wire.MemberChange_ADD_LEARNER, p.RaftId, true
 	case m.Learner != 0 && !m.Replica && p != nil && p.RaftId == m.Learner:
 		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.healthy(p)
-	case m.Name == v.Name && m.Learner == 0 && state.HasSpareSeat(v.Cluster):
-		return wire.MemberChange_DROP_LEARNER, 0, true // which changes nothing else
 	}
 	return 0, 0, false
 }
@@ -82,6 +80,4 @@ func (v *View) majorityWithout(m *wire.Member, stored uint64) bool {
 }
 
 // majorityOfTheRest reports whether so many voters make a majority once one has left.
-func (v *View) majorityOfTheRest(voters int) bool {
-	return voters > (v.Cluster.Roster.Voters()+len(v.Cluster.EmptySeats())-1)/2
-}
+func (v *View) majorityOfTheRest(voters int) bool { return voters > (v.Cluster.Roster.Voters()-1)/2 }

@@ -157,9 +157,6 @@ func (n *Node) obstacle(now time.Time) string {
 	case n.knownLeader().Name == "" && n.intactVoters(now) < roster.Majority():
 		return fmt.Sprintf("only %d of %d voters are in reach with their data intact, and %d are needed; missing: %s",
 			n.intactVoters(now), roster.Voters(), roster.Majority(), strings.Join(n.missingVoters(now), ", "))
-	case n.knownLeader().Name == "" && n.intactVoters(now) <= (roster.Voters()+len(n.State.Cluster().EmptySeats()))/2:
-		return fmt.Sprintf("only %d voters are in reach with their data intact, and the %d that have not rejoined since the recovery count as lost; missing: %s",
-			n.intactVoters(now), len(n.State.Cluster().EmptySeats()), strings.Join(n.missingVoters(now), ", "))
 	case n.knownLeader().Name == "" && earlier > 0 && earlierIntact <= earlier/2:
 		return fmt.Sprintf("a change of members is half done, and only %d of the %d earlier voters are in reach with their data intact; %d are needed",
 			earlierIntact, earlier, earlier/2+1)

@@ -117,7 +117,7 @@ func markLeaving(draft *wire.Cluster, name string) (api.CommandResult, error) {
 }
 
 // ConfChange returns the Raft proposal for one step of a member's life.
-func ConfChange(c *wire.Cluster, step wire.MemberChange_Step, m *wire.Member, learner uint64) (*raftpb.ConfChangeV2, error) {
+func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64) (*raftpb.ConfChangeV2, error) {
 	change := &raftpb.ConfChangeV2{}
 	add := func(kind raftpb.ConfChangeType, id uint64) {
 		if id != 0 {
@@ -135,14 +135,12 @@ func ConfChange(c *wire.Cluster, step wire.MemberChange_Step, m *wire.Member, le
 	case wire.MemberChange_REMOVE:
 		add(raftpb.ConfChangeRemoveNode, m.Voter)
 	}
-	member := &wire.MemberChange{Step: step, Name: m.Name, RaftId: learner, Replaces: m.Voter}
-	change.Changes = append(change.Changes, seatChanges(c, member)...)
 	if len(change.Changes) == 0 {
 		// To Raft an empty change ends a joint configuration, and node 0 is a no-op.
 		change.Changes = []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum()}}
 	}
 	var err error
-	change.Context, err = proto.Marshal(member)
+	change.Context, err = proto.Marshal(&wire.MemberChange{Step: step, Name: m.Name, RaftId: learner, Replaces: m.Voter})
 	return change, err
 }
 
@@ -193,16 +191,14 @@ func changeRoster(roster *wire.Roster, c *wire.MemberChange) bool {
 	return true
 }
 
-func regrown(roster *wire.Roster) bool { return roster.Voters() > listed(roster)/2 }
-
-// listed counts the members that vote, or are meant to.
-func listed(roster *wire.Roster) (count int) {
+func regrown(roster *wire.Roster) bool {
+	listed := 0
 	for _, m := range roster.Members {
 		if !m.Replica {
-			count++
+			listed++
 		}
 	}
-	return count
+	return roster.Voters() > listed/2
 }
 
 func nextConf(conf *raftpb.ConfState, change *raftpb.ConfChangeV2) (*raftpb.ConfState, error) {
