@@ -8,7 +8,7 @@
 
 ## The fix
 
-- `logstore/tear.go` asks whether a power cut explains the first bad frame: the file ends inside it, or one of its sectors holds only zeros. Then the append was never synced. A batch is never stored with 512 zeros in a row, so a payload's own zeros hide nothing.
+- `logstore/tear.go` asks whether a power cut explains the first bad frame: the file ends inside it, or one of its sectors holds only zeros. Then the append was never synced. An append that fills a sector with zeros of its own is proved by a second sync, so those hide nothing.
 - A frame that is whole but for one bit, or one byte of its header, is damage. The folder is suspect, as for any other.
 - Any other flaw leaves the file `log-doubt`, until the validator has caught up with a leader.
 - A vote in doubt is marked, and a candidate counts it only if the election is unanimous (`consensus/doubt.go`). A committed entry is on a majority and only a minority have lost anything, so one of those would have refused. Rubbish at the end of every validator's log therefore heals by itself.
@@ -31,7 +31,7 @@ A black-box test of this fix, by a model that had not written it, erased the wri
 | The write's other holder started on a moved or empty folder | Unanimity left out voters that had given up their IDs | It leaves out nobody |
 | Both holders had one bad bit | Every flaw was only doubted, so a majority of them healed by itself | One bad bit is suspect, so that cluster stops |
 | The folder was moved and vouched for | The tail was judged only in a folder with no suspicion | A move alone no longer excuses it |
-| A whole bad byte, in a payload with 1,100 zeros | The zeros passed for a sector that was never written | Such payloads are compressed, with each run in a block of its own |
+| A whole bad byte, in a payload with 1,100 zeros | The zeros passed for a sector that was never written | Such an append gets the second sync. Compressing such payloads was tried first, and a third test found zeros in the columns, and in compressed hex |
 
 Two older tests of the log store used one flipped bit to stand for a tear. They now use more, and demand the same.
 
@@ -47,9 +47,9 @@ A validator of 0.3.0 counts a marked vote like any other, so the rule holds once
 
 - A cluster pays nothing while it runs. After a garbled tail, it waits for the absent voters if the others are no majority without that one.
 - A sole voter makes two syncs for each group of writes. With syncs of 2 s, it answered 17 of 20 writes `unknown`, against 4 of 25 before (one run each).
-- The leader looks for a run of zeros in each batch.
+- So does any validator, for a batch that is stored with a sector of zeros. How often real payloads do that was not measured.
 - The simulation no longer counts a validator in doubt among the healthy majority, as with any other damage. In return, a flipped byte no longer excuses a broken promise there.
 
 ## Tests
 
-`TestBadBitsAfterAPowerCutEraseNoWrite` and `TestASoleVoterKnowsThatItsLastWriteIsDamaged` fail with the marking and the second sync switched off. `TestGarbledTailsEverywhereHealUnaided` holds the other side. `logstore/tear_test.go` tries flips, rubbish and tears at each place of an append, and the crash tests demand that no power cut leaves doubt. The first script, on ext4, passes with three voters and with one.
+`TestBadBitsAfterAPowerCutEraseNoWrite` and `TestASoleVoterKnowsThatItsLastWriteIsDamaged` fail with the marking and the second sync switched off. So does `TestAnEntryWithAnEmptySectorIsProvedBeforeItIsCalledDurable`. `TestGarbledTailsEverywhereHealUnaided` holds the other side. `logstore/tear_test.go` tries flips, rubbish and tears at each place of an append, and the crash tests demand that no power cut leaves doubt. The first script, on ext4, passes with three voters and with one.

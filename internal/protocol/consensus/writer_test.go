@@ -202,3 +202,20 @@ func TestAPowerLossTakesNothingThatWasCalledDurable(t *testing.T) {
 		}
 	}
 }
+
+// Its zeros would make any damage to it pass for a tear.
+func TestAnEntryWithAnEmptySectorIsProvedBeforeItIsCalledDurable(t *testing.T) {
+	for zeros, wantProof := range map[int]bool{100: false, 2 * logstore.DefaultSectorBytes: true} {
+		r := newRig(t, func(start time.Duration) time.Duration { return start })
+		r.appendEntry(zeros)
+		r.Advance(false)
+		r.work()
+		r.Restart()
+		r.ForgetUnsyncedNames()
+		names, err := r.List()
+		must(t, err)
+		if proved := slices.Contains(names, fmt.Sprintf("log-counter-%016x", r.Counter())); !r.Idle() || proved != wantProof {
+			t.Errorf("after %d zeros, a power cut leaves %v", zeros, names)
+		}
+	}
+}

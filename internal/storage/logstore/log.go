@@ -167,6 +167,8 @@ type Log struct {
 	// new State.Local has been synced since Open.
 	suspect, renewed bool
 	syncedCounter    uint64
+	// proofDue is the counter of the last append with a sector of zeros.
+	proofDue uint64
 	// failure is why nothing more may be written.
 	failure error
 }

@@ -35,7 +35,7 @@ func (p *prefix) kindOfTail(data []byte, s seed, sectorBytes int64) tailKind {
 	}
 	hasHole := func(from, to int64) bool {
 		for sector := from - from%sectorBytes; sector < to; sector += sectorBytes {
-			if len(bytes.TrimLeft(data[max(sector, p.end):min(sector+sectorBytes, int64(len(data)))], "\x00")) == 0 {
+			if isEmpty(data[max(sector, p.end):min(sector+sectorBytes, int64(len(data)))]) {
 				return true
 			}
 		}
@@ -55,7 +55,7 @@ func (p *prefix) kindOfTail(data []byte, s seed, sectorBytes int64) tailKind {
 		wrong, looksTorn = f.end-1-wrong, hasHole(p.flaw, f.end)
 	}
 	// A wrong byte can make the last header seem to run past the file's end, and an
-	// earlier release stored payloads' own zeros. But a checksum may also point by chance.
+	// earlier release did not prove appends with zeros of their own. But a checksum may also point by chance.
 	switch placed = placed && !hasHole(wrong, wrong+1); {
 	case placed && !looksTorn:
 		return damaged
@@ -64,6 +64,18 @@ func (p *prefix) kindOfTail(data []byte, s seed, sectorBytes int64) tailKind {
 	}
 	return torn
 }
+
+// hasEmptySector reports whether p, stored at offset, fills a whole sector with zeros.
+func hasEmptySector(p []byte, offset, sectorBytes int64) bool {
+	for at := (sectorBytes - offset%sectorBytes) % sectorBytes; at+sectorBytes <= int64(len(p)); at += sectorBytes {
+		if isEmpty(p[at : at+sectorBytes]) {
+			return true
+		}
+	}
+	return false
+}
+
+func isEmpty(p []byte) bool { return len(bytes.TrimLeft(p, "\x00")) == 0 }
 
 // isPartOf reports whether found is the start of written, but for zeros.
 func isPartOf(written, found []byte) bool {

@@ -87,10 +87,7 @@ func (c *compressor) compress(level Level, payloads []byte, lengths []uint64, ef
 	if len(payloads) < leastCompressibleBytes {
 		return payloads, 0
 	}
-	if stored, flags = c.smallest(level, payloads, lengths, effort); bytes.Contains(stored, emptySector) {
-		stored, flags = c.compressAroundZeros(payloads), flagCompressed
-	}
-	if flags == 0 {
+	if stored, flags = c.smallest(level, payloads, lengths, effort); flags == 0 {
 		return payloads, 0
 	}
 	// Every copy in the cluster will be these bytes, and no validator decompresses
@@ -141,35 +138,12 @@ func (c *compressor) compressSplit(payloads []byte, lengths []uint64) (ok bool) 
 	}
 	c.split.Reset()
 	c.split.Write(binary.AppendUvarint(c.split.AvailableBuffer(), uint64(len(split))))
-	return c.encodeBlocks(split, blockEnds(split, partEnds)) // the repeats are out already, so a harder search gains nothing
-}
-
-// emptySector is never stored, since the log takes one for the mark of a power cut.
-var emptySector = make([]byte, 512)
-
-// compressAroundZeros gives each long run of zeros a block of its own. The encoder
-// would leave one that is a small part of a block of noise as it is.
-func (c *compressor) compressAroundZeros(payloads []byte) []byte {
-	var ends []int
-	for rest := payloads; len(rest) > 0; {
-		before, after, _ := bytes.Cut(rest, emptySector)
-		start := len(payloads) - len(rest)
-		rest = bytes.TrimLeft(after, "\x00")
-		ends = append(ends, start+len(before), len(payloads)-len(rest))
-	}
-	c.split.Reset()
-	c.encodeBlocks(payloads, slices.Compact(ends)) // a failure shows when the result is checked
-	return c.split.Bytes()
-}
-
-// encodeBlocks adds a frame to c.split, in which a block ends at each of the offsets.
-func (c *compressor) encodeBlocks(data []byte, ends []int) (ok bool) {
-	encoder := fastEncoders.get()
+	encoder := fastEncoders.get() // the repeats are out already, so a harder search gains nothing
 	defer fastEncoders.put(encoder)
-	encoder.ResetContentSize(&c.split, int64(len(data)))
+	encoder.ResetContentSize(&c.split, int64(len(split)))
 	start := 0
-	for _, end := range ends {
-		if _, err := encoder.Write(data[start:end]); err != nil || end < len(data) && encoder.Flush() != nil {
+	for _, end := range blockEnds(split, partEnds) {
+		if _, err := encoder.Write(split[start:end]); err != nil || end < len(split) && encoder.Flush() != nil {
 			return false
 		}
 		start = end
