@@ -24,6 +24,8 @@ type stretch struct {
 	// Its dates lie from earliest through latest.
 	earliest, latest      int64
 	sureFrom, sureThrough int64
+	// outrun is the present, if its last dates are ahead of that, and so surely wrong.
+	outrun int64
 	// unordered is set if it holds steps that the state has forgotten.
 	unordered bool
 }
@@ -69,6 +71,7 @@ func (r *Reader) stretches(last uint64) (stretches, error) {
 		latest := s.latest
 		if s.last != endless && isAhead(latest) {
 			var err error
+			s.outrun = now.UnixMilli()
 			if latest, err = r.latestReached(s, last, now); err != nil {
 				return nil, r.explain(err)
 			}

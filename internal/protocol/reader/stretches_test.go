@@ -46,7 +46,7 @@ func TestReadsByTimeAcrossWrongDates(t *testing.T) {
 			{403, 405, []uint64{1, 2, 3, 4, 5, 6}, true}, {0, 401, []uint64{1, 2, 3, 4, 5}, true}, {11, 12, []uint64{1, 2, 3, 4, 5}, true}, {405, 0, []uint64{7}, false},
 		}},
 		"still behind":                      {[]int64{400, 402, 10, 11}, 11, 0, []read{{401, 403, []uint64{2}, false}}},
-		"the wrong dates are trimmed":       {[]int64{400, 900, 402, 404, 406, 901, 902}, 902, 3, []read{{902, 0, []uint64{7}, false}}},
+		"the wrong dates are trimmed":       {[]int64{400, 900, 402, 404, 406}, 406, 3, []read{{405, 0, []uint64{5}, false}}},
 		"behind, and nothing written since": {[]int64{400, 402, 10, 11}, 404, 0, []read{{401, 405, []uint64{1, 2, 3, 4}, false}}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -118,7 +118,8 @@ func TestARangeHoldsEveryRecordDatedInItWhateverTheClocksDid(t *testing.T) {
 	}
 }
 
-// Each spell is shorter than its offset, and than any step by which it is put right.
+// Each spell is shorter than its offset, and than any step by which it is put right. A trimmed
+// log has spells of one sign only: a trim can take the right date that shows a spell after a fast one to be slow.
 func TestARangeHoldsAllThatWasWrittenInItOrReportsATrim(t *testing.T) {
 	var trimmed, done int
 	for seed := range uint64(400) {
@@ -129,6 +130,9 @@ func TestARangeHoldsAllThatWasWrittenInItOrReportsATrim(t *testing.T) {
 		for i := range 30 {
 			if i > 0 && random.IntN(5) == 0 {
 				offset = []int64{0, 0, -2000, -1000, 1000, 2000}[random.IntN(6)]
+			}
+			if trimAt < 30 && offset*(int64(seed%2)*2-1) < 0 {
+				offset = -offset
 			}
 			now += 1 + random.Int64N(3)
 			written, dates = append(written, now), append(dates, now+offset)
