@@ -6,7 +6,7 @@
 
 **Cause:** The fix for lost-transfer-cannot-be-put-again exempted `undone` rows from every doubt.
 
-**Fix:** The store notes the epoch of its last doubt, and only a later recovery's lookup overrides it. `checkUnsent` also covers `lost` and `undone` rows, for snapshots. A snapshot can still renew one whose ID lies under a higher trimmed ID that it knows to have committed, since a healthy outbox looks the same.
+**Fix:** The store notes the epoch of its last doubt, and only a later recovery's lookup overrides it. `checkUnsent` also covers `lost` and `undone` rows, for snapshots. That left own-later-id-hides-a-snapshots-sends.
 
 **Test:** `TestACopyDoesNotRenewWhatARestoreUndid` failed without it.
 

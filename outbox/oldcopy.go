@@ -128,7 +128,7 @@ func seemsUnsent(r record) bool {
 
 // checkUnsent doubts the transfers through an ID if the log has taken one that seems unsent here, as from
 // a snapshot's original. It returns another writer's trimmed ID if such a transfer may lie hidden under that.
-func (s *sender) checkUnsent(ctx context.Context, through api.ID, from uint64) (hiding *api.Record, err error) {
+func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition uint64) (hiding *api.Record, err error) {
 	var first []row
 	err = s.store.do(func(t *tx) {
 		first = t.search(api.ID{}, 1, func(b *book) bool { return b.Waiting+b.Lost > 0 },
@@ -139,6 +139,7 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, from uint64) (
 	}
 	below := first[0].ID
 	binary.BigEndian.PutUint64(below[:], binary.BigEndian.Uint64(below[:])-1)
+	from, covered := firstPosition, false
 	for goOn := true; goOn && err == nil; {
 		record, failure := s.gateway.FindLater(ctx, api.OutboxSearch(below, folderBytesOf(below)), from)
 		if client.HasReason(failure, api.NotFound) {
@@ -148,9 +149,14 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, from uint64) (
 		}
 		err = s.store.do(func(t *tx) {
 			_, r := t.locate(record.ID)
+			pruned := r == nil && t.Lineage.gave(record.ID) && !later(record.ID, through)
 			switch goOn, from = false, record.Position+1; {
 			case r != nil && seemsUnsent(r):
 				t.doubtThrough(through)
+			case t.unsure() != nil && (pruned || r != nil && record.Trimmed):
+				// A trim leaves only the highest ID, so the original may have sent any below it.
+				t.doubtThrough(record.ID)
+				covered = true
 			case r != nil:
 				goOn = true
 			case record.Trimmed && !t.Lineage.gave(record.ID):
@@ -160,6 +166,8 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, from uint64) (
 	}
 	if err != nil {
 		return nil, err
+	} else if covered {
+		return s.checkUnsent(ctx, through, firstPosition) // for the transfers above that ID
 	}
 	return hiding, nil
 }

@@ -1,9 +1,11 @@
 package outbox_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 )
@@ -50,6 +52,59 @@ func TestACopyDoesNotRenewWhatARestoreUndid(t *testing.T) {
 			s.forgetAll()
 			s.restartOn(old)
 			s.put("first")
+			s.await("first", outbox.TooOld)
+		})
+	}
+}
+
+func TestItsOwnTrimmedIDHidesNoSendOfASnapshotsOriginal(t *testing.T) {
+	t.Parallel()
+	undone := func(t *testing.T, disk *memdisk.Disk) *shop {
+		s := expiredShop(t, disk)
+		s.undoAll()
+		s.commit("new")
+		return s
+	}
+	for name, overtaken := range map[string]func(*testing.T, *memdisk.Disk) *shop{
+		"undone": undone,
+		"undone, and the later one pruned": func(t *testing.T, disk *memdisk.Disk) *shop {
+			s := undone(t, disk)
+			waitFor(t, "the prune", func() bool {
+				_, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now()})
+				must(t, err)
+				return s.Status().Committed == 0
+			})
+			return s
+		},
+		"refused": func(t *testing.T, disk *memdisk.Disk) *shop {
+			s := newShop(t, outbox.Config{Unordered: true}.On(disk))
+			s.log.Judge(func(w api.Write) api.Result {
+				if string(w.Payload) == "first" {
+					return api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 1}
+				}
+				return api.Result{}
+			})
+			s.put("first")
+			s.commit("new")
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := memdisk.New()
+			s := overtaken(t, disk)
+			old := s.stopAndCopy(disk.Clone)
+			s.log.Judge(nil)
+			s.commit("first")
+			s.log.HideLater()
+			s.forgetAll()
+			s.log.SetDown(true)
+			s.restartOn(old)
+			s.put("first", "next")
+			s.log.SetDown(false)
+			s.drain()
+			if got := s.log.Payloads(); !slices.Equal(got, []string{"new", "first", "next"}) {
+				t.Fatalf("the log holds %q", got)
+			}
 			s.await("first", outbox.TooOld)
 		})
 	}
