@@ -12,7 +12,7 @@ IDs are sealed soon after their commit, and the recovery could only remove deriv
 
 ## Fix
 
-It now writes the part of the sealed run that stays, and removes the later runs, last first. It still refuses if a tombstone reaches past the damage, which is then in a trimmed record.
+It now writes the part of the sealed run that stays, and removes the later runs, last first. It still refuses if a tombstone reaches past the damage, which is then in a trimmed record, or if the trim point does (`recover-undoes-trimmed-records`).
 
 ## Test
 

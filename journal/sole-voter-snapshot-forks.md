@@ -6,7 +6,7 @@
 
 **Cause.** A sole voter is its own majority, and waits only 300 ms for a peer's warning.
 
-**Fix.** After a restore or a recovery, the folder lists the other members. While it is the only voter among them, the validator now serves no linearizable read, and takes no command but a change of members. It already took no writes.
+**Fix.** After a restore or a recovery, the folder lists the other members. While it is the only voter among them, the validator now serves no linearizable read, and takes no command but a change of members. It already took no writes. Commands that take rights away were later let through again (`no-revocation-before-writes-resume`), so such a snapshot can still lose a revocation.
 
 **Why the other form has no fix.** A snapshot of a cluster of one holds exactly the bytes of a cluster of one that is restarting, and names no peer to ask. Whatever it does on the one, it does on the other, and a cluster of one must be able to restart. A longer wait would cover distance, but not a cut. The manual says not to grow a cluster from one validator.
 

@@ -32,7 +32,7 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 // prepare checks a command against the state, and converts it for the log.
 func (v *validator) prepare(ctx context.Context, command *api.Command, caller service.Caller) (*wire.Command, error) {
 	s := v.node.State
-	if state.AloneAfterRecovery(s.Cluster()) && command.AddValidator == nil && command.RemoveValidator == nil {
+	if state.AloneAfterRecovery(s.Cluster()) && !worksAlone(command) {
 		return nil, errAlone
 	}
 	// Below the third level the log cannot tell a token from an earlier one of its name, so only current knowledge will do.
@@ -61,6 +61,12 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 		}
 	}
 	return state.Guarded(command, trim, caller.Ticket, &wire.Guard{By: token.Name, TokenSha256: token.Sha256})
+}
+
+// worksAlone reports whether a lone recovered voter takes a command. Rights must be taken away before
+// a second voter lets writes resume, and members must change for there to be one.
+func worksAlone(c *api.Command) bool {
+	return c.AddValidator != nil || c.RemoveValidator != nil || c.RevokeGateway != nil || c.RetireKeys != nil || c.RemoveToken != nil
 }
 
 type commandDone = func(api.CommandResult, error)

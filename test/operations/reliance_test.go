@@ -176,3 +176,22 @@ func TestRetentionWaitsForAFirstBackupFromItsStart(t *testing.T) {
 	s.must(err)
 	s.checkBackedUp(200)
 }
+
+func TestACopyThatIsMendedIsAnotherBackup(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(100)
+	s.backUp(dir)
+	s.must(os.Rename(dir, dir+"-unmounted"))
+	s.must(os.CopyFS(dir, os.DirFS(dir+"-unmounted")))
+	files := s.files(dir, "log-segment-*")
+	newest, err := os.Stat(files[len(files)-1])
+	s.must(err)
+	s.must(os.Truncate(files[len(files)-1], newest.Size()/2))
+	s.write(100)
+	for range 2 {
+		if s.backUp(dir).Relied {
+			t.Fatal("retention follows the copy")
+		}
+	}
+}

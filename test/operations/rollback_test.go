@@ -99,12 +99,38 @@ func TestARecoveredValidatorVouchesForNothingWhileItIsAlone(t *testing.T) {
 	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
 	s.must(s.Restart(0))
 	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
-	s.refused("only voter", "gateway", "revoke", "shop", "--timeout", "1s")
+	s.refused("only voter", "token", "add", "late", "--role", "admin", "--timeout", "1s")
 	if s.readOnce(0, 0) == nil {
 		t.Error("it has served a linearizable read")
 	}
 	s.weir("validator", "remove", "v2")
 	s.weir("validator", "remove", "v3")
 	s.await(0, "a cluster of one", func(status api.Status) bool { return len(status.Validators) == 1 })
+	s.weir("token", "add", "late", "--role", "admin")
+}
+
+func TestRightsCanBeTakenAwayBeforeARecoveredClusterWrites(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.weir("token", "add", "leaver", "--role", "admin")
+	s.write(batchWrites)
+	s.must(s.Stop(s.context(), 0, 1, 2))
+	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
+	s.must(s.Restart(0))
+	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
+	s.weir("token", "remove", "leaver")
+	_, err := s.Admin(s.context(), api.Command{RetireKeys: &api.Named{Name: "shop"}})
+	s.must(err)
 	s.weir("gateway", "revoke", "shop")
+
+	s.must(s.Wipe(1, 2))
+	s.must(s.Restart(1, 2))
+	s.awaitVoters(0, 1, 2)
+	if tokens := s.weir("token", "list"); strings.Contains(tokens, "leaver") {
+		t.Errorf("the removed token is still listed:\n%s", tokens)
+	}
+	entry := s.newEntries(1)[0]
+	if err := s.gateway(s.key, 0).Write(s.context(), entry); err == nil {
+		t.Errorf("the revoked key got %+v", entry.Result)
+	}
 }

@@ -314,3 +314,28 @@ func TestARecoveryKeepsWhatItsValidatorCouldRead(t *testing.T) {
 	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
 	s.checkAllKept(h, 1200)
 }
+
+func TestARecoveryUndoesNoTrimmedRecord(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.weir("retention", "--remember-ids", "forever", "--yes")
+	s.extend(nil, 100, client.NewID)
+	s.weir("trim", "--through", "100", "--yes")
+	for deadline := time.Now().Add(patience); ; s.must(s.Restart(0)) {
+		time.Sleep(6 * time.Second) // a checkpoint follows a command within five
+		s.must(s.Stop(s.context(), 0))
+		f, err := folder.Inspect(s.onDiskInMemory(s.DataDir(0)))
+		s.must(err)
+		trimmed := f.Snapshot.Checkpoint.GetCluster().GetTrim().GetPosition()
+		s.must(f.Close())
+		if sealed, _ := filepath.Glob(filepath.Join(s.DataDir(0), "ids-sealed-*")); len(sealed) > 0 && trimmed == 100 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("the trim and its IDs were not saved")
+		}
+	}
+	for _, path := range s.files(s.DataDir(0), "log-segment-*") {
+		s.must(os.Remove(path))
+	}
+	s.refused("trimmed through", "recover", "--config", s.ConfigPath(0), "--yes", "--drop-from-damage")
+}

@@ -115,6 +115,10 @@ func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, p
 // prepare readies the folder for writing, once the cluster has shown that it can fill it.
 func (r *run) prepare(ctx context.Context, found condition) error {
 	answer, err := r.cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
+	if err == nil && found.copied && found.broken != nil {
+		// The mend may replace the only file that shows this to be a copy.
+		err = r.labelAnew(found.label)
+	}
 	if err == nil && found.broken != nil && !found.label.Finished.IsZero() {
 		found, err = r.mend(ctx, found, answer.Applied)
 	}

@@ -167,8 +167,11 @@ func (f *Folder) NeedsMending() error {
 	return fmt.Errorf("the backup's log once reached file %d, but now ends with file %d", f.Label.NewestFile, f.Log.NewestFile())
 }
 
-// Copied reports that the folder's files were copied from another, and that nothing else is amiss.
-func (f *Folder) Copied() bool { return f.found.OnlyMoved }
+// Copied reports that the folder's files were copied from another. A log that breaks off
+// well before its newest file does not tell, since older files may date from an earlier move.
+func (f *Folder) Copied() bool {
+	return f.found.OnlyMoved || f.found.Moved && f.Log.NewestFile()+1 >= f.Label.NewestFile
+}
 
 // Damaged reports whether any read since the folder was opened has met damage that is not mended.
 func (f *Folder) Damaged() bool {

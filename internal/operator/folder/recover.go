@@ -134,6 +134,11 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return nil, fmt.Errorf("the log ends at position %d, but its IDs cannot be parted from later ones; "+
 			"use another validator's folder, or a backup", r.End.Position)
 	}
+	// Gateways would send those writes again, and no reader can go back to undo them.
+	if trim := current.Checkpoint.Cluster.Trim.GetPosition(); r.staleIDs && trim > r.End.Position {
+		return nil, fmt.Errorf("the log ends at position %d, but it was trimmed through %d, and trimmed writes must not commit again; "+
+			"use another validator's folder, or a backup", r.End.Position, trim)
+	}
 	if f.index.Forgotten() > 0 {
 		if err := r.checkLimits(f, current.Checkpoint.Cluster); err != nil {
 			return nil, err

@@ -23,6 +23,8 @@ type Recovery struct {
 	// OnlyMoved means that Suspect has no cause but the birth time, as in any
 	// good backup. Vouch would clear it.
 	OnlyMoved bool
+	// Moved means that the last usable file has another birth time than it records, whatever else is amiss.
+	Moved bool
 	// Doubt means that the log's last append was bad in a way that no power cut explains,
 	// so it may have been synced. It is cut off. Every Open says so until ClearDoubt.
 	Doubt bool
@@ -120,6 +122,7 @@ func (s *survey) recovery() Recovery {
 		State:        state,
 		Suspect:      suspicion.String(),
 		OnlyMoved:    suspicion.Moved && suspicion.Cause == "",
+		Moved:        suspicion.Moved,
 		Doubt:        s.garbled || slices.Contains(s.names, doubtName),
 		LostStart:    s.lostStart,
 		UnknownStart: s.archive && len(s.firsts) == 0 && len(s.chain) > 0 && !s.chain[0].restarts,

@@ -85,6 +85,9 @@ func (s *survey) firstBreak(reach Reach) (*Break, error) {
 		// If a closed file is the last that is left, any number may have followed.
 		b.through, endKnown = record.Mark{Index: max(reach.Entry, start.Index)}, !file.hasFooter || file.last.Index >= reach.Entry
 	}
+	if b.newest && !endKnown {
+		return nil, fmt.Errorf("the file after %s cannot be made again: %w", segmentName(b.File), ErrUnknownRange)
+	}
 	if !startKnown && b.File != 1 || !endKnown {
 		return nil, fmt.Errorf("%s cannot be made again: %w", segmentName(b.File), ErrUnknownRange)
 	}
