@@ -29,3 +29,7 @@ Without the checkpoint, a validator that was stopped within a second of its last
 ## Cost
 
 After a recovery from a validator that was killed, clients undo and send again up to one batch more than was lost. A clean stop makes one more sync.
+
+## A stop under load
+
+The black box's drill then found `kept_through` one record below what a cleanly stopped survivor had served. The commit index was saved at a stop only if no write was on its way. It is now always saved (`TestAStopSavesWhatWasAppliedThoughMoreIsOnItsWay`).

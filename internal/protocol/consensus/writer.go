@@ -117,18 +117,6 @@ func (w *Writer) Flush() {
 	}
 }
 
-// AppendCommit leaves the commit index for the log's Close to sync, if nothing
-// else is unwritten and there is room. No worker may be running.
-func (w *Writer) AppendCommit() error {
-	if !w.Idle() || w.wanted.Commit == w.durable.Commit {
-		return nil
-	}
-	if err := w.log.Append(nil, w.wanted); !disk.IsFull(err) {
-		return err
-	}
-	return nil
-}
-
 // Save makes a term, vote and commit index durable, with any SetLocal, and then
 // calls then. No Raft may be running.
 func (w *Writer) Save(term, vote, commit uint64, then func()) {

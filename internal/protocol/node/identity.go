@@ -129,7 +129,7 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 // recovery has clients undo all that the folder does not know to be committed.
 func (n *Node) SaveCommit() (err error) {
 	if n.Err() == nil {
-		err = n.writer.AppendCommit()
+		err = n.log.AppendCommit(n.applied.Index)
 	}
 	return err
 }

@@ -47,6 +47,18 @@ func (l *Log) Append(entries []*raftpb.Entry, s State) error {
 	return l.append(entries, s)
 }
 
+// AppendCommit raises the stored commit index, with no sync, if there is room.
+func (l *Log) AppendCommit(index uint64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	s := l.writer.state
+	if index <= s.Commit || index > l.Last().Index {
+		return nil
+	}
+	s.Commit, s.Local = index, nil
+	return unlessFull(l.append(nil, s))
+}
+
 // AppendDuringSync is an Append for the next Sync, made while another waits for the disk,
 // so that the disk need not then wait for it. It reports false, and changes nothing, at any
 // other time, and for what can only follow a sync: an override, a new segment or a waypoint.
