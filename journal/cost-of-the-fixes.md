@@ -1,0 +1,18 @@
+# What the fixes of 0.4.0 cost at month-end
+
+Many of them touch syncs, flow control or a write's path. They were timed together, at `74b2cce` against `3f5b9a9`, in alternating runs on a 32-core machine that ran nothing else. The scenario was `month-end.yaml`, with its phases cut to 10, 40 and 5 s.
+
+| Build | Goodput in the rush | Its p99, ms | The host kept the cores waiting, s |
+| --- | --- | --- | --- |
+| `3f5b9a9` | 44,817 | 84 | 1 |
+| | 44,562 | 84 | 3 |
+| | 43,242 | 110 | 253 |
+| `74b2cce` | 44,826 | 83 | 1 |
+| | 44,118 | 116 | 189 |
+| | 44,000 | 106 | 174 |
+
+The median fell by 1%, which is inside the old build's range, and the slower runs of both builds are those that the host held up. Every promise held in all six. The worst validator's memory was 208 to 221 MiB, against 203 to 230.
+
+In the five seconds after the rush, the generator fell behind and the p99 rose to over 600 ms in two runs of the new build and one of the old. The bench calls those three runs not valid. The cause was not traced.
+
+The load has no ordered requests, so this says nothing of outboxes that now send in order.
