@@ -1,0 +1,21 @@
+package docs_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A line whose script is gone shows as a broken link.
+func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
+	scripts, err := filepath.Glob("../test/known/bugs/*.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	readme := allPages(t)["../README.md"]
+	for _, script := range scripts {
+		if !strings.Contains(readme, "]("+strings.TrimPrefix(script, "../")+")") {
+			t.Errorf("the README's known issues do not link to %s", script)
+		}
+	}
+}
