@@ -87,6 +87,7 @@ type Client struct {
 	readers uint64
 	// The latest epochs that such reads, and all other calls, have had in an EpochError.
 	toldReaders, toldOthers uint64
+	bookmarks               []bookmark // oldest first
 }
 
 // New checks the configuration. It contacts nobody.

@@ -132,11 +132,7 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 }
 
 func (r *ring[T]) attempt(ctx context.Context, turn uint64, request func(context.Context, T) error) error {
-	return r.attemptFor(ctx, turn, r.timeout, request)
-}
-
-func (r *ring[T]) attemptFor(ctx context.Context, turn uint64, timeout time.Duration, request func(context.Context, T) error) error {
-	patient, cancel := endpoint.WithPatience(r.naming(ctx), timeout)
+	patient, cancel := endpoint.WithPatience(r.naming(ctx), r.timeout)
 	defer cancel()
 	began := time.Now()
 	err := asStranger(request(patient, r.at(turn)))
@@ -149,7 +145,7 @@ func (r *ring[T]) attemptFor(ctx context.Context, turn uint64, timeout time.Dura
 		return err
 	}
 	// A transport may call this a cancellation, which would read as the caller's own.
-	timedOut := fmt.Errorf("no answer in %v (%s): %w", timeout, err.Error(), context.DeadlineExceeded)
+	timedOut := fmt.Errorf("no answer in %v (%s): %w", r.timeout, err.Error(), context.DeadlineExceeded)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return err
 	} else if errors.Is(err, ErrUnreachable) {

@@ -4,8 +4,6 @@ import (
 	"encoding/base64"
 	"sync"
 	"time"
-
-	"github.com/weirlog/weir/api"
 )
 
 const (
@@ -17,12 +15,6 @@ const (
 	envelopeBytes = 300
 	// proxyLimitLasts is how long a proxy's limit is believed without being met again.
 	proxyLimitLasts = time.Minute
-	// A lone write of largeWrite bytes that outlasts the timeout shows that the line may be thin. For
-	// thinLineLasts such writes get the time that they need at thinLineRate, in bytes a second.
-	// A validator would not wait for the largest write at a lower rate.
-	largeWrite    = 32 << 10
-	thinLineRate  = 12_000
-	thinLineLasts = time.Minute
 )
 
 func wireSize(payload []byte) int {
@@ -34,34 +26,6 @@ type requestLimit struct {
 	mu    sync.Mutex
 	bytes int
 	until time.Time
-	// thinUntil is for the writes that cannot be split to suit the line.
-	thinUntil time.Time
-}
-
-func isLarge(writes []api.Write) bool {
-	return len(writes) == 1 && len(writes[0].Payload) >= largeWrite
-}
-
-// uploadTime is what a request gets beside the timeout.
-func (l *requestLimit) uploadTime(writes []api.Write) time.Duration {
-	if !isLarge(writes) {
-		return 0
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if time.Now().After(l.thinUntil) {
-		return 0
-	}
-	return time.Duration(wireSize(writes[0].Payload)) * time.Second / thinLineRate
-}
-
-// tookLong takes a request that has used up the timeout.
-func (l *requestLimit) tookLong(writes []api.Write) {
-	if isLarge(writes) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.thinUntil = time.Now().Add(thinLineLasts)
-	}
 }
 
 func (l *requestLimit) get() int {

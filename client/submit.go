@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/endpoint"
@@ -22,14 +21,13 @@ func (c *Client) submit(ctx context.Context, call uint64, order *api.Order, writ
 	}
 	first := route.turn.Load()
 	for i := range uint64(len(route.endpoints)) {
-		began := time.Now()
-		err = route.attemptFor(ctx, first+i, route.timeout+c.requestLimit.uploadTime(writes), func(ctx context.Context, t Transport) (err error) {
+		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
+			if len(writes) == 1 && len(writes[0].Payload) >= largeWrite {
+				go c.allowForUpload(ctx, t, wireSize(writes[0].Payload))
+			}
 			results, epoch, err = c.write(ctx, t, call, order, writes)
 			return err
 		})
-		if time.Since(began) >= route.timeout {
-			c.requestLimit.tookLong(writes)
-		}
 		if isStranger(err) {
 			epoch = 0 // that of another log
 		}

@@ -29,14 +29,16 @@ var (
 // The tail keeps to the epoch that the client has accepted when Tail is called. A reader
 // that resumes from a stored position gives its epoch in the Config, or uses TailIn.
 func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, error] {
-	pages := c.TailFiltered(ctx, from, api.Filter{})
+	r := c.beginReading(0)
 	return func(yield func(api.Record, error) bool) {
-		for page, err := range pages {
+		var next uint64
+		defer func() { c.leaveBookmark(r, next, api.Filter{}) }()
+		for page, err := range c.pages(ctx, r, from, api.Filter{}) {
 			for _, record := range page.Records {
 				if err = context.Cause(ctx); err != nil {
 					break
 				}
-				if !yield(record, nil) {
+				if next = record.Position + 1; !yield(record, nil) {
 					return
 				}
 			}
@@ -62,6 +64,18 @@ func (c *Client) TailFiltered(ctx context.Context, from uint64, filter api.Filte
 // Query. Readers that share a Client need it.
 func (c *Client) TailIn(ctx context.Context, epoch, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
 	r := c.beginReading(epoch)
+	return func(yield func(api.Page, error) bool) {
+		var next uint64
+		defer func() { c.leaveBookmark(r, next, filter) }()
+		for page, err := range c.pages(ctx, r, from, filter) {
+			if next = max(next, page.Next); !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) pages(ctx context.Context, r reading, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
 	return func(yield func(api.Page, error) bool) {
 		err := filter.Check()
 		if err == nil {
@@ -124,7 +138,7 @@ func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint
 		return err
 	}
 	r.epoch = cmp.Or(r.epoch, c.learned().Epoch)
-	if err := c.checkStart(*r, *next); err != nil {
+	if err := c.checkStart(*r, *next, filter); err != nil {
 		return err
 	}
 	r.since = r.epoch                                                                   // for every later position

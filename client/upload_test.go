@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,42 @@ func TestAWriteThatOutlastsTheTimeoutOnAThinLineGetsMoreTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, gateway := connect(t, client.Config{Transports: []client.Transport{farAway{newFake()}}})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := gateway.Write(ctx, &client.Entry{Payload: make([]byte, api.MaxPayloadBytes)}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// pausing is a validator that answers nothing while it is paused.
+type pausing struct {
+	*fake
+	paused   *atomic.Bool
+	attempts *atomic.Int32
+}
+
+func (p pausing) Info(ctx context.Context) (api.Info, error) {
+	if p.paused.Load() {
+		<-ctx.Done()
+		return api.Info{}, ctx.Err()
+	}
+	return p.fake.Info(ctx)
+}
+
+func (p pausing) Write(ctx context.Context, writes []api.Write) ([]api.Result, uint64, error) {
+	if p.attempts.Add(1) > 2 {
+		return p.fake.Write(ctx, writes)
+	}
+	p.paused.Store(true)
+	defer p.paused.Store(false)
+	<-ctx.Done()
+	return nil, 0, ctx.Err()
+}
+
+func TestALargeWriteLeavesEachPausedValidatorAfterTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, gateway := connect(t, client.Config{Transports: []client.Transport{pausing{newFake(), new(atomic.Bool), new(atomic.Int32)}}})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*client.DefaultTimeout)
 		defer cancel()
 		if err := gateway.Write(ctx, &client.Entry{Payload: make([]byte, api.MaxPayloadBytes)}); err != nil {
 			t.Fatal(err)

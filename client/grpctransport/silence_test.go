@@ -43,6 +43,7 @@ func (validator) Info(context.Context, *weirpb.InfoRequest) (*weirpb.InfoRespons
 }
 
 func TestAConnectionThatFallsSilentIsReplaced(t *testing.T) {
+	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/weirlog/weir/api"
@@ -32,10 +31,6 @@ var reconnect = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second},
 	MinConnectTimeout: 3 * time.Second,
 }
-
-// pings close a connection that has fallen silent, as when a firewall has forgotten it. A request that
-// times out does not. Ten seconds is the least that gRPC allows.
-var pings = keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}
 
 // Dial returns one transport for each host:port. They connect on first use, over
 // TLS; a nil tlsConfig trusts the system's authorities. The token is needed only
@@ -53,7 +48,7 @@ func dial(addresses []string, security credentials.TransportCredentials, token s
 	var transports []client.Transport
 	for _, address := range addresses {
 		conn, err := grpc.NewClient(address,
-			grpc.WithTransportCredentials(security),
+			grpc.WithTransportCredentials(watchful{security}),
 			grpc.WithConnectParams(reconnect),
 			grpc.WithKeepaliveParams(pings),
 			grpc.WithDisableServiceConfig(), // which could turn on retries

@@ -87,7 +87,12 @@ func readerAfterRecovery(f *fixture) {
 		// A reader that starts in what was kept has missed nothing.
 		s := f.open(request{})
 		first := s.want(none, request{Op: op, From: 6, Limit: 3})
-		s.want(none, request{Op: op, From: 9, Epoch: first.Epoch, Limit: 3})
+		s.want(none, request{Op: op, From: 9, Limit: 3})
+		s.want(none, request{Op: op, From: 13, Epoch: first.Epoch, Limit: 3})
+		s.want(epochRose, request{Op: op, From: 16, Limit: 1}) // where only a reader that named its epoch has ended
+		search := s.want(none, request{Op: opRead, From: 6, Limit: 9, Gateway: gatewayName})
+		s.want(epochRose, request{Op: op, From: search.Next, Limit: 1})
+		s.want(none, request{Op: opRead, From: search.Next, Limit: 1, Gateway: gatewayName})
 		s.want(epochRose, request{Op: op, From: 19, Limit: 1})
 	}
 	f.wantLog(entries)

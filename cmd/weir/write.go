@@ -121,7 +121,7 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 
 func forgetRuns(cmd *cobra.Command, job *bulk.Job, runs []api.ID) error {
 	for _, run := range runs {
-		if err := job.Forget(run); err != nil {
+		if err := job.Forget(cmd.Context(), run); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "forgot run %s; what it wrote stays in the log\n", run)

@@ -28,6 +28,13 @@ func WithProgress(ctx context.Context, renew func()) context.Context {
 	return context.WithValue(ctx, patienceKey{}, renew)
 }
 
+// Renew starts the patience of ctx again, if it has any.
+func Renew(ctx context.Context) {
+	if renew, ok := ctx.Value(patienceKey{}).(func()); ok {
+		renew()
+	}
+}
+
 // watched makes an answer's body renew the patience of ctx, if that has any.
 func watched(ctx context.Context, body io.ReadCloser) io.ReadCloser {
 	if renew, ok := ctx.Value(patienceKey{}).(func()); ok {

@@ -68,8 +68,8 @@ func (s *site) checkLog(nodes ...int) {
 func (s *site) readAll(node int, reader *check.Reader) {
 	s.t.Helper()
 	c, ctx := s.client(node), s.context()
-	for from, epoch := uint64(0), uint64(0); from <= s.last(); {
-		page, err := c.Read(ctx, client.Query{From: from, Epoch: epoch, Limit: api.MaxPageRecords})
+	for from := uint64(0); from <= s.last(); {
+		page, err := c.Read(ctx, client.Query{From: from, Limit: api.MaxPageRecords})
 		if client.HasReason(err, api.Trimmed) && from != 0 {
 			from = 0 // retention overtook the reader
 			continue
@@ -77,7 +77,7 @@ func (s *site) readAll(node int, reader *check.Reader) {
 		if s.must(err); page.Last != s.last() {
 			s.t.Fatalf("%s ends at position %d, but the last acknowledged is %d", s.Name(node), page.Last, s.last())
 		}
-		if epoch = page.Epoch; from == 0 {
+		if from == 0 {
 			reader.Trimmed(page.Next - uint64(len(page.Records)))
 		}
 		for _, r := range page.Records {

@@ -135,13 +135,15 @@ export class Client {
     checkWhole({ from, epoch, limit, minPosition });
     const filter = toParameters(picked);
     const query = { from, limit, min_position: minPosition, ...filter };
+    const reading = this.#cluster.beginReading(epoch, filter);
     const convert = (json: PageJson, readIn: number) => {
       const page = toPage(json, readIn);
       positionAfter(page, from, filter);
+      this.#cluster.leaveBookmark(reading, page.next);
       return page;
     };
     const request = { path: "/v1/records", query, token: this.#token };
-    return this.#cluster.read(this.#cluster.beginReading(epoch), from, signal, () => request, convert);
+    return this.#cluster.read(reading, from, signal, () => request, convert);
   }
 
   /**
@@ -178,11 +180,12 @@ export class Client {
    * Nothing less proves that the range is complete.
    */
   tailFiltered(
-    { from = 0, epoch = 0, ...filter }: Filter & Pick<Query, "from" | "epoch">,
+    { from = 0, epoch = 0, ...picked }: Filter & Pick<Query, "from" | "epoch">,
     { signal }: CallOptions = {},
   ): AsyncIterableIterator<Page> {
     checkWhole({ from, epoch });
-    return tail(this.#cluster, this.#cluster.beginReading(epoch), from, toParameters(filter), this.#token, signal);
+    const filter = toParameters(picked);
+    return tail(this.#cluster, this.#cluster.beginReading(epoch, filter), from, filter, this.#token, signal);
   }
 }
 

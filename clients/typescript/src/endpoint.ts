@@ -46,6 +46,8 @@ export interface Request {
   outbox?: string;
   /** For the whole exchange, unless the answer is arriving: a page has the same size however thin the line is. */
   timeoutMs?: number;
+  /** Asked when the timeout is over, which starts again if so. */
+  deservesMore?: () => boolean;
   signal?: AbortSignal;
   /** Hears the epoch of a validator's answer, or zero if that states none, before the body of a 200 is read. It may throw. */
   onEpoch?: (epoch: number, failure: ApiError | undefined) => void | Promise<void>;
@@ -124,7 +126,7 @@ export class Endpoint {
     }
   }
 
-  #send({ path, query = {}, body, token, logId, epoch, outbox, timeoutMs, signal }: Request): Promise<http.IncomingMessage> {
+  #send({ path, query = {}, body, token, logId, epoch, outbox, timeoutMs, deservesMore, signal }: Request): Promise<http.IncomingMessage> {
     const url = new URL(this.#base + path);
     for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
     if (epoch) url.searchParams.set("epoch", String(epoch)); // beside the header, since a proxy may drop either
@@ -139,9 +141,12 @@ export class Endpoint {
       if (signal?.aborted) throw new UnreachableError("the call was aborted", { cause: signal.reason });
       const options = { method: body ? "POST" : "GET", headers, agent: this.#agent };
       const request = (this.#secure ? https : http).request(url, options, resolve);
-      const giveUpAfter = (ms: number) => setTimeout(() => request.destroy(new Error(`no answer in ${ms} ms`)), ms);
+      const giveUpAfter = (ms: number, unless?: () => boolean) => {
+        const timer: NodeJS.Timeout = setTimeout(() => (unless?.() ? timer.refresh() : request.destroy(new Error(`no answer in ${ms} ms`))), ms);
+        return timer;
+      };
       const dialing = giveUpAfter(DIAL_TIMEOUT_MS);
-      const deadline = timeoutMs === undefined ? undefined : giveUpAfter(timeoutMs);
+      const deadline = timeoutMs === undefined ? undefined : giveUpAfter(timeoutMs, deservesMore);
       const forget = onAbort(signal, () => request.destroy(new Error("the call was aborted")));
 
       let mayHaveLeft = false;

@@ -5,6 +5,7 @@ import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { EpochError, messageOf, outcomeOf, permanent, ProxyLimitError, UnreachableError } from "./errors.js";
 import type { Ring } from "./ring.js";
+import { allowForUpload, LARGE_WRITE_BYTES } from "./upload.js";
 
 const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy", "out_of_order"]);
 
@@ -68,6 +69,7 @@ async function submitTo(
   const before = cluster.newestEpoch;
   let epoch = 0;
   let attempt: Attempt;
+  const upload = writes.length === 1 && bytes >= LARGE_WRITE_BYTES ? allowForUpload(endpoint, bytes, cluster.ring.timeoutMs) : undefined;
   try {
     const { results } = await endpoint.call<{ results: ResultJson[] }>({
       path: "/v1/writes",
@@ -76,6 +78,7 @@ async function submitTo(
       epoch: order ? 0 : call,
       outbox,
       timeoutMs: cluster.ring.timeoutMs,
+      deservesMore: upload?.deservesMore,
       signal,
       onEpoch: (stated) => void (epoch = stated),
     });
@@ -90,6 +93,8 @@ async function submitTo(
       cluster.requestLimit.turnedDown(bytes);
     }
     attempt = failed(error);
+  } finally {
+    upload?.end();
   }
 
   const needsEpoch = ({ outcome, reason }: Result) => outcome === "committed" || outcome === "invalid" || reason === "wrong_epoch";

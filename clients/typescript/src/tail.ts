@@ -42,29 +42,33 @@ export async function* tail(
   let failures = 0;
   let gaps = 0;
   let strangers = 0;
-  for (;;) {
-    for (const { endpoint, turn } of round) {
-      const began = performance.now();
-      const before = next;
-      try {
-        for await (const page of follow(cluster, endpoint, reading, next, filter, token, signal)) {
-          next = page.next;
-          failures = gaps = strangers = 0;
-          cluster.ring.heard(turn);
-          yield page;
-          if (page.done) return;
+  try {
+    for (;;) {
+      for (const { endpoint, turn } of round) {
+        const began = performance.now();
+        const before = next;
+        try {
+          for await (const page of follow(cluster, endpoint, reading, next, filter, token, signal)) {
+            next = page.next;
+            failures = gaps = strangers = 0;
+            cluster.ring.heard(turn);
+            yield page;
+            if (page.done) return;
+          }
+          strangers = 0;
+        } catch (error) {
+          if (signal?.aborted && next === before) cluster.ring.gaveUp(turn, began, undefined); // the log may only be idle
+          signal?.throwIfAborted();
+          if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw cluster.tell(reading.caller, error);
+          if (!(error instanceof StrangerError)) strangers = 0;
+          else if (++strangers === STRANGER_ROUNDS * round.length) throw new WrongLogError(error);
+          cluster.ring.onFailure(error);
+          if (++failures % round.length === 0) await pauseAfterRound(signal);
         }
-        strangers = 0;
-      } catch (error) {
-        if (signal?.aborted && next === before) cluster.ring.gaveUp(turn, began, undefined); // the log may only be idle
-        signal?.throwIfAborted();
-        if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw cluster.tell(reading.caller, error);
-        if (!(error instanceof StrangerError)) strangers = 0;
-        else if (++strangers === STRANGER_ROUNDS * round.length) throw new WrongLogError(error);
-        cluster.ring.onFailure(error);
-        if (++failures % round.length === 0) await pauseAfterRound(signal);
       }
     }
+  } finally {
+    if (next !== from) cluster.leaveBookmark(reading, next);
   }
 }
 

@@ -39,6 +39,9 @@ func (s *Server) fail(ctx *fasthttp.RequestCtx, writes bool, err error) {
 		answerResult(ctx, &result)
 		return
 	}
+	if string(ctx.Path()) == api.PathAdmin && proxyOf(&ctx.Request.Header).resent {
+		cause = keepCommandInDoubt(cause)
+	}
 	status := cause.Reason.HTTPStatus()
 	setStatus(&ctx.Response, status, cause.RetryAfterMS)
 	if status == http.StatusUnauthorized {

@@ -29,6 +29,16 @@ func keepInDoubt(result *api.Result) {
 	}
 }
 
+// keepCommandInDoubt stops "try again later" from hiding an earlier copy of a command, which may yet commit.
+func keepCommandInDoubt(cause *api.Error) *api.Error {
+	if status := cause.Reason.HTTPStatus(); cause.Ticket != "" || status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
+		return cause
+	}
+	doubt := api.Errorf(api.TimedOut, "a proxy sent this command twice: the first attempt got no answer, and the second was refused as %s", cause.Reason)
+	doubt.RetryAfterMS = cause.RetryAfterMS
+	return doubt
+}
+
 // statusFor keeps a proxy from taking every validator out of its rotation for an election.
 func statusFor(via proxy, result *api.Result) int {
 	status := result.HTTPStatus()

@@ -52,3 +52,23 @@ func TestRefusalsAsProxiesSeeThem(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRefusalOfAResentCommandLeavesItInDoubt(t *testing.T) {
+	d := open(t, config.Limits{})
+	for _, c := range []struct {
+		proxy      string
+		told, want api.Reason
+	}{
+		{"", api.NoLeader, api.NoLeader},
+		{api.ProxyResent, api.NoLeader, api.TimedOut},
+		{api.ProxyResent, api.OverCapacity, api.TimedOut},
+		{api.ProxyResent, api.Rejected, api.Rejected},
+	} {
+		d.fake.Failure.Store(api.Errorf(c.told, "no"))
+		a := readAnswer(t, d.dial(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: weir\r\nAuthorization: Bearer %s\r\n%s: %s\r\nContent-Length: 2\r\n\r\n{}",
+			api.PathAdmin, adminToken, api.HeaderProxy, c.proxy)))
+		if got := decode[api.Error](t, a.body); got.Reason != c.want || a.status != c.want.HTTPStatus() {
+			t.Errorf("%s for %q came as %d %s", c.told, c.proxy, a.status, a.body)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 const pollEvery = 200 * time.Millisecond
@@ -81,6 +82,9 @@ func sendFound(ctx context.Context, cfg client.Config, settings api.Found) error
 	_, err := askOne(ctx, cfg, first.Endpoint, func(c *client.Client, ctx context.Context) (api.CommandResult, error) {
 		return c.Admin(ctx, api.Command{Found: &settings})
 	})
+	if errors.Is(err, endpoint.ErrNoValidator) { // the proxy may have passed the command on
+		return InDoubt(err)
+	}
 	return err
 }
 

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -11,8 +12,10 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -46,9 +49,20 @@ func (f folder) lockPath() string {
 	return filepath.Join(filepath.Dir(string(f)), "lock-"+filepath.Base(string(f)))
 }
 
+// leastLockWait outlasts the turn of a process that is running.
+const leastLockWait = 5 * time.Second
+
+// lockError ends a wait for the folder's lock, and is no fault of the folder.
+type lockError struct{ error }
+
+func (e lockError) Unwrap() error { return e.error }
+
 // alone runs do while no other process is trying the locks of the notes. One that
 // is only looking would otherwise make an unfinished run seem to be still going.
-func (f folder) alone(do func() error) error {
+// It gives up after a time, since a process may be suspended while it holds the lock.
+func (f folder) alone(ctx context.Context, patience time.Duration, do func() error) error {
+	patience = max(patience, leastLockWait)
+	deadline := time.Now().Add(patience)
 	// Only the lock of a regular file reaches other hosts. Release 0.3.0 takes only that of the folder.
 	for _, lock := range []struct {
 		path  string
@@ -59,7 +73,16 @@ func (f folder) alone(do func() error) error {
 			return err
 		}
 		defer file.Close()
-		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		for err = tryLock(file); errors.Is(err, syscall.EWOULDBLOCK); err = tryLock(file) {
+			if time.Now().After(deadline) {
+				return lockError{cli.WithCode(cli.ExitTryLater, fmt.Errorf("another `weir write` has held the lock of %s for %v; "+
+					"if it is suspended, let it go on or end it", lock.path, patience))}
+			}
+			if pause.For(ctx, time.Millisecond); ctx.Err() != nil {
+				return lockError{context.Cause(ctx)}
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -97,8 +120,8 @@ func (f folder) unfinished(known map[string]bool) (notes []*note, err error) {
 }
 
 // claim takes up an unfinished run, with whatever has been added to it meanwhile.
-func (f folder) claim(run api.ID) (n *note, err error) {
-	err = f.alone(func() (err error) {
+func (f folder) claim(ctx context.Context, patience time.Duration, run api.ID) (n *note, err error) {
+	err = f.alone(ctx, patience, func() (err error) {
 		n, err = lockNote(filepath.Join(string(f), run.String()+noteSuffix))
 		return err
 	})
@@ -138,8 +161,8 @@ func (j *Job) MayRepeat() bool {
 }
 
 // Forget drops an unfinished run. What it wrote stays in the log.
-func (j *Job) Forget(run api.ID) error {
-	n, err := j.folder().claim(run)
+func (j *Job) Forget(ctx context.Context, run api.ID) error {
+	n, err := j.folder().claim(ctx, j.Patience, run)
 	if err != nil {
 		return err
 	}
@@ -162,7 +185,7 @@ func (j *Job) checkOldNotes(firstPayload []byte) error {
 }
 
 func cannotKeepNotes(err error) error {
-	if err == nil || errors.Is(err, errTaken) {
+	if err == nil || errors.Is(err, errTaken) || errors.As(err, new(lockError)) {
 		return err
 	}
 	return fmt.Errorf("cannot keep the note that makes a rerun safe: %w\n"+

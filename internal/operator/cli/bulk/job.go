@@ -109,6 +109,9 @@ func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err er
 	if j.OwnIDs() {
 		_, err = j.recognize(ctx, nil)
 	} else if j.run, err = j.beginRun(ctx); err != nil {
+		if errors.As(err, new(lockError)) && j.MayRepeat() {
+			err = cli.InDoubt(err)
+		}
 		err = errors.Join(err, j.run.end(false))
 	}
 	if err != nil {
@@ -157,9 +160,9 @@ func (j *Job) settle(summary Summary, err error) error {
 func (j *Job) badInput(err error) error { return cli.Usagef("%s: %w", j.InputName, err) }
 
 // entries gives IDs to the input's next lines, which follow so many others.
-func (j *Job) entries(items []item, before uint64) ([]*client.Entry, error) {
+func (j *Job) entries(ctx context.Context, items []item, before uint64) ([]*client.Entry, error) {
 	if j.run != nil {
-		return j.run.entries(items)
+		return j.run.entries(ctx, items)
 	}
 	entries := make([]*client.Entry, len(items))
 	for i, next := range items {

@@ -162,7 +162,7 @@ func (j *Job) launch(reading, writing context.Context, chunks <-chan *chunk, lau
 			if j.Ordered && sent > 0 {
 				inputErr = c.absorb(chunks)
 			}
-			c.entries, c.err = j.entries(c.items, sent)
+			c.entries, c.err = j.entries(reading, c.items, sent)
 		}
 		if c.err != nil {
 			fail(c.err)

@@ -70,14 +70,14 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		return r, cannotKeepNotes(err)
 	}
 	for _, name := range j.Resume {
-		if err := r.resume(name); err != nil {
+		if err := r.resume(ctx, name); err != nil {
 			return r, err
 		}
 	}
 	for _, name := range slices.Concat(j.Resume, j.ApartFrom) {
 		r.known[name.String()] = true
 	}
-	if err := dir.alone(r.meetOthers); err != nil {
+	if err := dir.alone(ctx, j.Patience, r.meetOthers); err != nil {
 		return r, cannotKeepNotes(err)
 	}
 	var candidates []*note
@@ -91,7 +91,7 @@ func (j *Job) beginRun(ctx context.Context) (*run, error) {
 		return r, err
 	}
 	if match != nil && time.Since(match.active).Abs() < rerunWindow && !j.readsAnotherFile(match) {
-		if err := r.resume(match.First); err != nil {
+		if err := r.resume(ctx, match.First); err != nil {
 			return r, err
 		}
 		if r.own.next != match.next {
@@ -126,11 +126,11 @@ func (j *Job) readsAnotherFile(n *note) bool {
 	return n.Source != "" && j.source() != "" && n.Source != j.source()
 }
 
-func (r *run) resume(name api.ID) error {
+func (r *run) resume(ctx context.Context, name api.ID) error {
 	if slices.ContainsFunc(r.resumed, func(p *pool) bool { return p.First == name }) {
 		return nil
 	}
-	n, err := r.job.folder().claim(name)
+	n, err := r.job.folder().claim(ctx, r.job.Patience, name)
 	if err != nil {
 		return cannotKeepNotes(err)
 	}
@@ -182,9 +182,9 @@ func (r *run) knownID(h lineHash) api.ID {
 }
 
 // entries gives IDs to the input's next lines. They may be sent after a sync.
-func (r *run) entries(items []item) (entries []*client.Entry, err error) {
+func (r *run) entries(ctx context.Context, items []item) (entries []*client.Entry, err error) {
 	// Of two runs with the same line, the second must see that the first has it.
-	noting := r.job.folder().alone(func() error {
+	noting := r.job.folder().alone(ctx, r.job.Patience, func() error {
 		if err := r.meetOthers(); err != nil {
 			return err
 		}

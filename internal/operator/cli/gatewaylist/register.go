@@ -150,7 +150,7 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, progress io.Writer) 
 	defer cli.Progress(progress, describe)()
 	for gateways := range slices.Chunk(p.missing, perCommand) {
 		if _, err := c.Admin(ctx, api.Command{AddGateways: gateways}); err != nil {
-			return fmt.Errorf("%s: %w\nImport the file again to go on from there", describe(), err)
+			return fmt.Errorf("%s: %w\nImport the file again to go on from there", describe(), cli.InDoubt(err))
 		}
 		added.Add(int64(len(gateways)))
 	}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/endpoint"
+)
+
+const (
+	// A lone write of largeWrite bytes cannot be split to suit the line, so it may get the time that it
+	// needs at thinLineRate, in bytes a second. A validator would not wait for the largest at a lower rate.
+	largeWrite   = 32 << 10
+	thinLineRate = 12_000
+)
+
+// allowForUpload gives the attempt of ctx more time, if its validator answers another request
+// meanwhile. Nothing else tells a thin line from a paused validator.
+func (c *Client) allowForUpload(ctx context.Context, t Transport, bytes int) {
+	until := time.Now().Add(time.Duration(bytes) * time.Second / thinLineRate)
+	for answers := false; ; {
+		if pause.For(ctx, c.timeout/4); ctx.Err() != nil {
+			return
+		}
+		if !answers {
+			_, err := t.Info(ctx)
+			answers = err == nil
+		}
+		if answers {
+			endpoint.Renew(ctx)
+		}
+		if time.Now().After(until) {
+			return
+		}
+	}
+}
