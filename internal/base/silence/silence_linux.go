@@ -1,4 +1,4 @@
-package transport
+package silence
 
 import (
 	"cmp"
@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// limitSilence fails the connection once sent bytes go unacknowledged for limit.
+// Limit fails the connection once sent bytes go unacknowledged for limit.
 // Keep-alive probes cover only an idle connection, and a busy one would go on
 // retransmitting, ever more rarely, long after a partition had healed.
-func limitSilence(tcp *net.TCPConn, limit time.Duration) error {
+func Limit(tcp *net.TCPConn, limit time.Duration) error {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return err

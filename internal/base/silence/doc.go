@@ -1,0 +1,2 @@
+// Package silence ends TCP connections whose other end has gone.
+package silence
