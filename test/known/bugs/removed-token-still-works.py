@@ -9,21 +9,6 @@ A validator is cut off by running it in a network namespace of its own.
 from lab import *
 
 control = "--control" in sys.argv
-
-
-APART = ["unshare", "-n" if os.getuid() == 0 else "-rn", "sh", "-c", 'ip link set lo up; exec "$@"', "sh"]  # on a network of its own
-
-
-def beside(v):
-    """What runs a command on the network of a validator that was started APART."""
-    need(wait(lambda: os.readlink(f"/proc/{v.process.pid}/exe") == str(WEIR), 10), f"{v.name} did not start")
-    return ["nsenter", "-t", str(v.process.pid), "-n", *([] if os.getuid() == 0 else ["-U", "--preserve-credentials"])]
-
-
-def run(cluster, wrapper, *words, env={}):
-    return subprocess.run([*wrapper, WEIR, *map(str, words)], env=cluster.env | env, input="", capture_output=True, text=True, timeout=90)
-
-
 cluster = Cluster(3).found()
 need(cluster.whole(), "the cluster did not come up")
 v3 = cluster[2]

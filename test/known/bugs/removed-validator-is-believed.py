@@ -1,8 +1,8 @@
 """A validator that has been removed forces a recovery on its own folder, and is started. Its certificate must move no member.
 
-    (no flag)    one member was down during the removal
-    --empty     one member has lost its disk, and starts empty
-    --slow      with --empty: the two other members hang for the first 1.5 s of its start
+    (no flag)   one member has lost its disk, and starts empty
+    --slow      the two other members also hang for the first 1.5 s of its start
+    --down      one member was down during the removal
     --restart   one member has applied the removal, and is restarted before its next checkpoint
     --control   with any: every member has applied the removal, and stays up
 
@@ -11,26 +11,12 @@ Only the shipped commands are used. The recovery runs in a network namespace of 
 from lab import *
 
 control = "--control" in sys.argv
-
-
-APART = ["unshare", "-n" if os.getuid() == 0 else "-rn", "sh", "-c", 'ip link set lo up; exec "$@"', "sh"]  # on a network of its own
-
-
-def beside(v):
-    """What runs a command on the network of a validator that was started APART."""
-    need(wait(lambda: os.readlink(f"/proc/{v.process.pid}/exe") == str(WEIR), 10), f"{v.name} did not start")
-    return ["nsenter", "-t", str(v.process.pid), "-n", *([] if os.getuid() == 0 else ["-U", "--preserve-credentials"])]
-
-
-def run(cluster, wrapper, *words, env={}):
-    return subprocess.run([*wrapper, WEIR, *map(str, words)], env=cluster.env | env, input="", capture_output=True, text=True, timeout=90)
-
-
 cluster = Cluster(4).found()
 need(cluster.whole(), "the cluster did not come up")
 cluster.fill(*(100, 200_000) if "--restart" in sys.argv else [5])  # so that a restart has something to replay
 v1, v2, v3, v4 = cluster
-empty, restart = "--empty" in sys.argv, "--restart" in sys.argv
+restart = "--restart" in sys.argv
+empty = not restart and "--down" not in sys.argv
 control or empty or restart or v3.stop(signal.SIGTERM)
 cluster.leader() is v4 and cluster.must("leader", "move", "v1")
 time.sleep(1)

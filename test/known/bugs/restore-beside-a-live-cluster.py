@@ -5,21 +5,6 @@ With --control the restore can reach the live validators. It runs in a network n
 from lab import *
 
 control = "--control" in sys.argv
-
-
-APART = ["unshare", "-n" if os.getuid() == 0 else "-rn", "sh", "-c", 'ip link set lo up; exec "$@"', "sh"]  # on a network of its own
-
-
-def beside(v):
-    """What runs a command on the network of a validator that was started APART."""
-    need(wait(lambda: os.readlink(f"/proc/{v.process.pid}/exe") == str(WEIR), 10), f"{v.name} did not start")
-    return ["nsenter", "-t", str(v.process.pid), "-n", *([] if os.getuid() == 0 else ["-U", "--preserve-credentials"])]
-
-
-def run(cluster, wrapper, *words, env={}):
-    return subprocess.run([*wrapper, WEIR, *map(str, words)], env=cluster.env | env, input="", capture_output=True, text=True, timeout=90)
-
-
 cluster = Cluster(3).found()
 need(cluster.whole(), "the cluster did not come up")
 v1, live = cluster[0], cluster[1:]
@@ -36,7 +21,8 @@ need(all(answer["outcome"] == "committed" for answer in paid), "the live cluster
 v1.start()  # the network has been mended
 stopped = wait(lambda: not any(v.alive() for v in live), 10)
 print("v2:", live[0].last_words())
-need(wait(lambda: v1.call("/v1/records")[0] == 200, 10), "the restored validator serves no reads")
-lost = [answer for answer in paid if v1.call(f"/v1/lookup?gateway=shop&id={answer['id']}")[0] == 404]
+page = wait(lambda: (got := v1.call("/v1/records?min_position=1"))[0] == 200 and got[1], 10)
+need(page, "the restored validator serves no reads")
+lost = {str(answer["id"]) for answer in paid} - {record["id"] for record in page["records"]}
 want(not lost, f"the restore exited with 0 beside a live majority; {len(lost)} writes acknowledged after it are not in the new log" + ", and the live validators have exited" * bool(stopped))
 finish("no write was lost")

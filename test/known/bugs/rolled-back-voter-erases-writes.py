@@ -5,23 +5,6 @@ Default settings. With --control the folder comes back as a plain copy, and not 
 from lab import *
 
 control = "--control" in sys.argv
-
-
-class Snapshot:
-    """A folder as a disk's snapshot keeps it: the same names and bytes, and the same inodes, so the same birth times."""
-
-    def __init__(self, folder):
-        self.folder, self.kept = folder, pathlib.Path(tempfile.mkdtemp(dir=ROOT))
-        shutil.copytree(folder, self.kept / "bytes")
-        shutil.copytree(folder, self.kept / "inodes", copy_function=os.link)
-
-    def roll_back(self, as_copy=False):
-        shutil.rmtree(self.folder)
-        for file in (self.kept / "bytes").rglob("*"):
-            file.is_file() and shutil.copyfile(file, self.kept / "inodes" / file.relative_to(self.kept / "bytes"))
-        (self.kept / ("bytes" if as_copy else "inodes")).rename(self.folder)
-
-
 cluster = Cluster(3).found()
 need(cluster.whole(), "the cluster did not come up")
 v1, v2, v3 = cluster

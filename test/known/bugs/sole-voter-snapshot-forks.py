@@ -9,23 +9,6 @@
 from lab import *
 
 control = "--control" in sys.argv
-
-
-class Snapshot:
-    """A folder as a disk's snapshot keeps it: the same names and bytes, and the same inodes, so the same birth times."""
-
-    def __init__(self, folder):
-        self.folder, self.kept = folder, pathlib.Path(tempfile.mkdtemp(dir=ROOT))
-        shutil.copytree(folder, self.kept / "bytes")
-        shutil.copytree(folder, self.kept / "inodes", copy_function=os.link)
-
-    def roll_back(self, as_copy=False):
-        shutil.rmtree(self.folder)
-        for file in (self.kept / "bytes").rglob("*"):
-            file.is_file() and shutil.copyfile(file, self.kept / "inodes" / file.relative_to(self.kept / "bytes"))
-        (self.kept / ("bytes" if as_copy else "inodes")).rename(self.folder)
-
-
 import contextlib, queue
 restored, far = "--restored" in sys.argv, "--far" in sys.argv
 

@@ -214,3 +214,16 @@ def records(cluster, *flags):
 
 def times_in_log(cluster):
     return collections.Counter(r["payload"].decode(errors="replace") for r in records(cluster))
+
+
+APART = ["unshare", "-n" if os.getuid() == 0 else "-rn", "sh", "-c", 'ip link set lo up; exec "$@"', "sh"]  # on a network of its own
+
+
+def beside(v):
+    """What runs a command on the network of a validator that was started APART."""
+    need(wait(lambda: os.readlink(f"/proc/{v.process.pid}/exe") == str(WEIR), 10), f"{v.name} did not start")
+    return ["nsenter", "-t", str(v.process.pid), "-n", *([] if os.getuid() == 0 else ["-U", "--preserve-credentials"])]
+
+
+def run(cluster, wrapper, *words, env={}):
+    return subprocess.run([*wrapper, WEIR, *map(str, words)], env=cluster.env | env, input="", capture_output=True, text=True, timeout=90)

@@ -1,5 +1,5 @@
 """Real file systems that a check can fill, fail and cut the power to."""
-import fcntl, struct
+import fcntl, shutil, struct, tempfile
 
 from check import *
 
@@ -49,3 +49,18 @@ class Volume:
     def boot(self):
         tool("umount", self.path)
         tool("mount", "-o", "loop", self.image, self.path)
+
+
+class Snapshot:
+    """A folder as a disk's snapshot keeps it: the same names and bytes, and the same inodes, so the same birth times."""
+
+    def __init__(self, folder):
+        self.folder, self.kept = folder, pathlib.Path(tempfile.mkdtemp(dir=ROOT))
+        shutil.copytree(folder, self.kept / "bytes")
+        shutil.copytree(folder, self.kept / "inodes", copy_function=os.link)
+
+    def roll_back(self, as_copy=False):
+        shutil.rmtree(self.folder)
+        for file in (self.kept / "bytes").rglob("*"):
+            file.is_file() and shutil.copyfile(file, self.kept / "inodes" / file.relative_to(self.kept / "bytes"))
+        (self.kept / ("bytes" if as_copy else "inodes")).rename(self.folder)
