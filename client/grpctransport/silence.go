@@ -7,8 +7,6 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
-
-	"github.com/weirlog/weir/internal/base/silence"
 )
 
 // pings close a connection that has fallen silent, as when a firewall has forgotten it. A request that
@@ -27,7 +25,7 @@ type watchful struct {
 
 func (w watchful) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		if err := silence.Limit(tcp, unacknowledgedFor); err != nil {
+		if err := limitResending(tcp); err != nil {
 			return nil, nil, err
 		}
 	}

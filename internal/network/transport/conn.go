@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/weirlog/weir/internal/base/silence"
 	"github.com/weirlog/weir/internal/network/pki"
 	"github.com/weirlog/weir/internal/network/rawconn"
 )
@@ -51,7 +50,7 @@ func (t *Transport[M]) secure(ctx context.Context, p *pending, side func(net.Con
 	capped := cappedConn{rawconn.Wrap(p.tcp), &t.faults}
 	s := &socket{cappedConn: capped, in: capped}
 	c := &conn{tls: side(s, t.tls), socket: s, keep: p.keep}
-	if err := silence.Limit(p.tcp, deadAfter); err != nil {
+	if err := limitSilence(p.tcp, deadAfter); err != nil {
 		return nil, "", err
 	}
 	if err := c.tls.HandshakeContext(ctx); err != nil {

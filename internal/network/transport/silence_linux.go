@@ -1,4 +1,4 @@
-package silence
+package transport
 
 import (
 	"cmp"
@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Limit fails the connection once sent bytes go unacknowledged for limit.
+// limitSilence fails the connection once sent bytes go unacknowledged for limit.
 // Keep-alive probes cover only an idle connection, and a busy one would go on
 // retransmitting, ever more rarely, long after a partition had healed.
-func Limit(tcp *net.TCPConn, limit time.Duration) error {
+func limitSilence(tcp *net.TCPConn, limit time.Duration) error {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return err

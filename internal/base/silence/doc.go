@@ -1,2 +1,0 @@
-// Package silence ends TCP connections whose other end has gone.
-package silence
