@@ -151,22 +151,6 @@ class Cluster(list):
             return any(len(view) == (count or len(self)) and all(p["voter"] and p["current"] for p in view) for view in views)
         return wait(test, seconds, 0.1)
 
-    def audit(self, among=None):
-        """Each validator gives one log, with no gap, and with every acknowledged write once and in its place."""
-        for v in among or self:
-            ids, first, after, last = [], None, "", 1
-            while first is None or first + len(ids) <= last:
-                page = wait(lambda: (got := v.call("/v1/records?limit=10000" + after))[0] == 200 and got[1], 15)
-                need(page, f"{v.name} serves no reads")
-                first, last = first or page["next"] - len(page["records"] or []), page["last"]
-                for record in page["records"] or []:
-                    need(record["position"] == first + len(ids), f"{v.name} has a gap at {first + len(ids)}")
-                    ids.append(record["id"])
-                after = f"&from={page['next']}"
-            lost = [id for id, at in list(self.acked.items()) if at >= first and ids[at - first:at - first + 1] != [id]]
-            need(not lost, f"{v.name} lacks {len(lost)} of {len(self.acked)} acknowledged writes")
-            need(len(set(ids)) == len(ids), f"{v.name} holds a write twice")
-
 
 class Load(threading.Thread):
     """One gateway that writes without end, one write at a time, and notes when it was acknowledged."""
