@@ -15,7 +15,7 @@ func TestAStopSavesWhatWasAppliedThoughMoreIsOnItsWay(t *testing.T) {
 	applied := r.applied.Index
 	r.raft.Propose(nil)
 	r.must(r.SaveCommit())
-	r.must(r.Node.Close())
+	r.must(r.Close())
 	if _, found, err := logstore.OpenReadOnly(r.Disk, logstore.Options{}); err != nil || found.State.Commit < applied {
 		t.Errorf("entry %d was applied, and the folder knows of %d: %v", applied, found.State.Commit, err)
 	}
