@@ -55,19 +55,33 @@ func checkAnswerTime(f *facts, v *verdict) {
 	}
 }
 
-// steady returns the attempts of the overload before the first fault, or none if nothing was refused in it.
-func (f *facts) steady() []try {
-	window := span{f.at(stageSteady), f.at(stageFaults)}
-	tries := slices.DeleteFunc(slices.Clone(f.tries), func(t try) bool { return !window.holds(t.req.Start) })
-	if !slices.ContainsFunc(tries, func(t try) bool { return t.Outcome == refused }) {
-		return nil
+// steady returns the attempts of the overload before the faults, and of that after them.
+// It leaves out a spell in which nothing was refused.
+func (f *facts) steady() (spells [][]try) {
+	windows := []span{{f.at(stageSteady), f.at(stageFaults)}}
+	for _, fault := range f.Faults {
+		if fault.Name == noFault {
+			windows = append(windows, span{fault.End - steadyTime, fault.End})
+		}
 	}
-	return tries
+	for _, window := range windows {
+		tries := slices.DeleteFunc(slices.Clone(f.tries), func(t try) bool { return !window.holds(t.req.Start) })
+		if slices.ContainsFunc(tries, func(t try) bool { return t.Outcome == refused }) {
+			spells = append(spells, tries)
+		}
+	}
+	return spells
 }
 
 func checkLight(f *facts, v *verdict) {
+	for _, spell := range f.steady() {
+		f.judgeLight(spell, v)
+	}
+}
+
+func (f *facts) judgeLight(spell []try, v *verdict) {
 	sent, served := 0, 0
-	for _, t := range f.steady() {
+	for _, t := range spell {
 		if t.req.Class == classLight && t.req.Start == f.firstSent(t) {
 			sent++
 			if t.Outcome == committed {
@@ -80,11 +94,17 @@ func checkLight(f *facts, v *verdict) {
 	}
 }
 
-// checkShares does not take a flooder for the least served if it got what it asked for. Only a
-// flooder's attempts show what it asks for, since the others pause when they are refused.
 func checkShares(f *facts, v *verdict) {
+	for _, spell := range f.steady() {
+		judgeShares(spell, v)
+	}
+}
+
+// judgeShares does not take a flooder for the least served if it got what it asked for. Only a
+// flooder's attempts show what it asks for, since the others pause when they are refused.
+func judgeShares(spell []try, v *verdict) {
 	served, flooded := map[string]int{}, map[string]int{}
-	for _, t := range f.steady() {
+	for _, t := range spell {
 		if t.req.Class != classHeavy && t.req.Class != classFlood {
 			continue
 		}

@@ -14,6 +14,8 @@ type row struct {
 	// The record may belong anywhere from earliest to latest. They are its own time if it has one, and
 	// otherwise those of its nearest dated neighbours, or 0 where there is none.
 	earliest, latest unixMS
+	// misdated is set if wrong clocks gave it its time. The two above are then when it was written.
+	misdated bool
 }
 
 // rows is the log, indexed by position.
@@ -30,7 +32,7 @@ func (f *facts) rows() []row {
 		if s, ok := f.times[uint64(position)]; !ok {
 			nearest = unread
 		} else if s.Time != 0 {
-			nearest = s.Time
+			nearest, rows[position].misdated = f.trueTime(s.Time)
 		}
 		return nearest
 	}
@@ -55,14 +57,20 @@ func (f filter) wants(r row) bool {
 
 // checkSearchesWhole needs every match, trimmed or not, in the stretch that an answer claims to cover.
 // With done, that stretch is the rest of the log.
-func checkSearchesWhole(f *facts, v *verdict) {
+func checkSearchesWhole(f *facts, v *verdict) { f.expectMatches(v, false) }
+
+// checkMisdatedFound does the same for the records that wrong clocks dated, once those are put right.
+func checkMisdatedFound(f *facts, v *verdict) { f.expectMatches(v, true) }
+
+func (f *facts) expectMatches(v *verdict, misdated bool) {
 	rows := f.rows()
 	var own []uint64 // the background load's records are many, and are not judged
 	for p, r := range rows {
-		if r.gateway != "" {
+		if r.gateway != "" && r.misdated == misdated {
 			own = append(own, uint64(p))
 		}
 	}
+	firstMisdated := slices.IndexFunc(rows, func(r row) bool { return r.misdated })
 	for _, s := range f.Searches {
 		if s.HTTP != http.StatusOK {
 			continue
@@ -70,6 +78,9 @@ func checkSearchesWhole(f *facts, v *verdict) {
 		end := uint64(len(rows))
 		if !s.Done {
 			end = min(end, s.Next)
+		}
+		if firstMisdated >= 0 && f.underWrongClocks(s.call) {
+			end = min(end, uint64(firstMisdated))
 		}
 		given := map[uint64]bool{}
 		for _, e := range s.Entries {
@@ -87,13 +98,18 @@ func checkSearchesWhole(f *facts, v *verdict) {
 
 // checkSearchesExact needs matches only, in order, and a cause for any claim of a trim. A record
 // with no time may be given for any range, since its later neighbour may not have existed yet.
+// So may one with a wrong time.
 func checkSearchesExact(f *facts, v *verdict) {
 	first := f.trimmed.before(f.at(stageDone))
 	for _, s := range f.Searches {
 		next := s.From
 		for _, e := range s.Entries {
 			k, sent := f.keyOf(e.Digest)
-			matches := !sent || s.Filter.wants(row{k.Gateway, e.Time, e.Time}) // another check finds what was never sent
+			r := row{gateway: k.Gateway}
+			if _, wrong := f.trueTime(e.Time); !wrong {
+				r.earliest, r.latest = e.Time, e.Time
+			}
+			matches := !sent || s.Filter.wants(r) // another check finds what was never sent
 			v.expect(matches && next <= e.Position && e.Position < s.Next, func() string { return fmt.Sprintf("%v, with %+v of %v", s, e, k) })
 			next = e.Position + 1
 		}

@@ -67,7 +67,7 @@ func inOrder(o order, req request) request {
 	return req
 }
 
-// soundHistory is of one endpoint. It breaks no promise, and exercises all but the one that needs a retention by age.
+// soundHistory is of one endpoint. It breaks no promise, and exercises all but those that need a retention by age or wrong times.
 func soundHistory() *history {
 	initial := status{Epoch: 1, Phase: "leader", Ready: true, First: 1, Validators: []peer{{"v1", true, true}}}
 	initial.Bound.Writes, initial.Bound.Bytes, initial.Retention.Bytes = 1, 1000, 1000
@@ -174,6 +174,25 @@ func (h *history) retainByAge() {
 	h.Header.Initial.Retention.Bytes, h.Header.Initial.Retention.Seconds = 0, 3600
 }
 
+// misdate gives the last two records the times of clocks that were a day ahead, and has a later search find them.
+func (h *history) misdate() {
+	h.Faults = append(h.Faults, fault{span: span{ms(-60_000), ms(9200)}, Name: believedClocks, Skew: day})
+	last := h.Reads[readFinal].Entries[4:]
+	for i := range last {
+		last[i].Time += unixMS(day.Milliseconds())
+	}
+	found := read{call: answered(13_000, 13_010, 200), Kind: readPage, From: 6, Entries: slices.Clone(last), Next: 8, Last: 7}
+	h.Searches = append(h.Searches, search{found, filter{Since: 9000, Until: 9200}, false})
+}
+
+// starveAfterTheFaults has a class of gateways refused in the overload that follows them.
+func (h *history) starveAfterTheFaults(cl class) {
+	h.Faults = append(h.Faults, fault{span: span{ms(20_000), ms(35_000)}, Name: noFault})
+	h.Requests = append(h.Requests,
+		sent(answered(30_000, 30_001, 429), cl, "m", 118, h.answer(reqRefused).result),
+		sent(answered(30_000, 30_010, 200), classFlood, "n", 119, result{Outcome: committed, Position: 8}))
+}
+
 var planted = map[string]func(*history){
 	"acknowledged writes survive":                  func(h *history) { h.Reads[readFinal].Entries = h.Reads[readFinal].Entries[:2] },
 	"no acknowledgement without a majority":        func(h *history) { h.answer(reqStalled).result = result{Outcome: committed, Position: 4} },
@@ -227,6 +246,10 @@ var planted = map[string]func(*history){
 	"a request for another log is refused":     func(h *history) { h.Strays[0].call = answered(1, 2, 200) },
 	"a command takes effect once, and in turn": func(h *history) { h.Replays[0].Weight = firstWeight },
 
+	"filtered reads find wrongly dated records": func(h *history) {
+		h.misdate()
+		h.Searches[len(h.Searches)-1].Entries = nil
+	},
 	"no ID is forgotten early":                         func(h *history) { h.Header.Initial.Retention.Remember = 10 },
 	"no ID commits again behind the horizon":           func(h *history) { h.answer(reqBehind).result = result{Outcome: committed, Position: 8} },
 	"proxies route around faults":                      func(h *history) { h.answer(reqProxied).result = h.answer(reqOut).result },
@@ -263,6 +286,12 @@ var alsoPlanted = []struct {
 	{"filtered reads add nothing", "trimmed, with the range whole", func(h *history) { h.Searches[searchTrimmed].Filter.Since++ }},
 	{"default reads are current", "a stale filtered page", func(h *history) { h.Searches[searchRange].Last = 2 }},
 	{"answers carry their status and hint", "an ordered refusal for an ordinary write", func(h *history) { h.Requests[reqOtherEpoch].Order = nil }},
+	{"times are true", "wrong clocks are believed too soon", func(h *history) {
+		h.misdate()
+		h.Faults[len(h.Faults)-1].span = span{ms(0), ms(70_000)}
+	}},
+	{"light gateways are served", "not after the faults", func(h *history) { h.starveAfterTheFaults(classLight) }},
+	{"heavy gateways share the rest", "not after the faults", func(h *history) { h.starveAfterTheFaults(classHeavy) }},
 	{"heavy gateways share the rest", "a flooder gets nothing", func(h *history) { h.answer(reqFlood).result = h.answer(reqRefused).result }},
 	{"heavy gateways share the rest", "a flooder gets three shares", func(h *history) { h.commitMore(reqFlood, 2) }},
 	{"a validator out of service says so", "it says that it is ready", func(h *history) { h.Faults[0].Out[0].HTTP = 200 }},
@@ -289,6 +318,9 @@ func TestSoundHistoryPasses(t *testing.T) {
 	untrimmed.Searches = untrimmed.Searches[:searchTrimmed]
 	untrimmed.Requests = slices.Delete(untrimmed.Requests, reqTooOld, reqBehind)
 	judge(untrimmed, "untrimmed", verdicts)
+	misdated := soundHistory()
+	misdated.misdate()
+	judge(misdated, "misdated", verdicts)
 	if report(t.Output(), verdicts, plan{}) != 0 {
 		t.Error("a sound history did not pass")
 	}
@@ -336,7 +368,7 @@ func TestAFlooderThatGetsAllItAsksIsNotShortOfItsShare(t *testing.T) {
 func TestUnexercisedPromiseIsNoPass(t *testing.T) {
 	h := soundHistory()
 	h.Faults = nil
-	if code := report(io.Discard, verdictsOn(h), plan{excused: []string{"a wrong clock deletes nothing"}}); code != exitUnexercised {
+	if code := report(io.Discard, verdictsOn(h), plan{excused: []string{"a wrong clock deletes nothing", "filtered reads find wrongly dated records"}}); code != exitUnexercised {
 		t.Errorf("exit code %d, want %d", code, exitUnexercised)
 	}
 }

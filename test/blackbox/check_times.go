@@ -13,6 +13,7 @@ const (
 )
 
 // checkTimesRise needs every reader to give a position the same time, and the times to rise along the log.
+// Those that wrong clocks gave must rise among themselves.
 func checkTimesRise(f *facts, v *verdict) {
 	for s := range f.readings() {
 		if first := f.times[s.Position]; first.Time != s.Time {
@@ -21,19 +22,22 @@ func checkTimesRise(f *facts, v *verdict) {
 			})
 		}
 	}
-	var previous entry
+	latest := map[bool]entry{}
 	for _, position := range slices.Sorted(maps.Keys(f.times)) {
 		if e := f.times[position].entry; e.Time != 0 {
+			_, wrong := f.trueTime(e.Time)
+			previous := latest[wrong]
 			v.expect(e.Time >= previous.Time, func() string {
 				return fmt.Sprintf("position %d is dated %s, and %d %s", previous.Position, clock(previous.Time.instant()), position, clock(e.Time.instant()))
 			})
-			previous = e
+			latest[wrong] = e
 		}
 	}
 }
 
 // checkTimesTrue puts each time between the write's first sending and the first word of its position.
-// Only a skew that is small enough to be agreed on may move it, and before the faults every record has one.
+// Only a skew that is small enough to be agreed on, or that has lasted a minute, may move it,
+// and before the faults every record has one.
 func checkTimesTrue(f *facts, v *verdict) {
 	ahead := timeSlack
 	for _, fault := range f.Faults {
@@ -47,7 +51,8 @@ func checkTimesTrue(f *facts, v *verdict) {
 		if !ok {
 			continue
 		}
-		sent, at := f.byKey[k][0].req.Start, reading.Time.instant()
+		corrected, _ := f.trueTime(reading.Time)
+		sent, at := f.byKey[k][0].req.Start, corrected.instant()
 		if at == 0 && s.by.End > f.at(stageFaults) {
 			undated++
 			continue

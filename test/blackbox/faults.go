@@ -18,6 +18,12 @@ const (
 	slowSync  = 400 * time.Millisecond
 )
 
+const (
+	believedClocks = "all clocks a day ahead, until they are believed"
+	// noFault is more of the overload, in which the shares are judged again.
+	noFault = "no fault"
+)
+
 // injector breaks a host's cluster. The seed fixes the faults' order and victims, but not who leads.
 type injector struct {
 	*host
@@ -73,6 +79,8 @@ func (in injector) recipes() []recipe {
 		{"old copy in an empty folder", 1, time.Second, in.restoreOldCopy(false), in.rejoin, nil},
 		{"old copy in place", 1, time.Second, in.restoreOldCopy(true), in.rejoin, nil},
 		{"flipped byte", 1, time.Second, in.flipByte, in.rejoin, nil},
+		{believedClocks, in.size(), agreement + steadyTime, in.skewClocks(day), in.heal, nil},
+		{noFault, in.size(), warmUp + steadyTime, func(context.Context, *fault) error { return nil }, in.heal, nil},
 	}
 }
 

@@ -22,7 +22,7 @@ var timed = []string{
 }
 
 var (
-	fullPlan = plan{validators: 9, deploy: "deploy", outboxes: true}
+	fullPlan = plan{validators: 9, deploy: "deploy", outboxes: true, closing: []string{believedClocks, noFault}}
 	// quickPlan takes about a minute on two cores.
 	quickPlan = plan{
 		validators: 3,
@@ -31,13 +31,14 @@ var (
 			"full disks", "fill a majority of disks, without reserves", "old copy in an empty folder",
 			"delay", "delay everywhere", "thin links", "a follower's thin link", "clocks a day ahead", "clocks a day behind",
 			"all clocks a year ahead", "stall disks", "stall a majority of disks", "stall all disks briefly", "a stall in a partition",
+			believedClocks,
 		},
 		// With few faults, it is otherwise luck whether a write waits long enough to count
 		// against the bound, and whether a minority fails while all the others are current.
-		closing: []string{"slow a majority of disks", "pause"},
+		closing: []string{"slow a majority of disks", "pause", noFault},
 		excused: []string{
 			"a majority with no room acknowledges nothing", "full disks acknowledge only what they store", "a wrong clock deletes nothing",
-			"proxies route around faults", "outboxes get each transfer in once, and in order",
+			"proxies route around faults", "outboxes get each transfer in once, and in order", "filtered reads find wrongly dated records",
 		},
 	}
 )

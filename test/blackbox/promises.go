@@ -38,6 +38,7 @@ var promises = []promise{
 	{"times are true", checkTimesTrue},
 	{"a wrong clock deletes nothing", checkAge},
 	{"filtered reads miss nothing", checkSearchesWhole},
+	{"filtered reads find wrongly dated records", checkMisdatedFound},
 	{"filtered reads add nothing", checkSearchesExact},
 	{"never twice", checkOnce},
 	{"a resend gets its first position", checkResends},

@@ -26,6 +26,8 @@ func (r *recorder) startSearches(c *crew) {
 			r.searchPages(r.anyFilter(now()-rand.N(age), rand.N(300*time.Millisecond)))
 		})
 	}
+	// These look back into a fault that has just ended.
+	c.repeat(300*time.Millisecond, func() { r.searchPages(r.anyFilter(now()-rand.N(steadyTime), rand.N(300*time.Millisecond))) })
 	c.start(func(ctx context.Context) {
 		for sleep(ctx, 300*time.Millisecond) {
 			f := r.anyFilter(now()-rand.N(time.Second), time.Second)

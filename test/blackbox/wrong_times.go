@@ -1,0 +1,24 @@
+package main
+
+import "slices"
+
+// believed reports whether the fault kept the clocks wrong for long enough to date records by them.
+func (f fault) believed() bool { return f.Skew.Abs() > agreement && f.length() > agreement }
+
+// trueTime takes the clocks' error out of a record's time, and reports whether it had one.
+// A jump may be believed only once it has held for a minute, less the time that it took to set the clocks.
+func (f *facts) trueTime(t unixMS) (corrected unixMS, wrong bool) {
+	for _, fault := range f.Faults {
+		if fault.believed() && (span{fault.Start + agreement - stallTime, fault.End + agreement}).holds(t.instant()-fault.Skew) {
+			return t - unixMS(fault.Skew.Milliseconds()), true
+		}
+	}
+	return t, false
+}
+
+// underWrongClocks reports whether a call may have been answered while nothing contradicted the wrong times.
+func (f *facts) underWrongClocks(c call) bool {
+	return slices.ContainsFunc(f.Faults, func(fault fault) bool {
+		return fault.believed() && c.End > fault.Start && c.Start < fault.End+faultTime
+	})
+}
