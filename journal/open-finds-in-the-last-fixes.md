@@ -10,7 +10,6 @@ Each was found by a black-box test by a model that had not written the code. Eac
 | `zeros-make-slow-syncs-answer-nothing` | A batch with a sector of zeros pays a second sync. | 01db232, which stays because it stops a loss. |
 | `twice-broken-copy-moves-retention` | A copy that is broken in an early file and in its newest is mended, and then relied on. | 0.3.0 |
 | `page-end-lifts-epoch-guard` | The client remembers a page's end for all its readers. | 0.3.0 |
-| `trimmed-fast-dates-are-passed-over` | A read by time does not see that trimmed records were dated in its range. | 0.3.0, and again since a4b58c5. |
 | `later-from-understates-a-trimmed-position` | `TrimmedLater` clips a merged tombstone's limit to a group's end. | ea8a9f0 |
 | `restart-makes-a-lost-transfer-too-old` | After a restart the outbox no longer vouches for the transfer's ID. | f1ad02f, which stays because it stops a double payment. |
 | `unanswered-transfers-hide-a-salvages-disorder` | The outbox knows no position for transfers whose answers it never got. | 0.3.0 |

@@ -16,9 +16,9 @@
 
 **Cost.**
 - After a step back, a range that touches the contradicted dates gives all of them. Clocks that were a year behind for a minute cost a year.
-- Once the present has passed trimmed dates that were ahead, a range from before the latest of them gets `trimmed` unless it gives `from`. At first that held for dates still ahead too, and a second black-box test showed that a minute of clocks a year fast then barred every read of the present for a year. Those now count only for a range that starts in the future.
+- Once the present has passed trimmed dates that were ahead, a range from before the latest of them gets `trimmed` unless it gives `from`. At first that held for dates still ahead too, and a second black-box test showed that a minute of clocks a year fast then barred every read of the present for a year. Ignoring them hid trims, so [a later fix](trimmed-fast-dates-are-passed-over.md) narrows them instead.
 - A validator with no agreed time refuses ranges for as long as any date of the log is ahead of its clock.
 
-**What is left.** A wrong date that nothing contradicts cannot be found by any rule, since the log is then the same as one with right clocks. That includes clocks that go from ahead to behind, once the right dates before them are trimmed. The random histories found that case when the rule for trims was relaxed, and now leave it out; a script in `test/known` shows it.
+**What is left.** A wrong date that nothing contradicts cannot be found by any rule, since the log is then the same as one with right clocks. [Another entry](wrong-dates-that-nothing-contradicts.md) has those cases.
 
 **Tests.** `TestARangeHoldsAllThatWasWrittenInItOrReportsATrim` checks 400 random histories of clocks and trims against the true times. It fails on the old reader, as do the new cases of `TestReadsByTimeAcrossWrongDates` and `TestWrongDatesDoNotHideATrim`. Four expected answers of the former now hold more records.

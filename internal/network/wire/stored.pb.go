@@ -786,7 +786,7 @@ func (x *Cluster) GetDateSteps() []*DateStep {
 	return nil
 }
 
-// DateStep is a place where the batches' dates go back, or leap forward again by as much.
+// DateStep is a place where the batches' dates go back, or leap forward.
 type DateStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // the first after the step
@@ -1084,6 +1084,8 @@ type Checkpoint struct {
 	Cluster       *Cluster               `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	PageVersions  []uint64               `protobuf:"varint,4,rep,packed,name=page_versions,json=pageVersions,proto3" json:"page_versions,omitempty"`
 	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch
+	// The largest gaps between the dates of two batches, oldest first. It may lack any, so validators can differ in it.
+	DateLeaps     []*DateStep `protobuf:"bytes,16,rep,name=date_leaps,json=dateLeaps,proto3" json:"date_leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1153,13 @@ func (x *Checkpoint) GetDateUnixMilli() int64 {
 		return x.DateUnixMilli
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetDateLeaps() []*DateStep {
+	if x != nil {
+		return x.DateLeaps
+	}
+	return nil
 }
 
 // GatewayPage is a run of gateways, in the order of their numbers.
@@ -1775,14 +1784,16 @@ const file_stored_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
-	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\xb5\x01\n" +
+	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\xe9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12,\n" +
 	"\acluster\x18\x03 \x01(\v2\x12.weir.wire.ClusterR\acluster\x12#\n" +
 	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
-	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\"\xc0\x02\n" +
+	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x122\n" +
+	"\n" +
+	"date_leaps\x18\x10 \x03(\v2\x13.weir.wire.DateStepR\tdateLeaps\"\xc0\x02\n" +
 	"\vGatewayPage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x12*\n" +
@@ -1886,18 +1897,19 @@ var file_stored_proto_depIdxs = []int32{
 	11, // 10: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
 	8,  // 11: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
 	7,  // 12: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	20, // 13: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 14: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	16, // 15: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	10, // 16: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	17, // 17: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	17, // 18: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 19: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 13: weir.wire.Checkpoint.date_leaps:type_name -> weir.wire.DateStep
+	20, // 14: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 15: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	16, // 16: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	10, // 17: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	17, // 18: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	17, // 19: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 20: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }

@@ -95,8 +95,8 @@ func (r *Reader) noneTrimmedIsDatedIn(all stretches, first, last uint64, filter 
 	for _, s := range all {
 		switch {
 		case s.first >= first || !s.mayBeDatedIn(filter):
-		case s.outrun != 0 && filter.Since.UnixMilli() <= s.outrun:
-			// Nothing says where its wrong dates begin, so they would bar every read of the present.
+		case s.outrun != 0 && filter.Until.IsZero() && filter.Since.UnixMilli() <= s.outrun:
+			// A range with no end runs to the present, which has not reached these dates.
 		case s.last < first || first > last || s.unordered:
 			return false, nil
 		default:

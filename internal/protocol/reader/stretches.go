@@ -24,7 +24,7 @@ type stretch struct {
 	// Its dates lie from earliest through latest.
 	earliest, latest      int64
 	sureFrom, sureThrough int64
-	// outrun is the present, if its last dates are ahead of that, and so surely wrong.
+	// outrun is the present, if all of its dates are ahead of that, and so surely wrong.
 	outrun int64
 	// unordered is set if it holds steps that the state has forgotten.
 	unordered bool
@@ -54,8 +54,10 @@ func (r *Reader) stretches(last uint64) (stretches, error) {
 		// To believe the dates may hide records, and to believe one clock may hide a trim.
 		return nil, errDatesInDoubt
 	}
+	unordered := len(steps) == state.MaxDateSteps
+	steps = r.withTrimmedLeaps(steps, unordered)
 	all := make(stretches, len(steps)+1)
-	all[0] = stretch{first: 1, unordered: len(steps) == state.MaxDateSteps}
+	all[0] = stretch{first: 1, unordered: unordered}
 	for i, step := range steps {
 		all[i].last, all[i].latest = step.Position-1, step.From
 		all[i+1] = stretch{first: step.Position, earliest: step.To}
@@ -70,8 +72,10 @@ func (r *Reader) stretches(last uint64) (stretches, error) {
 		}
 		latest := s.latest
 		if s.last != endless && isAhead(latest) {
+			if isAhead(s.earliest) {
+				s.outrun = now.UnixMilli()
+			}
 			var err error
-			s.outrun = now.UnixMilli()
 			if latest, err = r.latestReached(s, last, now); err != nil {
 				return nil, r.explain(err)
 			}
@@ -86,6 +90,22 @@ func (r *Reader) stretches(last uint64) (stretches, error) {
 		all[i].sureThrough, lowest = lowest, min(lowest, all[i].earliest)
 	}
 	return all, nil
+}
+
+// withTrimmedLeaps divides the trimmed stretches further, since their dates cannot be read.
+// Otherwise one that ends a year ahead might hold any date of that year.
+func (r *Reader) withTrimmedLeaps(steps []*wire.DateStep, unordered bool) []*wire.DateStep {
+	if len(steps) == 0 {
+		return nil
+	}
+	all, through := slices.Clone(steps), min(r.First(), steps[len(steps)-1].Position)
+	for _, leap := range r.state.Leaps() {
+		if leap.Position <= through && (!unordered || leap.Position > steps[0].Position) {
+			all = append(all, leap)
+		}
+	}
+	slices.SortFunc(all, func(a, b *wire.DateStep) int { return cmp.Compare(a.Position, b.Position) })
+	return all
 }
 
 // reachedDate is an answer of latestReached, which holds until the present comes to next.

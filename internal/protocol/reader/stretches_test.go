@@ -21,6 +21,13 @@ func (s *script) commitOn(days ...int64) {
 	}
 }
 
+// forgetLeaps makes the state that of a checkpoint by release 0.3.0.
+func (s *script) forgetLeaps() {
+	snapshot := s.state.Snapshot()
+	snapshot.Checkpoint.DateLeaps = nil
+	s.state.Restore(snapshot)
+}
+
 func TestReadsByTimeAcrossWrongDates(t *testing.T) {
 	type read struct {
 		since, until int64
@@ -74,17 +81,41 @@ func TestWrongDatesDoNotHideATrim(t *testing.T) {
 		trimmed, kept []int64
 		since         int64
 	}{
-		"the kept are behind":   {[]int64{400, 402}, []int64{10, 11, 404}, 399},
-		"the trimmed are ahead": {[]int64{400, 900}, []int64{402, 404}, 899},
+		"the kept are behind":    {[]int64{400, 402}, []int64{10, 11, 404}, 399},
+		"the trimmed are ahead":  {[]int64{400, 900}, []int64{402, 404}, 899},
+		"ahead in two leaps":     {[]int64{400, 403, 900}, []int64{402, 404}, 403},
+		"ahead, and then behind": {[]int64{400, 900, 10}, []int64{11}, 399},
 	} {
 		s := newScript(t)
 		s.TimeOfDay = func() (time.Time, bool) { return day(404), true }
 		s.commitOn(c.trimmed...)
 		s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
 		s.commitOn(c.kept...)
-		if _, _, err := s.search(10, api.Filter{Since: day(c.since), Until: day(c.since + 2)}); api.ReasonOf(err) != api.Trimmed {
-			t.Errorf("where %s, it gave %v", name, err)
+		for _, leaps := range []string{"known", "forgotten"} {
+			if _, _, err := s.search(10, api.Filter{Since: day(c.since), Until: day(c.since + 2)}); api.ReasonOf(err) != api.Trimmed {
+				t.Errorf("where %s, with the leaps %s, it gave %v", name, leaps, err)
+			}
+			s.forgetLeaps()
 		}
+	}
+}
+
+func TestATrimmedSpellOfFastClocksLeavesThePresentReadable(t *testing.T) {
+	s := newScript(t)
+	s.TimeOfDay = func() (time.Time, bool) { return day(604), true }
+	for n := range int64(200) { // more lulls than the state remembers
+		if s.commitOn(400 + n); n == 100 {
+			s.commitOn(900, 900)
+		}
+	}
+	s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
+	s.commitOn(602, 604)
+	s.state.Restore(s.state.Snapshot())
+	if got, _, err := s.search(10, api.Filter{Since: day(603)}); err != nil || !slices.Equal(got, []uint64{204}) {
+		t.Errorf("it gave %v and %v", got, err)
+	}
+	if leaps := len(s.state.Leaps()); leaps > 100 {
+		t.Errorf("the state holds %d leaps", leaps)
 	}
 }
 
@@ -118,11 +149,10 @@ func TestARangeHoldsEveryRecordDatedInItWhateverTheClocksDid(t *testing.T) {
 	}
 }
 
-// Each spell is shorter than its offset, and than any step by which it is put right. A trimmed
-// log has spells of one sign only: a trim can take the right date that shows a spell after a fast one to be slow.
+// Each spell is shorter than its offset, and than any step by which it is put right.
 func TestARangeHoldsAllThatWasWrittenInItOrReportsATrim(t *testing.T) {
 	var trimmed, done int
-	for seed := range uint64(400) {
+	for seed := range uint64(1000) {
 		random, s := rand.New(rand.NewPCG(seed, 2)), newScript(t)
 		var written, dates []int64
 		var trim uint64
@@ -131,15 +161,15 @@ func TestARangeHoldsAllThatWasWrittenInItOrReportsATrim(t *testing.T) {
 			if i > 0 && random.IntN(5) == 0 {
 				offset = []int64{0, 0, -2000, -1000, 1000, 2000}[random.IntN(6)]
 			}
-			if trimAt < 30 && offset*(int64(seed%2)*2-1) < 0 {
-				offset = -offset
-			}
 			now += 1 + random.Int64N(3)
 			written, dates = append(written, now), append(dates, now+offset)
 			if s.commitOn(now + offset); i == trimAt {
 				trim = s.log.Last().Position
 				s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
 			}
+		}
+		if seed%2 == 0 {
+			s.forgetLeaps()
 		}
 		s.TimeOfDay = func() (time.Time, bool) { return day(now + 1), true }
 		for range 30 {

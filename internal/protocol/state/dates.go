@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -11,9 +12,30 @@ import (
 // dates before the first may be in any order.
 const MaxDateSteps = 1024
 
+const maxLeaps = 64
+
 // Date is that of the last batch, which may have been trimmed. Any goroutine may call it.
 // The Cluster that is read afterwards holds every step that came before the date.
 func (s *State) Date() record.Date { return record.Date{UnixMilli: s.date.Load()} }
+
+// Leaps lists some places where the dates went forward by over a minute, oldest first.
+// They show which dates a trimmed part of the log cannot have held. Any goroutine may call it.
+func (s *State) Leaps() []*wire.DateStep {
+	if leaps := s.leaps.Load(); leaps != nil {
+		return *leaps
+	}
+	return nil
+}
+
+// noteLeap keeps the largest, since a quiet log leaps at every record.
+func (s *State) noteLeap(leap *wire.DateStep) {
+	leaps := append(slices.Clone(s.Leaps()), leap)
+	if len(leaps) > maxLeaps {
+		i := slices.Index(leaps, slices.MinFunc(leaps, func(a, b *wire.DateStep) int { return cmp.Compare(a.To-a.From, b.To-b.From) }))
+		leaps = slices.Delete(leaps, i, i+1)
+	}
+	s.leaps.Store(&leaps)
+}
 
 // takeDate follows the dates of the batches, and notes each step. A batch with no known
 // date counts too, since the one that it repeats may be of a batch that was in rows or never proposed.
@@ -27,6 +49,8 @@ func (s *State) takeDate(d *record.Description) {
 		draft.DateSteps = append(draft.DateSteps[max(len(steps)+1-MaxDateSteps, 0):], step)
 		s.changed = s.index
 		s.cluster.Store(draft)
+	} else if step.To-step.From > record.DateTolerance.Milliseconds() {
+		s.noteLeap(step)
 	}
 	s.date.Store(step.To)
 }

@@ -59,6 +59,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
 	forced.Checkpoint.DateUnixMilli = cutDates(cluster, s.Checkpoint.DateUnixMilli, f.End)
+	forced.Checkpoint.DateLeaps = slices.DeleteFunc(slices.Clone(s.Checkpoint.DateLeaps), func(leap *wire.DateStep) bool { return leap.Position > f.End })
 	for _, page := range s.Pages {
 		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}
 		forced.Pages = append(forced.Pages, page)

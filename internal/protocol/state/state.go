@@ -14,7 +14,7 @@ import (
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
-// Cluster, Date, Recoveries, TokenOf, RoleOf and the methods of Gateways that say so.
+// Cluster, Date, Leaps, Recoveries, TokenOf, RoleOf and the methods of Gateways that say so.
 //
 // It may be ahead of the local log, since a joining validator starts from a
 // peer's checkpoint and fills its log afterwards.
@@ -24,6 +24,7 @@ type State struct {
 	index   uint64
 	changed uint64
 	date    atomic.Int64
+	leaps   atomic.Pointer[[]*wire.DateStep]
 	cluster atomic.Pointer[wire.Cluster]
 	// recoveries is converted once, since every answer to a client looks at the epoch.
 	recoveries atomic.Pointer[[]api.Recovery]
@@ -70,7 +71,7 @@ type Snapshot struct {
 func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
 	checkpoint := checkpointOf(s.index, s.Cluster())
-	checkpoint.DateUnixMilli = s.date.Load()
+	checkpoint.DateUnixMilli, checkpoint.DateLeaps = s.date.Load(), s.Leaps()
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
 	}
@@ -87,5 +88,6 @@ func (s *State) Restore(snapshot Snapshot) {
 	}
 	s.recoveries.Store(&recoveries)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
+	s.leaps.Store(new(snapshot.Checkpoint.DateLeaps))
 	s.date.Store(snapshot.Checkpoint.DateUnixMilli)
 }
