@@ -72,12 +72,17 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	}
 	p.busyHost = *busy
 	var files []string
+	var byAge bool
 	if err := eachSeed(*dir, flags.Args(), func(dir string, seed uint64) error {
+		byAge = byAge || settingsFor(seed).maxAge
 		file, err := runSeed(ctx, *weir, dir, p, seed)
 		files = append(files, file)
 		return err
 	}); err != nil {
 		return 0, err
+	}
+	if !byAge {
+		p.excused = append(p.excused, "a wrong clock deletes nothing")
 	}
 	return checkFiles(files, p)
 }
