@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/weirlog/weir/api"
 )
 
 // firstEpoch is that of a log that has never been recovered.
@@ -157,9 +155,9 @@ func (c *Client) beginReading(named uint64) reading {
 
 // checkStart stops a reader if a recovery has given out again a position before its start.
 // The client must have learned the log's identity in the reader's epoch.
-func (c *Client) checkStart(r reading, from uint64, filter api.Filter) error {
+func (c *Client) checkStart(r reading, from uint64) error {
 	info := c.learned()
-	if kept, _ := info.KeptSince(r.since); r.since < r.epoch && from > 0 && from-1 > kept && !c.hasBookmark(from, filter) {
+	if kept, _ := info.KeptSince(r.since); r.since < r.epoch && from > 0 && from-1 > kept {
 		return &EpochError{Known: r.since, Now: info.Epoch}
 	}
 	return nil

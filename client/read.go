@@ -36,14 +36,15 @@ func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {
 		return api.Page{}, err
 	}
 	r := c.beginReading(query.Epoch)
-	page, epoch, err := read(ctx, c, r, query.From, query.Filter, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
+	leave := c.takeBookmark(&r, query.From, query.Filter)
+	page, epoch, err := read(ctx, c, &r, query.From, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
 		if page, epoch, err = t.Read(ctx, query); err == nil {
 			_, err = positionAfter(&page, query.From, query.Filter)
 		}
 		return page, epoch, err
 	})
 	setEpoch(&page, epoch)
-	c.leaveBookmark(r, page.Next, query.Filter)
+	leave(page.Next, err)
 	return page, err
 }
 
@@ -78,13 +79,13 @@ func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (api.Record
 }
 
 func (c *Client) lookUp(ctx context.Context, request func(context.Context, Transport) (api.Record, uint64, error)) (api.Record, error) {
-	record, epoch, err := read(ctx, c, reading{epoch: c.Epoch(), told: &c.toldOthers}, 0, api.Filter{}, request)
+	record, epoch, err := read(ctx, c, &reading{epoch: c.Epoch(), told: &c.toldOthers}, 0, request)
 	record.Epoch = epoch
 	return record, err
 }
 
 // read returns an answer and its epoch, which are both zero with any error.
-func read[T any](ctx context.Context, c *Client, r reading, from uint64, filter api.Filter, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, in uint64, err error) {
+func read[T any](ctx context.Context, c *Client, r *reading, from uint64, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, in uint64, err error) {
 	info, err := c.identity(ctx, r.epoch)
 	if err != nil {
 		return believed, 0, c.tell(r.told, err)
@@ -96,7 +97,7 @@ func read[T any](ctx context.Context, c *Client, r reading, from uint64, filter 
 				return err
 			}
 		}
-		if err := c.checkStart(r, from, filter); err != nil {
+		if err := c.checkStart(*r, from); err != nil {
 			return err
 		}
 		before := c.newestEpoch()

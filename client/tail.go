@@ -31,21 +31,23 @@ var (
 func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, error] {
 	r := c.beginReading(0)
 	return func(yield func(api.Record, error) bool) {
-		var next uint64
-		defer func() { c.leaveBookmark(r, next, api.Filter{}) }()
-		for page, err := range c.pages(ctx, r, from, api.Filter{}) {
+		r, next := r, uint64(0)
+		leave := c.takeBookmark(&r, from, api.Filter{})
+		var ended error
+		err := c.pages(ctx, &r, from, api.Filter{}, func(page api.Page) bool {
 			for _, record := range page.Records {
-				if err = context.Cause(ctx); err != nil {
-					break
+				if ended = context.Cause(ctx); ended != nil {
+					return false
 				}
 				if next = record.Position + 1; !yield(record, nil) {
-					return
+					return false
 				}
 			}
-			if err != nil {
-				yield(api.Record{}, err)
-				return
-			}
+			return true
+		})
+		err = cmp.Or(err, ended)
+		if leave(next, err); err != nil {
+			yield(api.Record{}, err)
 		}
 	}
 }
@@ -65,34 +67,35 @@ func (c *Client) TailFiltered(ctx context.Context, from uint64, filter api.Filte
 func (c *Client) TailIn(ctx context.Context, epoch, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
 	r := c.beginReading(epoch)
 	return func(yield func(api.Page, error) bool) {
-		var next uint64
-		defer func() { c.leaveBookmark(r, next, filter) }()
-		for page, err := range c.pages(ctx, r, from, filter) {
-			if next = max(next, page.Next); !yield(page, err) {
-				return
-			}
-		}
-	}
-}
-
-func (c *Client) pages(ctx context.Context, r reading, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
-	return func(yield func(api.Page, error) bool) {
-		err := filter.Check()
-		if err == nil {
-			err = c.tell(r.told, c.tail(ctx, r, from, filter, yield))
-		}
-		if !errors.Is(err, errStopped) {
+		r, next := r, uint64(0)
+		leave := c.takeBookmark(&r, from, filter)
+		err := c.pages(ctx, &r, from, filter, func(page api.Page) bool {
+			next = page.Next
+			return yield(page, nil)
+		})
+		if leave(next, err); err != nil {
 			yield(api.Page{}, err)
 		}
 	}
 }
 
-func (c *Client) tail(ctx context.Context, r reading, next uint64, filter api.Filter, yield func(api.Page, error) bool) error {
+// pages returns nil if the reader has stopped, or has its whole range.
+func (c *Client) pages(ctx context.Context, r *reading, from uint64, filter api.Filter, yield func(api.Page) bool) error {
+	if err := filter.Check(); err != nil {
+		return err
+	}
+	if err := c.tail(ctx, r, from, filter, yield); !errors.Is(err, errStopped) {
+		return c.tell(r.told, err)
+	}
+	return nil
+}
+
+func (c *Client) tail(ctx context.Context, r *reading, next uint64, filter api.Filter, yield func(api.Page) bool) error {
 	endpoints := len(c.data.endpoints)
 	failures, gaps, strangers := 0, 0, 0
 	for turn := c.data.turn.Load(); ; turn++ {
 		before, began := next, time.Now()
-		err := asStranger(c.follow(ctx, c.data.at(turn), &r, &next, filter, yield))
+		err := asStranger(c.follow(ctx, c.data.at(turn), r, &next, filter, yield))
 		if next != before {
 			failures, gaps = 0, 0
 			c.data.heard(turn)
@@ -127,7 +130,7 @@ func (c *Client) tail(ctx context.Context, r reading, next uint64, filter api.Fi
 }
 
 // follow yields one validator's records for as long as it has any.
-func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint64, filter api.Filter, yield func(api.Page, error) bool) error {
+func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint64, filter api.Filter, yield func(api.Page) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	quiet := time.AfterFunc(c.timeout, func() { cancel(errQuiet) })
@@ -138,7 +141,7 @@ func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint
 		return err
 	}
 	r.epoch = cmp.Or(r.epoch, c.learned().Epoch)
-	if err := c.checkStart(*r, *next, filter); err != nil {
+	if err := c.checkStart(*r, *next); err != nil {
 		return err
 	}
 	r.since = r.epoch                                                                   // for every later position
@@ -157,7 +160,7 @@ func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint
 		quiet.Stop() // a slow reader is not a quiet validator
 		*next = page.Next
 		setEpoch(&page, r.epoch)
-		if !yield(page, nil) || page.Done {
+		if !yield(page) || page.Done {
 			return errStopped
 		}
 		quiet.Reset(c.timeout)

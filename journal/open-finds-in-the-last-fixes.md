@@ -9,7 +9,6 @@ Each was found by a black-box test by a model that had not written the code. Eac
 | `zero-at-a-sectors-end-hides-a-bad-byte` | `hasHole` counts partial sectors, but `hasEmptySector` asks for proof only of whole ones. With `--sparse`, a sector loses its only set bit. | 0.3.0 |
 | `zeros-make-slow-syncs-answer-nothing` | A batch with a sector of zeros pays a second sync. | 01db232, which stays because it stops a loss. |
 | `twice-broken-copy-moves-retention` | A copy that is broken in an early file and in its newest is mended, and then relied on. | 0.3.0 |
-| `page-end-lifts-epoch-guard` | The client remembers a page's end for all its readers. | 0.3.0 |
 | `later-from-understates-a-trimmed-position` | `TrimmedLater` clips a merged tombstone's limit to a group's end. | ea8a9f0 |
 | `restart-makes-a-lost-transfer-too-old` | After a restart the outbox no longer vouches for the transfer's ID. | f1ad02f, which stays because it stops a double payment. |
 | `unanswered-transfers-hide-a-salvages-disorder` | The outbox knows no position for transfers whose answers it never got. | 0.3.0 |

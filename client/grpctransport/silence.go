@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // pings close a connection that has fallen silent, as when a firewall has forgotten it. A request that
@@ -25,7 +27,7 @@ type watchful struct {
 
 func (w watchful) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		if err := limitResending(tcp); err != nil {
+		if err := endpoint.LimitResending(tcp, unacknowledgedFor); err != nil {
 			return nil, nil, err
 		}
 	}

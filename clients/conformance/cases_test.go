@@ -50,7 +50,8 @@ var cases = []struct {
 	{name: "full requests spread over the validators", run: spread},
 	{name: "a tail resumes", run: tailResumes},
 	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
-	{name: "a new epoch stops the client", run: newEpoch},
+	{name: "a new epoch stops the client", cluster: single, run: newEpoch},
+	{name: "a commit in a new epoch is reported, and stops the client", cluster: single, run: commitInANewEpoch},
 	{name: "a write sent again after a recovery is really sent", cluster: single, run: resendAfterRecovery},
 	{name: "a reader that resumes after a recovery is stopped", cluster: single, run: readerAfterRecovery},
 	{name: "a writer with no epoch hears of any recovery", cluster: single, run: writerWithNoEpoch},
@@ -59,6 +60,7 @@ var cases = []struct {
 	{name: "an ordered call keeps the epoch of the one before", cluster: single, run: orderKeepsItsEpoch},
 	{name: "a reader that names its epoch keeps it", cluster: single, run: namedEpochIsKept},
 	{name: "no other call lets a reader past reused positions", cluster: single, run: othersLeaveTheGuardOn},
+	{name: "one reader's acceptance does not speak for another", cluster: single, run: eachReaderIsTold},
 	{name: "many tasks share a client through recoveries", cluster: single, run: crowdThroughRecoveries},
 	{name: "short calls leave a silent endpoint", cluster: single, run: shortCallsFailOver},
 	{name: "a tail waits for a record that keeps arriving", cluster: single, run: tailOnAThinLine},
@@ -375,34 +377,51 @@ func tailCutOff(f *fixture) {
 	f.wantRecords(finish(none).Records, entries)
 }
 
-// The tap raises the epoch that answers state, as a forced recovery does, and hides from
-// the validator that writes name the raised one.
 func newEpoch(f *fixture) {
+	var sent atomic.Int64
+	tap := f.tap(0, edits{request: func(r *http.Request) {
+		if r.URL.Path == api.PathWrites {
+			sent.Add(1)
+		}
+	}})
+	writer, looker, tailer := f.open(tap.only()), f.open(tap.only()), f.open(tap.only())
+	entries := writer.write(transfers(1)...)
+	looker.want(none, request{Op: opRead})
+	tailer.want(none, request{Op: opRead})
+	f.saveLog()()
+
+	// Each client first hears of the recovery by its own kind of call, and then remembers it.
+	looker.want(epochRose, request{Op: opLookup, ID: uuid.New()})
+	looker.want(epochRose, request{Op: opTail, Limit: 1})
+	tailer.want(epochRose, request{Op: opTail, Limit: 1})
+	rise := writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)})
+	before := sent.Load()
+	held := writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries[0]
+	f.wantResult(held, api.Refused, client.Paused)
+	if sent.Load() != before {
+		f.Fatal("a write was sent after the client had heard of the recovery")
+	}
+	f.wantLog(entries)
+
+	writer.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
+	f.wantLog(append(entries, writer.write(held, rise.Entries[0])...))
+}
+
+// The tap raises the epoch that an answer states, as if the write had committed just after a recovery.
+func commitInANewEpoch(f *fixture) {
 	var epoch atomic.Uint64
 	epoch.Store(1)
-	hide := func(r *http.Request) {
-		if r.Header.Get(api.HeaderEpoch) == "2" {
-			r.Header.Del(api.HeaderEpoch)
-			r.URL.RawQuery = ""
-		}
-	}
-	tap := f.tap(0, edits{request: hide, response: func(response *http.Response) error {
+	tap := f.tap(0, edits{response: func(response *http.Response) error {
 		response.Header.Set(api.HeaderEpoch, strconv.FormatUint(epoch.Load(), 10))
 		return nil
 	}})
-	writer, reader := f.open(tap.only()), f.open(tap.only())
+	writer := f.open(tap.only())
 	entries := writer.write(transfers(1)...)
-	reader.want(none, request{Op: opRead})
 
 	epoch.Store(2)
-	reader.want(epochRose, request{Op: opLookup, ID: uuid.New()})
-	reader.want(epochRose, request{Op: opTail, Limit: 1})
 	entries = append(entries, writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries...)
-	held := writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries[0]
-	f.wantResult(held, api.Refused, client.Paused)
-
-	writer.want(none, request{Op: opAcceptEpoch, Epoch: 2})
-	f.wantLog(append(entries, writer.write(held)...))
+	f.wantResult(writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries[0], api.Refused, client.Paused)
+	f.wantLog(entries)
 }
 
 func strangers(f *fixture) {

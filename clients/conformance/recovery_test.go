@@ -88,6 +88,7 @@ func readerAfterRecovery(f *fixture) {
 		s := f.open(request{})
 		first := s.want(none, request{Op: op, From: 6, Limit: 3})
 		s.want(none, request{Op: op, From: 9, Limit: 3})
+		s.want(epochRose, request{Op: op, From: 9, Limit: 3}) // another reader's stored position, which the first has passed
 		s.want(none, request{Op: op, From: 13, Epoch: first.Epoch, Limit: 3})
 		s.want(epochRose, request{Op: op, From: 16, Limit: 1}) // where only a reader that named its epoch has ended
 		search := s.want(none, request{Op: opRead, From: 6, Limit: 9, Gateway: gatewayName})

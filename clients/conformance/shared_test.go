@@ -126,3 +126,31 @@ func othersLeaveTheGuardOn(f *fixture) {
 	writer.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch}) // now for the reader
 	writer.want(none, request{Op: opRead, From: 3})
 }
+
+func eachReaderIsTold(f *fixture) {
+	f.open(request{}).write(transfers(2)...)
+	forceRecovery := f.saveLog()
+	f.open(request{}).write(transfers(4)...)
+	sessions := map[op]session{opRead: f.open(request{}), opTail: f.open(request{})}
+	for op, s := range sessions {
+		for _, limit := range []int{4, 6, 6} { // three readers, of which two stop at one position
+			s.want(none, request{Op: op, From: 1, Limit: limit})
+		}
+	}
+	forceRecovery()
+	f.newcomer().write(transfers(9)...)
+
+	for op, s := range sessions {
+		rise := s.want(epochRose, request{Op: op, From: 7, Limit: 1})
+		s.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
+		// The reader that was told goes back to what was kept, and passes the others.
+		for from := uint64(3); from < 11; from += 2 {
+			s.want(none, request{Op: op, From: from, Limit: 2})
+		}
+		for _, from := range []uint64{5, 7} {
+			s.want(epochRose, request{Op: op, From: from, Limit: 1})
+			s.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
+			s.want(none, request{Op: op, From: from, Limit: 1})
+		}
+	}
+}

@@ -135,15 +135,22 @@ export class Client {
     checkWhole({ from, epoch, limit, minPosition });
     const filter = toParameters(picked);
     const query = { from, limit, min_position: minPosition, ...filter };
-    const reading = this.#cluster.beginReading(epoch, filter);
+    const reading = this.#cluster.beginReading(epoch);
     const convert = (json: PageJson, readIn: number) => {
       const page = toPage(json, readIn);
       positionAfter(page, from, filter);
-      this.#cluster.leaveBookmark(reading, page.next);
       return page;
     };
     const request = { path: "/v1/records", query, token: this.#token };
-    return this.#cluster.read(reading, from, signal, () => request, convert);
+    const leave = this.#cluster.takeBookmark(reading, from, filter);
+    try {
+      const page = await this.#cluster.read(reading, from, signal, () => request, convert);
+      leave(page.next);
+      return page;
+    } catch (error) {
+      leave(0, error);
+      throw error;
+    }
   }
 
   /**
@@ -185,7 +192,7 @@ export class Client {
   ): AsyncIterableIterator<Page> {
     checkWhole({ from, epoch });
     const filter = toParameters(picked);
-    return tail(this.#cluster, this.#cluster.beginReading(epoch, filter), from, filter, this.#token, signal);
+    return tail(this.#cluster, this.#cluster.beginReading(epoch), from, filter, this.#token, signal);
   }
 }
 

@@ -1,6 +1,7 @@
 // What reads and writes share: the endpoints, and which log and epoch they must serve.
 
 import { type Info, type InfoJson, isDrill, keptSince, NO_LOG, toInfo } from "./api.js";
+import { Bookmarks, type Leave } from "./bookmarks.js";
 import type { Endpoint, Request } from "./endpoint.js";
 import { ApiError, EpochError, permanent, StrangerError, UnreachableError } from "./errors.js";
 import type { FilterParameters } from "./filter.js";
@@ -13,9 +14,6 @@ const FIRST_EPOCH = 1;
 /** How long a client that was told no log waits for most of its endpoints to name one. */
 const POLL_WAIT_MS = 1000;
 
-/** How many bookmarks a client keeps. A reader whose own has been dropped gets an EpochError. */
-const MAX_BOOKMARKS = 1024;
-
 /** Who has had an EpochError: a read or tail that named no epoch, or any other call. */
 export type Caller = "reader" | "other";
 
@@ -26,11 +24,11 @@ export interface Reading {
   /** The one in which the positions before the start were read. */
   since: number;
   caller: Caller;
-  filter?: FilterParameters;
 }
 
 export class Cluster {
   readonly requestLimit = new RequestLimit();
+  readonly #bookmarks = new Bookmarks();
   readonly #bulk: Ring<Endpoint>[];
   #bulkTurn = 0;
   #logId: string | undefined;
@@ -41,9 +39,6 @@ export class Cluster {
   // The epoch of the positions that reads give with none. It follows #accepted, but not past a recovery of which only others have been told.
   #readers: number;
   readonly #told: Record<Caller, number> = { reader: 0, other: 0 };
-  // Where pages and tails have ended, oldest first. A reader that names no epoch may go on from exactly
-  // there, with the same filter. Any other position may have been stored before a recovery.
-  readonly #bookmarks = new Set<string>();
 
   constructor(
     readonly ring: Ring<Endpoint>,
@@ -89,17 +84,13 @@ export class Cluster {
   }
 
   /** Takes the epoch that the reader has named, or zero. */
-  beginReading(named: number, filter: FilterParameters): Reading {
-    return named ? { epoch: named, since: named, caller: "other" } : { epoch: this.#accepted, since: this.#readers, caller: "reader", filter };
+  beginReading(named: number): Reading {
+    return named ? { epoch: named, since: named, caller: "other" } : { epoch: this.#accepted, since: this.#readers, caller: "reader" };
   }
 
-  /** Takes the position at which a reader that checkStart has passed would go on. */
-  leaveBookmark({ caller, filter }: Reading, next: number): void {
-    if (caller !== "reader" || !this.#info?.recoveries.length) return;
-    const mark = bookmarkAt(next, filter);
-    this.#bookmarks.delete(mark);
-    this.#bookmarks.add(mark);
-    if (this.#bookmarks.size > MAX_BOOKMARKS) this.#bookmarks.delete(this.#bookmarks.values().next().value!);
+  /** See Bookmarks.take. */
+  takeBookmark(reading: Reading, from: number, filter: FilterParameters): Leave {
+    return this.#bookmarks.take(reading, from, filter, this.#named);
   }
 
   /** A lookup starts from no position. */
@@ -167,9 +158,7 @@ export class Cluster {
    * Stops a reader if a recovery has given out again a position before its start.
    * The client must have learned the log's identity in the reader's epoch.
    */
-  checkStart({ epoch, since, filter }: Reading, from: number): void {
-    // Once the client has been given an epoch, its readers may be in several.
-    if (!this.#named && this.#bookmarks.has(bookmarkAt(from, filter))) return;
+  checkStart({ epoch, since }: Reading, from: number): void {
     const info = this.#info!;
     if (since < epoch && from - 1 > keptSince(info, since)) throw new EpochError(since, info.epoch);
   }
@@ -269,7 +258,5 @@ export class Cluster {
     });
   }
 }
-
-const bookmarkAt = (next: number, filter: FilterParameters) => JSON.stringify([next, filter]);
 
 const endedEpoch = (epoch: number) => new Error(`the validator is still in epoch ${epoch}, which a forced recovery ended`);

@@ -42,6 +42,8 @@ export async function* tail(
   let failures = 0;
   let gaps = 0;
   let strangers = 0;
+  let failure: unknown;
+  const leave = cluster.takeBookmark(reading, from, filter);
   try {
     for (;;) {
       for (const { endpoint, turn } of round) {
@@ -67,8 +69,11 @@ export async function* tail(
         }
       }
     }
+  } catch (error) {
+    failure = error;
+    throw error;
   } finally {
-    if (next !== from) cluster.leaveBookmark(reading, next);
+    leave(next === from ? 0 : next, failure);
   }
 }
 

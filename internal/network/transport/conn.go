@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/network/pki"
 	"github.com/weirlog/weir/internal/network/rawconn"
 )
@@ -50,7 +51,8 @@ func (t *Transport[M]) secure(ctx context.Context, p *pending, side func(net.Con
 	capped := cappedConn{rawconn.Wrap(p.tcp), &t.faults}
 	s := &socket{cappedConn: capped, in: capped}
 	c := &conn{tls: side(s, t.tls), socket: s, keep: p.keep}
-	if err := limitSilence(p.tcp, deadAfter); err != nil {
+	// Keep-alive probes cover only an idle connection.
+	if err := endpoint.LimitResending(p.tcp, deadAfter); err != nil {
 		return nil, "", err
 	}
 	if err := c.tls.HandshakeContext(ctx); err != nil {
