@@ -62,7 +62,7 @@ func TestAFolderChangesItsGatewayOnlyIfNothingCanHaveCommitted(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newUnorderedShop(t, outbox.Config{})
+			s := newShop(t, outbox.Config{})
 			c.history(s)
 			must(t, s.Close())
 			s.log.SetDown(false)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/twin"
@@ -73,5 +74,28 @@ func TestCancelledPayloadsDoNotTakeTheFilesPastTwiceTheLimit(t *testing.T) {
 	s.restart()
 	if used := disk.Used(); used < limit || used > 2*limit {
 		t.Fatalf("its files take %d bytes, and the status is %+v", used, s.Status())
+	}
+}
+
+func TestCancellingWhatTheSenderHoldsTakesLittleDisk(t *testing.T) {
+	const cancellations = 50
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.awaitCheck()
+	s.log.SetDown(true)
+	s.putMany(9000)
+	oldest, err := s.List(outbox.Waiting, api.ID{})
+	must(t, err)
+	var before int64
+	for i, transfer := range oldest[:1+cancellations] {
+		attempts := s.Status().Attempts.Refused
+		waitFor(t, "an attempt", func() bool { return s.Status().Attempts.Refused > attempts || i%10 != 0 })
+		_, err := s.Cancel(transfer.Reference)
+		if must(t, err); i == 0 {
+			before = disk.Used()
+		}
+	}
+	if each := (disk.Used() - before) / cancellations; each > 20_000 {
+		t.Errorf("each cancellation took %d bytes", each)
 	}
 }

@@ -27,7 +27,7 @@ func inSimulatedTime(t *testing.T, run func(s *shop, offset *atomic.Int64)) {
 		var offset atomic.Int64
 		s := &shop{t: t, log: fakelog.New()}
 		s.cfg = outbox.Config{
-			Dir: t.TempDir(), Cluster: s.log.Cluster(), Key: fakelog.Key, Unordered: true, Keep: keep, CheckEvery: 5 * time.Second, Log: slog.New(slog.DiscardHandler),
+			Dir: t.TempDir(), Cluster: s.log.Cluster(), Key: fakelog.Key, Keep: keep, CheckEvery: 5 * time.Second, Log: slog.New(slog.DiscardHandler),
 		}.On(memdisk.New()).WithClock(func() time.Time { return time.Now().Add(time.Duration(offset.Load())) })
 		must(t, s.cfg.Create())
 		s.open()

@@ -48,11 +48,14 @@ type resent struct {
 // noteResent is for a restore that has kept the log through a position, before any row is revised.
 func (t *tx) noteResent(kept uint64) {
 	unfinished := t.Waiting > 0 && !later(t.Oldest, t.Resent.Last)
-	for _, first := range t.committedPast(kept, api.ID{}, 1) {
+	// One whose answer never came may have committed too.
+	unanswered := t.search(api.ID{}, 1, func(b *book) bool { return b.Waiting > 0 },
+		func(r record) bool { return r.state() == Waiting && t.decode(r).exposure != unsent })
+	for _, first := range append(t.committedPast(kept, api.ID{}, 1), unanswered...) {
 		if !unfinished || later(t.Resent.First, first.ID) {
 			t.Resent.Reference, t.Resent.First = first.Reference, first.ID
 		}
-		t.Resent.Last = t.LastID
+		t.Resent.Last, unfinished = t.LastID, true
 	}
 }
 

@@ -41,7 +41,7 @@ type ledger struct {
 
 func newLedger(t *testing.T) *ledger {
 	l := &ledger{t: t, log: fakelog.New(), ids: map[string]api.ID{}, cancelled: map[string]bool{}}
-	l.cfg = outbox.Config{Dir: t.TempDir(), Cluster: l.log.Cluster(), Key: fakelog.Key, Unordered: true, Log: slog.New(slog.DiscardHandler)}.Small()
+	l.cfg = outbox.Config{Dir: t.TempDir(), Cluster: l.log.Cluster(), Key: fakelog.Key, Log: slog.New(slog.DiscardHandler)}.Small()
 	return l
 }
 
@@ -300,7 +300,7 @@ func spoil(t *testing.T, pattern string, at func(data []byte) int) {
 }
 
 func TestOneBadBitAmongThousandsCostsOneNamedTransfer(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	s.log.SetDown(true)
 	references := s.putMany(8000)
 	_, err := s.Put("unlucky", []byte("the payload that goes bad"))
@@ -365,7 +365,7 @@ func TestABookThatIsBadInBothCopiesIsNamedAndTheRestIsSent(t *testing.T) {
 }
 
 func TestAJournalThatIsBadInBothCopiesHoldsEverything(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	s.log.SetDown(true)
 	s.put("first", "third", "second")
 	image := t.TempDir()
@@ -388,7 +388,7 @@ func TestAnOutboxDoesNotStartAnewWithoutItsStore(t *testing.T) {
 	t.Parallel()
 	for name, pattern := range map[string]string{"no folder": "store", "an empty folder": "store/*", "no catalog": "store/*.catalog.?"} {
 		t.Run(name, func(t *testing.T) {
-			s := newUnorderedShop(t, outbox.Config{})
+			s := newShop(t, outbox.Config{})
 			s.commit("a")
 			must(t, s.Close())
 			aside := t.TempDir()
@@ -444,7 +444,7 @@ func TestADiskThatHangsStopsTheOutbox(t *testing.T) {
 func TestAStepThatRunsDuringASyncIsNotAnsweredIfThatSyncFails(t *testing.T) {
 	var holding atomic.Bool
 	began, outcome := make(chan struct{}), make(chan error)
-	s := newUnorderedShop(t, around(outbox.Config{}, func(name string, operation func() error) error {
+	s := newShop(t, around(outbox.Config{}, func(name string, operation func() error) error {
 		if name == "Sync" && holding.CompareAndSwap(true, false) {
 			close(began)
 			return <-outcome

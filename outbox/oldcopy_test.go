@@ -1,13 +1,14 @@
 package outbox_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/internal/twin"
 )
 
 // wantHeld fails unless a notice comes before what waits has been sent.
@@ -76,15 +77,18 @@ func TestItsOwnTrimmedIDHidesNoSendOfASnapshotsOriginal(t *testing.T) {
 			})
 			return s
 		},
-		"refused": func(t *testing.T, disk *memdisk.Disk) *shop {
-			s := newShop(t, outbox.Config{Unordered: true}.On(disk))
-			s.log.Judge(func(w api.Write) api.Result {
-				if string(w.Payload) == "first" {
-					return api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 1}
-				}
-				return api.Result{}
-			})
+		"damaged": func(t *testing.T, disk *memdisk.Disk) *shop {
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.log.SetDown(true)
+			s.restart()
 			s.put("first")
+			must(t, s.Close())
+			for name, data := range s.journals(disk) {
+				must(t, twin.Replace(disk, name, bytes.ReplaceAll(data, []byte("first"), []byte("worst"))))
+			}
+			s.log.SetDown(false)
+			s.open()
+			s.await("first", outbox.Lost)
 			s.commit("new")
 			return s
 		},
@@ -93,7 +97,6 @@ func TestItsOwnTrimmedIDHidesNoSendOfASnapshotsOriginal(t *testing.T) {
 			disk := memdisk.New()
 			s := overtaken(t, disk)
 			old := s.stopAndCopy(disk.Clone)
-			s.log.Judge(nil)
 			s.commit("first")
 			s.log.HideLater()
 			s.forgetAll()

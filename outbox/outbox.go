@@ -50,8 +50,8 @@ type Config struct {
 	// Its MaxConnections is by default an eighth of the limit on open files.
 	Cluster client.Config
 	Key     client.Key
-	// Unordered lets transfers commit in another order than that in which they were accepted. One
-	// that is overtaken may then end TooOld, if the outbox stays down for longer than the log's retention.
+	// Unordered lets later transfers pass one that is too large for a proxy. Otherwise
+	// they wait, so that all commit in the order in which they were accepted.
 	Unordered bool
 
 	// MaxBytes limits all that the outbox holds: payloads, and about 200 bytes for

@@ -59,11 +59,6 @@ func newShop(t *testing.T, cfg outbox.Config) *shop {
 	return s
 }
 
-func newUnorderedShop(t *testing.T, cfg outbox.Config) *shop {
-	cfg.Unordered = true
-	return newShop(t, cfg)
-}
-
 func (s *shop) open() {
 	s.t.Helper()
 	var err error
@@ -149,7 +144,7 @@ func always(result api.Result) func(api.Write) api.Result {
 }
 
 func TestRepeatingIsHarmlessAndAnotherPayloadIsAConflict(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	var callers sync.WaitGroup
 	for range 8 {
 		callers.Go(func() { s.putMany(100) })
@@ -187,7 +182,7 @@ func TestWhatNeverLeftCanBeCancelled(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newUnorderedShop(t, outbox.Config{})
+			s := newShop(t, outbox.Config{})
 			s.commit("a")
 			hold(s.log)
 			s.put("b", "c", "d")
@@ -209,7 +204,7 @@ func TestWhatNeverLeftCanBeCancelled(t *testing.T) {
 
 func TestWhatIsInDoubtCannotBeCancelled(t *testing.T) {
 	disk := memdisk.New()
-	s := newUnorderedShop(t, outbox.Config{}.On(disk))
+	s := newShop(t, outbox.Config{}.On(disk))
 	s.log.Judge(always(api.Result{Outcome: api.Unknown, Reason: api.LeaderLost}))
 	s.put("a")
 	waitFor(t, "an attempt", func() bool { return len(s.log.Payloads()) > 0 })
@@ -232,7 +227,7 @@ func TestWhatIsInDoubtCannotBeCancelled(t *testing.T) {
 }
 
 func TestAnotherPayloadUnderItsIDCancelsATransfer(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	s.log.Judge(func(w api.Write) (result api.Result) {
 		if string(w.Payload) == "a" {
 			result = api.Result{Outcome: api.Invalid, Reason: api.Conflict}
@@ -246,7 +241,7 @@ func TestAnotherPayloadUnderItsIDCancelsATransfer(t *testing.T) {
 }
 
 func TestARejectedKeyHoldsTransfersAndIsReported(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	s.log.Judge(always(api.Result{Outcome: api.Invalid, Reason: api.UnknownGateway}))
 	references := s.putMany(50)
 	waitFor(t, "the problem", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), "unknown_gateway") })
@@ -274,7 +269,7 @@ func TestWhatARestoreLostIsSentAgain(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newUnorderedShop(t, outbox.Config{CheckEvery: c.checkEvery})
+			s := newShop(t, outbox.Config{CheckEvery: c.checkEvery})
 			references := s.putMany(1200) // more than one step's worth
 			s.drain()
 			s.log.Restore(100)
@@ -329,7 +324,7 @@ func (s *shop) awaitExpiry() {
 }
 
 func TestATransferLostAfterItsPayloadHasGoneIsReportedAndCanBePutAgain(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond})
+	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond})
 	s.commit("a", "b", "c")
 	s.awaitExpiry()
 	wantRefusal(t, api.Conflict)(s.Put("a", []byte("another")))
@@ -355,7 +350,7 @@ func TestATransferLostAfterItsPayloadHasGoneIsReportedAndCanBePutAgain(t *testin
 }
 
 func TestAPayloadIsKeptUntilTheBackupHoldsIt(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond})
+	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond})
 	s.log.BackUp(1)
 	s.commit("a", "b", "c")
 	asked := s.log.Lookups()
@@ -371,7 +366,7 @@ func TestAPayloadIsKeptUntilTheBackupHoldsIt(t *testing.T) {
 }
 
 func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{CheckEvery: 5 * time.Millisecond})
+	s := newShop(t, outbox.Config{CheckEvery: 5 * time.Millisecond})
 	s.commit("kept")
 	s.log.SetDown(true)
 	references := s.putMany(1100)
@@ -399,7 +394,7 @@ func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
 }
 
 func TestAFullOutboxRefusesOnlyWhatIsNew(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{MaxBytes: 270})
+	s := newShop(t, outbox.Config{MaxBytes: 270})
 	s.commit("a", "b")
 	wantRefusal(t, outbox.Full)(s.Put("c", []byte("c")))
 	if s.put("a"); !s.Status().Full {
@@ -411,7 +406,7 @@ func TestAFullOutboxRefusesOnlyWhatIsNew(t *testing.T) {
 func TestANearlyFullDiskRefusesUntilItHasRoom(t *testing.T) {
 	disk := memdisk.New()
 	disk.SetCapacity(100 << 20)
-	s := newUnorderedShop(t, outbox.Config{}.On(disk))
+	s := newShop(t, outbox.Config{}.On(disk))
 	wantRefusal(t, outbox.Full)(s.Put("a", []byte("a")))
 	disk.SetCapacity(1 << 30)
 	waitFor(t, "room", func() bool { return !s.Status().Full })
@@ -421,7 +416,7 @@ func TestANearlyFullDiskRefusesUntilItHasRoom(t *testing.T) {
 func TestExpiryGivesAFullDiskItsRoomBack(t *testing.T) {
 	disk := memdisk.New()
 	disk.SetCapacity(260 << 20)
-	s := newUnorderedShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond}.On(disk))
+	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond}.On(disk))
 	s.log.BackUp(0)
 	for i := range 12 { // which the journal holds twice
 		_, err := s.Put(fmt.Sprint(i), make([]byte, api.MaxPayloadBytes))
@@ -437,7 +432,7 @@ func TestExpiryGivesAFullDiskItsRoomBack(t *testing.T) {
 
 func TestAFailedSyncStopsTheOutboxAndSendsNothing(t *testing.T) {
 	disk := memdisk.New()
-	s := newUnorderedShop(t, outbox.Config{}.On(disk))
+	s := newShop(t, outbox.Config{}.On(disk))
 	s.commit("a")
 	disk.FailSyncs(true)
 	wantRefusal(t, outbox.Stopped)(s.Put("b", []byte("b")))
@@ -462,7 +457,7 @@ func TestAFailedSyncStopsTheOutboxAndSendsNothing(t *testing.T) {
 }
 
 func TestAFolderKeepsToItsGatewayAndItsLog(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	s.commit("a")
 	must(t, s.Close())
 	otherKey, otherLog := s.cfg, s.cfg
@@ -485,7 +480,7 @@ func TestAFolderKeepsToItsGatewayAndItsLog(t *testing.T) {
 }
 
 func TestAWrongFirstStartDoesNotSpoilAnEmptyFolder(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	waitFor(t, "the log's ID", func() bool { return s.Status().LogID != api.LogID{} })
 	must(t, s.Close())
 	s.log = fakelog.New()
@@ -496,7 +491,7 @@ func TestAWrongFirstStartDoesNotSpoilAnEmptyFolder(t *testing.T) {
 }
 
 func TestAPutThatComesAfterItsCancellingIsRefused(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	wantRefusal(t, api.NotFound)(s.Cancel("late"))
 	must(t, s.Close())
 	s.open()
@@ -509,7 +504,7 @@ func TestAPutThatComesAfterItsCancellingIsRefused(t *testing.T) {
 }
 
 func TestPrintingAnOutboxShowsNoSecret(t *testing.T) {
-	s := newUnorderedShop(t, outbox.Config{})
+	s := newShop(t, outbox.Config{})
 	if printed := fmt.Sprintf("%+v", s.Outbox); strings.Contains(printed, fmt.Sprint(s.cfg.Key.Secret)) {
 		t.Error("it prints as ", printed)
 	}

@@ -18,11 +18,8 @@ import (
 type window struct{ calls, writes, bytes int }
 
 var (
-	// Several calls are under way at once, so that the gateway never misses a turn
-	// while the store is read or written.
-	unorderedWindow = window{calls: 16, writes: 512, bytes: 512 << 10}
 	// One call is under way, and the next is ready to follow it.
-	orderedWindow = window{calls: 2, writes: 4096, bytes: 4 << 20}
+	fullWindow = window{calls: 2, writes: 4096, bytes: 4 << 20}
 	// One write is enough to learn whether the cluster still rejects the gateway.
 	probeWindow = window{calls: 1, writes: 1, bytes: 1}
 )
@@ -30,6 +27,13 @@ var (
 // claimSeconds of the cluster's pace are claimed at most, since after a crash what
 // was claimed can no longer be cancelled.
 const claimSeconds = 4
+
+// Giving claims back and taking them again is written to the journal. So after a cancellation, which
+// may be one of many, a call has only fewWrites, and widening times as many after each that succeeds.
+const (
+	fewWrites = 64
+	widening  = 8
+)
 
 // claim is a transfer that the sender has taken. Nobody else changes its row meanwhile.
 type claim struct {
@@ -49,7 +53,8 @@ type call struct {
 	err    error
 }
 
-// pass sends the waiting transfers from the oldest on, and each new one as it comes.
+// pass sends the waiting transfers from the oldest on, and each new one as it comes. It sends in order even
+// if it need not, since the log cannot speak of an overtaken ID once it has forgotten the later one.
 type pass struct {
 	*sender
 	after api.ID // the last that was claimed
@@ -61,15 +66,23 @@ type pass struct {
 	ending bool
 	// skipped is set once a transfer has been too large for a proxy.
 	skipped bool
+	// skipping is such a transfer, behind which the pass goes on once its calls have ended.
+	skipping api.ID
 
 	mu      sync.Mutex
 	commits []*claim // not yet stored
 }
 
 func newPass(s *sender) *pass {
-	p := &pass{sender: s, ended: make(chan call, unorderedWindow.calls), lastEnd: make(chan error)}
-	close(p.lastEnd)
+	p := &pass{sender: s, ended: make(chan call, fullWindow.calls)}
+	p.beginAfter(api.ID{})
 	return p
+}
+
+// beginAfter is for a moment when no call is under way.
+func (p *pass) beginAfter(id api.ID) {
+	p.after, p.skipping, p.lastEnd = id, api.ID{}, make(chan error)
+	close(p.lastEnd)
 }
 
 // run returns with every claim given back. Its error is one to rest after.
@@ -86,13 +99,17 @@ func (p *pass) run(ctx context.Context) (failure error) {
 				p.amidTooOld, p.ending = true, true
 			}
 			switch {
-			case c.err == nil, ctx.Err() != nil:
+			case c.err == nil:
+				p.writes = min(widening*p.writes, fullWindow.writes)
+			case ctx.Err() != nil:
 			case client.HasReason(c.err, api.TooOld): // stopping would put the other calls' transfers in doubt
 			case client.HasReason(c.err, client.ProxyLimit):
 				// A call that follows in order ends with the same error.
-				if i := slices.IndexFunc(c.claims, (*claim).tooLarge); i >= 0 && !p.skipped {
-					p.health.noteOversize(c.claims[i].row)
-					p.skipped = true
+				if i := slices.IndexFunc(c.claims, (*claim).tooLarge); i >= 0 {
+					if !p.skipped {
+						p.health.noteOversize(c.claims[i].row)
+					}
+					p.skipped, p.skipping, p.writes = true, c.claims[i].row.ID, fewWrites
 				}
 				if !p.cfg.Unordered { // nothing may pass it
 					stop()
@@ -106,7 +123,9 @@ func (p *pass) run(ctx context.Context) (failure error) {
 				p.health.noteRejection(c.err)
 			}
 		}
-		p.calls -= len(ended)
+		if p.calls -= len(ended); p.calls == 0 && p.skipping != (api.ID{}) {
+			p.beginAfter(p.skipping)
+		}
 		p.ending = p.ending || p.revived.Load()
 		claims, err := p.turn(ended, p.mayClaim(ctx))
 		if failure = cmp.Or(failure, err); err != nil {
@@ -178,17 +197,16 @@ func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
 }
 
 func (p *pass) mayClaim(ctx context.Context) bool {
-	return ctx.Err() == nil && !p.ending && p.calls < p.window().calls && later(p.store.summary().LastID, p.after) && !p.store.notices.holdsSending()
+	return ctx.Err() == nil && !p.ending && p.skipping == (api.ID{}) && p.calls < p.window().calls &&
+		later(p.store.summary().LastID, p.after) && !p.store.notices.holdsSending()
 }
 
 func (p *pass) window() window {
-	if p.health.rejected() || !p.cfg.Unordered && p.amidTooOld { // each of which ends an ordered call
+	if p.health.rejected() || p.amidTooOld { // each of which ends a call
 		return probeWindow
 	}
-	w := orderedWindow
-	if p.cfg.Unordered {
-		w = unorderedWindow
-	}
+	w := fullWindow
+	w.writes = p.writes
 	if pace := p.gateway.Stats().Pace; pace > 0 {
 		w.writes = int(min(pace*claimSeconds/float64(w.calls)+1, float64(w.writes)))
 	}
@@ -231,10 +249,8 @@ func (p *pass) send(ctx context.Context, claims []*claim) {
 	p.lastEnd = end
 	p.calls++
 	go func() {
-		var err error
-		if p.cfg.Unordered {
-			err = p.gateway.Write(ctx, entries...)
-		} else if err = <-previous; err == nil {
+		err := <-previous
+		if err == nil {
 			err = p.gateway.WriteOrdered(ctx, entries...)
 		}
 		end <- err

@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -35,7 +36,7 @@ func (s *shop) restoreFrom(backup fakelog.Backup, damaged ...int) {
 }
 
 func TestRestoringOneBackupTwiceLosesOnlyWhatItLacks(t *testing.T) {
-	s := newUnorderedShop(t, forgetful)
+	s := newShop(t, forgetful)
 	s.commitAndForget("a", "b")
 	backup := s.log.Copy()
 	s.restoreFrom(backup)
@@ -46,7 +47,7 @@ func TestRestoringOneBackupTwiceLosesOnlyWhatItLacks(t *testing.T) {
 }
 
 func TestANewerBackupBringsLostTransfersBack(t *testing.T) {
-	s := newUnorderedShop(t, forgetful)
+	s := newShop(t, forgetful)
 	older := s.log.Copy()
 	s.commitAndForget("a", "b")
 	newer := s.log.Copy()
@@ -58,7 +59,7 @@ func TestANewerBackupBringsLostTransfersBack(t *testing.T) {
 }
 
 func TestASalvageLosesOnlyWhatWasDamaged(t *testing.T) {
-	s := newUnorderedShop(t, forgetful)
+	s := newShop(t, forgetful)
 	s.commitAndForget("a", "b", "c")
 	s.restoreFrom(s.log.Copy(), 2)
 	s.await("a", outbox.Committed)
@@ -95,6 +96,25 @@ func TestAnOrderThatTheLogHasForgottenSinceASalvageIsReported(t *testing.T) {
 	waitFor(t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
 	must(t, s.Close())
 	s.forgetAll()
+	s.open()
+	s.await("tip", outbox.TooOld)
+	if named := s.Status().OutOfOrder; named.From != "charge" || named.Through != "tip" {
+		t.Fatalf("it names %+v", named)
+	}
+}
+
+func TestAForgottenOrderIsReportedThoughNoAnswerHadCome(t *testing.T) {
+	s := newShop(t, outbox.Config{CheckEvery: time.Hour})
+	s.commit("before")
+	s.log.SetDown(true)
+	s.restartBehind(between{onWrite: func(ctx context.Context, _ []api.Result) error { <-ctx.Done(); return ctx.Err() }})
+	s.put("charge", "refund", "tip")
+	s.log.SetDown(false)
+	waitFor(t, "the commits", func() bool { return len(s.log.Payloads()) == 4 })
+	must(t, s.Close())
+	s.log.RestoreFrom(s.log.Copy(), 2)
+	s.forgetAll()
+	s.cfg.Cluster = s.log.Cluster()
 	s.open()
 	s.await("tip", outbox.TooOld)
 	if named := s.Status().OutOfOrder; named.From != "charge" || named.Through != "tip" {

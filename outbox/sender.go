@@ -30,11 +30,13 @@ type sender struct {
 	health  health
 	// unstored counts the commits that the store still holds as waiting.
 	unstored atomic.Int64
-	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and the next two.
+	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and the next three.
 	amidTooOld bool
 	// mayRenew means that since then the log has been asked whether what seems unsent here has committed.
 	mayRenew bool
 	search   copySearch
+	// writes is the most that the next call may have.
+	writes int
 	// lastAtStart is the last transfer of earlier starts.
 	lastAtStart api.ID
 	// firstAsking ends once the check of the folder has ended or failed for the first time, or soon after the start.
@@ -51,7 +53,7 @@ type sender struct {
 
 func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error) {
 	s := &sender{
-		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()},
+		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, writes: fullWindow.writes,
 		news: make(chan struct{}, 1), rewind: make(chan struct{}, 1), pauses: make(chan chan struct{}), stopped: make(chan struct{}),
 	}
 	var err error
@@ -64,7 +66,6 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	}
 	s.lastAtStart = store.summary().LastID
 	s.firstAsking, s.asked = context.WithTimeout(context.Background(), firstAskingAtMost)
-	s.gateway.SendOldestFirst()
 	s.gateway.ReportOutbox(s.report)
 	return s, nil
 }
@@ -107,6 +108,7 @@ func (s *sender) run(ctx context.Context) {
 		<-ended
 		release()
 		if paused != nil {
+			s.writes = fewWrites
 			paused <- struct{}{}
 			<-paused
 		}

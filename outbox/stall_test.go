@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,8 +24,8 @@ func TestAStallLeavesTheStoreItsFiles(t *testing.T) {
 	m := newMerchant(t, cluster.Options{Validators: 1})
 	info, err := m.reader().Info(t.Context())
 	must(t, err)
-	var filled, paced atomic.Bool
-	var hanging atomic.Int64
+	var filled atomic.Bool
+	var taken, hanging atomic.Int64
 	// This validator names a pace, so that each request holds few writes, and then it hangs.
 	validator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -38,9 +39,9 @@ func TestAStallLeavesTheStoreItsFiles(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(api.Errorf(api.NotFound, "it keeps no record"))
 		case json.NewDecoder(r.Body).Decode(&batch) != nil:
 			_ = json.NewEncoder(w).Encode(info)
-		case !paced.Swap(true):
-			refusal := []api.Result{{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 10, Pace: 500}}
-			_ = json.NewEncoder(w).Encode(api.BatchResult{Results: slices.Repeat(refusal, len(batch.Writes))})
+		case taken.Add(int64(len(batch.Writes))) < 600:
+			commit := []api.Result{{Outcome: api.Committed, Position: 1, Pace: 500}}
+			_ = json.NewEncoder(w).Encode(api.BatchResult{Results: slices.Repeat(commit, len(batch.Writes))})
 		default:
 			hanging.Add(1)
 			<-r.Context().Done()
@@ -49,12 +50,12 @@ func TestAStallLeavesTheStoreItsFiles(t *testing.T) {
 	}))
 	defer validator.Close()
 	defer m.kill()
-	weir := m.weir("outbox", "--dir", m.dir, "--listen", m.listen, "--ordered=false", "--endpoint", validator.URL)
+	weir := m.weir("outbox", "--dir", m.dir, "--listen", m.listen, "--endpoint", validator.URL)
 	limited := exec.Command("sh", append([]string{"-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, openFiles), "sh"}, weir.Args...)...)
 	limited.Env = weir.Env
 	m.launch(limited)
 	m.status()
-	for i := range 500 {
+	for i := range 1500 {
 		if status := m.call(http.MethodPut, fmt.Sprint("/v1/outbox/", i), "pay", nil); status != http.StatusAccepted {
 			t.Fatalf("a PUT got %d", status)
 		}
@@ -64,6 +65,13 @@ func TestAStallLeavesTheStoreItsFiles(t *testing.T) {
 	for range 200 {
 		if time.Sleep(10 * time.Millisecond); hanging.Load() > openFiles/2 {
 			t.Fatalf("the sender holds %d connections", hanging.Load())
+		}
+	}
+	// These fill a journal, so that the store must open new files in the stall.
+	large := strings.Repeat("x", api.MaxPayloadBytes)
+	for i := range 80 {
+		if status := m.call(http.MethodPut, fmt.Sprint("/v1/outbox/large-", i), large, nil); status != http.StatusAccepted {
+			t.Fatalf("in the stall a PUT got %d", status)
 		}
 	}
 }

@@ -184,8 +184,15 @@ func (s *shop) restart() {
 }
 
 // One that is overtaken cannot be told from one that has committed, once the log has forgotten the later ID.
-func TestByDefaultNoTransferIsOvertaken(t *testing.T) {
-	s := newShop(t, outbox.Config{})
+func TestNoTransferIsOvertaken(t *testing.T) {
+	t.Parallel()
+	for _, unordered := range []bool{false, true} {
+		t.Run(fmt.Sprint("unordered=", unordered), func(t *testing.T) { testNotOvertaken(t, outbox.Config{Unordered: unordered}) })
+	}
+}
+
+func testNotOvertaken(t *testing.T, cfg outbox.Config) {
+	s := newShop(t, cfg)
 	s.log.SetDown(true)
 	s.put("first", "second")
 	s.log.Judge(func(w api.Write) api.Result {

@@ -28,7 +28,7 @@ func TestAnOutboxThatLosesItsFolderAcceptsNothingAndStops(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newUnorderedShop(t, outbox.Config{})
+			s := newShop(t, outbox.Config{})
 			s.commit("before")
 			must(t, harm(s.cfg.Dir, filepath.Join(t.TempDir(), "aside")))
 			wantRefusal(t, outbox.Stopped)(s.Put("after", []byte("after")))
@@ -43,7 +43,7 @@ func TestAnOutboxThatLosesAnyFileOfItsStoreStops(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{"*.book.a", "*.catalog.b", "00000003.journal.a"} {
 		t.Run(pattern, func(t *testing.T) {
-			s := newUnorderedShop(t, outbox.Config{})
+			s := newShop(t, outbox.Config{})
 			s.commit("before")
 			must(t, s.Close())
 			s.open() // which leaves the first journal behind

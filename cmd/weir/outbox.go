@@ -60,7 +60,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket")
 	flags.BoolVar(&o.allowRemote, "allow-remote", false, "listen beyond loopback, although the token and payloads travel in plain text")
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
-	flags.BoolVar(&o.ordered, "ordered", true, "commit transfers in the order in which they were accepted; without that, one that is overtaken may end too_old")
+	flags.BoolVar(&o.ordered, "ordered", true, "commit transfers in the order in which they were accepted; without that, later ones pass one that is too large for a proxy")
 	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
 	flags.Lookup("max-size").DefValue = humanize.IBytes(outbox.DefaultMaxBytes)
 	flags.Var(&o.keep, "keep", "how long to keep a committed payload, for a restore; longer if the log's backup lacks it")
