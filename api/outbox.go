@@ -19,8 +19,8 @@ const (
 	PathOutbox = "/v1/status/outbox"
 )
 
-// OutboxReport is a gateway's word on the writes that it has yet to send. It rides
-// with a write, is not signed or stored, and has no bearing on admission. The zero
+// OutboxReport is a gateway's word on the writes that it has yet to send. It rides with
+// a write or a CheckIn, is not stored, and has no bearing on admission. The zero
 // value is no report.
 type OutboxReport struct {
 	Given bool
@@ -28,6 +28,8 @@ type OutboxReport struct {
 	Waiting uint32
 	// OldestMS is the age of the oldest write that has not been acknowledged.
 	OldestMS uint32
+	// Source, unless it is zero, tells the outbox from others of its gateway.
+	Source uint32
 }
 
 // NewOutboxReport holds both figures to what a report can carry.
@@ -39,7 +41,11 @@ func NewOutboxReport(waiting int64, oldest time.Duration) OutboxReport {
 // AppendHeader appends the value of HeaderOutbox.
 func (r OutboxReport) AppendHeader(dst []byte) []byte {
 	dst = strconv.AppendUint(append(dst, "waiting="...), uint64(r.Waiting), 10)
-	return strconv.AppendUint(append(dst, ", oldest_ms="...), uint64(r.OldestMS), 10)
+	dst = strconv.AppendUint(append(dst, ", oldest_ms="...), uint64(r.OldestMS), 10)
+	if r.Source != 0 {
+		dst = strconv.AppendUint(append(dst, ", source="...), uint64(r.Source), 10)
+	}
+	return dst
 }
 
 // ParseOutboxHeader reads the value of HeaderOutbox, or says what is wrong with it. It
@@ -53,11 +59,13 @@ func ParseOutboxHeader(text []byte) (r OutboxReport, problem string) {
 			r.Waiting, r.Given = number, true
 		case "oldest_ms":
 			r.OldestMS = number
+		case "source":
+			r.Source = number
 		default:
 			continue
 		}
 		if !ok {
-			return OutboxReport{}, "waiting and oldest_ms must be whole numbers from 0, as in: waiting=120, oldest_ms=3400"
+			return OutboxReport{}, "waiting, oldest_ms and source must be whole numbers from 0, as in: waiting=120, oldest_ms=3400"
 		}
 	}
 	if !r.Given {
@@ -102,7 +110,7 @@ type OutboxTotals struct {
 	ClearSeconds float64 `json:"clear_seconds,omitempty"`
 }
 
-// GatewayOutbox is a gateway's latest report.
+// GatewayOutbox is a gateway's latest report, or the sum of those of its outboxes.
 type GatewayOutbox struct {
 	Name string `json:"name"`
 	// Reported is false if the validator has heard none since it started.

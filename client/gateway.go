@@ -22,6 +22,7 @@ type Gateway struct {
 	calls    calls
 	door     door
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
+	source   atomic.Uint32                                 // see NameOutbox
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
 	orderEpoch atomic.Uint64
 }

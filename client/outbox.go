@@ -17,6 +17,17 @@ func (g *Gateway) ReportOutbox(measure func() (uncommitted int64, oldest time.Du
 	g.measure.Store(&measure)
 }
 
+// NameOutbox gives the reports a source, so that the status adds them to those of the gateway's
+// other outboxes. It must not be zero, and must be the same at each start of this outbox.
+func (g *Gateway) NameOutbox(source uint32) { g.source.Store(source) }
+
+// CheckIn reports the outbox with no write. It returns the log's last position and a validator's
+// time of day, and fails like any lookup after a recovery. The error is api.NotFound if
+// the log is empty, or the validator is of a release before 0.4.0.
+func (g *Gateway) CheckIn(ctx context.Context) (api.Record, error) {
+	return g.lookUp(ctx, api.CheckIn(g.report()))
+}
+
 // Outbox returns a gateway's latest report of the writes that wait with it, or an
 // api.NotFound error if no gateway has that name.
 func (c *Client) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {
@@ -30,7 +41,9 @@ func (g *Gateway) report() api.OutboxReport {
 		measure = *own
 	}
 	uncommitted, oldest := measure()
-	return api.NewOutboxReport(uncommitted-int64(g.throttle.inFlight()), oldest)
+	report := api.NewOutboxReport(uncommitted-int64(g.throttle.inFlight()), oldest)
+	report.Source = g.source.Load()
+	return report
 }
 
 // calls counts the unsettled entries of a gateway's calls in progress.

@@ -9,7 +9,5 @@ Each was found by a black-box test by a model that had not written the code. Eac
 | `zeros-make-slow-syncs-answer-nothing` | A batch with a sector of zeros pays a second sync. | 01db232, which stays because it stops a loss. |
 | `twice-broken-copy-moves-retention` | A copy that is broken in an early file and in its newest is mended, and then relied on. | 0.3.0 |
 | `later-from-understates-a-trimmed-position` | `TrimmedLater` clips a merged tombstone's limit to a group's end. | ea8a9f0 |
-| `restart-makes-a-lost-transfer-too-old` | After a restart the outbox no longer vouches for the transfer's ID. | f1ad02f, which stays because it stops a double payment. |
-| `quiet-outbox-hides-a-lost-transfer` | Reports travel only with writes. | It was not compared with 0.3.0. |
 
 One more has no script yet. `weir recover --drop-from-damage`, after a trim and a clean stop straight after it, let 91 trimmed writes commit again in four runs of four. With a stop 7 s after the trim, it refused.

@@ -23,6 +23,9 @@ type Disorder struct {
 
 // checkOrder is for a transfer that turns out to be in the log already.
 func (t *tx) checkOrder(found *row) {
+	if !t.Resent.follows(found.ID) { // release 0.3.0 may have sent it unordered
+		return
+	}
 	for _, overtaken := range t.committedPast(found.Position, api.ID{}, 1) {
 		if later(found.ID, overtaken.ID) {
 			t.noteDisorder(overtaken.Reference, found.Reference)
@@ -45,6 +48,9 @@ type resent struct {
 	Last      api.ID `json:"last"`
 }
 
+// follows reports whether a transfer is in the stretch, and not its first.
+func (r *resent) follows(id api.ID) bool { return later(id, r.First) && !later(id, r.Last) }
+
 // noteResent is for a restore that has kept the log through a position, before any row is revised.
 func (t *tx) noteResent(kept uint64) {
 	unfinished := t.Waiting > 0 && !later(t.Oldest, t.Resent.Last)
@@ -62,7 +68,7 @@ func (t *tx) noteResent(kept uint64) {
 // doubtOrder is for a transfer whose position the log has forgotten. A salvage may
 // have kept it, and lost those before it, and nothing is left to show otherwise.
 func (t *tx) doubtOrder(forgotten *row) {
-	if later(forgotten.ID, t.Resent.First) && !later(forgotten.ID, t.Resent.Last) {
+	if t.Resent.follows(forgotten.ID) {
 		t.noteDisorder(t.Resent.Reference, forgotten.Reference)
 	}
 }

@@ -3,7 +3,6 @@ package outbox
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // lookupsAtOnce bounds the questions that an outbox has open after a recovery.
@@ -32,7 +30,7 @@ func (s *sender) followEpoch(ctx context.Context) error {
 		case err != nil:
 			return err
 		case held.LogID != info.LogID:
-			return s.store.do(func(t *tx) { t.LogID, t.Epoch = info.LogID, epoch })
+			return s.store.do(func(t *tx) { t.LogID, t.Epoch = info.LogID, epoch; t.Lineage.keepThrough(0) })
 		case held.Epoch == epoch:
 			return nil
 		}
@@ -71,7 +69,7 @@ func (r *recovery) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.store.do(func(t *tx) { t.Epoch, t.Lineage.From = r.epoch, min(t.Lineage.From, kept+1) }); err != nil {
+	if err := r.store.do(func(t *tx) { t.Epoch = r.epoch; t.Lineage.keepThrough(kept) }); err != nil {
 		return err
 	}
 	held := r.store.summary()
@@ -193,23 +191,4 @@ func horizonIn(err error) (position uint64, forgotten bool) {
 		return 0, false
 	}
 	return max(answer.FirstPosition, 1) - 1, true
-}
-
-// watchLog asks for the log's epoch now and then. It drops old payloads only when
-// it has just heard that the log still holds them.
-func (s *sender) watchLog(ctx context.Context) {
-	old := newExpiry(s)
-	for ctx.Err() == nil {
-		info, err := s.client.Info(ctx)
-		if errors.As(err, new(*client.EpochError)) {
-			pause.Wake(s.rewind)
-		} else if ctx.Err() == nil {
-			s.health.noteContact(err)
-		}
-		if err == nil && info.LogID != (api.LogID{}) {
-			old.run(ctx, info.Epoch)
-		}
-		// Gateways that started together should not ask together.
-		pause.For(ctx, time.Duration(float64(s.cfg.CheckEvery)*(0.5+rand.Float64())))
-	}
 }

@@ -60,6 +60,7 @@ type facts struct {
 	Binding  binding  `json:"binding"`
 	Lineage  lineage  `json:"lineage"`
 	Ages     ages     `json:"ages"`
+	Slow     slowness `json:"slow,omitzero"`
 	Pruned   pruneCut `json:"pruned,omitzero"`
 }
 

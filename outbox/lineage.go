@@ -30,6 +30,8 @@ type lineage struct {
 	// From is the first position at which the log may have a later ID. Unused means that the folder had then taken nothing.
 	From   uint64 `json:"from,omitempty"`
 	Unused bool   `json:"unused,omitempty"`
+	// Seen is a position through which the log holds no transfer of this folder that the store does not know to have left.
+	Seen uint64 `json:"seen,omitempty"`
 	// Unvouched is the last transfer that may have been sent, unless a person deletes the notice.
 	Unvouched api.ID `json:"unvouched,omitzero"`
 	// Converted means that the files then came from release 0.2.0, whose IDs have no tag.
@@ -59,8 +61,13 @@ func (t *tx) noteStart(born time.Time) {
 		l.Unchecked, l.Unused, l.From = cmp.Or(t.highestID(), beforeAll), t.Taken == 0, 0
 	}
 	if l.From == 0 {
-		l.From = t.newestCommit().Position + 1
+		l.From = max(t.newestCommit().Position, l.Seen) + 1
 	}
+}
+
+// keepThrough is for a log whose later positions may now hold anything.
+func (l *lineage) keepThrough(position uint64) {
+	l.From, l.Seen = min(l.From, position+1), min(l.Seen, position)
 }
 
 // unsure refuses to call a reference unknown while the folder may be an old copy.

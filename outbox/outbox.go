@@ -125,6 +125,9 @@ func Open(cfg Config) (*Outbox, error) {
 		go func() { o.running.Wait(); close(ended) }()
 		select {
 		case <-ended:
+			if held := o.store.summary(); held.Waiting+held.Lost > 0 { // so that the next start doubts them less
+				o.sender.checkInBriefly(context.Background())
+			}
 			_ = o.store.do((*tx).raiseFloor) // closing the store says if it has failed
 		case <-o.store.stalled:
 		}

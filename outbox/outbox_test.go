@@ -370,13 +370,13 @@ func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
 	s.commit("kept")
 	s.log.SetDown(true)
 	references := s.putMany(1100)
-	must(t, s.Close())
-	s.open()
 	for _, reference := range references[:3] {
 		_, err := s.Cancel(reference)
 		must(t, err)
 	}
-	if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(time.Hour), Lost: true}); err != nil || pruned != 3 {
+	must(t, s.Close())
+	s.open()
+	if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(time.Second), Lost: true}); err != nil || pruned != 3 {
 		t.Fatalf("pruned %d, %v", pruned, err)
 	}
 	wantRefusal(t, outbox.Forgot)(s.Get(references[0])) // as for any unknown reference, until the log has been asked

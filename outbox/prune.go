@@ -11,7 +11,7 @@ import (
 // Pruning says which references to forget.
 type Pruning struct {
 	// Before spares those that were accepted at this time or later. Since this machine's clock may
-	// have been slow, it also spares those that may have committed since by the log's.
+	// have been slow, it also spares those that may have been accepted or committed since by the log's.
 	Before time.Time
 	// Lost includes those that are Lost or TooOld, and so gives them up.
 	Lost bool
@@ -31,6 +31,9 @@ func (c *pruneCut) hidesCommits() bool { return c.Through != api.ID{} && !c.Only
 // waiting, or whose payload is still kept. Putting a forgotten
 // reference makes a new transfer.
 func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
+	if o.sender.logClock.now().IsZero() && which.Before.Sub(o.cfg.clock()) > clocksDiffer {
+		o.sender.checkInBriefly(ctx) // without the log's time, more is spared
+	}
 	cut, err := o.findCut(ctx, which.Before)
 	if err != nil {
 		return 0, err
@@ -44,8 +47,11 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 			func(b *book) bool { return !later(b.First, cut.Through) && b.rows() > b.Waiting },
 			func(r record) bool { return !later(r.id(), cut.Through) })
 		for _, r := range rows {
-			unsettled := r.State == Lost || r.State == TooOld
-			if after = r.ID; unsettled && which.Lost || !unsettled && r.State != Waiting && r.payloadBytes == 0 && !t.mayBeSince(&r, which.Before) {
+			done := r.State != Waiting && r.payloadBytes == 0
+			if r.State == Lost || r.State == TooOld {
+				done = which.Lost
+			}
+			if after = r.ID; done && !t.mayBeSince(&r, which.Before, o.sender.logClock.now()) {
 				t.replace(r, row{})
 				t.Pruned.OnlyCancelled = t.Pruned.OnlyCancelled && r.State == Cancelled
 				pruned++
@@ -57,18 +63,6 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 		return 0, err
 	}
 	return pruned, ctx.Err()
-}
-
-// clocksDiffer is how far a caller's present may be ahead of this machine's.
-const clocksDiffer = time.Minute
-
-// mayBeSince reports that a row's own date cannot be believed to lie before a time. A commit that
-// the log has not dated has only this machine's word, which a time that it has not reached puts in doubt.
-func (t *tx) mayBeSince(r *row, since time.Time) bool {
-	if r.loggedBy.IsZero() {
-		return r.State == Committed && since.Sub(t.now) > clocksDiffer
-	}
-	return !r.loggedBy.Before(since)
 }
 
 // findCut returns the last transfer that was accepted before a time. It goes by the order of

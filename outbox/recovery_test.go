@@ -121,3 +121,20 @@ func TestAForgottenOrderIsReportedThoughNoAnswerHadCome(t *testing.T) {
 		t.Fatalf("it names %+v", named)
 	}
 }
+
+// Release 0.3.0 sent unordered, so a stop could leave a later transfer in the log and an earlier one waiting.
+func TestWithNoRestoreNoDisorderIsReported(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.awaitCheck()
+	s.log.SetDown(true)
+	s.put("earlier", "later")
+	later, err := s.Get("later")
+	must(t, err)
+	s.log.Replace([]api.Record{{Position: 1, Gateway: fakelog.Key.Gateway, ID: later.ID, Payload: []byte("later")}})
+	s.log.SetDown(false)
+	s.drain()
+	s.wantLog("earlier", "later")
+	if status := s.Status(); status.Committed != 2 || len(status.Problems) > 0 {
+		t.Errorf("the status is %+v", status)
+	}
+}

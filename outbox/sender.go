@@ -23,11 +23,12 @@ const firstAskingAtMost = 2 * time.Second
 // sender moves waiting transfers to the log, in one pass over them after another.
 // A pass lasts until something calls for a fresh look from the oldest.
 type sender struct {
-	cfg     *Config
-	store   *store
-	client  *client.Client
-	gateway *client.Gateway
-	health  health
+	cfg      *Config
+	store    *store
+	client   *client.Client
+	gateway  *client.Gateway
+	health   health
+	logClock logClock
 	// unstored counts the commits that the store still holds as waiting.
 	unstored atomic.Int64
 	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and the next three.
@@ -45,6 +46,8 @@ type sender struct {
 
 	news   chan struct{} // a transfer has been added or has committed
 	rewind chan struct{} // ends the pass
+	// stuckChanged calls for a report, which no write may be there to carry.
+	stuckChanged chan struct{}
 	// revived means that a transfer waits again, which the pass may have gone by.
 	revived atomic.Bool
 	pauses  chan chan struct{}
@@ -55,6 +58,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, writes: fullWindow.writes,
 		news: make(chan struct{}, 1), rewind: make(chan struct{}, 1), pauses: make(chan chan struct{}), stopped: make(chan struct{}),
+		stuckChanged: make(chan struct{}, 1),
 	}
 	var err error
 	if s.client, err = client.New(cluster); err != nil {
@@ -67,16 +71,8 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s.lastAtStart = store.summary().LastID
 	s.firstAsking, s.asked = context.WithTimeout(context.Background(), firstAskingAtMost)
 	s.gateway.ReportOutbox(s.report)
+	s.gateway.NameOutbox(store.source())
 	return s, nil
-}
-
-// report counts every accepted transfer that may be missing from the log, since operators close a month by it.
-func (s *sender) report() (missing int64, oldest time.Duration) {
-	held := s.store.summary()
-	if oldest = held.oldestAge(); !held.stuckAt.IsZero() {
-		oldest = max(oldest, time.Since(held.stuckAt))
-	}
-	return held.Waiting - s.unstored.Load() + held.Lost + held.TooOld, oldest
 }
 
 func (s *sender) run(ctx context.Context) {

@@ -21,12 +21,17 @@ const (
 func (o *Outbox) tend(ctx context.Context) {
 	var scrubbed uint32 // the books below it have had their turn
 	var retried api.ID  // and likewise the payloads that could not be read
+	var stuck int64     // as the log was last told
 	for turn := 0; ctx.Err() == nil; turn++ {
 		pause.For(ctx, tendEvery)
 		o.measureDisk()
 		if turn%listTurns == 0 {
 			if err := o.folder.watched.Check(); err != nil {
 				o.store.stop(err)
+			}
+			if now := o.sender.stuck(o.store.summary()); now != stuck {
+				stuck = now
+				pause.Wake(o.sender.stuckChanged)
 			}
 		}
 		held, revived := o.store.notices.holdsSending(), false

@@ -52,7 +52,7 @@ func FromWrites(tag uint64, writes []api.Write) *WriteRequest {
 
 // SetOutbox gives x a report, or none. It keeps a pointer into the report.
 func (x *Write) SetOutbox(report *api.OutboxReport) {
-	x.OutboxWaiting, x.OutboxOldestMs = nil, report.OldestMS
+	x.OutboxWaiting, x.OutboxOldestMs, x.OutboxSource = nil, report.OldestMS, report.Source
 	if report.Given {
 		x.OutboxWaiting = &report.Waiting
 	}

@@ -288,8 +288,10 @@ type Write struct {
 	OutboxWaiting *uint32 `protobuf:"varint,6,opt,name=outbox_waiting,json=outboxWaiting,proto3,oneof" json:"outbox_waiting,omitempty"`
 	// The age of the gateway's oldest write that has not been acknowledged.
 	OutboxOldestMs uint32 `protobuf:"varint,7,opt,name=outbox_oldest_ms,json=outboxOldestMs,proto3" json:"outbox_oldest_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless it is zero, it tells this outbox from others of its gateway.
+	OutboxSource  uint32 `protobuf:"varint,8,opt,name=outbox_source,json=outboxSource,proto3" json:"outbox_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -367,6 +369,13 @@ func (x *Write) GetOutboxWaiting() uint32 {
 func (x *Write) GetOutboxOldestMs() uint32 {
 	if x != nil {
 		return x.OutboxOldestMs
+	}
+	return 0
+}
+
+func (x *Write) GetOutboxSource() uint32 {
+	if x != nil {
+		return x.OutboxSource
 	}
 	return 0
 }
@@ -1433,7 +1442,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
-	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\xf3\x01\n" +
+	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\x98\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -1442,7 +1451,8 @@ const file_weir_proto_rawDesc = "" +
 	"\vkey_version\x18\x05 \x01(\rR\n" +
 	"keyVersion\x12*\n" +
 	"\x0eoutbox_waiting\x18\x06 \x01(\rH\x00R\routboxWaiting\x88\x01\x01\x12(\n" +
-	"\x10outbox_oldest_ms\x18\a \x01(\rR\x0eoutboxOldestMsB\x11\n" +
+	"\x10outbox_oldest_ms\x18\a \x01(\rR\x0eoutboxOldestMs\x12#\n" +
+	"\routbox_source\x18\b \x01(\rR\foutboxSourceB\x11\n" +
 	"\x0f_outbox_waiting\"^\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +

@@ -34,6 +34,9 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 	if err := v.checkProof(g, request); err != nil {
 		return api.Record{}, err
 	}
+	if report := request.Report(); report.Given {
+		return v.checkIn(ctx, g, request.ID, report)
+	}
 	turn := lookupTurn{g.Number, request.ID}
 	if !v.ownLookups.begin(time.Now(), turn) {
 		return api.Record{}, errLookupsBusy
@@ -47,6 +50,19 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 		found.BackedUp = &limit
 	}
 	return found, err
+}
+
+// checkIn serves api.CheckIn, which reads nothing from the disk.
+func (v *validator) checkIn(ctx context.Context, g *state.Gateway, id api.ID, report api.OutboxReport) (api.Record, error) {
+	now, ok := ask(ctx, v.loop, func(answer func(time.Time)) { answer(v.node.CheckIn(g.Number, report)) })
+	if !ok {
+		return api.Record{}, errStopping
+	}
+	last, _ := v.Applied()
+	if last == 0 {
+		return api.Record{}, api.Errorf(api.NotFound, "the report is taken, and the log is empty")
+	}
+	return api.Record{Position: last, Time: api.Time{Time: now}, Gateway: g.Name, ID: id, Payload: []byte{}, Signature: []byte{}}, nil
 }
 
 func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {

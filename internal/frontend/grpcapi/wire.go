@@ -21,7 +21,7 @@ const (
 	orderSequence, orderOffset = 3, 4
 
 	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion = 1, 2, 3, 4, 5
-	writeOutboxWaiting, writeOutboxOldest                                = 6, 7
+	writeOutboxWaiting, writeOutboxOldest, writeOutboxSource             = 6, 7, 8
 
 	responseTag, responseResults, responseEpoch = 1, 2, 3
 
@@ -110,6 +110,8 @@ func parseWrite(message []byte, w *api.Write) (cause *api.Error) {
 			w.Outbox.Given, w.Outbox.Waiting = true, uint32(f.Varint)
 		case f.IsVarint(writeOutboxOldest):
 			w.Outbox.OldestMS = uint32(f.Varint)
+		case f.IsVarint(writeOutboxSource):
+			w.Outbox.Source = uint32(f.Varint)
 		}
 	}
 	if f.Broken {

@@ -38,3 +38,9 @@ func (n *Node) Outbox(name string) (report api.GatewayOutbox, registered bool) {
 	}
 	return n.outboxes.Gateway(n.options.Now(), g.Number, g.Name), true
 }
+
+// CheckIn takes a report that came with no write, and returns the time of day.
+func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) time.Time {
+	n.outboxes.Take(n.options.Now(), gateway, report)
+	return n.options.TimeOfDay().UTC()
+}

@@ -25,6 +25,8 @@ type Log struct {
 	ProxyLimit atomic.Int64
 	// Searches counts the requests for a later ID.
 	Searches atomic.Int64
+	// CheckedIn is the last report that came with no write.
+	CheckedIn atomic.Pointer[api.OutboxReport]
 
 	mu      sync.Mutex
 	info    api.Info
@@ -160,6 +162,13 @@ func (k link) Info(context.Context) (info api.Info, err error) {
 
 func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.Record, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) (err error) {
+		if report := request.Report(); report.Given {
+			l.CheckedIn.Store(&report)
+			if found = (api.Record{Position: uint64(len(l.Records())), Time: api.Time{Time: time.Now().Add(l.ahead)}}); found.Position > 0 {
+				return nil
+			}
+			return api.Errorf(api.NotFound, "the log is empty")
+		}
 		if request.LaterFrom == 0 {
 			l.lookups++
 			found, err = l.LookupOwn(ctx, &request)
@@ -167,7 +176,8 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 		}
 		l.Searches.Add(1)
 		for _, found = range l.Records() {
-			if found.Position >= request.LaterFrom && found.ID.Version() == 7 && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
+			// A tombstone does not say where in it an ID was.
+			if max(found.Position, l.trimmed) >= request.LaterFrom && found.ID.Version() == 7 && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
 				if found.Position > l.trimmed && !api.AnswersLater(request.ID, found.ID) {
 					continue
 				}
