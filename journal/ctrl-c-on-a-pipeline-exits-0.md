@@ -22,6 +22,8 @@ A run that read a pipe counts as finished only if no signal has come by 0.1 s af
 
 `signal.Stop` waits only for signals that the runtime has already been given, and not for one that is still pending in the kernel. Nothing orders a signal before the end of a pipe, so this remains a wait: a delivery that takes over 0.1 s would still be missed.
 
+`late-interrupt-doubles-a-pipeline` shows that, with a second between the two. No wait is long enough for every case, since a pipe that ends at a line break with no signal is just a finished input, and the command must then exit. It is the case of a writer that died between two lines.
+
 ## Cost
 
 A command that reads a pipe takes up to 0.1 s longer.

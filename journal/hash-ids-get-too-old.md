@@ -22,6 +22,8 @@ Forgetting only IDs dated near their commit would keep every ID of an old outbox
 
 By calculation, a hash that is its gateway's only ID in a tombstone passes for evidence once in 2×10^11 times. A gateway that has had real UUIDv7s forgotten has a limit, and nothing can tell a raw hash under it from one of those. The manual says to set the version bits there. A limit that 0.3.0 made of hashes stays, since those IDs are gone.
 
+`hash-among-dated-ids-is-too-old` shows the mixed case. That hash is, bit for bit, a UUIDv7 that the gateway could have used and the log forgotten. To accept it would let such a write commit twice, and to know better the log would have to forget nothing. The answer is safe: the write has not committed, and `RenewedID` gets it in.
+
 ## Cost
 
 A merge of tombstones, and the forgetting of a sealed run, read their sources twice. A gateway that mixes UUIDv7s with hashes has all of them kept, at 27 bytes each.

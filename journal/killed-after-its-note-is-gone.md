@@ -22,6 +22,8 @@ The window is much narrower, and is not closed. A finished run first dates its n
 
 No call both removes a file and exits. Keeping a finished note for the hour would close the window, but `weir write hello` could then not be run twice, and a finished input is promised to be written anew.
 
+The script of this name still shows it, and no order of steps can change that. The next run sees only the disk, and must write anew after an exit with 0. So the disk must say "finished" at some moment before that exit, and a kill just after that moment leaves the same disk. A second process that waits for the exit status only moves the window: whatever the caller waits for, be it a shell or `ssh`, can be killed after the status has been taken.
+
 ## Cost
 
 A command that is killed after it has printed its result makes its repeat ask.

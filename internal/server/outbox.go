@@ -7,6 +7,9 @@ import (
 )
 
 func (v *validator) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {
+	if err := v.mayRead(); err != nil {
+		return api.GatewayOutbox{}, err
+	}
 	// The gateway may be new, so only current knowledge may call it unknown.
 	if v.node.State.Gateways.ByName(gateway) == nil {
 		if err := v.Await(ctx, 0); err != nil {

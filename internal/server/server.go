@@ -80,6 +80,9 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
 	v := &validator{loop: l, door: door, foundingToken: foundingToken, checks: checks}
+	if err := v.tokens.resume(stampPath(cfg)); err != nil {
+		return err
+	}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
@@ -101,6 +104,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limits.Descriptors, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go v.tokens.keepStamped(ctx, stampPath(cfg))
 	go v.confirmTokens(ctx)
 	ports, err := openClientPorts(cfg, room, v, log, cancel)
 	if err == nil {

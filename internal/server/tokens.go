@@ -4,20 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
-	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
-	"github.com/weirlog/weir/internal/base/pause"
-)
-
-const (
-	// tokenListLife is how long a validator gives out records without proof that
-	// its list of tokens is current. It cannot tell a cluster with no leader, where
-	// readers should go on, from one that has removed a token without it.
-	tokenListLife = 5 * time.Minute
-	confirmEvery  = time.Second
 )
 
 var (
@@ -26,35 +16,10 @@ var (
 	errForked  = hint.Errorf(api.NoLeader, hint.CatchUp, "this validator's log has forked from another's, so it serves no records; see `weir status`")
 	errAlone   = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator is the only voter since a recovery or a restore, so it cannot tell "+
 		"whether it is current; start the others, remove those that are gone, or for a read name a min_position")
+	errClone        = hint.Errorf(api.NoLeader, hint.CatchUp, "another process runs under this validator's name, so this one serves no records; stop one of the two")
 	errOldTokenList = hint.Errorf(api.CatchingUp, hint.CatchUp,
 		"this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another")
 )
-
-// tokenList says how long the validator may rely on the tokens that it knows.
-// The zero value has no limit.
-type tokenList struct{ expires atomic.Pointer[time.Time] }
-
-func (t *tokenList) confirm(at time.Time) {
-	expires := at.Add(tokenListLife)
-	t.expires.Store(&expires)
-}
-
-func (t *tokenList) expired(now time.Time) bool {
-	expires := t.expires.Load()
-	return expires != nil && now.After(*expires)
-}
-
-// confirmTokens renews the list's life with each read barrier, until ctx ends.
-// The first life runs from the start, so that a survivor that restarts with no
-// leader still serves its readers.
-func (v *validator) confirmTokens(ctx context.Context) {
-	v.tokens.confirm(time.Now())
-	for pause.For(ctx, confirmEvery) {
-		if asked := time.Now(); v.barrier(ctx, readWait) {
-			v.tokens.confirm(asked)
-		}
-	}
-}
 
 // awaitRecall holds a read while the start's replay may yet remove its token, which is checked
 // again afterwards. If the replay is stuck, the validator serves what it has, as if it were cut off.
@@ -82,10 +47,17 @@ func (v *validator) mayRead() error {
 		return errRemoved
 	case v.node.Stranded():
 		return errForked
+	case v.links != nil && v.links.Displaced():
+		return errClone
 	case v.tokens.expired(time.Now()):
 		return errOldTokenList
 	}
 	return nil
+}
+
+func (v *validator) MayProfile(ctx context.Context) error {
+	v.awaitRecall(ctx)
+	return v.mayRead()
 }
 
 // mayCommand keeps a validator that is far behind from passing on the command

@@ -23,6 +23,8 @@ func TestAnOldListOfTokensAdmitsNobody(t *testing.T) {
 		"linearizable read": func() error { return v.Await(ctx, 0) },
 		"lookup":            func() error { _, err := v.Lookup(ctx, "shop", api.ID{1}, 1); return err },
 		"open tail":         func() error { _, err := v.Scan(0, 1, api.Filter{}, func(*api.Record) {}); return err },
+		"profiler":          func() error { return v.MayProfile(ctx) },
+		"outbox":            func() error { _, err := v.Outbox(ctx, "shop"); return err },
 		"backup":            func() error { _, err := v.Fetch(ctx, nil); return err },
 		"command": func() error {
 			_, err := v.Admin(ctx, &api.Command{MoveLeader: &api.Named{}}, service.Caller{})
@@ -57,7 +59,6 @@ func TestAReadBarrierRenewsTheListOfTokens(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go v.confirmTokens(ctx)
-	await(t, func() bool { return v.tokens.expires.Load() != nil })
 	v.tokens.confirm(time.Now().Add(-tokenListLife - time.Second))
 	await(t, func() bool { return v.Await(ctx, 0) == nil })
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
-	"github.com/valyala/fasthttp/pprofhandler"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/bearer"
@@ -112,7 +111,7 @@ func New(svc service.Service, o Options) *Server {
 		s.routes[r.path] = r
 	}
 	s.prefixed = []*route{
-		{method: get, path: profilePrefix, handle: infallible(pprofhandler.PprofHandler), role: api.RoleAdmin},
+		{method: get, path: profilePrefix, handle: s.profile, role: api.RoleAdmin},
 	}
 	if o.Page != nil {
 		s.routePage()

@@ -59,6 +59,8 @@ type Service interface {
 
 	// Authorize checks a bearer token against the role that a request needs.
 	Authorize(token string, need api.Role) error
+	// MayProfile refuses where a token that has been removed could still look valid.
+	MayProfile(ctx context.Context) error
 	Admin(ctx context.Context, command *api.Command, caller Caller) (api.CommandResult, error)
 	// Gateways lists up to limit gateways after a cursor, or the named one alone.
 	Gateways(ctx context.Context, name string, after uint32, limit int) (api.GatewayPage, error)

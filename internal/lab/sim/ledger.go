@@ -33,6 +33,10 @@ type write struct {
 	// be known only later.
 	position uint64
 	winner   *content
+	// signedWith is the version of its key, once the ledger has applied it.
+	signedWith uint32
+	// hiddenFrom is the latest retired key that was not told of it, though it had committed.
+	hiddenFrom uint32
 	// receipted is set once an attempt has been told that it was the one to commit.
 	receipted bool
 	// tooOld, once that has been answered, is the last position that it may have.
@@ -249,9 +253,18 @@ func (l *ledger) append(e *raftpb.Entry) {
 		}
 		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload}, "the log")
 		l.checkOrder(l.at[position])
+		l.at[position].signedWith = r.KeyVersion
+		l.checkHidden(l.at[position])
 		l.at[position].winner.proposed = l.proposed[logEnd{mark.Term, mark.Index}]
 	}
 	l.marks = append(l.marks, mark)
+}
+
+// checkHidden holds that a retired key hears of all that it, or an earlier key, has signed.
+func (l *ledger) checkHidden(of *write) {
+	if of.signedWith != 0 && of.signedWith <= of.hiddenFrom {
+		l.w.failf("key %d got retired_key for ID %s, which had committed under key %d", of.hiddenFrom, of.id, of.signedWith)
+	}
 }
 
 func (l *ledger) recordsOf(e *raftpb.Entry) record.Records {

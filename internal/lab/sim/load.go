@@ -228,8 +228,12 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 	case r.Reason == api.TooOld:
 		l.onTooOld(p, a.write, r.Position)
 	case r.Reason == api.RetiredKey:
-		truthful = !a.committedBefore
 		l.onceAt(l.highestApplied, func() {
+			// The key of a trimmed record is not known, so another payload is not told of it.
+			if a.committedBefore && (a.winner == a.content || a.position > l.state.Cluster().GetTrim().GetPosition()) {
+				a.hiddenFrom = max(a.hiddenFrom, a.key.version)
+				l.checkHidden(a.write)
+			}
 			if a.key.version > l.state.Gateways.ByName(a.gateway.name).Retired {
 				w.failf("%s called the key of ID %s retired, and it was not", p, a.id)
 			}

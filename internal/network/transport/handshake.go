@@ -97,6 +97,9 @@ func (p *peer[M]) dial(address string) error {
 	if linked := p.linkedRun(); linked != 0 && run == linked {
 		return nil
 	}
+	if errors.Is(err, errTwin) && p.live() == nil {
+		p.displaced.Store(true)
+	}
 	if err != nil {
 		return err
 	}

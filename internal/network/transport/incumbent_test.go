@@ -19,6 +19,9 @@ func TestATwinCannotTakeALiveLink(t *testing.T) {
 	}
 	a.Send("b", wire.Control, numbered(7, 0))
 	b.expectNumber(7)
+	if !twin.Displaced() || b.Displaced() {
+		t.Fatalf("the twin is displaced: %v, and the original: %v", twin.Displaced(), b.Displaced())
+	}
 }
 
 func TestTheListedAddressWinsItsLinkBack(t *testing.T) {

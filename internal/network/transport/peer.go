@@ -35,6 +35,9 @@ type peer[M proto.Message] struct {
 	// serving is the link between its Up and its Down.
 	serving atomic.Pointer[link[M]]
 
+	// displaced is set from when the peer prefers another process under this validator's name, until there is a link.
+	displaced atomic.Bool
+
 	linked  chan struct{} // signalled when newest changes
 	doubted chan struct{} // signalled when the listed address should be dialled again
 	linkLog *rate.Limiter
@@ -88,6 +91,7 @@ func (p *peer[M]) install(conns [wire.Lanes]*conn) *link[M] {
 		p.newest.close(errReplaced)
 	}
 	p.newest = newLink[M](p.transport.ctx, conns)
+	p.displaced.Store(false)
 	pause.Wake(p.linked)
 	return p.newest
 }

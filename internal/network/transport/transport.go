@@ -145,6 +145,20 @@ func (t *Transport[M]) SetPeers(addresses map[string]string) {
 	}
 }
 
+// Displaced reports whether this process is a clone: it has no link, and a peer has
+// turned it away for another under the same name.
+func (t *Transport[M]) Displaced() (displaced bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, p := range t.peers {
+		if p.serving.Load() != nil {
+			return false
+		}
+		displaced = displaced || p.displaced.Load()
+	}
+	return displaced
+}
+
 // Close ends every link, dropping what is still queued, and reports no Down for
 // them. No event is delivered after it returns.
 func (t *Transport[M]) Close() {

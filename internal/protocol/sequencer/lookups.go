@@ -52,7 +52,9 @@ type lookupJob struct {
 
 type lookupResult struct {
 	match ids.Match
-	err   error
+	// hidden is set if the write's key must not learn of the match. See retired.go.
+	hidden bool
+	err    error
 }
 
 // LookupsFailing is how long lookups have kept failing, with no success among them.
@@ -126,8 +128,10 @@ func (s *Sequencer) dropOverdue(now time.Time) {
 func (s *Sequencer) startJob(now time.Time) {
 	l := &s.lookups
 	writes := make([]*write, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
+	var retired [mostInOneJob]bool
 	for i := range writes {
 		writes[i] = l.queue.pop()
+		retired[i] = s.hasRetiredKey(writes[i])
 	}
 	job := &lookupJob{writes: writes, began: now, results: make([]lookupResult, len(writes))}
 	l.running = append(l.running, job)
@@ -135,7 +139,11 @@ func (s *Sequencer) startJob(now time.Time) {
 		for i, w := range writes {
 			var r record.Record
 			result := &job.results[i]
-			if _, result.err = r.Cut(w.encoded); result.err == nil {
+			switch _, result.err = r.Cut(w.encoded); {
+			case result.err != nil:
+			case retired[i]:
+				*result = s.lookUpRetired(&r)
+			default:
 				result.match, result.err = s.Index.FindSigned(&r)
 			}
 		}
@@ -170,6 +178,9 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 		s.drop(w, wire.Receipt_NOT_CHECKED)
 	case result.match.Position != 0:
 		w.repeats(result.match.Position, result.match.SamePayload)
+		if result.hidden {
+			w.hide()
+		}
 		w.settle()
 		s.settleCopies(w)
 		s.release(w)

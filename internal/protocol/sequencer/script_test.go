@@ -73,7 +73,7 @@ func newScript(t *testing.T) *script {
 	cluster := &state.State{}
 	cluster.Restore(snapshot)
 	c.s = New(c.now, Options{
-		State: cluster, Index: c, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
+		State: cluster, Index: c, KeyVersionAt: c.keyVersionAt, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
 		Distances: oneHost{}, SyncGap: func() (gap, sync time.Duration) { return 0, 0 },
 		Go:        func(_ host.Worker, work, done func()) { c.jobs = append(c.jobs, func() { work(); done() }) },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now.Add(c.clockOffset), !c.clocksDisagree },
@@ -114,6 +114,14 @@ func (c *script) IsNew(key record.Key) bool { return !c.doubtful && c.indexed[ke
 func (c *script) FindSigned(r *record.Record) (ids.Match, error) {
 	found := c.indexed[r.Key]
 	return ids.Match{Position: found.position, SamePayload: found.payload == string(r.Payload)}, c.lookupErr
+}
+
+// keyVersionAt takes a record that is only in the index for a trimmed one.
+func (c *script) keyVersionAt(position uint64) (uint32, error) {
+	if all := slices.Concat(c.log...); position <= uint64(len(all)) {
+		return all[position-1].KeyVersion, nil
+	}
+	return 0, nil
 }
 
 func (c *script) propose(data []byte) (index uint64, ok bool) {

@@ -232,6 +232,9 @@ func (f *Fake) Applied() (last uint64, more <-chan struct{}) {
 	return uint64(len(f.records)), f.more
 }
 
+// MayProfile implements service.Service.
+func (f *Fake) MayProfile(context.Context) error { return nil }
+
 // Authorize implements service.Service.
 func (f *Fake) Authorize(token string, need api.Role) error {
 	switch {

@@ -1,0 +1,34 @@
+package sequencer
+
+import (
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// A key is often retired because it has leaked. Its retries still get the positions of what it
+// or an earlier key signed. Of a later key's record it learns nothing, not even that there is one.
+
+func (s *Sequencer) hasRetiredKey(w *write) bool {
+	g := s.State.Gateways.OnLoop(w.key.Gateway)
+	return g != nil && w.keyVersion <= g.Retired
+}
+
+// hide answers a retry as if its ID were new.
+func (w *write) hide() { w.position, w.verdict = 0, wire.Receipt_RETIRED_KEY }
+
+// lookUpRetired is the lookup of a write under a retired key. It runs on a worker.
+func (s *Sequencer) lookUpRetired(r *record.Record) (result lookupResult) {
+	if result.match, result.err = s.Index.FindSigned(r); result.err != nil || result.match.Position == 0 {
+		return result
+	}
+	signedWith, err := s.KeyVersionAt(result.match.Position)
+	switch {
+	case err != nil:
+		result.err = err
+	case signedWith == 0: // The record is trimmed, so only the same payload can be a retry of this key's own.
+		result.hidden = !result.match.SamePayload
+	default:
+		result.hidden = signedWith > r.KeyVersion
+	}
+	return result
+}

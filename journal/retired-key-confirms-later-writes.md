@@ -1,0 +1,31 @@
+# A retired key could find later writes, and test guesses at their payloads
+
+Found twice by black-box tests by models that had not written the code. The second find was `revoked-key-still-probes-records`.
+
+## How it showed
+
+After a rotation, the old key sent writes under the ID of one that the new key had signed. It got `conflict` and the position for a wrong payload, and `committed` for the right one.
+
+## Cause
+
+The leader judged a key only for new IDs, so that a retry would always get its position.
+
+## Fix
+
+For a retired key, the leader now reads which key signed the record (`sequencer/retired.go`). If it is a later one, the answer is `retired_key`, as for an unused ID. What that key or an earlier one signed still gets its position.
+
+So `retired_key` no longer shows that the ID had not committed under a newer key. It never ruled out that it would, and the clients keep such an entry in doubt.
+
+## Test
+
+`TestARetiredKeyLearnsNothingOfALaterKeysRecords` and `TestARetiredKeyGetsATrimmedPositionOnlyForTheSamePayload`, which fail without the fix. The simulation checks that no key is denied a record of its own. Both scripts now pass.
+
+## What is left, and why
+
+The ID index keeps no key for a trimmed record, and the state does not say at which position a key was retired. A wrong guess at such a record gets `retired_key`, but the right one is just what the key's own late retry looks like, and gets the position. `retired-key-confirms-a-trimmed-write` shows that. Either datum would need a new level, and would not help for what is already stored.
+
+The time that an answer takes was not made the same for a hidden ID and an unused one.
+
+## Cost
+
+A retry under a retired key reads its record, on the workers that look IDs up.

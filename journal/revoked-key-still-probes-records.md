@@ -1,0 +1,5 @@
+# A revoked key could test guesses at a later write's payload
+
+Found by a black-box test by a model that had not written the code. With 300 retries it learnt the amount of a transfer whose ID it knew.
+
+The cause, fix and tests are those of [retired-key-confirms-later-writes](retired-key-confirms-later-writes.md).
