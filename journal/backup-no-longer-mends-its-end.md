@@ -1,21 +1,31 @@
-# A backup does not mend the loss of files whose range is unknown
+# A backup did not mend the loss of files whose range was unknown
 
 It was found by a black-box test by a model that had not written the code.
 
 ## How it showed
 
-`weir backup --repair` exits with 1 for good if a backup has lost two files in a row, or if one that 0.3.0 ran last has lost its newest file. 0.3.0 mended both. **This is open.** Nothing is lost, but the operator must start a new folder.
+`weir backup --repair` exited with 1 for good if a backup had lost two files in a row, or if one that 0.3.0 ran last had lost its newest file. 0.3.0 mended both.
 
 ## Cause
 
-Since 6bc9b6b a mend writes a file only with the range that it had, and here nothing says what that was. An old label does not name the newest file, so any number of files may have followed the last that is left.
+Since 6bc9b6b a mend writes a file only with the range that it had, and here nothing said what that was.
 
-## What was tried
+## Fix
 
-No mend was written. Any guess at the borders gives an old name to another range, and the next upload then spoils the archive (`mend-spoils-the-archive`), which is worse. So 6bc9b6b stays. The refusal no longer blames an intact file, and the manual names both limits.
+The label lists the last entry of each file that the cluster could still replace, so any run of lost files is written again with its old borders.
 
-Left to try: take the borders from the copy in the bucket, or let the operator say that the folder has never been uploaded.
+An old label names no newest file. But every other file was closed for being full, so if the missing entries come to less than a file, they were in one.
 
 ## Test
 
-`test/known/bugs/backup-no-longer-mends-its-end.py` shows the bug.
+`TestAnyRunOfLostFilesIsMendedWithTheOldRanges` and `TestABackupOfAnEarlierReleaseMendsItsNewestFile`, which failed before the fix.
+
+## What was tried
+
+A guess at the borders gives an old name to another range, and the next upload then spoils the archive (`mend-spoils-the-archive`). Giving each lost file the whole gap would be safe, but takes the square of the space.
+
+## Cost
+
+About ten bytes of label for each file.
+
+A backup that loses two files in a row before this release has run on it is still refused, since their border is recorded nowhere (`test/known/bugs/old-backup-cannot-mend-two-files.py`). If the two newest are lost and together hold less than one file, as after a move, they are taken for one. That file then holds all that both did, and a bucket that has both fails `weir verify` until the backup has begun its next file.

@@ -22,7 +22,7 @@ The plan refuses if it would cut IDs and the folder's state is trimmed past the 
 
 The first form of the test lost the log before a checkpoint held the trim. The folder then has no trace of it, so the trim is lost with the entries around it, and the recovery goes on. Refusing every cut of sealed IDs would cover that, but would bring back `drop-from-damage-refused`.
 
-Still left: a start clears the folder's suspicion, so after the loss of the newest file and one start, a recovery does not demand `--drop-from-damage`. It does say where the log ends.
+That form, and a start that hid the loss of files, were [mended later](recover-undoes-a-fresh-trim.md).
 
 ## Cost
 

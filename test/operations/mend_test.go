@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -207,4 +208,80 @@ func (s *site) spoilStateFrame(path string, position uint64) {
 		return err
 	})
 	s.must(flipBit(filepath.Join(path, entry.File), entry.Offset+entry.Bytes))
+}
+
+// checkSameRanges fails unless each closed file of a backup stands for the entries that it did in an earlier copy.
+func (s *site) checkSameRanges(earlier, mended *memdisk.Disk) {
+	s.t.Helper()
+	ends := func(d *memdisk.Disk) (ends []uint64) {
+		f, err := folder.Inspect(d)
+		s.must(err)
+		segments := f.Log.Segments()
+		for _, segment := range segments[:len(segments)-1] {
+			ends = append(ends, segment.Last.Index)
+		}
+		s.must(f.Close())
+		return ends
+	}
+	if was, now := ends(earlier), ends(mended); len(now) < len(was) || !slices.Equal(was, now[:len(was)]) {
+		s.t.Fatalf("the files ended at the entries %v, and now end at %v", was, now)
+	}
+	if verdict, err := folder.Verify(s.t.Context(), mended, new(folder.Progress)); err != nil || verdict.ProblemCount > 0 || verdict.Signatures != s.last() {
+		s.t.Fatalf("the mended backup gave %+v, %v", verdict, err)
+	}
+}
+
+func TestAnyRunOfLostFilesIsMendedWithTheOldRanges(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	for _, count := range []int{140, 260, 140, 60} {
+		s.write(count)
+		s.backUp(dir)
+	}
+	whole, files := s.onDiskInMemory(dir), s.files(dir, "log-segment-*")
+	for first := 1; first < len(files); first++ {
+		for end := first + 2; end <= len(files); end++ {
+			d := whole.Clone()
+			for _, path := range files[first:end] {
+				s.must(d.Remove(filepath.Base(path)))
+			}
+			if _, err := s.inMemory(d, backup.Options{}); err != nil {
+				t.Fatalf("without the files %d to %d of %d: %v", first+1, end, len(files), err)
+			}
+			s.checkSameRanges(whole, d)
+		}
+	}
+}
+
+// labelAsEarlierRelease takes from a backup's label what release 0.3.0 did not write.
+func (s *site) labelAsEarlierRelease(dir disk.FS) {
+	s.t.Helper()
+	f, err := folder.Inspect(dir)
+	s.must(err)
+	f.Label.IDsBefore, f.Label.NewestFile, f.Label.FileEnds = 0, 0, nil
+	s.must(errors.Join(f.Close(), f.Label.Write(dir)))
+}
+
+func TestABackupOfAnEarlierReleaseMendsItsNewestFile(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.backUpInParts(dir, 3)
+	s.write(batchWrites)
+	s.backUp(dir)
+	whole, files := s.onDiskInMemory(dir), s.files(dir, "log-segment-*")
+	s.labelAsEarlierRelease(whole)
+	mend := func(lost int) (*memdisk.Disk, error) {
+		d := whole.Clone()
+		for _, path := range files[len(files)-lost:] {
+			s.must(d.Remove(filepath.Base(path)))
+		}
+		_, err := backup.Run(t.Context(), d, s.config(), backup.Options{Path: "memory", SegmentBytes: 32 << 10}, new(folder.Progress))
+		return d, err
+	}
+	d, err := mend(1)
+	s.must(err)
+	s.checkSameRanges(whole, d)
+	if _, err := mend(2); !errors.Is(err, logstore.ErrUnknownRange) {
+		t.Fatalf("nothing says where the first of two lost files ended, and the mend gave %v", err)
+	}
 }

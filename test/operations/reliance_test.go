@@ -108,6 +108,10 @@ func TestABackupThatFindsALossTakesBackItsReport(t *testing.T) {
 	} {
 		dir := s.copyOf(whole)
 		s.backUp(dir, "--rely")
+		opened, err := disk.OpenDir(dir)
+		s.must(err)
+		s.labelAsEarlierRelease(opened)
+		s.must(opened.Close())
 		other := s.copyOf(dir)
 		for _, pattern := range patterns {
 			for _, path := range append(s.files(dir, pattern), s.files(other, pattern)...) {
@@ -175,6 +179,23 @@ func TestRetentionWaitsForAFirstBackupFromItsStart(t *testing.T) {
 	})}, backup.Options{})
 	s.must(err)
 	s.checkBackedUp(200)
+}
+
+func TestACopyThatIsBrokenInTwoPlacesIsAnotherBackup(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.backUpInParts(dir, 4)
+	s.must(os.Rename(dir, dir+"-unmounted"))
+	for _, keptOfNewest := range []int64{4500, 0} {
+		s.must(os.CopyFS(dir, os.DirFS(dir+"-unmounted")))
+		files := s.files(dir, "log-segment-*")
+		s.must(os.Remove(files[1]))
+		s.must(os.Truncate(files[len(files)-1], keptOfNewest))
+		if s.backUp(dir).Relied {
+			t.Fatalf("retention follows a copy with %d bytes of its newest file", keptOfNewest)
+		}
+		s.must(os.RemoveAll(dir))
+	}
 }
 
 func TestACopyThatIsMendedIsAnotherBackup(t *testing.T) {

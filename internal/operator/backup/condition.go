@@ -42,9 +42,10 @@ func examine(dir disk.FS) (condition, error) {
 	if err != nil {
 		return condition{}, err
 	}
-	found := condition{label: f.Label, base: f.Log.Base(), last: f.Log.Last(), reached: f.Snapshot.Checkpoint.GetIndex(), broken: f.NeedsMending(), copied: f.Copied()}
+	found := condition{label: f.Label, base: f.Log.Base(), last: f.Log.Last(), reached: f.Snapshot.Checkpoint.GetIndex(), broken: f.NeedsMending()}
+	found.copied, err = f.Copied()
 	lostStart := f.LostStart()
-	if err := f.Close(); err != nil {
+	if err := errors.Join(err, f.Close()); err != nil {
 		return found, err
 	}
 	if f.Label.Kind != folder.Backup {
@@ -63,7 +64,7 @@ func (r *run) mend(ctx context.Context, found condition, end *wire.Mark) (condit
 	}
 	err := r.checkJoin(ctx, found.base, found.last, end)
 	if err == nil {
-		err = folder.MendFiles(ctx, r.dir, r.cluster, r.Simulated, r.progress)
+		err = folder.MendFiles(ctx, r.dir, r.cluster, r.SegmentBytes, r.Simulated, r.progress)
 	}
 	if errors.Is(err, folder.ErrGone) || errors.Is(err, logstore.ErrUnknownRange) {
 		return found, fmt.Errorf("%w, and %w. %s", found.broken, err, startAnew)

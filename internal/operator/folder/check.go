@@ -167,10 +167,13 @@ func (f *Folder) NeedsMending() error {
 	return fmt.Errorf("the backup's log once reached file %d, but now ends with file %d", f.Label.NewestFile, f.Log.NewestFile())
 }
 
-// Copied reports that the folder's files were copied from another. A log that breaks off
-// well before its newest file does not tell, since older files may date from an earlier move.
-func (f *Folder) Copied() bool {
-	return f.found.OnlyMoved || f.found.Moved && f.Log.NewestFile()+1 >= f.Label.NewestFile
+// Copied reports that the folder's files were copied from another, or that a broken backup has nothing left to show otherwise.
+func (f *Folder) Copied() (bool, error) {
+	if f.NeedsMending() == nil || f.Label.Finished.IsZero() {
+		return f.found.OnlyMoved, nil
+	}
+	here, err := logstore.BornHere(f.dir)
+	return !here, err
 }
 
 // Damaged reports whether any read since the folder was opened has met damage that is not mended.

@@ -143,10 +143,22 @@ func (f *Folder) Finish(now time.Time, prune bool) (err error) {
 	}
 	f.Label.Finished, f.Label.First = now.UTC().Truncate(time.Second), start.Position+1
 	f.Label.IDsBefore, f.Label.NewestFile = f.index.Sealed()+1, f.Log.NewestFile()
+	f.Label.FileEnds = f.mendableEnds()
 	if err := f.Label.Write(f.dir); err != nil || !prune {
 		return err
 	}
 	return f.Log.Prune(start.Index)
+}
+
+// mendableEnds lists the last entry of each closed file that holds any after the cluster's trim point.
+func (f *Folder) mendableEnds() (ends []uint64) {
+	segments := f.Log.Segments()
+	for _, segment := range segments[:len(segments)-1] {
+		if segment.Last.Index >= f.cluster().Trim.GetIndex() {
+			ends = append(ends, segment.Last.Index)
+		}
+	}
+	return ends
 }
 
 // reporter returns a visitor for walk that only reports how far it has come.

@@ -43,6 +43,8 @@ type Label struct {
 	IDsBefore uint64 `json:"ids_before,omitempty"`
 	// NewestFile is the number of the last file of the log that a backup's last finished run left.
 	NewestFile uint64 `json:"newest_file,omitempty"`
+	// FileEnds is the last entry of each file before that one, back to the first that the cluster could still replace.
+	FileEnds []uint64 `json:"file_ends,omitempty"`
 	// Committed is how far the log was known to be committed when its forced recovery
 	// began. The recovery then commits all of it, so a second attempt could not tell.
 	Committed uint64 `json:"committed,omitempty"`

@@ -49,6 +49,14 @@ type RecoveryOptions struct {
 	DropFromDamage bool
 }
 
+// unlessDropped passes over a loss that the operator has accepted.
+func (o RecoveryOptions) unlessDropped(err error) error {
+	if o.DropFromDamage && errors.Is(err, errCutOff) {
+		return nil
+	}
+	return err
+}
+
 // Recovery is a forced recovery, worked out and not yet begun.
 type Recovery struct {
 	// Before is the folder as it is.
@@ -101,7 +109,8 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return nil, err
 	}
 	r.closeFile = suspect
-	if err := f.checkNothingCutOff(); err != nil && (!o.DropFromDamage || !errors.Is(err, errCutOff)) {
+	cutOff := f.checkNothingCutOff()
+	if err := o.unlessDropped(cutOff); err != nil {
 		return nil, err
 	}
 	if err := f.findDamagedIDs(progress); err != nil {
@@ -117,7 +126,12 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 			return nil, fmt.Errorf("%s is damaged; use another validator's folder or a backup, "+
 				"or give --drop-from-damage to lose it and all that follows", f.describeEntry(damage.Index))
 		}
+		cutOff = errCutOff
 		r.End, err = f.Log.MarkAt(damage.Index - 1)
+	}
+	if err == nil && cutOff == nil {
+		cutOff = f.checkKeptItsPlace(current.Checkpoint.Cluster.Roster)
+		err = o.unlessDropped(cutOff)
 	}
 	if err != nil {
 		return nil, err
@@ -134,10 +148,10 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return nil, fmt.Errorf("the log ends at position %d, but its IDs cannot be parted from later ones; "+
 			"use another validator's folder, or a backup", r.End.Position)
 	}
-	// Gateways would send those writes again, and no reader can go back to undo them.
-	if trim := current.Checkpoint.Cluster.Trim.GetPosition(); r.staleIDs && trim > r.End.Position {
-		return nil, fmt.Errorf("the log ends at position %d, but it was trimmed through %d, and trimmed writes must not commit again; "+
-			"use another validator's folder, or a backup", r.End.Position, trim)
+	if r.staleIDs || cutOff != nil {
+		if err := f.checkNoTrimCutOff(ctx, current, r.End); err != nil {
+			return nil, err
+		}
 	}
 	if f.index.Forgotten() > 0 {
 		if err := r.checkLimits(f, current.Checkpoint.Cluster); err != nil {
@@ -148,22 +162,6 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		return r, err
 	}
 	return r, f.keepHorizon(r.Cluster, r.snapshot.Checkpoint.DateUnixMilli)
-}
-
-var errCutOff = errors.New("use another validator's folder or a backup, or give --drop-from-damage to lose all that follows")
-
-// checkNothingCutOff fails with errCutOff if the log ends at damage, and not where its validator stopped.
-func (f *Folder) checkNothingCutOff() error {
-	last := f.Log.Last()
-	if lost := f.Lost(); lost != nil {
-		return fmt.Errorf("%w. It can be read through position %d; %w", lost, last.Position, errCutOff)
-	}
-	held, err := logstore.AsideHolds(f.dir, last.Index+1)
-	if held {
-		return fmt.Errorf("the log ends at position %d, but its validator found damage there, and set later entries aside in log-aside-* files; %w",
-			last.Position, errCutOff)
-	}
-	return err
 }
 
 // keepHorizon gives the new epoch a horizon over all that the folder has forgotten, as by a peer's word of

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -162,7 +163,7 @@ func claim(dir disk.FS, label Label) (Label, error) {
 	switch err := f.Close(); {
 	case err != nil:
 		return label, err
-	case f.Label == label:
+	case reflect.DeepEqual(f.Label, label):
 	case f.Label.Kind == Restoring:
 		return label, errors.New("the data folder holds an unfinished restore of another backup; empty it first")
 	case !blank:

@@ -7,6 +7,16 @@ import (
 	"slices"
 )
 
+// LastSealedFrom is the first position of the last primary run, or zero. Unless it was sealed ahead, a trim has reached it.
+func (x *Index) LastSealedFrom() uint64 {
+	for _, p := range slices.Backward(x.view.Load().tiling) {
+		if p.run.kind.primary() {
+			return p.first
+		}
+	}
+	return 0
+}
+
 // Cut durably drops all that the files hold past a position, which no tombstone may pass.
 // It can be repeated after a crash. The Index is then good only for Close.
 func (x *Index) Cut(last uint64) error {

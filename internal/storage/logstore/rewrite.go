@@ -22,6 +22,15 @@ type Reach struct {
 	// File is the number of its newest file, or zero if that is not known.
 	File  uint64
 	Entry uint64
+	// Ends is the last entry of each of the files just before File.
+	Ends []uint64
+}
+
+func (r Reach) endOf(file uint64) (index uint64, known bool) {
+	if file >= r.File || r.File-file > uint64(len(r.Ends)) {
+		return 0, false
+	}
+	return r.Ends[uint64(len(r.Ends))-(r.File-file)], true
 }
 
 // A Break is the file at which an archive's chain ends too early.
@@ -30,9 +39,12 @@ type Break struct {
 
 	after    record.Mark
 	restarts bool
-	// through is where the next file starts. Of the newest file, only its Index is known.
+	// through is where the next file starts. Unless exact, only its Index is known.
 	through record.Mark
+	exact   bool
 	newest  bool
+	// unnumbered is set if nothing says how many files were lost from this one on.
+	unnumbered bool
 }
 
 // NewestFile is the number of the file that takes appends.
@@ -65,10 +77,17 @@ func (s *survey) firstBreak(reach Reach) (*Break, error) {
 	if s.found.Cause == "" && tail == newest && s.tail.last.Index >= reach.Entry {
 		return nil, nil
 	}
+	last, err := s.readCandidate(present[len(present)-1], false)
+	if err != nil {
+		return nil, err
+	}
+	unnumbered := reach.File == 0 && last.hasFooter && last.last.Index < reach.Entry
+	if unnumbered {
+		newest++
+	}
 	var around [3]candidate // the tail, and the two files after it
 	for i := range around {
 		if sequence := tail + uint64(i); slices.Contains(present, sequence) {
-			var err error
 			if around[i], err = s.readCandidate(sequence, false); err != nil {
 				return nil, err
 			}
@@ -80,8 +99,12 @@ func (s *survey) firstBreak(reach Reach) (*Break, error) {
 		b.File, start, startKnown, file, next = tail+1, end, true, around[1], around[2]
 	}
 	b.after, b.restarts, b.newest = start, b.File == 1 || file.segment != nil && file.restarts, b.File == newest
-	end, endKnown := file.end(next)
-	if b.through = end; b.newest {
+	b.through, b.exact = file.end(next)
+	endKnown := b.exact
+	if !b.exact {
+		b.through.Index, endKnown = reach.endOf(b.File)
+	}
+	if b.unnumbered = unnumbered && b.newest; b.newest {
 		// If a closed file is the last that is left, any number may have followed.
 		b.through, endKnown = record.Mark{Index: max(reach.Entry, start.Index)}, !file.hasFooter || file.last.Index >= reach.Entry
 	}
@@ -144,11 +167,15 @@ func (b *Break) fill(l *Log, entries func(from uint64) ([]*raftpb.Entry, error))
 		if err := l.append(next[:min(uint64(len(next)), b.through.Index-last.Index)], State{}); err != nil {
 			return err
 		}
+		// Every file but the newest was closed for being full, so less than that was one file.
+		if b.unnumbered && l.writer.end >= l.options.SegmentBytes {
+			return fmt.Errorf("%s was followed by other files, and cannot be made again: %w", segmentName(b.File), ErrUnknownRange)
+		}
 	}
 	if b.newest {
 		return nil
 	}
-	if last := l.Last(); last != b.through {
+	if last := l.Last(); last.Index != b.through.Index || b.exact && last != b.through {
 		return fmt.Errorf("%s ended at %+v, but the entries that were fetched for it end at %+v", segmentName(b.File), b.through, last)
 	}
 	return l.writeFooter()
