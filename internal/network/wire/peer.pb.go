@@ -36,6 +36,7 @@ const (
 	Receipt_LOOKUPS_BUSY Receipt_Verdict = 6 // the ID needs a lookup, and too many are waiting
 	Receipt_OUT_OF_ORDER Receipt_Verdict = 7 // a write before it in its sequence has not gone through
 	Receipt_TOO_OLD      Receipt_Verdict = 8 // the position is the last that it may have
+	Receipt_NO_ROOM      Receipt_Verdict = 9 // the disks' queue is too long. Release 0.3.0 answers that the outcome is unknown
 )
 
 // Enum value maps for Receipt_Verdict.
@@ -50,6 +51,7 @@ var (
 		6: "LOOKUPS_BUSY",
 		7: "OUT_OF_ORDER",
 		8: "TOO_OLD",
+		9: "NO_ROOM",
 	}
 	Receipt_Verdict_value = map[string]int32{
 		"COMMITTED":    0,
@@ -61,6 +63,7 @@ var (
 		"LOOKUPS_BUSY": 6,
 		"OUT_OF_ORDER": 7,
 		"TOO_OLD":      8,
+		"NO_ROOM":      9,
 	}
 )
 
@@ -894,6 +897,7 @@ type Forward struct {
 	WantedByRank    []uint32               `protobuf:"varint,10,rep,packed,name=wanted_by_rank,json=wantedByRank,proto3" json:"wanted_by_rank,omitempty"` // wanted_bytes, by how much their gateways have written lately
 	CoreWaitMicros  int64                  `protobuf:"varint,11,opt,name=core_wait_micros,json=coreWaitMicros,proto3" json:"core_wait_micros,omitempty"`  // how long requests are waiting for a core
 	RefusedRequests uint32                 `protobuf:"varint,12,opt,name=refused_requests,json=refusedRequests,proto3" json:"refused_requests,omitempty"` // those of which nothing was accepted, for any reason, since the last report
+	WantedBelow     []uint32               `protobuf:"varint,13,rep,packed,name=wanted_below,json=wantedBelow,proto3" json:"wanted_below,omitempty"`      // the part of the first of wanted_by_rank that is at rank -1, -2 and so on
 	Chains          []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                                           // in the order of the records; only at level 2
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1011,6 +1015,13 @@ func (x *Forward) GetRefusedRequests() uint32 {
 		return x.RefusedRequests
 	}
 	return 0
+}
+
+func (x *Forward) GetWantedBelow() []uint32 {
+	if x != nil {
+		return x.WantedBelow
+	}
+	return nil
 }
 
 func (x *Forward) GetChains() []*Chain {
@@ -1165,6 +1176,8 @@ type Grant struct {
 	FairRate      float64 `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	WriteBytes    float32 `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
 	Lull          bool    `protobuf:"varint,25,opt,name=lull,proto3" json:"lull,omitempty"`
+	Weight        float32 `protobuf:"fixed32,26,opt,name=weight,proto3" json:"weight,omitempty"` // zero stands for 1
+	Packed        float32 `protobuf:"fixed32,27,opt,name=packed,proto3" json:"packed,omitempty"` // the same
 	// For the status page.
 	CommitRate        float32 `protobuf:"fixed32,12,opt,name=commit_rate,json=commitRate,proto3" json:"commit_rate,omitempty"`
 	CommitDelayMicros int64   `protobuf:"varint,13,opt,name=commit_delay_micros,json=commitDelayMicros,proto3" json:"commit_delay_micros,omitempty"`
@@ -1328,6 +1341,20 @@ func (x *Grant) GetLull() bool {
 		return x.Lull
 	}
 	return false
+}
+
+func (x *Grant) GetWeight() float32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Grant) GetPacked() float32 {
+	if x != nil {
+		return x.Packed
+	}
+	return 0
 }
 
 func (x *Grant) GetCommitRate() float32 {
@@ -1992,7 +2019,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xcb\x03\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\xee\x03\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -2007,7 +2034,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ewanted_by_rank\x18\n" +
 	" \x03(\rR\fwantedByRank\x12(\n" +
 	"\x10core_wait_micros\x18\v \x01(\x03R\x0ecoreWaitMicros\x12)\n" +
-	"\x10refused_requests\x18\f \x01(\rR\x0frefusedRequests\x12(\n" +
+	"\x10refused_requests\x18\f \x01(\rR\x0frefusedRequests\x12!\n" +
+	"\fwanted_below\x18\r \x03(\rR\vwantedBelow\x12(\n" +
 	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\"a\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x14\n" +
@@ -2016,7 +2044,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xf4\x05\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xa4\x06\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -2039,17 +2067,19 @@ const file_peer_proto_rawDesc = "" +
 	"\tfair_rate\x18\t \x01(\x01R\bfairRate\x12\x1f\n" +
 	"\vwrite_bytes\x18\x10 \x01(\x02R\n" +
 	"writeBytes\x12\x12\n" +
-	"\x04lull\x18\x19 \x01(\bR\x04lull\x12\x1f\n" +
+	"\x04lull\x18\x19 \x01(\bR\x04lull\x12\x16\n" +
+	"\x06weight\x18\x1a \x01(\x02R\x06weight\x12\x16\n" +
+	"\x06packed\x18\x1b \x01(\x02R\x06packed\x12\x1f\n" +
 	"\vcommit_rate\x18\f \x01(\x02R\n" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
-	"\x05slack\x18\x0f \x01(\bR\x05slackJ\x04\b\x14\x10\x15\"\xa4\x02\n" +
+	"\x05slack\x18\x0f \x01(\bR\x05slackJ\x04\b\x14\x10\x15\"\xb1\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
 	"\averdict\x18\x03 \x01(\x0e2\x1a.weir.wire.Receipt.VerdictR\averdict\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\x9a\x01\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xa7\x01\n" +
 	"\aVerdict\x12\r\n" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tDUPLICATE\x10\x01\x12\f\n" +
@@ -2059,7 +2089,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vNOT_CHECKED\x10\x05\x12\x10\n" +
 	"\fLOOKUPS_BUSY\x10\x06\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\a\x12\v\n" +
-	"\aTOO_OLD\x10\b\"M\n" +
+	"\aTOO_OLD\x10\b\x12\v\n" +
+	"\aNO_ROOM\x10\t\"M\n" +
 	"\n" +
 	"ThinAppend\x12'\n" +
 	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
