@@ -94,7 +94,10 @@ func (r *Reader) authorize() error { return r.svc.Authorize(r.request.Token, api
 
 func (r *Reader) seek(ctx context.Context) (err error) {
 	r.Last, _ = r.svc.Applied()
-	if r.budget.History.Run(ctx, r.Last, func() { r.Next, err = r.svc.Seek(r.request.From, r.request.Filter) }) != nil {
+	if r.budget.History.Run(ctx, r.Last, func() uint64 {
+		r.Next, err = r.svc.Seek(r.request.From, r.request.Filter)
+		return 0
+	}) != nil {
 		return ErrStopping
 	}
 	return err
@@ -146,7 +149,10 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 		lane = r.budget.Search
 	}
 	length, from := len(*dst), r.Next
-	if lane.Run(ctx, r.Last, func() { n, err = r.scan(dst, end, min(limit, r.step)) }) != nil {
+	if lane.Run(ctx, r.Last, func() uint64 {
+		n, err = r.scan(dst, end, min(limit, r.step))
+		return max(r.Next, from) - from
+	}) != nil {
 		return 0, ErrStopping
 	}
 	if refusal := r.authorize(); refusal != nil {

@@ -10,12 +10,15 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/sockets"
 	"github.com/weirlog/weir/internal/frontend/submit"
 )
 
 // maxPlainBody is the largest write that the rounds take. With its header, it fits in maxHeaderBytes.
 const maxPlainBody = 4 << 10
+
+var errAbandoned = hint.Errorf(api.OverCapacity, hint.Moment, "this validator's cores are too busy, and the client has closed its side of the connection")
 
 // isPlainWrite reports whether a request is of the one kind that the rounds serve.
 func isPlainWrite(h *fasthttp.RequestHeader) bool {
@@ -112,7 +115,12 @@ func (d *desk) take(c *client, text []byte) bool {
 	}
 	d.decoded = d.decoded[:len(d.decoded)+decodedBytes(len(body))]
 	c.batch, c.proxy = batch, proxyOf(h)
-	d.group.Add(batch, &s.Metrics.Acks, c.onResult)
+	if c.abandoned {
+		batch.Results[0] = submit.Failure(errAbandoned)
+		c.onResult()
+	} else {
+		d.group.Add(batch, &s.Metrics.Acks, c.onResult)
+	}
 	return true
 }
 

@@ -19,23 +19,22 @@ type queue []*client
 //
 // Once the oldest is stale, the newest go first. Otherwise every answer would come just too
 // late, and cost a new connection, and that work would keep the queue long for good.
-// A stale request whose client has hung up is not read, but passed to drop.
-func (q *queue) take(taken []*client, n int, now time.Time, drop func(*client)) []*client {
+// A stale request whose client has hung up is marked as abandoned, and is taken beyond the n.
+func (q *queue) take(taken []*client, n int, now time.Time) []*client {
 	all, oldest := *q, n
 	stale := func(c *client) bool { return now.Sub(c.since) > staleAfter }
 	if stale(all[0]) {
 		oldest = n / oldestParts
 	}
-	from := 0
-	for ; from < len(all) && len(taken) < oldest; from++ {
-		if c := all[from]; stale(c) && c.socket.HungUp() {
-			drop(c)
-		} else {
-			taken = append(taken, c)
+	from, awaited := 0, 0
+	for ; from < len(all) && awaited < oldest; from++ {
+		c := all[from]
+		if c.abandoned = stale(c) && c.socket.HungUp(); !c.abandoned {
+			awaited++
 		}
 	}
-	to := max(len(all)-(n-len(taken)), from)
-	taken = append(taken, all[to:]...)
+	to := max(len(all)-(n-awaited), from)
+	taken = append(append(taken, all[:from]...), all[to:]...)
 	clear(all[to:])
 	*q = slices.Delete(all[:to], 0, from)
 	return taken

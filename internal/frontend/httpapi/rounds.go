@@ -64,6 +64,9 @@ type seat struct {
 	since time.Time
 	// begun is when the first bytes came of a TLS record that has yet to end, or zero.
 	begun time.Time
+	// abandoned is set if its client has probably given up. It may only have shut down its
+	// sending side, so it is owed an answer, and gets the cheapest.
+	abandoned bool
 	pending
 }
 
@@ -190,7 +193,7 @@ func (r *rounds) seat(added []*client, now time.Time) {
 }
 
 func (r *rounds) enqueue(c *client, now time.Time) {
-	c.stage, c.since = queued, now
+	c.stage, c.since, c.abandoned = queued, now, false
 	r.queue = append(r.queue, c)
 }
 
@@ -229,7 +232,7 @@ func (r *rounds) read(now time.Time) {
 	if r.server.Cores != nil {
 		r.server.Cores.Behind(now.Sub(r.queue[0].since))
 	}
-	r.taken = r.queue.take(r.taken[:0], groupSize*r.coresFor(len(r.queue)), now, r.end)
+	r.taken = r.queue.take(r.taken[:0], groupSize*r.coresFor(len(r.queue)), now)
 	r.share(r.taken, (*desk).submit)
 	r.settle(r.taken, now)
 	clear(r.taken)

@@ -35,16 +35,18 @@ type Budget struct {
 	maxSurplus int
 }
 
-// historyShare gives competing replays a sixteenth of the cores while writes come
-// in. Their sockets and garbage cost about as much again outside the lane.
+// historyShare gives competing replays a sixteenth of the cores while writes come in, if they
+// gain on the log with that. Their sockets and garbage cost about as much again outside the lane.
 const historyShare = 16
 
 // briskSearch is some ten times what a search's turn takes from the page cache.
 const briskSearch = 2 * time.Millisecond
 
 // New returns a Budget for limits whose defaults have been filled in.
-func New(l config.Limits) *Budget {
-	cores := threads.Most()
+func New(l config.Limits) *Budget { return NewFor(threads.Most(), l) }
+
+// NewFor is New for a number of cores.
+func NewFor(cores int, l config.Limits) *Budget {
 	slots := max(1, cores/4)
 	searchSlots := max(1, cores/historyShare)
 	search := newLane(searchSlots, max(0, historyShare*searchSlots/cores-1))

@@ -15,6 +15,11 @@ const (
 	// A slot rests for slowRest times what a turn overran, and for longestRest at most.
 	slowRest    = 9
 	longestRest = time.Second
+
+	// No slot rests until each reader has had leastGain records for each that the log has
+	// grown by, so one that stopped catches up in about as long again. Each is due mostDue at most.
+	leastGain = 2
+	mostDue   = 1 << 17
 )
 
 // Lane bounds how many readers use a core at once. They take turns in the
@@ -31,11 +36,12 @@ type Lane struct {
 	waiting int
 	last    uint64
 	grew    time.Time // when last was seen to change
+	due     uint64    // the records that its readers must pass to gain on the log
 }
 
 // newLane returns a lane of n slots. While writes are coming in and readers
 // compete, each slot idles for rest times as long as it works. A lone reader,
-// and any number on an idle log, run at full speed.
+// any number on an idle log, and those that would not gain on the log run at full speed.
 func newLane(n, rest int) *Lane {
 	l := &Lane{slots: make(chan time.Duration, n), rest: time.Duration(rest)}
 	for range n {
@@ -46,19 +52,20 @@ func newLane(n, rest int) *Lane {
 
 // Run waits for a turn and calls work, unless ctx ends first. Last is the log's
 // newest position, from which the lane tells whether writes are coming in.
-func (l *Lane) Run(ctx context.Context, last uint64, work func()) error {
+// Work returns how many records it has passed.
+func (l *Lane) Run(ctx context.Context, last uint64, work func() (passed uint64)) error {
 	joined := time.Now()
 	l.join(last)
 	select {
 	case <-ctx.Done():
-		l.leave()
+		l.leave(0)
 		return ctx.Err()
 	case owed := <-l.slots:
 		start := time.Now()
-		work()
+		passed := work()
 		took := time.Since(start)
-		crowded, grew := l.leave()
-		if crowded && time.Since(grew) < quietAfter {
+		mayRest, grew := l.leave(passed)
+		if mayRest && time.Since(grew) < quietAfter {
 			owed += l.rest * took
 		}
 		// The lane hears of no write while a slow turn lasts, so it goes by what it knew before.
@@ -79,14 +86,19 @@ func (l *Lane) join(last uint64) {
 	defer l.mu.Unlock()
 	l.waiting++
 	if last > l.last {
+		readers := uint64(l.waiting)
+		if readers > 1 { // or the log grew while nobody was waiting
+			l.due = min(l.due+readers*leastGain*(last-l.last), readers*mostDue)
+		}
 		l.last, l.grew = last, time.Now()
 	}
 }
 
-// leave reports whether other readers want the cores, and when the log last grew.
-func (l *Lane) leave() (crowded bool, grew time.Time) {
+// leave reports whether other readers want the cores and all are gaining on the log, and when that last grew.
+func (l *Lane) leave(passed uint64) (mayRest bool, grew time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting--
-	return l.waiting >= cap(l.slots), l.grew
+	l.due -= min(l.due, passed)
+	return l.waiting >= cap(l.slots) && l.due == 0, l.grew
 }

@@ -6,6 +6,14 @@ import (
 	"time"
 )
 
+// taking is a turn that passes many records.
+func taking(length time.Duration) func() uint64 {
+	return func() uint64 {
+		time.Sleep(length)
+		return 500
+	}
+}
+
 func TestASearchThatWaitsForTheDiskLeavesItToWrites(t *testing.T) {
 	const turns, slow = 10, briskSearch + 10*time.Millisecond
 	for name, c := range map[string]struct {
@@ -21,7 +29,7 @@ func TestASearchThatWaitsForTheDiskLeavesItToWrites(t *testing.T) {
 			lane, start := newLane(1, 0), time.Now()
 			lane.brisk = briskSearch
 			for i := range uint64(turns) {
-				_ = lane.Run(t.Context(), (i+1)*c.writes, func() { time.Sleep(c.turn) })
+				_ = lane.Run(t.Context(), (i+1)*c.writes, taking(c.turn))
 			}
 			if rested := time.Since(start) - turns*c.turn; rested != c.rests {
 				t.Errorf("%s: it rested for %v of simulated time, want %v", name, rested, c.rests)
@@ -34,9 +42,9 @@ func TestASearchRestsAfterATurnThatOutlastsTheQuietTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lane := newLane(1, 0)
 		lane.brisk = briskSearch
-		_ = lane.Run(t.Context(), 1, func() { time.Sleep(2 * quietAfter) })
+		_ = lane.Run(t.Context(), 1, taking(2*quietAfter))
 		start := time.Now()
-		if _ = lane.Run(t.Context(), 2, func() {}); time.Since(start) != longestRest {
+		if _ = lane.Run(t.Context(), 2, taking(0)); time.Since(start) != longestRest {
 			t.Errorf("it rested for %v of simulated time", time.Since(start))
 		}
 	})

@@ -78,12 +78,13 @@ func TestLaneBoundsItsWork(t *testing.T) {
 			for range c.readers {
 				readers.Go(func() {
 					for range 10 {
-						_ = lane.Run(t.Context(), last.Add(c.writes), func() {
+						_ = lane.Run(t.Context(), last.Add(c.writes), func() uint64 {
 							if running.Add(1) > 2 {
 								t.Errorf("%s: more readers than slots", name)
 							}
 							time.Sleep(work)
 							running.Add(-1)
+							return 500
 						})
 					}
 				})
@@ -99,11 +100,12 @@ func TestLaneBoundsItsWork(t *testing.T) {
 func TestLaneGivesUpWithItsContext(t *testing.T) {
 	lane := newLane(1, 0)
 	ctx, cancel := context.WithCancel(t.Context())
-	_ = lane.Run(ctx, 0, func() {
+	_ = lane.Run(ctx, 0, func() uint64 {
 		cancel()
-		if err := lane.Run(ctx, 0, func() { t.Error("ran without a slot") }); !errors.Is(err, context.Canceled) {
+		if err := lane.Run(ctx, 0, func() uint64 { t.Error("ran without a slot"); return 0 }); !errors.Is(err, context.Canceled) {
 			t.Errorf("got %v", err)
 		}
+		return 0
 	})
 }
 
