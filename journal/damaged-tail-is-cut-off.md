@@ -33,13 +33,13 @@ A black-box test of this fix, by a model that had not written it, erased the wri
 | The folder was moved and vouched for | The tail was judged only in a folder with no suspicion | A move alone no longer excuses it |
 | A whole bad byte, in a payload with 1,100 zeros | The zeros passed for a sector that was never written | Such an append gets the second sync. Compressing such payloads was tried first, and a third test found zeros in the columns, and in compressed hex |
 
-Two older tests of the log store used one flipped bit to stand for a tear. They now use more, and demand the same.
+Two older tests of the log store used one flipped bit to stand for a tear. They now use an empty sector, and demand the same.
 
 ## What is left
 
-If every copy of a write is garbled in more than one bit, that is the same as rubbish that a power cut left on a majority. The cluster then heals, and loses the write, where it should stop.
+The rules on single bits and the second sync for zeros were later replaced by [a preface](zero-at-a-sectors-end-hides-a-bad-byte.md).
 
-A disk that returns synced sectors as zeros, or a synced file as shorter, looks just like a power cut. That is a sync that was not honest, which the promise excludes, and only peers' notes can show it. Several wrong bytes that lie wholly in the file's last twenty can pass for its end in the same way.
+A disk that returns synced sectors as zeros, or a synced file as shorter, looks just like a power cut. That is a sync that was not honest, which the promise excludes, and only peers' notes can show it.
 
 A validator of 0.3.0 counts a marked vote like any other, so the rule holds once the candidate is upgraded.
 
@@ -47,9 +47,8 @@ A validator of 0.3.0 counts a marked vote like any other, so the rule holds once
 
 - A cluster pays nothing while it runs. After a garbled tail, it waits for the absent voters if the others are no majority without that one.
 - A sole voter makes two syncs for each group of writes. With syncs of 2 s, it answered 17 of 20 writes `unknown`, against 4 of 25 before (one run each).
-- So does any validator, for a batch that is stored with a sector of zeros. How often real payloads do that was not measured.
-- The simulation no longer counts a validator in doubt among the healthy majority, as with any other damage. In return, a flipped byte no longer excuses a broken promise there.
+- A flipped byte no longer excuses a broken promise in the simulation.
 
 ## Tests
 
-`TestBadBitsAfterAPowerCutEraseNoWrite` and `TestASoleVoterKnowsThatItsLastWriteIsDamaged` fail with the marking and the second sync switched off. So does `TestAnEntryWithAnEmptySectorIsProvedBeforeItIsCalledDurable`. `TestGarbledTailsEverywhereHealUnaided` holds the other side. `logstore/tear_test.go` tries flips, rubbish and tears at each place of an append, and the crash tests demand that no power cut leaves doubt. The first script, on ext4, passes with three voters and with one.
+`TestBadBitsAfterAPowerCutEraseNoWrite` and `TestASoleVoterKnowsThatItsLastWriteIsDamaged` fail with the marking and the second sync switched off. `TestGarbledTailsEverywhereHealUnaided` holds the other side. `logstore/tear_test.go` tries flips, rubbish and tears at each place of an append, and the crash tests demand that no power cut leaves doubt. The first script, on ext4, passes with three voters and with one.

@@ -24,6 +24,7 @@ func TestWriteSamples(t *testing.T) {
 	writeFolders(t, c, set)
 	writeGatewayFiles(t, c, set)
 	writeWaypoints(t, set)
+	writePrefaces(t, set)
 	writeHorizon(t, set)
 	writeOutlines(t, set)
 	writeSplitBatch(t, set)

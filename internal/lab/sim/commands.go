@@ -94,8 +94,7 @@ func (w *world) stallCommand(_ []*machine, until time.Duration) {
 		second = pick(w.random, second, &api.Command{SetBound: new(drawBound(w.random, w.plan.validators))})
 	}
 	stalled := w.newCommand(first)
-	// Few faults last long enough for the opposite to commit.
-	stalled.stallUntil, stalled.onlyLate = min(until+w.around(time.Second), w.faultsEnd), w.chance(0.5)
+	stalled.stallUntil, stalled.onlyLate = until, w.chance(0.5)
 	if p := w.anyRunning(); p != nil {
 		w.try(p, stalled, nil)
 	}

@@ -68,9 +68,9 @@ func (m *machine) rotten() bool {
 // identity is the Raft ID that the folder can be trusted with, or zero, and the
 // commit index that it would restart from.
 func (m *machine) identity() (id, commit uint64) {
-	onDisk, trusted, inDoubt := m.durable()
+	onDisk, trusted := m.durable()
 	var local wire.Local
-	if !trusted || inDoubt || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
+	if !trusted || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
 		return 0, 0
 	}
 	life := m.past.lives[local.RaftId]
@@ -151,8 +151,7 @@ func (m *machine) rollBack() {
 	m.drive.disk = m.oldBackup().Clone()
 }
 
-// flipByte damages any file that holds data, most often a large one. At the very end of the log
-// that is cut off, and leaves the validator in doubt.
+// flipByte damages any file that holds data, most often a large one.
 func (m *machine) flipByte() {
 	names, err := m.drive.disk.List()
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, reserve.Prefix) })
@@ -194,11 +193,10 @@ func (m *machine) flipAt(name string, offset int64) (exists bool) {
 
 // flipLastAppend damages what a power cut may have left with no proof of its sync.
 func (m *machine) flipLastAppend() {
-	const lastBytes, maxFrameHeader = 150, 30
+	const lastBytes = 150
 	if name := m.lastSegment(); name != "" {
-		// One bad bit is surely damage. Two might be a power cut's rubbish.
 		offset := m.sizeOf(name) - 1 - m.random.Int64N(min(lastBytes, m.sizeOf(name)))
-		if m.flipAt(name, offset); m.chance(0.7) && offset < m.sizeOf(name)-maxFrameHeader {
+		if m.flipAt(name, offset); m.chance(0.7) {
 			m.flipAt(name, offset+1)
 		}
 	}

@@ -12,19 +12,22 @@ import (
 )
 
 // garbleTail adds rubbish to a stopped machine's log.
-func (m *machine) garbleTail() {
+func (m *machine) garbleTail() { m.extendLog([]byte(strings.Repeat("junk", memdisk.TearBytes))) }
+
+func (m *machine) extendLog(with []byte) {
 	err := disk.WithFile(m.drive.disk, m.lastSegment(), func(f disk.File, size int64) error {
-		_, err := f.WriteAt([]byte(strings.Repeat("junk", memdisk.TearBytes)), size)
+		_, err := f.WriteAt(with, size)
 		return err
 	})
 	if err != nil {
-		m.failf("garbling the log: %v", err)
+		m.failf("extending the log: %v", err)
 	}
 }
 
 // blackOutAtCommit cuts all power as a new write is acknowledged. The victim's folder
-// loses the changes to its names that were not synced.
-func (w *world) blackOutAtCommit(through, victim *machine) {
+// loses the changes to its names that were not synced. It returns where that folder's log ended before.
+func (w *world) blackOutAtCommit(through, victim *machine) (end int64) {
+	end = victim.sizeOf(victim.lastSegment())
 	c := w.newWrite(w.load.gateways[0])
 	for w.submit(through.process, c.attempt()); c.position == 0; {
 		w.pass(ms / 10)
@@ -34,11 +37,19 @@ func (w *world) blackOutAtCommit(through, victim *machine) {
 	for _, m := range w.machines {
 		m.losePower(never)
 	}
+	return end
 }
 
 func (m *machine) flipLastRecord(badBytes int64) {
 	for i := range badBytes {
 		m.flipAt(m.lastSegment(), m.sizeOf(m.lastSegment())-45-i)
+	}
+}
+
+// obliterateFrom leaves rubbish from an offset of the log's last file on.
+func (m *machine) obliterateFrom(offset int64) {
+	for at := offset; at < m.sizeOf(m.lastSegment()); at++ {
+		m.flipAt(m.lastSegment(), at)
 	}
 }
 
@@ -48,11 +59,12 @@ func oneSegment(p *plan) { p.segmentBytes = 1 << 20 }
 func TestBadBitsAfterAPowerCutEraseNoWrite(t *testing.T) {
 	for name, c := range map[string]struct {
 		inLeader bool
-		badBytes int64
+		badBytes int64 // zero for all
 		says     string
 	}{
 		"one in the leader": {true, 1, "with their data intact"}, "one in a follower": {false, 1, "with their data intact"},
-		"two in the leader": {true, 2, "only if all voters agree"}, "two in a follower": {false, 2, "only if all voters agree"},
+		"two in the leader": {true, 2, "with their data intact"}, "two in a follower": {false, 2, "with their data intact"},
+		"all in the leader": {true, 0, "only if all voters agree"}, "all in a follower": {false, 0, "only if all voters agree"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
@@ -61,7 +73,9 @@ func TestBadBitsAfterAPowerCutEraseNoWrite(t *testing.T) {
 					damaged = leader
 				}
 				w.cut([]*machine{lagging}, without(w.machines, lagging), never, wire.Control, wire.Bulk)
-				w.blackOutAtCommit(leader, damaged)
+				if end := w.blackOutAtCommit(leader, damaged); c.badBytes == 0 {
+					damaged.obliterateFrom(end)
+				}
 				damaged.flipLastRecord(c.badBytes)
 				for range 2 { // the second start finds the tail already cut off
 					w.mend([]*machine{damaged, lagging})
@@ -81,8 +95,7 @@ func TestAVoteInDoubtDoesNotCountBesideAMovedFolder(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		damaged, lagging := followers[0], followers[1]
 		w.cut([]*machine{lagging}, without(w.machines, lagging), never, wire.Control, wire.Bulk)
-		w.blackOutAtCommit(leader, damaged)
-		damaged.flipLastRecord(2)
+		damaged.obliterateFrom(w.blackOutAtCommit(leader, damaged))
 		leader.spoil(false)
 		leader.drive.disk = leader.drive.disk.Copy()
 		w.mend(w.machines)
@@ -108,4 +121,53 @@ func TestGarbledTailsEverywhereHealUnaided(t *testing.T) {
 		w.pass(time.Second)
 		w.healMajority()
 	}, oneSegment)
+}
+
+// A majority have lost data, so to go on would erase the write.
+func TestRubbishInEveryCopyOfAWriteStopsTheCluster(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.cut(followers[1:], without(w.machines, followers[1]), never, wire.Control, wire.Bulk)
+		w.blackOutAtCommit(leader, leader)
+		followers[0].drive.disk.ForgetUnsyncedNames()
+		leader.flipLastRecord(12)
+		followers[0].flipLastRecord(12)
+		w.mend(w.machines)
+		w.expectNoElection(10 * time.Second)
+		w.recoverFrom(followers[1])
+	}, oneSegment)
+}
+
+// The rubbish may be all that is left of a write that only the wiped folders held too.
+func TestGarbledTailsBesideTwoWipedFoldersElectNobody(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		w.cut(followers[2:], without(w.machines, followers[2:]...), never, wire.Control, wire.Bulk)
+		leader.obliterateFrom(w.blackOutAtCommit(leader, leader))
+		followers[0].wipe()
+		followers[1].wipe()
+		followers[2].garbleTail()
+		followers[3].garbleTail()
+		w.mend(w.machines)
+		w.expectNoElection(10 * time.Second)
+		w.recoverFrom(leader)
+	}, oneSegment)
+}
+
+func TestTornTailsBesideTwoWipedFoldersHealUnaided(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		w.blackOutAtCommit(leader, leader)
+		for _, m := range w.machines {
+			m.extendLog(make([]byte, 2*memdisk.TearBytes))
+		}
+		followers[0].wipe()
+		followers[1].wipe()
+		w.healAll()
+		w.blackOut(w.now + time.Second)
+		w.pass(time.Second)
+		w.healMajority()
+	}, oneSegment)
+}
+
+func (w *world) recoverFrom(survivor *machine) {
+	w.stopForWork(w.machines)
+	w.ledger.beginEpoch(w.forceRecovery([]*machine{survivor}))
 }

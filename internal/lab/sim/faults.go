@@ -112,6 +112,10 @@ var faults = []fault{
 	{"new bound", administer(func(w *world) { w.sendOnce(&api.Command{SetBound: new(drawBound(w.random, w.plan.validators))}, nil) })},
 	{"new retention", administer((*world).changeRetention)},
 	{"late command", (*world).stallCommand},
+	// Few faults last long enough for the opposite command to commit.
+	{"very late command", func(w *world, _ []*machine, until time.Duration) {
+		w.stallCommand(nil, min(until+w.around(2*time.Second), w.faultsEnd))
+	}},
 	{"trim", administer((*world).trim)},
 	{"move leader", administer(func(w *world) {
 		w.sendOnce(&api.Command{MoveLeader: &api.Named{Name: pick(w.random, "", pick(w.random, w.machines...).name)}}, nil)

@@ -34,11 +34,14 @@ func (w *world) trimAlone(leader *machine, followers []*machine) (trimmed *machi
 	trimmed.process.trimThrough(40)
 	w.write(trimmed, 1)
 	w.pass(8 * time.Second)
-	if theirs, own := leader.process.said.Base.GetPosition(), trimmed.process.said.Base.GetPosition(); own <= theirs {
+	if theirs, own := leader.process.said.Base.GetPosition(), trimmed.process.said.Base.GetPosition(); own == 0 || theirs > 0 {
 		w.failf("the schedule missed its mark: the logs start after positions %d and %d", own, theirs)
 	}
 	return trimmed
 }
+
+// roomToFound keeps the first segment open until trimAlone begins.
+func roomToFound(p *plan) { p.segmentBytes = 4 << 10 }
 
 func TestPeersThatCannotYetTrimMendSealedIDs(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
@@ -47,7 +50,7 @@ func TestPeersThatCannotYetTrimMendSealedIDs(t *testing.T) {
 		victim.garble("ids-tombstone-")
 		victim.start()
 		w.write(victim, 1)
-	})
+	}, roomToFound)
 }
 
 // The peers' own sealed IDs are damaged too, and their disks hang before they can seal anew.
@@ -67,7 +70,7 @@ func TestIDsThatNoPeerCanGiveHoldUpNoRepair(t *testing.T) {
 			}
 			return ""
 		})
-	})
+	}, roomToFound)
 }
 
 // flipRecord damages the log's copy of a payload.

@@ -122,7 +122,7 @@ func (h *handoff) sync() (changes int, err error) {
 	if err := h.log.Sync(); err != nil {
 		return 0, fmt.Errorf("%w: %s", errSyncFailed, err.Error()) // not wrapped: even ENOSPC is final here
 	}
-	if h.proves.Load() || h.log.OwesProof() {
+	if h.proves.Load() {
 		err = h.log.Prove()
 	}
 	h.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,11 +37,13 @@ type rig struct {
 	writtenInGaps int
 	inSync        bool
 	last          uint64
+	folderSyncs   int
+	renamesFail   bool
 }
 
 func newRig(t *testing.T, syncEnds func(start time.Duration) time.Duration) *rig {
 	r := &rig{Disk: memdisk.New(), syncEnds: syncEnds}
-	log, _, err := logstore.Open(r, logstore.Options{})
+	log, _, err := logstore.Open(r, logstore.Options{SectorBytes: memdisk.TearBytes})
 	must(t, err)
 	r.Writer = NewWriter(log, logstore.State{}, r, func() time.Time { return time.Unix(1e9, 0).Add(r.now) }, DefaultAheadBytes)
 	return r
@@ -195,27 +198,61 @@ func TestAPowerLossTakesNothingThatWasCalledDurable(t *testing.T) {
 			r.work()
 		}
 		r.PowerLoss(rng)
-		log, found, err := logstore.Open(r.Disk, logstore.Options{})
+		log, found, err := logstore.Open(r.Disk, logstore.Options{SectorBytes: memdisk.TearBytes})
 		must(t, err)
-		if log.Last().Index < durable || found.State.Counter < r.Counter() || found.Suspect != "" {
+		if log.Last().Index < durable || found.State.Counter < r.Counter() || found.Suspect != "" || found.Doubt {
 			t.Fatalf("seed %d: entry %d and counter %d were durable, and the log opens at %d with %+v", seed, durable, r.Counter(), log.Last().Index, found)
 		}
 	}
 }
 
-// Its zeros would make any damage to it pass for a tear.
-func TestAnEntryWithAnEmptySectorIsProvedBeforeItIsCalledDurable(t *testing.T) {
-	for zeros, wantProof := range map[int]bool{100: false, 2 * logstore.DefaultSectorBytes: true} {
-		r := newRig(t, func(start time.Duration) time.Duration { return start })
-		r.appendEntry(zeros)
+func (r *rig) SyncDir() error {
+	r.folderSyncs++
+	return r.Disk.SyncDir()
+}
+
+func (r *rig) Rename(from, to string) error {
+	if r.renamesFail {
+		return syscall.ENOSPC
+	}
+	return r.Disk.Rename(from, to)
+}
+
+func TestAnEntryOfZerosTakesOneSync(t *testing.T) {
+	r := newRig(t, func(start time.Duration) time.Duration { return start })
+	before := r.folderSyncs
+	r.appendEntry(2 * logstore.DefaultSectorBytes)
+	r.Advance(false)
+	if r.work(); !r.Idle() || r.Syncs() != 1 || r.folderSyncs != before {
+		t.Errorf("it took %d syncs of the log, and %d of the folder", r.Syncs(), r.folderSyncs-before)
+	}
+}
+
+// On a file system that copies on write, even a rename needs room.
+func TestASoleVoterWaitsForRoomToProveASync(t *testing.T) {
+	r := newRig(t, func(start time.Duration) time.Duration { return start })
+	r.handoff.proves.Store(true)
+	step := func() {
+		r.now += fullDiskWait
 		r.Advance(false)
 		r.work()
-		r.Restart()
-		r.ForgetUnsyncedNames()
-		names, err := r.List()
-		must(t, err)
-		if proved := slices.Contains(names, fmt.Sprintf("log-counter-%016x", r.Counter())); !r.Idle() || proved != wantProof {
-			t.Errorf("after %d zeros, a power cut leaves %v", zeros, names)
+	}
+	r.appendEntry(100)
+	step()
+	r.renamesFail = true
+	for range 3 {
+		r.appendEntry(100)
+		if step(); r.Counter() != 1 || r.Err() != nil {
+			t.Fatalf("with no room the counter is %d: %v", r.Counter(), r.Err())
 		}
+	}
+	r.renamesFail = false
+	step()
+	r.Restart()
+	r.ForgetUnsyncedNames()
+	names, err := r.List()
+	must(t, err)
+	if !r.Idle() || !slices.Contains(names, fmt.Sprintf("log-counter-%016x", 4)) {
+		t.Errorf("the counter is %d, and a power cut leaves %v", r.Counter(), names)
 	}
 }

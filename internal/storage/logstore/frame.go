@@ -32,6 +32,7 @@ const (
 	kindStateLocal
 )
 
+func (k frameKind) isKnown() bool { return kindEntry <= k && k <= kindStateLocal }
 func (k frameKind) isEntry() bool { return kindEntry <= k && k <= kindConfChangeV2 }
 func (k frameKind) isState() bool { return k == kindState || k == kindStateLocal }
 
@@ -52,6 +53,8 @@ type frame struct {
 	mark   record.Mark // unless it is a state frame
 	state  State       // of a state frame, without Local
 	data   []byte
+	// padding is how many needless bytes encode adds to the uvarint of the length.
+	padding int
 
 	// encode and parseFrame set the rest.
 	offset, end int64
@@ -91,6 +94,10 @@ func (f *frame) encode(dst []byte, s seed, offset int64) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(f.synced))
 	dst = append(dst, byte(f.kind))
 	dst = binary.AppendUvarint(dst, uint64(len(f.data)))
+	for range min(f.padding, binary.MaxVarintLen64-(len(dst)-start-frameFixedBytes)) {
+		dst[len(dst)-1] |= 0x80
+		dst = append(dst, 0)
+	}
 	fields, count := f.numbers()
 	for _, field := range fields[:count] {
 		dst = binary.AppendUvarint(dst, *field)
@@ -104,7 +111,7 @@ func (f *frame) encode(dst []byte, s seed, offset int64) []byte {
 // parseFrame reads the frame at the start of p, which is at offset in its file.
 // It reports whether the header is good. The data may be bad or short: see intact.
 func parseFrame(p []byte, s seed, offset int64) (f frame, ok bool) {
-	if len(p) < frameFixedBytes || p[12] < byte(kindEntry) || p[12] > byte(kindStateLocal) {
+	if len(p) < frameFixedBytes || !frameKind(p[12]).isKnown() {
 		return f, false
 	}
 	f.kind = frameKind(p[12])

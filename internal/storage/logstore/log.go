@@ -10,8 +10,8 @@
 //  3. No read returns bytes that fail their checksum. A bad sector counts as such.
 //  4. A folder that shows any sign of having forgotten something opens as
 //     suspect, and stays so until the caller has taken a new identity.
-//  5. A last append that is bad in a way that no power cut explains leaves the
-//     folder in doubt, until the caller has its entries again.
+//  5. A last append that is bad in a way that no tear explains is such a sign. If no
+//     frame of it is left, the folder is in doubt, until the caller has its entries again.
 //
 // It has no goroutines, timers or randomness of its own. One goroutine, the
 // writer, calls Append, Sync, Prove, Rotate and Reset. Any goroutine may call
@@ -167,8 +167,6 @@ type Log struct {
 	// new State.Local has been synced since Open.
 	suspect, renewed bool
 	syncedCounter    uint64
-	// proofDue is the counter of the last append with a sector of zeros.
-	proofDue uint64
 	// failure is why nothing more may be written.
 	failure error
 }

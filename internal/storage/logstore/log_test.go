@@ -1,8 +1,10 @@
 package logstore
 
 import (
+	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,7 +94,7 @@ func TestCostOfWriting(t *testing.T) {
 	l, _ := mustOpen(t, m, testOptions(1<<20))
 	syncs, dirSyncs, writes := m.syncs.Load(), m.dirSyncs.Load(), m.writes.Load()
 	const appends, recordBytes = 1000, 7000
-	fill(t, l, appends, 20, make([]byte, recordBytes))
+	fill(t, l, appends, 20, randomBytes(seeded(1), recordBytes))
 	check(t, l.Sync())
 	rotations := int64(len(l.Segments()) - 1)
 	if got := m.syncs.Load() - syncs; got != appends {
@@ -104,8 +106,8 @@ func TestCostOfWriting(t *testing.T) {
 	if got := m.writes.Load() - writes; got != appends+2*rotations {
 		t.Errorf("%d writes for %d appends and %d rotations", got, appends, rotations)
 	}
-	if overhead := l.Bytes()/appends - recordBytes - record.RowsHeaderBytes; overhead > 64 {
-		t.Errorf("an entry and a state take %d bytes of framing", overhead)
+	if overhead := l.Bytes()/appends - recordBytes - record.RowsHeaderBytes; overhead > 64+32 {
+		t.Errorf("a preface, an entry and a state take %d bytes of framing", overhead)
 	}
 }
 
@@ -230,10 +232,17 @@ func TestAPayloadCannotForgeAFrame(t *testing.T) {
 		d := memdisk.New()
 		l, _ := mustOpen(t, d, Options{Salt: 2, Now: testOptions(0).Now})
 		start := l.writer.end
+		filler := bytes.Repeat([]byte("filler"), DefaultSectorBytes/4)
+		e, _ := batchAfter(record.Mark{}, 1, 1, slices.Concat(filler, filler))
+		check(t, own.Append(entriesOf(e), State{}))
+		at, err := own.Locate(1)
+		check(t, err)
 		forged := frame{kind: kindState, synced: start + 1}
-		e, _ := batchAfter(record.Mark{}, 1, 1, forged.encode(nil, own.active().seed, start+17+record.RowsHeaderBytes))
+		forged.encode(e.Data[:len(e.Data)-len(filler)], own.active().seed, at.Offset+at.Bytes-int64(len(filler)))
 		check(t, l.Append(entriesOf(e), State{}))
-		check(t, errors.Join(d.FlipByte(segmentName(1), start, 1), d.FlipByte(segmentName(1), start+1, 1))) // a garbled header
+		check(t, disk.WithFile(d, segmentName(1), func(f disk.File, _ int64) error {
+			return overwrite(start, make([]byte, DefaultSectorBytes-start))(f) // a torn header
+		}))
 
 		if _, found := mustOpen(t, d, Options{}); (found.Suspect != "") != (guess == 2) {
 			t.Errorf("with salt %d guessed for 2, suspect is %q", guess, found.Suspect)

@@ -25,8 +25,8 @@ type Recovery struct {
 	OnlyMoved bool
 	// Moved means that the last usable file has another birth time than it records, whatever else is amiss.
 	Moved bool
-	// Doubt means that the log's last append was bad in a way that no power cut explains,
-	// so it may have been synced. It is cut off. Every Open says so until ClearDoubt.
+	// Doubt means that the log ended in rubbish, which may have been a synced
+	// append. It is cut off. Every Open says so until ClearDoubt.
 	Doubt bool
 	// LostStart, unless empty, says why an Archive starts later than it once did.
 	LostStart string

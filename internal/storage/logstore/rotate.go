@@ -84,7 +84,7 @@ func (l *Log) createSegment(h header) (*segment, error) {
 	opening := stateFrame(l.writer.state)
 	if h.born, err = birthOf(file); err == nil {
 		p := h.encode()
-		_, err = file.WriteAt(opening.encode(p, h.seed, framesOffset), 0)
+		_, err = file.WriteAt(l.encode(p, &opening, h.seed, framesOffset), 0)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start a log segment: %w", err), file.Close(), l.fs.Remove(unpublishedName))

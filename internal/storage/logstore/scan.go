@@ -63,12 +63,14 @@ type prefix struct {
 	end int64
 	// flaw is the offset of the first frame that is bad or missing.
 	flaw int64
+	// preface is that of the append in which the flaw lies, if it comes before the flaw.
+	preface *preface
 	// damaged lists the entries whose data has gone bad since it was synced.
 	damaged []record.Mark
 }
 
 // replay applies a segment's appends. An entry with bad data is damage if it
-// lies below synced, and otherwise ends the prefix, as does any other flaw.
+// lies below synced, and otherwise ends the prefix, as does any other flaw. It may mend data.
 func replay(data []byte, h *header, synced int64) prefix {
 	return prefix{contents: emptyAfter(h.previous)}.extended(data, h.seed, synced)
 }
@@ -83,14 +85,18 @@ func (p prefix) extended(data []byte, s seed, synced int64) prefix {
 	last := p.last
 	for p.flaw = max(p.end, framesOffset); p.flaw < int64(len(data)); {
 		f, ok := parseFrame(data[p.flaw:], s, p.flaw)
-		if !ok || !f.follows(last) {
-			break
+		damaged := !ok || !f.intact(s)
+		if damaged && p.preface != nil && p.preface.from >= synced && p.preface.restore(data) {
+			continue // Open writes it again, with all that is not known to be synced
 		}
-		damaged := !f.intact(s)
-		if damaged && (!f.kind.isEntry() || f.end > synced) {
+		if !ok || !f.follows(last) || damaged && (!f.kind.isEntry() || f.end > synced) {
 			break
 		}
 		p.flaw = f.end
+		if opening, ok := f.asPreface(); ok {
+			p.preface = opening
+			continue
+		}
 		if !f.kind.isState() {
 			pending, last = append(pending, pendingFrame{f, damaged}), f.mark
 			continue
@@ -98,7 +104,7 @@ func (p prefix) extended(data []byte, s seed, synced int64) prefix {
 		for i := range pending {
 			p.take(&pending[i].frame, pending[i].damaged)
 		}
-		p.state, p.end, pending = f.stateAfter(p.state), f.end, pending[:0]
+		p.state, p.end, p.preface, pending = f.stateAfter(p.state), f.end, nil, pending[:0]
 	}
 	return p
 }

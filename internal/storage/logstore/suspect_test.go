@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -217,10 +218,13 @@ func TestASuspectLogKeepsTheNewestIdentityAndAPossibleCommit(t *testing.T) {
 func TestATornTailInAMovedFolderIsNeverTakenForEntries(t *testing.T) {
 	f := newFixture(t, 13, 0)
 	f.write(5)
-	torn, mark := batchAfter(f.log.Last(), f.model.state.Term, 1, []byte("record"))
+	torn, mark := batchAfter(f.log.Last(), f.model.state.Term, 1, randomBytes(f.rng, 4*memdisk.TearBytes))
 	check(t, f.log.Append(entriesOf(torn), f.model.state))
 	extent, err := f.log.Locate(mark.Index)
-	check(t, errors.Join(err, f.disk.FlipByte(extent.File, extent.Offset+extent.Bytes-1, 0xff))) // one bit would be damage
+	check(t, err)
+	// Only its data is lost, so its header and the state after it are whole.
+	sector := (extent.Offset/memdisk.TearBytes + 2) * memdisk.TearBytes
+	check(t, disk.WithFile(f.disk, extent.File, func(file disk.File, _ int64) error { return overwrite(sector, make([]byte, memdisk.TearBytes))(file) }))
 	f.disk = f.disk.Copy()
 	check(t, Vouch(f.disk, f.options))
 

@@ -6,8 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // lastAppend is a folder after a power cut that took all proof of its last, synced append.
@@ -15,29 +18,60 @@ type lastAppend struct {
 	*fixture
 	file     string
 	from, to int64
+	last     record.Mark
 }
 
-func newLastAppend(t *testing.T, payload []byte) lastAppend {
+func newLastAppend(t *testing.T, payloads ...[]byte) lastAppend {
 	f := newFixture(t, 4, 0)
 	f.options.SectorBytes = 0
+	f.reopen()
 	f.write(5)
-	a := lastAppend{fixture: f, file: f.log.writer.segment.name(), from: f.log.writer.end}
-	entry, _ := batchAfter(f.log.Last(), f.model.state.Term, 1, payload)
-	f.model.state.Counter++
-	check(t, f.log.Append(entriesOf(entry), f.model.state))
-	check(t, f.log.Sync())
+	a := lastAppend{fixture: f, file: f.log.writer.segment.name()}
+	for _, payload := range payloads {
+		var entry *raftpb.Entry
+		a.from = f.log.writer.end
+		entry, a.last = batchAfter(f.log.Last(), f.model.state.Term, 1, payload)
+		f.model.state.Counter++
+		check(t, f.log.Append(entriesOf(entry), f.model.state))
+		check(t, f.log.Sync())
+	}
 	a.to = f.log.writer.end
 	f.disk.Restart()
 	return a
 }
 
+// verdict is what Open makes of the last append.
+type verdict string
+
+const (
+	kept      verdict = "kept"
+	cutOff    verdict = "cut off"
+	doubted   verdict = "doubted"
+	suspected verdict = "suspected"
+)
+
 // openAfter opens a copy of the folder whose last file has been changed.
-func (a lastAppend) openAfter(t *testing.T, change func(f disk.File) error) (*memdisk.Disk, Recovery) {
+func (a lastAppend) openAfter(t *testing.T, change func(f disk.File) error) (*memdisk.Disk, verdict) {
 	t.Helper()
 	changed := a.disk.Clone()
 	check(t, disk.WithFile(changed, a.file, func(f disk.File, _ int64) error { return change(f) }))
-	_, found := mustOpen(t, changed, a.options)
-	return changed, found
+	switch l, found := mustOpen(t, changed, a.options); {
+	case found.Suspect != "":
+		return changed, suspected
+	case found.Doubt:
+		return changed, doubted
+	case l.Last() != a.last:
+		return changed, cutOff
+	default:
+		_, err := l.Entries(a.last.Index, a.last.Index+1, 0)
+		check(t, err)
+		return changed, kept
+	}
+}
+
+// rubbish leaves nothing of the append.
+func (a lastAppend) rubbish() func(disk.File) error {
+	return overwrite(a.from, randomBytes(seeded(1), int(a.to-a.from)))
 }
 
 func overwrite(offset int64, with []byte) func(disk.File) error {
@@ -47,53 +81,80 @@ func overwrite(offset int64, with []byte) func(disk.File) error {
 	}
 }
 
-func TestNoFlippedBitInTheLastAppendPassesForATear(t *testing.T) {
-	// The payload's own zeros must not pass for a sector that was never written.
-	a := newLastAppend(t, make([]byte, 2*DefaultSectorBytes))
-	written := contentOf(t, a.disk)[a.file]
-	for offset := a.from; offset < a.to; offset++ {
-		for bit := range 8 {
-			if offset > a.from+100 && offset < a.to-100 && bit != int(offset%8) {
-				continue
+// awkwardPayloads have sectors that are empty, or that one bad byte would empty.
+var awkwardPayloads = map[string][]byte{
+	"text":   bytes.Repeat([]byte("record"), 300),
+	"zeros":  make([]byte, 3*DefaultSectorBytes),
+	"sparse": bytes.Repeat(append(make([]byte, DefaultSectorBytes-1), 1), 4),
+}
+
+func TestNoBadByteInTheLastAppendPassesForATear(t *testing.T) {
+	for name, payload := range awkwardPayloads {
+		a := newLastAppend(t, payload)
+		written := contentOf(t, a.disk)[a.file]
+		for offset := a.from; offset < a.to; offset++ {
+			wrong := []byte{written[offset] ^ 1<<(offset%8), ^written[offset], 0}
+			if offset < a.from+100 || offset > a.to-100 {
+				for bit := range 8 {
+					wrong = append(wrong, written[offset]^1<<bit)
+				}
 			}
-			if _, found := a.openAfter(t, overwrite(offset, []byte{written[offset] ^ 1<<bit})); !found.Doubt && found.Suspect == "" {
-				t.Fatalf("bit %d of byte %d, of %d to %d, passed for a tear", bit, offset, a.from, a.to)
+			for _, value := range wrong {
+				if _, got := a.openAfter(t, overwrite(offset, []byte{value})); got != suspected && (got != kept || value != 0) {
+					t.Fatalf("%s: with %#x at byte %d, of %d to %d, it was %s", name, value, offset, a.from, a.to, got)
+				}
 			}
 		}
 	}
 }
 
-func TestGarbageInTheLastAppendLeavesDoubt(t *testing.T) {
-	a := newLastAppend(t, bytes.Repeat([]byte("record"), 300))
-	for offset := a.from; offset+32 <= a.to; offset += 7 {
+// An append's first or last bytes could be alone in their sector, and be zeros or be made so by one bad byte.
+func TestNoPlaceInASectorHidesABadByte(t *testing.T) {
+	for length := range DefaultSectorBytes {
+		a := newLastAppend(t, randomBytes(seeded(1), length), randomBytes(seeded(2), 100))
+		written := contentOf(t, a.disk)[a.file]
+		for _, offset := range []int64{a.from, a.from + 1, a.to - 2, a.to - 1} {
+			if _, got := a.openAfter(t, overwrite(offset, []byte{0})); got != suspected && written[offset] != 0 {
+				t.Fatalf("with a zero at byte %d, of %d to %d, it was %s", offset, a.from, a.to, got)
+			}
+		}
+	}
+}
+
+func TestGarbageInTheLastAppendIsSuspect(t *testing.T) {
+	a := newLastAppend(t, awkwardPayloads["text"])
+	for offset := a.from; offset < a.to-1; offset++ {
 		for _, garbage := range []string{"\x00", "\xff", "junk"} {
-			if _, found := a.openAfter(t, overwrite(offset, []byte(strings.Repeat(garbage, 32)[:32]))); !found.Doubt || found.Suspect != "" {
-				t.Fatalf("%q from byte %d, of %d to %d, passed for a tear", garbage, offset, a.from, a.to)
+			end := min(offset+32, a.to)
+			if _, got := a.openAfter(t, overwrite(offset, []byte(strings.Repeat(garbage, 32)[:end-offset]))); got != suspected {
+				t.Fatalf("with %q from byte %d, of %d to %d, it was %s", garbage, offset, a.from, a.to, got)
 			}
 		}
 	}
 }
 
 func TestATornAppendLeavesNoDoubt(t *testing.T) {
-	a := newLastAppend(t, bytes.Repeat([]byte("record"), 300))
-	tears := map[string]func(disk.File) error{}
-	for offset := a.from; offset < a.to; offset++ {
-		tears[fmt.Sprint("an end at ", offset)] = func(f disk.File) error { return f.Truncate(offset) }
-		if offset == a.from || offset%DefaultSectorBytes == 0 {
-			hole := min(DefaultSectorBytes-offset%DefaultSectorBytes, a.to-offset)
-			tears[fmt.Sprint("a hole at ", offset)] = overwrite(offset, make([]byte, hole))
+	for name, payload := range awkwardPayloads {
+		a := newLastAppend(t, payload)
+		tears := map[string]func(disk.File) error{}
+		for offset := a.from; offset < a.to; offset++ {
+			tears[fmt.Sprint("an end at ", offset)] = func(f disk.File) error { return f.Truncate(offset) }
+			if offset == a.from || offset%DefaultSectorBytes == 0 {
+				hole := min(DefaultSectorBytes-offset%DefaultSectorBytes, a.to-offset)
+				tears[fmt.Sprint("a hole at ", offset)] = overwrite(offset, make([]byte, hole))
+			}
 		}
-	}
-	for name, tear := range tears {
-		if _, found := a.openAfter(t, tear); found.Doubt || found.Suspect != "" {
-			t.Errorf("%s, of %d to %d, left doubt", name, a.from, a.to)
+		for place, tear := range tears {
+			if _, got := a.openAfter(t, tear); got != cutOff && got != kept {
+				t.Errorf("%s: with %s, of %d to %d, it was %s", name, place, a.from, a.to, got)
+			}
 		}
 	}
 }
 
 func TestDoubtOutlivesTheTailUntilItIsCleared(t *testing.T) {
 	a := newLastAppend(t, []byte("record"))
-	folder, _ := a.openAfter(t, overwrite(a.from, []byte("some rubbish")))
+	folder, _ := a.openAfter(t, a.rubbish())
 	for _, want := range []bool{true, false} {
 		folder.PowerLoss(a.rng)
 		l, found := mustOpen(t, folder, a.options)
@@ -104,16 +165,9 @@ func TestDoubtOutlivesTheTailUntilItIsCleared(t *testing.T) {
 	}
 }
 
-func TestOneBadBitInTheLastAppendIsSuspect(t *testing.T) {
-	a := newLastAppend(t, bytes.Repeat([]byte("record"), 100))
-	if _, found := a.openAfter(t, overwrite(a.from+300, []byte{contentOf(t, a.disk)[a.file][a.from+300] ^ 1})); found.Suspect == "" {
-		t.Errorf("it opens with %+v", found)
-	}
-}
-
 func TestAVouchKeepsTheDoubt(t *testing.T) {
 	a := newLastAppend(t, []byte("record"))
-	check(t, disk.WithFile(a.disk, a.file, func(f disk.File, _ int64) error { return overwrite(a.from, []byte("some rubbish"))(f) }))
+	check(t, disk.WithFile(a.disk, a.file, func(f disk.File, _ int64) error { return a.rubbish()(f) }))
 	moved := a.disk.Copy()
 	check(t, Vouch(moved, a.options))
 	if _, found := mustOpen(t, moved, a.options); !found.Doubt {

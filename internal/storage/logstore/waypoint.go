@@ -65,7 +65,7 @@ func (l *Log) dueWaypoint() (encoded []byte, served stride) {
 		return nil, current
 	}
 	f := frame{kind: kindState, synced: w.synced, state: w.state, data: data}
-	return f.encode(nil, w.segment.seed, w.end), current
+	return l.encode(nil, &f, w.segment.seed, w.end), current
 }
 
 // asWaypoint returns what a frame says of all before it, if it is a whole waypoint.

@@ -31,7 +31,7 @@ func openOrFail(t *testing.T, open func() (*Log, Recovery, error)) (*Log, Recove
 
 // OpenReadOnly scans the whole segment, and so is the reference.
 func TestAWaypointGivesWhatAWholeScanDoes(t *testing.T) {
-	options, shortened := Options{SegmentBytes: waypointSegmentBytes, Salt: 7}, 0
+	options, shortened := Options{SegmentBytes: waypointSegmentBytes, SectorBytes: memdisk.TearBytes, Salt: 7}, 0
 	for seed := range uint64(20) {
 		random, folder := rand.New(rand.NewPCG(seed, 0)), memdisk.New()
 		for range 8 {

@@ -141,11 +141,7 @@ func (l *Log) appendFrames(frames []frame) error {
 		}
 	}
 	waypoint, waypointed := l.dueWaypoint()
-	p := append(w.buffer[:0], waypoint...)
-	for i := range frames {
-		frames[i].synced = w.synced
-		p = frames[i].encode(p, w.segment.seed, w.end+int64(len(p)))
-	}
+	p := l.encodeAppend(append(w.buffer[:0], waypoint...), frames)
 	if cap(p) <= maxKeptBufferBytes {
 		w.buffer = p
 	}
@@ -163,9 +159,6 @@ func (l *Log) appendFrames(frames []frame) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.setBytes(w.segment, w.end)
-	if hasEmptySector(p, w.end-int64(len(p)), l.options.SectorBytes) {
-		l.proofDue = w.state.Counter
-	}
 	for i := range frames {
 		w.segment.apply(&frames[i])
 	}
@@ -261,14 +254,6 @@ func (l *Log) syncWith(syncFile func() error) error {
 func (l *Log) Announce(counter uint64) error {
 	// A name that lags is weaker evidence but never false, so it can wait for space.
 	return unlessFull(l.announce(counter))
-}
-
-// OwesProof reports whether an append that has not been proved holds a sector of zeros.
-// Any damage to it would pass for a tear, so nothing in it may be promised before Prove.
-func (l *Log) OwesProof() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.proofDue > l.writer.proved
 }
 
 // Prove announces the synced counter durably, at the price of a second sync. Open
