@@ -12,6 +12,6 @@
 
 **Cost.** A file system that leaves rubbish inside an interrupted write can stop the cluster at a power cut, until a forced recovery.
 
-**Tests.** `TestRubbishInEveryCopyOfAWriteStopsTheCluster` and `TestGarbageInTheLastAppendIsSuspect` fail without the fix. The first script passes.
+**Tests.** `TestRubbishInEveryCopyOfAWriteStopsTheCluster` and `TestGarbageInTheLastAppendIsSuspect` fail without the fix. The first script passes, and `test/known` now shows what is left.
 
 An earlier test had three garbled tails beside two wiped folders heal unaided. That is unsafe, since the rubbish may be the third copy of a write. `TestGarbledTailsBesideTwoWipedFoldersElectNobody` shows that case, and `TestTornTailsBesideTwoWipedFoldersHealUnaided` demands the healing where it is safe.

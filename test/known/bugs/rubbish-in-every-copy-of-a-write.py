@@ -1,4 +1,4 @@
-"""After a power cut, both copies of the last acknowledged write hold rubbish. The cluster must stop, and not go on without it.
+"""After a power cut, nothing but rubbish is left of both copies of the last acknowledged write. The cluster must stop, and not go on without it.
 With --control only one does. The two folders are on ext4 in loop files, and the cut keeps what had reached those."""
 from lab import *
 
@@ -21,6 +21,8 @@ cluster.leader() is holder or cluster.must("leader", "move", holder.name)
 time.sleep(3)
 lagging.process.send_signal(signal.SIGSTOP)
 payload = os.urandom(200)
+segment = lambda v: max(v.data.glob("log-segment-*"))
+starts = {v.name: segment(v).stat().st_size for v in (hurt, holder)}
 paid = cluster.write(payload, among=[holder])
 for v in cluster:
     v.process.kill()
@@ -33,11 +35,11 @@ for v in hurt, holder:
     tool("umount", disk)
     tool("mount", "-o", "loop", f"{disk}.after", disk)
 for v in [hurt] if "--control" in sys.argv else [hurt, holder]:
-    with open(max(v.data.glob("log-segment-*")), "r+b") as file:
-        at = file.read().find(payload[50:90])
-        need(at > 0, f"the acknowledged record is not on the disk of {v.name}")
-        file.seek(at)
-        file.write(b"some rubbish")
+    with open(segment(v), "r+b") as file:
+        append = file.read()[starts[v.name]:]
+        need(payload in append, f"the acknowledged record is not on the disk of {v.name}")
+        file.seek(starts[v.name])
+        file.write(os.urandom(len(append)))
 for v in cluster:
     v.start()
 other = cluster.write(b"other", seconds=12)
