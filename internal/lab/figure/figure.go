@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// rowsDir gathers the table's rows, in a file for each clock. Only scripts/benchmarks names one.
+// rowsDir gathers the table's rows, in a file for each clock. Only the scripts for a quiet machine name one.
 var rowsDir = os.Getenv("WEIR_FIGURES")
 
 // QuietHost says that real time measures Weir, and not the machine.
