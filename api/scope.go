@@ -22,4 +22,13 @@ const (
 	// ProxyResent says that the proxy has already sent the request once, and got no
 	// answer. That attempt may commit, so a refusal is reported as unknown.
 	ProxyResent = "resent"
+	// ProxyOnce says only that the proxy sends no write twice.
+	ProxyOnce = "once"
 )
+
+// HeaderFrom is on the answer to a batch that has not committed whole. It holds the port from which the
+// request came, or FromProxy. So a client can tell whether a proxy may have hidden an earlier attempt.
+const HeaderFrom = "Weir-From"
+
+// FromProxy says that the request had a HeaderProxy, and so came from a proxy that hides no resend.
+const FromProxy = "proxy"

@@ -46,6 +46,9 @@ type Entry struct {
 	// InDoubt is true while an attempt, by this program or an earlier one, may have
 	// committed unseen.
 	InDoubt bool
+	// Relayed is true once an attempt has failed by way of something that may be a proxy, and has not said
+	// that it marks its resends. If it hides one, the entry may have committed though it is not InDoubt.
+	Relayed bool
 
 	// writer and writtenID say whom Result speaks of, since a caller may reuse an Entry.
 	writer    *Gateway

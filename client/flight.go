@@ -33,7 +33,8 @@ type outgoing struct {
 func (o outgoing) size() int { return wireSize(o.Payload) }
 
 // take gives the entry the result of an attempt in an epoch.
-func (o *outgoing) take(result api.Result, epoch uint64) {
+func (o *outgoing) take(result api.Result, epoch uint64, relayed bool) {
+	o.Relayed = (o.Relayed || relayed) && result.Outcome != api.Committed
 	if o.record(result); o.Committed() {
 		if o.Epoch = epoch; o.OnCommit != nil {
 			o.OnCommit(o.Entry)
@@ -164,10 +165,11 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 		}
 		writes[i] = *o.signed
 	}
-	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes)
+	relayed := false
+	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes, &relayed)
 	for i := range group {
 		if results[i].Reason != Paused { // one that never left keeps the result of its last attempt
-			group[i].take(results[i], epoch)
+			group[i].take(results[i], epoch, relayed)
 		}
 	}
 	if err == nil && ctx.Err() != nil && !allSettled(group) {

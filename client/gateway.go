@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // Gateway writes under one key. Hints pace a whole gateway, so a program should
@@ -124,8 +125,8 @@ func (g *Gateway) conclude(entries []*Entry, epoch uint64, cause error) error {
 	return firstFailure(entries, c.tell(&c.toldOthers, cmp.Or(c.checkEpoch(epoch, 0), cause)))
 }
 
-// send makes the request that a permit is for.
-func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+// send makes the request that a permit is for. It sets relayed as for an Entry.
+func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write, relayed *bool) ([]api.Result, uint64, error) {
 	if !g.door.enter(ctx) {
 		g.throttle.land(p, 0, false)
 		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil
@@ -133,7 +134,7 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 	defer g.door.leave()
 	writes[0].Outbox = g.report()
 	began := time.Now()
-	results, epoch, err := g.client.submit(ctx, call, order, writes)
+	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, relayed), call, order, writes)
 	g.throttle.land(p, time.Since(began), !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason))
 	return results, epoch, err
 }

@@ -62,6 +62,7 @@ type orderedRequest struct {
 	weight   int
 	answered chan struct{}
 	results  []api.Result
+	relayed  bool
 	err      error // one that ends the call
 }
 
@@ -141,13 +142,13 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 		c.launchAll(ctx, sending, sent)
 	}()
 
-	behind := api.Result{Outcome: api.Unknown, Reason: NoAnswer}
+	behind, relayed := api.Result{Outcome: api.Unknown, Reason: NoAnswer}, false
 	for r := range sent {
 		<-r.answered
 		n := c.collect(ctx, r)
 		c.committed.Add(int64(n))
 		if err = r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
-			behind = outOfOrder
+			behind, relayed = outOfOrder, r.relayed
 		}
 		c.blocked = len(r.group) == 1 && r.group[0].SkipIfTooLarge && r.results[0].Reason == ProxyLimit
 		if n < len(r.group) || err != nil {
@@ -158,6 +159,9 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 	stop()
 	for r := range sent {
 		refuseAll(r.group, behind)
+		for _, o := range r.group {
+			o.Relayed = o.Relayed || relayed
+		}
 		c.gateway.throttle.skip(len(r.group))
 	}
 	return err
@@ -218,7 +222,7 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e.ID, e.Payload) })
 			writes[i] = s.write
 		}
-		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes)
+		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes, &r.relayed)
 	})
 	return r
 }
@@ -228,7 +232,7 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed int) {
 	for i := range r.group {
 		o := &r.group[i]
-		if o.take(r.results[i], c.epoch); committed == i && o.Committed() {
+		if o.take(r.results[i], c.epoch, r.relayed); committed == i && o.Committed() {
 			committed++
 		}
 	}

@@ -25,30 +25,100 @@ func (s *shop) journals(disk *memdisk.Disk) map[string][]byte {
 	return found
 }
 
+// loseChanges kills the outbox, and starts it on a disk that has lost what lost did in both copies of the journal.
+func (s *shop) loseChanges(disk *memdisk.Disk, lost, then func()) *memdisk.Disk {
+	before := s.journals(disk)
+	lost()
+	after := s.journals(disk)
+	then()
+	killed := disk.Clone()
+	for name, data := range s.journals(killed) {
+		// Each ended in an empty frame, whose place the next one took.
+		if from, to := len(before[name]), len(after[name]); to == len(data) && to > from {
+			clear(data[from-twin.HeadBytes:])
+		} else if to > from {
+			clear(data[from-twin.HeadBytes : to-twin.HeadBytes])
+		}
+		must(s.t, twin.Replace(killed, name, data))
+	}
+	s.restartOn(killed)
+	return killed
+}
+
 func TestACancellationOutlivesDamageToBothJournals(t *testing.T) {
 	t.Parallel()
-	for _, last := range []bool{false, true} {
-		t.Run(fmt.Sprint("last=", last), func(t *testing.T) {
+	cancel := func(s *shop) { _, err := s.Cancel("sale"); must(s.t, err) }
+	for name, c := range map[string]struct{ kept, lost func(*shop) }{
+		"the cancellation": {func(s *shop) { s.put("sale") }, cancel},
+		"the transfer too": {func(*shop) {}, func(s *shop) { s.put("sale"); cancel(s) }},
+		"the bar of a 404": {func(*shop) {}, func(s *shop) { wantRefusal(s.t, api.NotFound)(s.Cancel("sale")) }},
+	} {
+		for _, last := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", last=", last), func(t *testing.T) {
+				disk := memdisk.New()
+				s := newShop(t, outbox.Config{}.On(disk))
+				s.commit("first")
+				s.log.SetDown(true)
+				c.kept(s)
+				want := []string{"after", "first"}
+				killed := s.loseChanges(disk, func() { c.lost(s) }, func() {
+					if !last {
+						s.put("next")
+						want = append(want, "next")
+					}
+				})
+				if !s.Status().Forgot {
+					t.Fatalf("there is no notice, and the status is %+v", s.Status())
+				}
+				s.log.SetDown(false)
+				must(t, killed.Remove("OUTDATED"))
+				waitFor(t, "the notice to end", func() bool { return !s.Status().Forgot })
+				wantRefusal(t, outbox.WasCancelled)(s.Put("sale", []byte("sale")))
+				s.commit("after")
+				s.drain()
+				s.wantLog(want...)
+			})
+		}
+	}
+}
+
+func TestDamageToTheEndOfBothJournalsGivesANotice(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.log.SetDown(true)
+	s.restart()
+	s.put("early")
+	s.loseChanges(disk, func() { s.put("sale") }, func() {})
+	s.log.SetDown(false)
+	s.wantHeld()
+	wantRefusal(t, outbox.Forgot)(s.Get("sale"))
+}
+
+func TestAStartInAnOutageHoldsACancellationUntilTheLogHasAnswered(t *testing.T) {
+	t.Parallel()
+	for name, snapshot := range map[string]bool{"a restart": false, "a snapshot": true} {
+		t.Run(name, func(t *testing.T) {
 			disk := memdisk.New()
 			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("first")
 			s.log.SetDown(true)
+			s.put("sale", "tip")
+			old := s.stopAndCopy(disk.Clone)
+			if snapshot {
+				s.log.SetDown(false)
+				s.drain()
+				s.log.SetDown(true)
+			}
+			s.restartOn(old)
+			wantRefusal(t, outbox.Unconfirmed)(s.Cancel("sale"))
 			s.restart()
-			s.put("sale")
-			before := s.journals(disk)
-			_, err := s.Cancel("sale")
-			must(t, err)
-			after := s.journals(disk)
-			if !last {
-				s.put("next")
-			}
-			killed := disk.Clone()
-			for name, data := range s.journals(killed) {
-				clear(data[len(before[name]):len(after[name])])
-				must(t, twin.Replace(killed, name, data))
-			}
-			s.restartOn(killed)
-			if transfer, err := s.Get("sale"); transfer.State != outbox.Cancelled || !s.Status().Forgot {
-				t.Fatalf("it is %+v, %v, and the status is %+v", transfer, err, s.Status())
+			s.log.SetDown(false)
+			if s.drain(); snapshot {
+				wantRefusal(t, outbox.AlreadySent)(s.Cancel("sale"))
+				s.wantLog("first", "sale", "tip")
+			} else {
+				s.await("sale", outbox.Cancelled)
+				s.wantLog("first", "tip")
 			}
 		})
 	}

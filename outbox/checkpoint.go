@@ -114,7 +114,7 @@ func (s *store) beginCheckpoint() (*checkpoint, error) {
 	}
 	if s.journal != nil {
 		s.files.closed.Add(s.files.journal.Swap(0))
-		err = errors.Join(s.journal.Close(), s.cancels.close())
+		err = errors.Join(s.journal.Close(), s.cancels.close(), s.tip.close())
 	}
 	s.journal, s.journalNumber, s.checkpointWanted, s.shelf.dirty = next, s.journalNumber+1, false, 0
 	maps.DeleteFunc(s.shelf.payloads, func(_ uint32, count int64) bool { return count == 0 })
@@ -207,7 +207,7 @@ func (c *checkpoint) files() map[string]bool {
 	}
 	both(catalogName(c.journal))
 	both(journalName(c.journal))
-	needed[cancelsName(c.journal)] = true
+	needed[cancelsName(c.journal)], needed[tipName(c.journal)] = true, true
 	for _, entry := range c.Books {
 		both(entry.name())
 		for _, p := range entry.Payloads {

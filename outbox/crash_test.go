@@ -52,7 +52,10 @@ func (m *merchant) till(name int, told *receipts, closing *atomic.Bool) {
 		transfer, status := insist(http.MethodPut, reference)
 		accepted, cancelled := status == http.StatusOK || status == http.StatusAccepted, false
 		if accepted && name == 0 && n%10 == 0 {
-			_, status = insist(http.MethodDelete, reference)
+			// After a start, the log must first confirm it.
+			for status = http.StatusServiceUnavailable; status == http.StatusServiceUnavailable; {
+				_, status = insist(http.MethodDelete, reference)
+			}
 			accepted, cancelled = status == http.StatusOK || status == http.StatusConflict, status == http.StatusOK
 		}
 		if !accepted && m.t.Context().Err() == nil {

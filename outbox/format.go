@@ -17,10 +17,11 @@ const formatVersion = 2
 func journalName(journal uint32) string    { return fmt.Sprintf("%08d.journal", journal) }
 func catalogName(journal uint32) string    { return fmt.Sprintf("%08d.catalog", journal) }
 func cancelsName(journal uint32) string    { return fmt.Sprintf("%08d.cancels", journal) }
+func tipName(journal uint32) string        { return fmt.Sprintf("%08d.tip", journal) }
 func bookName(book, journal uint32) string { return fmt.Sprintf("%08d-%08d.book", book, journal) }
 
 // storeFile matches the files that checkpoints make and remove. It captures the first number, and the kind.
-var storeFile = regexp.MustCompile(`^(\d+)(?:-\d+)?\.(journal|catalog|cancels|book|index)(\.[ab](\.tmp)?)?$`)
+var storeFile = regexp.MustCompile(`^(\d+)(?:-\d+)?\.(journal|catalog|cancels|tip|book|index)(\.[ab](\.tmp)?)?$`)
 
 // catalog is the store as it stood when a journal began.
 type catalog struct {
@@ -54,14 +55,15 @@ type facts struct {
 	Gateway string    `json:"gateway"`
 	LogID   api.LogID `json:"log_id"`
 	// Epoch is the one that every stored position belongs to.
-	Epoch    uint64   `json:"epoch"`
-	Disorder Disorder `json:"disorder,omitzero"`
-	Resent   resent   `json:"resent,omitzero"`
-	Binding  binding  `json:"binding"`
-	Lineage  lineage  `json:"lineage"`
-	Ages     ages     `json:"ages"`
-	Slow     slowness `json:"slow,omitzero"`
-	Pruned   pruneCut `json:"pruned,omitzero"`
+	Epoch     uint64      `json:"epoch"`
+	Disorder  Disorder    `json:"disorder,omitzero"`
+	Resent    resent      `json:"resent,omitzero"`
+	Binding   binding     `json:"binding"`
+	Lineage   lineage     `json:"lineage"`
+	Ages      ages        `json:"ages"`
+	Withdrawn withdrawals `json:"withdrawn,omitzero"`
+	Slow      slowness    `json:"slow,omitzero"`
+	Pruned    pruneCut    `json:"pruned,omitzero"`
 }
 
 // tally counts rows by their states, and their sizes.
@@ -116,6 +118,8 @@ type row struct {
 	exposure exposure
 	// renewed means that its ID was too old for the log. See logID.
 	renewed bool
+	// withdrawn means that its cancellation awaits the log's word.
+	withdrawn bool
 }
 
 // place is where a payload lies.
@@ -136,7 +140,15 @@ const (
 	sent
 	// undone has been sent, but a restore has undone that, and it has not left in the present epoch.
 	undone
+	// relayed is unsent, if a proxy that has passed on a refusal of it hides no resend.
+	relayed
 )
+
+// refused reports that every attempt, if there has been any, was refused.
+func (e exposure) refused() bool { return e == unsent || e == relayed }
+
+// uncommitted reports that no attempt is known or suspected to be in the log.
+func (e exposure) uncommitted() bool { return e.refused() || e == undone }
 
 // rowOverhead is what a transfer counts toward the limit, beside its payload and twice its reference.
 const rowOverhead = 128
@@ -165,8 +177,8 @@ type record []byte
 const (
 	headBytes   = 62
 	referenceAt = headBytes + 17
-	// renewedBit shares the byte of the exposure.
-	renewedBit = 0x80
+	// These share the byte of the exposure.
+	renewedBit, withdrawnBit = 0x80, 0x40
 	// loggedBit is above any journal's number.
 	loggedBit = 1 << 63
 )
@@ -175,7 +187,8 @@ var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5:
 
 func (r record) id() api.ID         { return api.ID(r) }
 func (r record) state() State       { return codedStates[r[16]] }
-func (r record) exposure() exposure { return exposure(r[17] &^ renewedBit) }
+func (r record) exposure() exposure { return exposure(r[17] &^ (renewedBit | withdrawnBit)) }
+func (r record) withdrawn() bool    { return r[17]&withdrawnBit != 0 }
 func (r record) payloadBytes() int  { return int(binary.BigEndian.Uint32(r[18:])) }
 func (r record) journal() uint32    { return binary.BigEndian.Uint32(r[22:]) }
 func (r record) position() uint64   { return binary.BigEndian.Uint64(r[46:]) }
@@ -192,6 +205,9 @@ func (r *row) appendHead(b []byte) []byte {
 	b = append(append(b, r.ID[:]...), byte(slices.Index(codedStates[:], r.State)), byte(r.exposure))
 	if r.renewed {
 		b[len(b)-1] |= renewedBit
+	}
+	if r.withdrawn {
+		b[len(b)-1] |= withdrawnBit
 	}
 	b = binary.BigEndian.AppendUint32(b, uint32(r.payloadBytes))
 	at := uint64(r.payloadAt.journal)<<32 | uint64(r.payloadAt.offset)
@@ -216,6 +232,7 @@ func (r record) row() row {
 		payloadAt:    place{r.journal(), binary.BigEndian.Uint32(r[26:])},
 		exposure:     r.exposure(),
 		renewed:      r[17]&renewedBit != 0,
+		withdrawn:    r.withdrawn(),
 	}
 	if at := binary.BigEndian.Uint64(r[22:]); at&loggedBit != 0 {
 		decoded.payloadAt, decoded.loggedBy = place{}, time.UnixMilli(int64(at&^loggedBit)).UTC()

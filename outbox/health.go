@@ -79,6 +79,12 @@ func (h *health) noteOversize(r row) {
 	h.oversize = r
 }
 
+func (h *health) isHeldBack() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.heldBack != nil
+}
+
 func (h *health) rejected() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -14,7 +14,7 @@ import (
 	"github.com/weirlog/weir/outbox/internal/twin"
 )
 
-// numbersOf returns the numbers of the journals, or of the catalogs, in rising order.
+// numbersOf returns the numbers of one kind of file, in rising order.
 func numbersOf(kind string, names []string) (numbers []uint32) {
 	for _, name := range names {
 		if parts := storeFile.FindStringSubmatch(name); parts != nil && parts[2] == kind {
@@ -55,7 +55,6 @@ func (s *store) load(mayBeNew bool) error {
 	if err := s.notices.read(); err != nil {
 		return err
 	}
-	journals := numbersOf("journal", names)
 	for _, number := range slices.Backward(numbersOf("catalog", names)) {
 		text, damaged, err := twin.Read(s.folder, catalogName(number), true)
 		if errors.Is(err, twin.ErrDamaged) {
@@ -68,7 +67,7 @@ func (s *store) load(mayBeNew bool) error {
 		}
 		t := s.begin()
 		t.fail(t.adopt(text, names))
-		t.replay(number, journals, numbersOf("cancels", names))
+		t.replay(number, names)
 		t.findOldestStuck()
 		s.applied = t.summary
 		return t.err
@@ -119,7 +118,8 @@ func (t *tx) adopt(text []byte, names []string) error {
 }
 
 // replay applies the journals from the catalog's own on.
-func (t *tx) replay(first uint32, journals, cancels []uint32) {
+func (t *tx) replay(first uint32, names []string) {
+	journals := numbersOf("journal", names)
 	s, lacks := t.store, !slices.Contains(journals, first)
 	if s.journalNumber = first; lacks {
 		t.post(outdated, "Both copies of %s are missing. It held the outbox's latest changes.", journalName(first))
@@ -149,10 +149,21 @@ func (t *tx) replay(first uint32, journals, cancels []uint32) {
 			t.Frames = frame.Number
 		}
 	}
-	for _, number := range cancels {
-		if number >= first && t.cancelAgain(number) && !lacks {
-			lacks = true
-			t.post(outdated, "Both copies of %s lack the last changes, which were made after the transfer with ID %s.", journalName(number), t.LastID)
+	reached := t.LastID
+	lacksEnd := func(number uint32) {
+		if !lacks {
+			t.post(outdated, "Both copies of %s lack the last changes, which were made after the transfer with ID %s.", journalName(number), reached)
+		}
+		lacks = true
+	}
+	for _, number := range numbersOf("tip", names) {
+		if number >= first && t.lacksTip(number) {
+			lacksEnd(number)
+		}
+	}
+	for _, number := range numbersOf("cancels", names) {
+		if number >= first && t.cancelAgain(number, lacks) {
+			lacksEnd(number)
 		}
 	}
 	if t.findOldest(); lacks { // the changes that are gone may have claimed or renewed any of them

@@ -3,7 +3,6 @@ package outbox
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"math"
 
 	"github.com/weirlog/weir/api"
@@ -123,7 +122,7 @@ func (s *sender) checkBeforeRenewing(ctx context.Context) error {
 }
 
 func seemsUnsent(r record) bool {
-	return (r.state() == Waiting || r.state() == Lost) && (r.exposure() == unsent || r.exposure() == undone)
+	return (r.state() == Waiting || r.state() == Lost) && r.exposure().uncommitted()
 }
 
 // checkUnsent doubts the transfers through an ID if the log has taken one that seems unsent here, as from
@@ -137,11 +136,10 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition 
 	if err != nil || len(first) == 0 || later(first[0].ID, through) {
 		return nil, err
 	}
-	below := first[0].ID
-	binary.BigEndian.PutUint64(below[:], binary.BigEndian.Uint64(below[:])-1)
+	search := api.OutboxSearch(below(first[0].ID), folderBytesOf(first[0].ID))
 	from, covered := firstPosition, false
 	for goOn := true; goOn && err == nil; {
-		record, failure := s.gateway.FindLater(ctx, api.OutboxSearch(below, folderBytesOf(below)), from)
+		record, failure := s.gateway.FindLater(ctx, search, from)
 		if client.HasReason(failure, api.NotFound) {
 			break
 		} else if failure != nil {

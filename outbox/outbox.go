@@ -198,6 +198,7 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 				return old, err
 			}
 			next.ID, next.renewed, next.AcceptedAt, next.exposure, revived = old.ID, old.renewed, old.AcceptedAt, old.exposure, true
+			next.withdrawn = old.withdrawn
 		default:
 			return old, nil
 		}
@@ -247,59 +248,6 @@ func (o *Outbox) Wait(ctx context.Context, reference string) (Transfer, error) {
 		}
 		forget()
 	}
-}
-
-// Cancel makes sure that a transfer never commits. If it has been sent, and so is
-// in the log or may yet be, the error is AlreadySent. An api.NotFound is final too:
-// the reference is barred, since its Put may still be on the way.
-func (o *Outbox) Cancel(reference string) (Transfer, error) {
-	<-o.sender.firstAsking.Done() // the log may show that the folder is an old copy
-	if err := o.barIfUnknown(reference); err != nil {
-		return Transfer{}, err
-	}
-	var withSender bool
-	cancel := func() (Transfer, error) {
-		return o.askOf(reference, func(t *tx, r row) (row, error) {
-			if r.State == Cancelled {
-				return r, nil
-			}
-			if t.store.notices.holdsSending() && !later(r.ID, t.Lineage.Unvouched) {
-				r.exposure = sent
-			}
-			if withSender = r.exposure == claimed; r.exposure != unsent {
-				return r, api.Errorf(AlreadySent, "reference %q has been sent and is now %s, so it cannot be cancelled", reference, r.State)
-			}
-			return t.cancel(r), nil
-		})
-	}
-	transfer, err := cancel()
-	if withSender {
-		// Only the sender knows whether it has left, or is still waiting for its turn.
-		defer o.sender.pause()()
-		return cancel()
-	}
-	return transfer, err
-}
-
-func (o *Outbox) barIfUnknown(reference string) error {
-	if err := checkReference(reference); err != nil {
-		return err
-	}
-	_, err := o.ask(func(t *tx) (row, error) {
-		if _, found := t.find(reference); found {
-			return row{}, nil
-		}
-		if err := t.unsure(); err != nil {
-			return row{}, err
-		}
-		bar := row{Transfer: Transfer{Reference: reference, State: Cancelled}}
-		if err := o.admit(t, &bar); err != nil {
-			return row{}, err
-		}
-		t.replace(row{}, bar)
-		return row{}, nil
-	})
-	return err
 }
 
 // ask runs a step that answers with one transfer, or with a refusal.

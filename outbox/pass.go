@@ -228,10 +228,10 @@ func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 			continue
 		}
 		c := &claim{row: old, before: old.exposure, mayRenew: p.mayRenew, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
-		c.NeverSent = old.exposure == unsent || old.exposure == undone
+		c.NeverSent = old.exposure.uncommitted()
 		c.InDoubt = !c.NeverSent
 		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
-		if c.row.exposure = sent; old.exposure == unsent {
+		if c.row.exposure = sent; old.exposure.refused() {
 			c.row.exposure = claimed
 		}
 		t.replace(old, c.row)
@@ -299,6 +299,9 @@ func (p *pass) giveBack(t *tx, c *claim) {
 	default:
 		// Only an ID that the log has barred is renewed, since an old copy of the folder would send any other.
 		next.exposure, next.renewed = c.before, next.renewed || c.tooOld() && c.mayRenew
+		if c.Relayed && c.before == unsent {
+			next.exposure = relayed
+		}
 	}
 	t.replace(c.row, next)
 }

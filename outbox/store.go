@@ -55,6 +55,7 @@ type store struct {
 	journal       *twin.Journal
 	journalNumber uint32
 	cancels       cancelList
+	tip           tipFile
 	// checkpointing is nil unless a checkpoint is being written.
 	checkpointing    chan *checkpoint
 	checkpointWanted bool
@@ -252,6 +253,9 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 		if changed {
 			err := s.journal.Sync()
 			if err == nil {
+				err = s.tip.set(s.folder, s.journalNumber, tipOf(g.Frames, s.salt()))
+			}
+			if err == nil {
 				err = s.cancels.add(s.folder, s.journalNumber, g.cancelled)
 			}
 			if err != nil {
@@ -300,7 +304,7 @@ func (s *store) close() error {
 }
 
 func (s *store) closeFiles() error {
-	err := errors.Join(s.reader.close(), s.cancels.close(), s.references.adopt(nil, 0))
+	err := errors.Join(s.reader.close(), s.cancels.close(), s.tip.close(), s.references.adopt(nil, 0))
 	if s.journal != nil {
 		err = errors.Join(err, s.journal.Close())
 	}

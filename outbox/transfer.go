@@ -39,6 +39,8 @@ const (
 	WasCancelled api.Reason = "cancelled"
 	// AlreadySent refuses to cancel a transfer that is in the log, or may yet be.
 	AlreadySent api.Reason = "already_sent"
+	// Unconfirmed answers a cancellation that only the log can confirm, until it has. The transfer is not sent meanwhile.
+	Unconfirmed api.Reason = "unconfirmed"
 	// Forgot refuses a reference that the outbox does not know, while it may have forgotten some.
 	Forgot api.Reason = "forgot"
 	// Stopped answers any call once the outbox has been closed or its disk has failed.
@@ -116,3 +118,9 @@ func laterOf(a, b api.ID) api.ID {
 }
 
 func later(a, b api.ID) bool { return string(a[:]) > string(b[:]) }
+
+// below returns an ID whose first half is just under this one's.
+func below(id api.ID) api.ID {
+	binary.BigEndian.PutUint64(id[:], binary.BigEndian.Uint64(id[:])-1)
+	return id
+}

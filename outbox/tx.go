@@ -19,9 +19,9 @@ type tx struct {
 	err   error
 	// payloads and changes are what its frame will hold.
 	payloads, changes []byte
-	// cancelled is the IDs that callers have cancelled.
+	// cancelled is what it adds to the list of cancellations.
 	cancelled []byte
-	// settled lists the references that have stopped waiting.
+	// settled lists the references that have stopped waiting, or being withdrawn.
 	settled []string
 }
 
@@ -41,7 +41,7 @@ func (t *tx) replace(old, next row) {
 		t.changes = next.appendHead(append(t.changes, changedHead))
 	}
 	t.apply(t.changes[start:])
-	if old.State == Waiting && next.State != Waiting {
+	if old.State == Waiting && next.State != Waiting || old.withdrawn && !next.withdrawn {
 		t.settled = append(t.settled, old.Reference)
 	}
 }

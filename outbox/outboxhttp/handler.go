@@ -303,7 +303,7 @@ func refuse(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case outbox.WasCancelled, outbox.AlreadySent:
 		status = http.StatusConflict
-	case outbox.Full, outbox.Forgot, outbox.Stopped, api.OverCapacity:
+	case outbox.Full, outbox.Forgot, outbox.Unconfirmed, outbox.Stopped, api.OverCapacity:
 		status = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", "1")
 	}

@@ -179,6 +179,7 @@ components:
     Unavailable:
       description: |
         The outbox has not taken the transfer, because it is full (outbox_full), is busy (over_capacity) or has forgotten some references or cannot yet tell (forgot).
+        Or it holds a transfer back until the log has confirmed its cancellation (unconfirmed).
         Or it is stopping and the request may
         or may not have taken effect (stopped). Send the same request again later.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}

@@ -5,6 +5,7 @@ package formats
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -32,6 +33,24 @@ func TestASampleOutboxKeepsItsCancellationsAndTheLogsDates(t *testing.T) {
 		if _, err := box.Get("expired"); (err == nil) != (later < time.Hour) {
 			t.Fatalf("after a prune of the next %s, it gives %v", later, err)
 		}
+	}
+}
+
+// Both journals of this sample lack its last change, which barred a reference.
+func TestASampleOutboxKeepsItsBarAndKnowsWhereItsJournalEnded(t *testing.T) {
+	for _, without := range []string{"*.tip", "*.cancels"} {
+		dir := t.TempDir()
+		must(t, os.CopyFS(dir, os.DirFS("testdata/v4/outbox-tip")))
+		files, err := filepath.Glob(filepath.Join(dir, "store", without))
+		must(t, err)
+		must(t, os.Remove(files[0]))
+		box, err := outbox.Open(outbox.Config{Dir: dir, Key: client.Key{Gateway: "shop", Secret: [32]byte{7}}, Cluster: client.Config{Transports: []client.Transport{away{}}}})
+		must(t, err)
+		_, err = box.Put("barred", []byte("late"))
+		if !box.Status().Forgot || client.HasReason(err, outbox.WasCancelled) != (without == "*.tip") {
+			t.Errorf("without %s, a Put gives %v, and the status is %+v", without, err, box.Status())
+		}
+		must(t, box.Close())
 	}
 }
 

@@ -80,7 +80,9 @@ func (t *transfer) first(met func(answer) bool) (answer, bool) {
 }
 
 func (t *transfer) accepted() (answer, bool) {
-	return t.first(func(a answer) bool { return a.State != "" || a.Reason == outbox.AlreadySent })
+	return t.first(func(a answer) bool {
+		return a.State != "" || a.Reason == outbox.AlreadySent || a.Reason == outbox.Unconfirmed
+	})
 }
 
 func (m *merchant) entryOf(r api.Record) entry {
@@ -161,7 +163,7 @@ func (r *record) judge(t *transfer, position uint64) string {
 	for _, a := range t.answers {
 		log := r.logs[a.Epoch]
 		switch {
-		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "outbox_full", "over_capacity", "forgot", "stopped", "too_old"}, a.Reason):
+		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "outbox_full", "over_capacity", "forgot", "unconfirmed", "stopped", "too_old"}, a.Reason):
 			return "unexpected answer"
 		case a.State == outbox.Committed && (a.Position-1 >= uint64(len(log)) || log[a.Position-1] != entry{t.reference, a.ID, true}):
 			return "not at its position"

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"net"
+
 	"net/http"
 
 	"github.com/valyala/fasthttp"
@@ -14,6 +16,15 @@ type proxy struct{ resent, reroutes bool }
 func proxyOf(h *fasthttp.RequestHeader) proxy {
 	said := h.Peek(api.HeaderProxy)
 	return proxy{resent: string(said) == api.ProxyResent, reroutes: string(said) == api.ProxyReroutes}
+}
+
+// stateSender sets api.HeaderFrom.
+func stateSender(ctx *fasthttp.RequestCtx) {
+	from := api.FromProxy
+	if len(ctx.Request.Header.Peek(api.HeaderProxy)) == 0 {
+		_, from, _ = net.SplitHostPort(ctx.RemoteAddr().String()) // with none, the client assumes a proxy
+	}
+	ctx.Response.Header.Set(api.HeaderFrom, from)
 }
 
 // keepInDoubt stops an answer from hiding an earlier attempt that only the proxy knows of. That
