@@ -550,7 +550,7 @@ components:
       required: [log_id, epoch, signatures, validator, version]
       properties:
         log_id: {$ref: "#/components/schemas/UUID"}
-        epoch: {type: integer, format: int64, description: "Rises only when an operator forces a recovery, which may have lost writes."}
+        epoch: {type: integer, format: int64, description: "Rises only when an operator restores a backup or forces a recovery, which may have lost writes."}
         signatures: {type: string, enum: [ed25519, synthetic, ""], description: Empty until there is a log.}
         validator: {type: string}
         version: {type: string}
