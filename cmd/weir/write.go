@@ -107,7 +107,7 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 			return err
 		}
 		job.GatewayName = key.Gateway
-		info, err := c.Identity(cmd.Context())
+		info, err := job.Identify(cmd.Context(), c)
 		if err != nil && job.MayRepeat() {
 			return cli.InDoubt(err)
 		} else if err != nil {

@@ -6,12 +6,17 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 // ask makes a request with no more patience than a client has. The caller's test closes the answer.
@@ -37,7 +42,7 @@ func ask(t *testing.T, p *Process, path, body string) {
 // HAProxy has its health checks for this.
 func TestNginxMovesOnFromAPausedUpstreamWithNoSmallWriteToLearnFrom(t *testing.T) {
 	for _, kind := range installed(t, Nginx) {
-		for path, body := range map[string]string{api.PathInfo: "", api.PathWrites: strings.Repeat("large", 30_000)} {
+		for path, body := range map[string]string{api.PathInfo: "", api.PathRecords: "", api.PathAdmin: "command", api.PathWrites: strings.Repeat("large", 30_000)} {
 			paused := newFake(t, func(_ http.ResponseWriter, r *http.Request) {
 				_, _ = io.Copy(io.Discard, r.Body)
 				<-r.Context().Done()
@@ -50,6 +55,55 @@ func TestNginxMovesOnFromAPausedUpstreamWithNoSmallWriteToLearnFrom(t *testing.T
 				t.Errorf("no request for %s met the paused upstream", path)
 			}
 		}
+	}
+}
+
+func TestHAProxyEndsWhatWaitsForAPausedUpstream(t *testing.T) {
+	for _, kind := range installed(t, HAProxy) {
+		for _, path := range []string{api.PathWrite, api.PathRecords} {
+			t.Run(path, func(t *testing.T) {
+				t.Parallel()
+				var paused atomic.Bool
+				upstream := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+					if paused.Load() || r.URL.Path == path {
+						paused.Store(true)
+						<-r.Context().Done()
+					}
+				}))
+				t.Cleanup(upstream.Close)
+				p := start(t, Options{Kind: kind, Upstreams: []string{upstream.Listener.Addr().String()}, Threads: 1})
+				// HAProxy's own timeout is twice as long.
+				response, err := (&http.Client{Timeout: 30 * time.Second}).Get("http://" + p.Addr() + path)
+				if err == nil {
+					response.Body.Close()
+				} else if os.IsTimeout(err) {
+					t.Error("the request went on waiting")
+				}
+			})
+		}
+	}
+}
+
+// A check's handshake waits about a second behind those that a rush begins with.
+func TestHAProxyBearsWithChecksThatAreLateForASecond(t *testing.T) {
+	for _, kind := range installed(t, HAProxy) {
+		var answered atomic.Int64
+		var rush sync.RWMutex
+		upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.PathWrite {
+				rush.Lock()
+				time.Sleep(1100 * time.Millisecond)
+				rush.Unlock()
+			}
+			rush.RLock()
+			defer rush.RUnlock()
+			answered.Add(1)
+			echo(w, r)
+		}))
+		t.Cleanup(upstream.Close)
+		p := start(t, Options{Kind: kind, Upstreams: []string{upstream.Listener.Addr().String()}, Threads: 1})
+		servicetest.Eventually(t, "the upstream has passed its first checks", func() bool { return answered.Load() > 12 })
+		expectEcho(t, p.Addr(), "write")
 	}
 }
 

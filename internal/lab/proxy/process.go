@@ -41,6 +41,8 @@ type Options struct {
 	// Threads defaults to an eighth of the cores, from 1 to 3. One carries about
 	// 20,000 requests a second, and each one more makes every request dearer.
 	Threads int
+	// edits are a test's further changes to a shipped configuration.
+	edits []edit
 }
 
 // Process is a proxy that keeps its address when it is killed and restarted.
@@ -117,7 +119,7 @@ func (p *Process) prepare(o Options) error {
 	if _, err := exec.LookPath(spec.Path); err != nil {
 		return fmt.Errorf("install %s, or use the builtin proxy: %w", kind, err)
 	}
-	return os.WriteFile(path, []byte(config), 0o600)
+	return os.WriteFile(path, []byte(apply(config, o.edits...)), 0o600)
 }
 
 // Addr is the host:port that gateways dial.

@@ -109,22 +109,13 @@ func expectEcho(t *testing.T, address, body string) {
 	}
 }
 
-// expectEchoesPastADeadUpstream wants ten writes echoed. HAProxy is set to end the requests on
-// their way to an upstream as it marks that one down. That happens once, so one write may get
-// a 502 or no answer. A write that it failed to send elsewhere would get a 503.
-func expectEchoesPastADeadUpstream(t *testing.T, kind Kind, address string) {
-	t.Helper()
-	mayEndOne := kind == HAProxy
-	for echoes := 0; echoes < 10; {
-		switch status, answer, _ := post(address, "write"); {
-		case status == http.StatusOK && answer == "write":
-			echoes++
-		case (status == 0 || status == http.StatusBadGateway) && mayEndOne:
-			mayEndOne = false
-		default:
-			t.Fatalf("after %d echoes, a write got %d %.80q", echoes, status, answer)
-		}
+// endingNothing keeps HAProxy from ending the requests at an upstream as it marks that one down,
+// which would now and then catch one in the instant between a refused connection and its retry.
+func endingNothing(kind Kind) []edit {
+	if kind != HAProxy {
+		return nil
 	}
+	return []edit{{` on-marked-down shutdown-sessions`, ""}}
 }
 
 func TestRequestsTakeTurnsOnPooledConnections(t *testing.T) {
@@ -169,8 +160,10 @@ func TestRefusedConnectionGoesToTheNextUpstream(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		p := start(t, Options{Kind: kind, Upstreams: []string{ports.Address(dead), newFake(t, echo).address}})
-		expectEchoesPastADeadUpstream(t, kind, p.Addr())
+		p := start(t, Options{Kind: kind, Upstreams: []string{ports.Address(dead), newFake(t, echo).address}, edits: endingNothing(kind)})
+		for range 10 {
+			expectEcho(t, p.Addr(), "write")
+		}
 	})
 }
 
@@ -225,14 +218,16 @@ func TestRefusalsGetThroughWhenNoUpstreamIsReady(t *testing.T) {
 func TestPooledConnectionsThatAnUpstreamClosedAreNotUsed(t *testing.T) {
 	eachKind(t, func(t *testing.T, kind Kind) {
 		stops, stays := newFake(t, echo), newFake(t, echo)
-		p := start(t, Options{Kind: kind, Upstreams: []string{stops.address, stays.address}, Threads: 1})
+		p := start(t, Options{Kind: kind, Upstreams: []string{stops.address, stays.address}, Threads: 1, edits: endingNothing(kind)})
 		for range 4 {
 			expectEcho(t, p.Addr(), "before")
 		}
 		stops.close()
 		// A request may race with the news, but then the whole pool is known to be dead.
 		time.Sleep(200 * time.Millisecond)
-		expectEchoesPastADeadUpstream(t, kind, p.Addr())
+		for range 10 {
+			expectEcho(t, p.Addr(), "write")
+		}
 	})
 }
 

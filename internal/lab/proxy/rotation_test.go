@@ -46,6 +46,31 @@ func TestAnUnansweredWriteIsNeverResentUnmarked(t *testing.T) {
 	})
 }
 
+func TestTheMarkOfAProxyInFrontIsKept(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind Kind) {
+		upstream := newFake(t, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			fmt.Fprint(w, r.Header.Values(api.HeaderProxy))
+		})
+		p := start(t, Options{Kind: kind, Upstreams: []string{upstream.address}, Threads: 1})
+		for path, body := range map[string]string{api.PathWrite: "small", api.PathWrites: strings.Repeat("large", 30_000), api.PathAdmin: "command"} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.Addr()+path, strings.NewReader(body))
+			if err != nil {
+				t.Fatal(err)
+			}
+			request.Header.Set(api.HeaderProxy, api.ProxyResent)
+			response, err := http.DefaultClient.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			marks, _ := io.ReadAll(response.Body)
+			if response.Body.Close(); string(marks) != "[resent]" {
+				t.Errorf("%s arrived with the marks %s", path, marks)
+			}
+		}
+	})
+}
+
 func TestACutOffOrPausedUpstreamLeavesTheRotation(t *testing.T) {
 	faults := map[string]http.HandlerFunc{
 		"cut off": func(w http.ResponseWriter, _ *http.Request) {

@@ -30,9 +30,19 @@ func ServerConfig(certFile, keyFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	tickets := new(tls.Config) // holds their keys, whoever clones the other
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.current(), nil },
+		WrapSession: func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+			if state.DidResume && state.Version == tls.VersionTLS12 {
+				// OpenSSL takes a new ticket to end the old session, and does not give nginx the new one.
+				// An empty ticket (RFC 5077, 3.3) lets a proxy resume the same session thousands of times.
+				return nil, nil
+			}
+			return tickets.EncryptTicket(state, session)
+		},
+		UnwrapSession: tickets.DecryptTicket,
 	}, nil
 }
 

@@ -5,8 +5,12 @@ package cli_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 
+	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -19,4 +23,30 @@ func TestAProxyWithNoValidatorBehindItMeansTryLater(t *testing.T) {
 	u.expect(cli.ExitTryLater, "", append(way, "read")...)
 	u.expect(cli.ExitTryLater, "", append(way, "write", "pay")...)
 	u.expect(cli.ExitUnknown, "", append(way, "write", "pay", "--id", someID)...)
+}
+
+func TestWriteWaitsOutAFirstQuestionThatGoesToAPausedValidator(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	target, err := url.Parse(u.cluster.URL(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var toHold atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if toHold.Add(-1) >= 0 {
+			<-r.Context().Done()
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	way := []string{"write", "pay", "--endpoint", proxy.URL, "--timeout", "1s"}
+
+	toHold.Store(2)
+	u.ok(way...)
+	toHold.Store(100)
+	u.expect(cli.ExitTryLater, "", append(way, "--wait", "1500ms")...)
+	if records := u.records(); len(records) != 1 {
+		t.Fatalf("the log holds %d records", len(records))
+	}
 }

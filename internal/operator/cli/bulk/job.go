@@ -59,12 +59,13 @@ type Job struct {
 
 	// report hears of each write that was tried, in the input's order.
 	report      func(line int, entry *client.Entry) error
-	file        *steadyFile // the Input, unless that is a pipe
-	fingerprint fingerprint // of a file
-	held        []*os.File  // what has been read ahead from a pipe
-	inputEnded  time.Time   // set before the reader closes its channel
-	expired     []*note     // of a run that is over
-	run         *run        // nil if the IDs are the caller's
+	file        *steadyFile   // the Input, unless that is a pipe
+	fingerprint fingerprint   // of a file
+	held        []*os.File    // what has been read ahead from a pipe
+	inputEnded  time.Time     // set before the reader closes its channel
+	waited      time.Duration // in Identify, which counts against the first commit
+	expired     []*note       // of a run that is over
+	run         *run          // nil if the IDs are the caller's
 }
 
 // Summary counts a job's writes.

@@ -234,7 +234,11 @@ func (j *Job) write(ctx context.Context, c *chunk) error {
 
 // await waits for a chunk, and gives up on the job if nothing at all commits for too long.
 func (j *Job) await(c *chunk, giveUp context.CancelCauseFunc) {
-	for count, since := j.settled(), time.Now(); j.Patience > 0; {
+	since := time.Now()
+	if j.settled() == 0 {
+		since = since.Add(-j.waited)
+	}
+	for count := j.settled(); j.Patience > 0; {
 		select {
 		case <-c.done:
 			return
