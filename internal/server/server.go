@@ -50,6 +50,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	defer watched.Close()
 	room, err := fitDescriptors(cfg, log)
 	if err != nil {
 		return err

@@ -76,3 +76,20 @@ func TestTheScrubLeavesASlowDiskToTheWrites(t *testing.T) {
 		}
 	}, func(p *plan) { p.segmentBytes, p.indexSpan = 1<<20, 1024 })
 }
+
+// The old voters, of whom Raft needs a majority until the swap is over, have one only with a full disk.
+func TestAValidatorRejoinsBesideAFullMinority(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		for _, m := range followers[:2] {
+			m.drive.disk.SetCapacity(m.drive.disk.Used() + spareBytes/4)
+		}
+		leader.drive.slowUntil, leader.drive.slowBy = never, 30*ms
+		w.pass(2 * time.Second)
+		w.write(leader, 3)
+		followers[2].wipe()
+		followers[2].start()
+		w.passUntil("changing members: PROMOTE")
+		w.pass(time.Second)
+		w.write(leader, 1)
+	})
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -26,7 +27,7 @@ func (n *Node) keepUp(now time.Time) {
 	n.upkeep.MeasureSpace(now)
 	// A validator that the majority can do without keeps half its spare, for the
 	// index and the checkpoint that a trim needs.
-	n.holdEntries = n.upkeep.Lacks(n.options.SpareBytes/2) && n.votersWithRoom(now) >= n.peers.Roster().Majority() ||
+	n.holdEntries = n.upkeep.Lacks(n.options.SpareBytes/2) && n.commitsWithoutThisDisk(now) ||
 		n.upkeep.IndexNeedsTheDisk(now) && !n.shortOfSpace()
 	s := upkeep.Situation{
 		Rush: n.Ingress.Limiting(), Replaying: n.recovery.reading, Replacing: n.recovery.held, Running: n.running(),
@@ -47,6 +48,21 @@ func (n *Node) keepUp(now time.Time) {
 		s.NeededByPeers = min(s.NeededByPeers, p.Pulse.Applied.GetIndex())
 	}
 	n.upkeep.Advance(now, s)
+}
+
+// commitsWithoutThisDisk reports whether the voters that have room are a majority. While the members
+// change, Raft needs a majority of the old voters too, whom the roster no longer lists.
+func (n *Node) commitsWithoutThisDisk(now time.Time) bool {
+	withRoom := map[uint64]bool{}
+	for _, p := range n.peers.Members(now) {
+		withRoom[p.Pulse.RaftId] = !p.Pulse.ShortOfSpace
+	}
+	suffice := func(voters []uint64) bool {
+		lacking := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return withRoom[id] })
+		return len(voters) == 0 || 2*len(lacking) < len(voters)
+	}
+	conf := n.State.Cluster().GetConf()
+	return n.votersWithRoom(now) >= n.peers.Roster().Majority() && suffice(conf.GetVoters()) && suffice(conf.GetVotersOutgoing())
 }
 
 // shortOfSpace is true if the disk could not take the whole backlog and still

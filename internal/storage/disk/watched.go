@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,8 +15,8 @@ import (
 // all of them would be gone at the next start.
 var ErrVanished = errors.New("was deleted, moved or replaced while it was in use")
 
-// Watched is a Dir that notices such a loss: in every Sync of the file itself, and
-// for all the other files in Check.
+// Watched is a Dir that notices such a loss in every Sync of any of its files. Check
+// does so between syncs, and also sees what another host has taken from a network file system.
 type Watched struct {
 	*Dir
 	needed func(name string) bool
@@ -25,19 +26,52 @@ type Watched struct {
 	changing sync.RWMutex
 	mu       sync.Mutex
 	files    map[string]*listing
+
+	// hearing is held while departures are looked into, so that no Sync passes one that another has taken.
+	hearing    sync.Mutex
+	departures *departures
+	lost       error
 }
 
 // listing is a file's place in the folder.
-type listing struct{ name string } // empty once it has been removed
+type listing struct {
+	name string // empty once it has been removed
+	// leaving is set while this process removes or renames it.
+	leaving bool
+}
 
 // Watch follows the files of d whose loss matters, which needed picks by name.
 func Watch(d *Dir, needed func(name string) bool) (*Watched, error) {
-	w := &Watched{Dir: d, needed: needed, files: map[string]*listing{}}
+	w := &Watched{Dir: d, needed: needed, files: map[string]*listing{}, departures: watchDepartures(d.path)}
 	names, err := d.List()
 	for _, name := range names {
-		w.files[name] = &listing{name}
+		w.files[name] = &listing{name: name}
+	}
+	if err != nil {
+		w.departures.close()
 	}
 	return w, err
+}
+
+// Close closes the Dir too.
+func (w *Watched) Close() error {
+	w.hearing.Lock()
+	defer w.hearing.Unlock()
+	w.departures.close()
+	return w.Dir.Close()
+}
+
+// leave keeps a Sync from waiting for a slow removal, to learn that it was this process's own.
+func (w *Watched) leave(name string) (done func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l := cmp.Or(w.files[name], &listing{})
+	l.leaving = true
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		l.leaving = false
+	}
 }
 
 // move gives a name to a listing, or to none, in place of the one that had it.
@@ -85,6 +119,7 @@ func (w *Watched) Open(name string) (File, error) {
 func (w *Watched) Remove(name string) error {
 	w.changing.RLock()
 	defer w.changing.RUnlock()
+	defer w.leave(name)()
 	err := w.Dir.Remove(name)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		w.mu.Lock()
@@ -98,6 +133,7 @@ func (w *Watched) Remove(name string) error {
 func (w *Watched) Rename(from, to string) error {
 	w.changing.RLock()
 	defer w.changing.RUnlock()
+	defer w.leave(from)()
 	err := w.Dir.Rename(from, to)
 	if err == nil && from != to {
 		w.mu.Lock()
@@ -117,25 +153,52 @@ func (w *Watched) Check() error {
 	if path := filepath.Join(w.path, LockName); w.lock != nil && displaced(path, w.lock) {
 		return fmt.Errorf("the file %s %w", path, ErrVanished)
 	}
+	return w.checkNames(w.unlisted())
+}
+
+// unlisted returns the files that a listing of the folder lacks.
+func (w *Watched) unlisted() (missing []string) {
 	names, _ := w.List() // without it, each file is looked for by itself
 	listed := make(map[string]bool, len(names))
 	for _, name := range names {
 		listed[name] = true
 	}
-	var missing []*listing
 	w.mu.Lock()
-	for name, l := range w.files {
+	defer w.mu.Unlock()
+	for name := range w.files {
 		if !listed[name] {
-			missing = append(missing, l)
+			missing = append(missing, name)
 		}
 	}
-	w.mu.Unlock()
-	for _, l := range missing {
+	return missing
+}
+
+func (w *Watched) checkNames(names []string) error {
+	for _, name := range names {
+		w.mu.Lock()
+		l := w.files[name]
+		own := l == nil || l.leaving
+		w.mu.Unlock()
+		if own {
+			continue
+		}
 		if err := w.checkFile(l, nil); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkDepartures fails for good once a needed file has left the folder.
+func (w *Watched) checkDepartures() error {
+	w.hearing.Lock()
+	defer w.hearing.Unlock()
+	names, all := w.departures.take()
+	if !all {
+		names = w.unlisted()
+	}
+	w.lost = cmp.Or(w.lost, w.checkNames(names))
+	return w.lost
 }
 
 func (w *Watched) checkFolder() error {
@@ -180,7 +243,7 @@ type watchedFile struct {
 	listing *listing
 }
 
-// Sync succeeds only if the file was still in its place when its bytes were durable.
+// Sync succeeds only if every needed file was still in its place when these bytes were durable.
 func (f watchedFile) Sync() error {
 	if err := f.osFile.Sync(); err != nil {
 		return err
@@ -188,5 +251,5 @@ func (f watchedFile) Sync() error {
 	if err := f.folder.checkFolder(); err != nil {
 		return err
 	}
-	return f.folder.checkFile(f.listing, f.File)
+	return cmp.Or(f.folder.checkFile(f.listing, f.File), f.folder.checkDepartures())
 }

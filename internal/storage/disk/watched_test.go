@@ -17,14 +17,13 @@ func watchedFolder(t *testing.T) (path string, w *disk.Watched, active disk.File
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { dir.Close() })
 	err = errors.Join(os.WriteFile(filepath.Join(path, "closed"), nil, 0o600), os.WriteFile(filepath.Join(path, "spare"), nil, 0o600))
 	w, watchErr := disk.Watch(dir, func(name string) bool { return name != "spare" })
 	active, createErr := w.Create("next")
 	if err := errors.Join(err, watchErr, createErr, w.Rename("next", "active")); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { active.Close() })
+	t.Cleanup(func() { _, _ = active.Close(), w.Close() })
 	return path, w, active
 }
 
@@ -40,8 +39,15 @@ func TestAWatchedFolderNoticesWhatOthersTakeAway(t *testing.T) {
 		}, true, true},
 		"the open file is deleted":  {func(path string) error { return os.Remove(path + "/active") }, true, true},
 		"the open file is replaced": {func(path string) error { return os.Rename(path+"/spare", path+"/active") }, true, false},
-		"a closed file is deleted":  {func(path string) error { return os.Remove(path + "/closed") }, false, true},
-		"a spare file is deleted":   {func(path string) error { return os.Remove(path + "/spare") }, false, false},
+		"a closed file is deleted":  {func(path string) error { return os.Remove(path + "/closed") }, true, true},
+		"a closed file is moved":    {func(path string) error { return os.Rename(path+"/closed", path+"2") }, true, true},
+		"a closed file is deleted after more changes than Linux queues": {func(path string) (err error) {
+			for range 1 << 14 {
+				err = errors.Join(err, os.Rename(path+"/spare", path+"/other"), os.Rename(path+"/other", path+"/spare"))
+			}
+			return errors.Join(err, os.Remove(path+"/closed"))
+		}, true, true},
+		"a spare file is deleted": {func(path string) error { return os.Remove(path + "/spare") }, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path, w, active := watchedFolder(t)
