@@ -13,8 +13,9 @@ type OwnLookup struct {
 	KeyVersion uint32 `json:"key_version,omitempty"`
 	// LaterFrom, if set, asks instead for the position and ID of the gateway's first write
 	// from that position on whose ID is a UUIDv7 above this one. A long search ends in
-	// NotFound with a FirstPosition, from which to ask again. An answer that is Trimmed
-	// names some later ID, not always the first, and the last position that it may have had.
+	// NotFound with a FirstPosition, from which to ask again. An answer that is Trimmed says that
+	// the trimmed positions may hold one. It names some later ID of theirs, which may also lie
+	// before LaterFrom, and the last position that it may have had.
 	LaterFrom uint64 `json:"later_from,omitempty"`
 }
 
@@ -50,11 +51,14 @@ func OutboxSearch(id ID, folder [3]byte) ID {
 	return id
 }
 
+// IsOutboxSearch reports whether an ID comes from OutboxSearch.
+func IsOutboxSearch(id ID) bool { return string(id[8:13]) == outboxSearch }
+
 // AnswersLater reports whether an ID that the log holds answers a LaterFrom about another.
 func AnswersLater(asked, id ID) bool {
 	if id.Version() != 7 || string(id[:]) <= string(asked[:]) {
 		return false
 	}
 	folder := [3]byte(asked[13:])
-	return string(asked[8:13]) != outboxSearch || string(id[11:13]) == OutboxMark && (folder == [3]byte{} || folder == [3]byte(id[13:]))
+	return !IsOutboxSearch(asked) || string(id[11:13]) == OutboxMark && (folder == [3]byte{} || folder == [3]byte(id[13:]))
 }

@@ -5,4 +5,3 @@ Each was found by a black-box test by a model that had not written the code. Eac
 | Script | Cause | Origin |
 | --- | --- | --- |
 | `no-rotation-before-writes-resume` | A lone recovered voter refuses the command, and also the read with which `weir gateway rotate` begins. Letting the command through `worksAlone` was tried and undone, since the read still failed. | 599e500, which stays because the fork that it fixed was worse. |
-| `later-from-understates-a-trimmed-position` | `TrimmedLater` clips a merged tombstone's limit to a group's end. | ea8a9f0 |

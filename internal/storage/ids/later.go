@@ -24,11 +24,52 @@ func (k sortKey) mayPrecede(top uint64) bool {
 	return k.high < top || k.high == top && k.low < highestLow
 }
 
+// farMark returns the cell that a cover holds for a gateway's UUIDv7s that are dated past 2109. Their own
+// cells lie among those of random IDs, and no ID has this one. Hashes often read as such a UUIDv7, so
+// those with an outbox's mark have their own, too far from the others' for a cover to join them.
+func farMark(gateway uint32, ofOutbox bool) cell {
+	mark := untimed | 1<<39 | cell(gateway)
+	if ofOutbox {
+		mark |= 1 << 38
+	}
+	return mark
+}
+
+func (k sortKey) ofOutbox() bool {
+	return string([]byte{byte(k.low >> 32), byte(k.low >> 24)}) == api.OutboxMark
+}
+
+// noteFar is for each key that the summary notes.
+func (s *summary) noteFar(k sortKey) {
+	if k.high>>cellShift >= math.MaxUint32 && k.high>>12&0xf == 7 && k.low>>62 == 2 {
+		s.cover = s.cover.with(farMark(k.gateway, k.ofOutbox()))
+	}
+}
+
 // LaterFrom returns the first stretch of positions, from one on, in which key's gateway may have
-// a UUIDv7 above key's. It is zero if there is none. A date past 2109 cannot be told from a random
-// ID here, so it counts only if key has one too. LaterFrom belongs to the loop.
+// a UUIDv7 above key's. It is zero if there is none. LaterFrom belongs to the loop.
 func (x *Index) LaterFrom(key record.Key, from uint64) (first, last uint64) {
 	k, v := sortKeyOf(key), x.view.Load()
+	first, last = x.datedLaterFrom(v, k, from)
+	holdsFar := func(c cover) bool {
+		return c.holds(farMark(k.gateway, true)) || !api.IsOutboxSearch(key.ID) && c.holds(farMark(k.gateway, false))
+	}
+	before := extent{from, first - 1} // which has no end if first is zero
+	for _, p := range v.tiling.overlapping(before) {
+		if holdsFar(p.run.cover) {
+			return max(from, p.first), min(p.last, before.last)
+		}
+	}
+	for _, t := range v.tables {
+		if in := (extent{max(from, t.first), min(t.last, before.last)}); !in.empty() && holdsFar(t.cover) {
+			return in.first, in.last
+		}
+	}
+	return first, last
+}
+
+// datedLaterFrom is LaterFrom without the dates past 2109, unless k has one too.
+func (x *Index) datedLaterFrom(v *view, k sortKey, from uint64) (first, last uint64) {
 	cells, topped := interval{cell(k.high >> cellShift), untimed - 1}, k.mayPrecede(*topOf(x.tops.highest, k.gateway))
 	if cells.low >= math.MaxUint32 {
 		cells, topped = interval{cells.low | untimed, 2*untimed - 1}, true
@@ -61,7 +102,8 @@ func (x *Index) LaterFrom(key record.Key, from uint64) (first, last uint64) {
 
 // Later is what a search of trimmed positions has found.
 type Later struct {
-	// ID is zero if there is no later one through Position. Otherwise it is not always the first.
+	// ID is zero if there is no later one through Position. Otherwise it is not always the
+	// first, and if it has been forgotten it may lie before the positions that were asked about.
 	ID api.ID
 	// Position is the ID's, or the last that it may have had if it has been forgotten.
 	Position uint64
@@ -84,7 +126,8 @@ func (x *Index) TrimmedLater(key record.Key, first, last uint64) (found Later, e
 	defer c.release()
 	for ok := c.seek(k); ok && c.entry().gateway == k.gateway; ok = c.next() {
 		if e := c.entry().highest(); c.inPiece() && k.precedes(e) {
-			return Later{limit{e.high, e.low}.id(), min(c.entry().place, c.piece.last)}, nil
+			// A limit may come from any part of its run.
+			return Later{limit{e.high, e.low}.id(), min(c.entry().place, c.piece.run.last)}, nil
 		}
 	}
 	x.noteDamage(c.err)

@@ -104,3 +104,52 @@ func TestALaterIDIsFoundThroughRestartsAndTrims(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIDThatIsDatedPast2109IsFoundAndCostsOthersNoSearch(t *testing.T) {
+	const span, year2200 = 64, 230 * 31_557_600_000
+	for _, ofOutbox := range []bool{false, true} {
+		rng, n := seeded(1), newNode(t, newHistory(), Options{Span: span})
+		own := record.Key{Gateway: 2, ID: timedID(epochMillis, 0, 1)}
+		far, other := record.Key{Gateway: 2, ID: timedID(year2200, 0, 1)}, record.Key{Gateway: 3, ID: api.OutboxSearch(own.ID, [3]byte{})}
+		if ofOutbox {
+			copy(far.ID[11:], api.OutboxMark)
+			own.ID = api.OutboxSearch(own.ID, [3]byte{})
+		}
+		check := func(trimmed uint64) {
+			t.Helper()
+			if first, _ := n.LaterFrom(other, 1); !n.search(own, 1, trimmed) || first != 0 {
+				t.Fatalf("with %d of %d trimmed, it is missed, or another gateway must search from %d", trimmed, n.history.last(), first)
+			}
+		}
+		n.history.commit(far)
+		for i := range uint32(5 * span) {
+			n.settle(Idle)
+			check(0)
+			hash := record.Key{Gateway: 1 + i%2*3} // the gateways on either side send hashes
+			binary.BigEndian.PutUint64(hash.ID[:], rng.Uint64())
+			binary.BigEndian.PutUint64(hash.ID[8:], rng.Uint64())
+			n.history.commit(hash)
+		}
+		n.settle(Idle)
+		n.disk.PowerLoss(rng)
+		n.open()
+		n.apply()
+		check(0)
+		n.forgetAndTrim(2 * span)
+		check(2 * span)
+	}
+}
+
+func TestAForgottenLaterIDLiesAtOrBeforeItsStatedPosition(t *testing.T) {
+	const span = 64
+	n := newNode(t, newHistory(), Options{Span: span})
+	for i := range uint64(3 * span) {
+		n.history.commit(record.Key{Gateway: 1, ID: timedID(epochMillis+i, 0, 1)})
+		n.settle(Idle)
+	}
+	n.forgetAndTrim(2 * span)
+	later, err := n.TrimmedLater(n.history.key(1), 2, 3) // as when a group ends inside the tombstone
+	if must(t, err); later.Position == 0 || bytes.Compare(later.ID[:], new(n.history.key(later.Position)).ID[:]) > 0 {
+		t.Fatalf("it gives %+v, and that position holds %s", later, n.history.key(later.Position).ID)
+	}
+}

@@ -91,7 +91,9 @@ func (t *table) add(probes []probe) {
 		if !t.watermarks.mayHold(p.gateway, 0) && p.cell < untimed {
 			t.gateways++
 		}
-		t.note(p.gateway, p.cell)
+		if t.note(p.gateway, p.cell); p.cell >= untimed {
+			t.noteFar(p.sortKey)
+		}
 	}
 	for i := range probes {
 		at := t.home(probes[i].hash)

@@ -1,0 +1,13 @@
+# `later_from` understated a trimmed write's position
+
+**Found by:** A black-box test by a model that had not written the code.
+
+**How it showed:** The last position that it gave for a trimmed ID lay before the one at which that ID had been acknowledged.
+
+**Cause:** A tombstone's limit stands for its whole range, and the answer was clipped to the part that was being searched.
+
+**Fix:** The answer is the end of the tombstone.
+
+**Test:** `TestAForgottenLaterIDLiesAtOrBeforeItsStatedPosition` failed without it.
+
+**Cost:** Nothing.
