@@ -193,7 +193,7 @@ groups:
           max by (job) (weir_backed_up_position)
           < max by (job) (weir_last_position)
           < max by (job) (weir_last_position offset 26h)
-          and max by (job) (max_over_time(weir_backed_up_position[2w])) > 0
+          and (max by (job) (weir_retention_waits_for_backup) == 1 or max by (job) (max_over_time(weir_backed_up_position[2w])) > 0)
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -308,6 +308,19 @@ tests:
           - exp_labels: {job: weir-restored, severity: warning}
             exp_annotations: {summary: "weir-restored has records over 26 hours old that its backup lacks."}
 
+  - name: retention has waited for a backup since a restore that the metrics no longer show
+    interval: 1m
+    input_series:
+      - {series: 'weir_last_position{job="weir", instance="v1"}', values: 100+1x1600}
+      - {series: 'weir_backed_up_position{job="weir", instance="v1"}', values: 0x1600}
+      - {series: 'weir_retention_waits_for_backup{job="weir", instance="v1"}', values: 1x1600}
+    alert_rule_test:
+      - eval_time: 26h30m
+        alertname: WeirBackupStopped
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
+
   - name: a cut-off validator hears no clocks, and later the rest disagree
     interval: 1m
     input_series:

@@ -43,6 +43,7 @@ func (s sink) validator(v *api.Status) {
 	s.gauge("first_position", "The oldest record that can be read here.", float64(v.FirstPosition))
 	s.gauge("last_position", "The newest record applied here.", float64(v.LastPosition))
 	s.gauge("backed_up_position", "How far the last backup reaches.", float64(v.BackedUp))
+	s.flag("retention_waits_for_backup", "1 while no trim may pass the last backup.", v.Retention.OnlyBackedUp != nil && *v.Retention.OnlyBackedUp)
 	s.flag("clock_agreed", "1 while a majority of the voters agree on the time of day.", v.ClockAgreed)
 	s.gauge("voters", "Votes in the cluster, counting those of validators that are down or rejoining.", float64(v.Voters))
 	s.gauge("gateways", "Registered gateways.", float64(v.Gateways))
