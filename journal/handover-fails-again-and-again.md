@@ -20,7 +20,7 @@ This is only partly fixed. Every handover now waits for four of the successor's 
 
 ## What else was weighed
 
-A lower factor was not tried. It would risk elections whenever all the disks are slow.
+A lower limit, of twice the median and a second, was tried and undone. It took the simulation from 11 s to about 7, but the first script only from 9.3 s to 8.9. With syncs of 2 s everywhere, it would also blame a leader that is starting a new file. In the simulation, the successor then needs about 2 s to store the log and 2 s to be elected, so no limit reaches 5 s.
 
 ## Cost
 

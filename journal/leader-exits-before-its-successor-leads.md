@@ -12,7 +12,7 @@ A shutdown gave up after five election timeouts, which do not grow with the time
 
 ## Fix
 
-It waits six of the slowest voter's syncs longer, up to 18 s. It does not wait for disks that have hung for over 5 s.
+It waits six of the slowest voter's syncs longer, up to 18 s.
 
 ## Test
 
@@ -20,8 +20,8 @@ It waits six of the slowest voter's syncs longer, up to 18 s. It does not wait f
 
 ## What else was weighed
 
-A first version took a delay of 2.5 s for a hung disk. Under load a change can wait for several syncs of 700 ms, so the test failed with that. With log files of 1 MiB, one seed still had changes that took 7 s, and the leader left early. The test uses files of 64 MiB, and that case remains.
+Two earlier versions did not wait for a disk whose delay was over 2.5 s, and then 5 s, since that was taken to hang. Under load, with log files of 1 MiB, a change can wait 7 s at a disk that works, and the leader left early. The test was then given larger files. It has those of 1 MiB again, and no disk is left out.
 
 ## Cost
 
-A shutdown on slow or hung disks takes longer.
+A leader that finds no successor takes up to 20 s to stop, if any voter's disk hangs.

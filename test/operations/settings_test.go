@@ -61,7 +61,7 @@ func TestCommandsPassInARush(t *testing.T) {
 	s.weir("trim", "--through", fmt.Sprint(s.backUp(dir).Last), "--yes")
 	s.weir("gateway", "weight", "shop", "2")
 	next := (s.leader() + 1) % 3
-	s.moveLeaderOnceFit(next)
+	s.weir("leader", "move", s.Name(next))
 	s.await(next, "the leadership", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
 	s.awaitWrites(200)
 	s.backUp(dir)
@@ -70,22 +70,6 @@ func TestCommandsPassInARush(t *testing.T) {
 	}
 	s.weir("verify", dir)
 	s.checkLog(0, 1, 2)
-}
-
-// moveLeaderOnceFit repeats the command while the validator is unfit to lead. In a rush that
-// happens for moments, since a few hundred writes fill the ID index of these tests.
-func (s *site) moveLeaderOnceFit(to int) {
-	s.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
-		output, code := s.run("leader", "move", s.Name(to))
-		if code == 0 {
-			return
-		}
-		if !strings.Contains(output, "no such voter is current and healthy") || time.Now().After(deadline) {
-			s.t.Fatalf("weir leader move %s: exit code %d:\n%s", s.Name(to), code, output)
-		}
-		s.t.Log(output)
-	}
 }
 
 // writeUntilRetired writes under a key until the cluster says that it is retired.

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // Two slow disks stop counting as unfit when the fast ones fall out of reach,
@@ -130,6 +132,29 @@ func TestASteadyLeaderIsSoonReplacedAndAnUnsteadyOneIsNot(t *testing.T) {
 		}
 		if now := w.leader().process.said.Term; now != term {
 			w.failf("short pauses raised the term from %d to %d", term, now)
+		}
+	})
+}
+
+// A term begins while both disks stall, and its request for a vote is then lost.
+func TestAnElectionsWaitEndsWithTheStallThatItAllowedFor(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.inject(faultNamed("hung disk"), followers, never)
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(6 * time.Second)
+		term := leader.process.said.Term
+		leader.losePower(never)
+		w.await("a term begins", func() string {
+			if max(followers[0].process.said.Term, followers[1].process.said.Term) == term {
+				return "none has"
+			}
+			return ""
+		})
+		w.mend(followers)
+		w.cut(followers, followers, w.now+200*ms, wire.Control)
+		mendedAt := w.now
+		if w.write(followers[0], 1); w.now-mendedAt > 5*time.Second {
+			w.failf("a healthy majority took %v to commit", w.now-mendedAt)
 		}
 	})
 }

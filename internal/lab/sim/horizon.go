@@ -36,9 +36,11 @@ func (l *ledger) checkTooOld(p *process, of *write, through uint64) {
 		if through > horizon || of.id.Version() != 7 {
 			l.w.failf("%s may have forgotten ID %s, up to position %d, and the horizon is at %d", p, of.id, through, horizon)
 		}
+		farAhead := func(id api.ID) bool { return !time.Unix(id.Time().UnixTime()).Before(l.w.trueTime().Add(300 * day)) }
 		for position := range horizon {
+			// An ID from a fast clock is forgotten only if every clock was as fast, and even then may bar only its like.
 			if old := l.at[position+1]; old.gateway == of.gateway && bytes.Compare(old.id[:], of.id[:]) >= 0 &&
-				time.Unix(old.id.Time().UnixTime()).Before(l.w.trueTime().Add(300*day)) {
+				(!farAhead(old.id) || l.w.misled && farAhead(of.id)) {
 				return
 			}
 		}

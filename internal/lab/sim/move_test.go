@@ -18,3 +18,16 @@ func TestAMoveWaitsForASuccessorWhoseSyncIsSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveWaitsForASuccessorThatIsBehindForAMoment(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		next := followers[0]
+		next.drive.hungUntil = w.now + 3*time.Second
+		w.write(leader, 1)
+		w.pass(2 * time.Second)
+		w.try(leader.process, w.newCommand(&api.Command{MoveLeader: &api.Named{Name: next.name}}), nil)
+		if w.pass(6 * time.Second); w.leader() != next {
+			w.failf("%s was to hand over to %s, and %s leads", leader, next, w.leader())
+		}
+	})
+}

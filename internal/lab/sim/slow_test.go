@@ -22,7 +22,7 @@ func TestOnSlowDisksAStoppingLeaderWaitsForItsSuccessor(t *testing.T) {
 			w.failf("it stopped before another led")
 		}
 		w.plan.syncDelay = 10 * ms
-	}, slowDisks, func(p *plan) { p.segmentBytes = 64 << 20 }) // a new file takes so many syncs that the disk would count as hung
+	}, slowDisks)
 }
 
 func TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt(t *testing.T) {

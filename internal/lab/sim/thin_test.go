@@ -71,3 +71,17 @@ func TestElectionsDieDownWhenEveryLinkIsThin(t *testing.T) {
 		}
 	}, heavyLoad)
 }
+
+// The write takes longer to cross the link than a session may be silent.
+func TestALargeWriteCommitsThroughAThinFollower(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
+		w.thin(followers[:1], 16*thinRate, never)
+		w.plan.payloadBytes = 100_000
+		c := w.newWrite(w.load.gateways[0])
+		w.plan.payloadBytes = 50
+		w.submit(followers[0].process, c.attempt())
+		if w.pass(3 * time.Second); c.position == 0 {
+			w.failf("the write of %d bytes has not committed", len(c.payload))
+		}
+	}, heavyLoad)
+}

@@ -44,6 +44,7 @@ type election struct {
 
 	// turnsFrom is when the voter with the best log may campaign.
 	turnsFrom time.Time
+	syncs     syncWait  // the part of that wait which is for the disks
 	askedAt   time.Time // when this validator first asked for a pre-vote
 	yielded   bool      // to a pre-vote, since the last campaign
 	terms     int       // that have begun without a leader
@@ -57,11 +58,29 @@ type election struct {
 	countedAt   time.Time
 }
 
+// syncWait is time that was allowed for a count of syncs, each of a delay.
+type syncWait struct {
+	count float64
+	delay time.Duration
+}
+
+// shortenSyncWait keeps a stall's wait from outlasting the stall.
+func (r *Raft) shortenSyncWait(now time.Time) {
+	e := &r.election
+	if e.syncs.count == 0 || !now.Before(e.turnsFrom) {
+		e.syncs = syncWait{}
+	} else if delay := r.syncDelay(now); delay < e.syncs.delay {
+		e.turnsFrom = later(now, e.turnsFrom.Add(-time.Duration(e.syncs.count*float64(e.syncs.delay-delay))))
+		e.syncs.delay = delay
+	}
+}
+
 func (r *Raft) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
 	r.countTimeInReach(now)
 	r.watchLeadersLinks(now)
 	r.retryLostVote(now)
+	r.shortenSyncWait(now)
 	if r.candidacy.Unfit {
 		e.unfitAt = now
 	} else {
@@ -203,7 +222,10 @@ func (r *Raft) hearCandidate(now time.Time, from *peers.Peer, m *raftpb.Message)
 	}
 	if !e.yielded {
 		e.yielded = true
-		e.turnsFrom = later(e.turnsFrom, now.Add(r.turnLength()+2*r.syncDelay(now)))
+		delay := r.syncDelay(now)
+		if until := now.Add(r.turnLength() + 2*delay); until.After(e.turnsFrom) {
+			e.turnsFrom, e.syncs = until, syncWait{2, delay}
+		}
 	}
 }
 
@@ -217,11 +239,14 @@ func (r *Raft) onLeaderChange(now time.Time, newTerm bool) {
 		// An election is under way. It takes a sync at the candidate and one at the voters.
 		// That part is not doubled, or a stall's wait would outlast the stall by minutes.
 		// The vote must also reach the candidate, however far that is, and its first entry come back.
-		e.turnsFrom = now.Add(r.roundTripTo(r.vote) + r.jitter((r.Peers.Timeout()/2)<<min(e.terms, maxBackoff)+3*r.syncDelay(now)))
+		delay := r.syncDelay(now)
+		least := (r.Peers.Timeout()/2)<<min(e.terms, maxBackoff) + 3*delay
+		wait := r.jitter(least)
+		e.turnsFrom, e.syncs = now.Add(r.roundTripTo(r.vote)+wait), syncWait{3 * float64(wait) / float64(least), delay}
 		e.terms++
 		e.rivals = rivals{}
 	default:
-		e.turnsFrom = now.Add(settleTime + r.Peers.RoundTrip())
+		e.turnsFrom, e.syncs = now.Add(settleTime+r.Peers.RoundTrip()), syncWait{}
 	}
 	r.reads.onLeaderChange()
 }

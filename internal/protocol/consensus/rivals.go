@@ -53,5 +53,5 @@ func (r *Raft) retryLostVote(now time.Time) {
 		}
 	}
 	e.rivals.refused, e.rivals.lostAt = false, now
-	e.turnsFrom = now.Add(r.jitter(2 * r.turnLength()))
+	e.turnsFrom, e.syncs = now.Add(r.jitter(2*r.turnLength())), syncWait{}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -110,6 +111,8 @@ func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
 		l.sequencer.OnForward(now, from, m.Forward)
 	case m.Close != nil:
 		l.sequencer.OnClose(from, m.Close.Session)
+	case m.Pulse == nil && proto.Size(m) == 0: // the transport's word of a long message
+		l.sequencer.OnTrickle(now, from)
 	}
 }
 

@@ -45,11 +45,22 @@ func (l *Leader) move(now time.Time, name string) (api.CommandResult, error) {
 		return api.CommandResult{Message: name + " leads"}, nil
 	}
 	v := l.view(now)
-	to := v.successor(func(p *Peer) bool { return (name == "" || p.Name == name) && !v.leaving(p.Name) })
+	to := v.successor(v.named(name))
 	if to == nil {
 		return api.CommandResult{}, api.Errorf(api.Rejected, "no such voter is current and healthy")
 	}
 	l.handOver(now, to, "an operator asked")
 	l.handover.waitUntil = l.handover.waitUntil.Add(namedCatchUp)
 	return api.CommandResult{Message: "handing over to " + to.Name}, nil
+}
+
+// awaitsSuccessor reports whether the named voter is in reach, but not yet able to take over.
+// In a rush, any voter is behind for a moment now and then.
+func (l *Leader) awaitsSuccessor(now time.Time, name string) bool {
+	v := l.view(now)
+	return v.voters(v.named(name)) > 0 && v.successor(v.named(name)) == nil
+}
+
+func (v *View) named(name string) func(*Peer) bool {
+	return func(p *Peer) bool { return (name == "" || p.Name == name) && !v.leaving(p.Name) }
 }

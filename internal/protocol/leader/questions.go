@@ -18,11 +18,12 @@ var errUnconfirmed = hint.Errorf(api.NoLeader, hint.Election, "the leader cannot
 // so each waits until a majority has followed this one since the request came.
 type question struct {
 	command
+	askedAt          time.Time
 	heard, confirmed bool
 }
 
 func (l *Leader) ask(now time.Time, c command) {
-	q, confirm := &question{command: c}, l.options.Raft.ConfirmLeader
+	q, confirm := &question{command: c, askedAt: now}, l.options.Raft.ConfirmLeader
 	if c.previews() {
 		confirm = l.options.Raft.Barrier // it counts what has been applied
 	}
@@ -42,6 +43,8 @@ func (l *Leader) answerQuestions(now time.Time) {
 			l.answer(q.command, l.options.PreviewRetention(q.decoded.PreviewRetention), nil)
 		case q.stored.GetGuard().GetTicket() == nil:
 			l.refuse(q.command, l.ticketFor(now, q.decoded))
+		case now.Sub(q.askedAt) < confirmWait && l.awaitsSuccessor(now, q.decoded.MoveLeader.Name):
+			return false
 		default:
 			result, err := l.onMove(now, q.command)
 			l.answer(q.command, result, err)

@@ -37,9 +37,7 @@ func (n *Node) Drained() bool {
 func (n *Node) longestDrain(now time.Time) time.Duration {
 	var roundTrip, sync time.Duration
 	for _, p := range n.peers.Voters(now) {
-		if roundTrip = max(roundTrip, p.RoundTrip); p.SyncDelay() <= hungDisk {
-			sync = max(sync, p.SyncDelay())
-		}
+		roundTrip, sync = max(roundTrip, p.RoundTrip), max(sync, p.SyncDelay())
 	}
 	return 5*n.peers.Timeout() + 4*roundTrip + 6*min(sync, longestSyncWait)
 }

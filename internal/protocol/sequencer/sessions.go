@@ -87,6 +87,13 @@ func (s *Sequencer) close(a *account) {
 	}
 }
 
+// OnTrickle takes word that a long message from a validator is arriving, behind which its session cannot be heard.
+func (s *Sequencer) OnTrickle(now time.Time, from string) {
+	if session := s.sessionOf(from); session != nil {
+		session.heard = now
+	}
+}
+
 // closeSilent also closes the sessions of validators that have been removed.
 // A session's first message takes a round trip, which the timeout covers only for the nearest majority.
 func (s *Sequencer) closeSilent(now time.Time, timeout time.Duration) {
