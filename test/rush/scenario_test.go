@@ -25,6 +25,8 @@ type scenario struct {
 	bound      int64
 
 	merchants int
+	// weight is every gateway's.
+	weight float64
 	// even gives every merchant the same rate.
 	even bool
 	// recordBytes is the merchants' mean. Large records let a few stand for a fast disk's load.
@@ -65,6 +67,7 @@ func (s scenario) withDefaults() scenario {
 	s.roundTrip, s.sync = cmp.Or(s.roundTrip, 300*time.Microsecond), cmp.Or(s.sync, 2*time.Millisecond)
 	s.rate, s.recordBytes = cmp.Or(s.rate, referenceDisk), cmp.Or(s.recordBytes, typicalRecord)
 	s.rogues, s.rogueBytes = cmp.Or(s.rogues, 10), cmp.Or(s.rogueBytes, s.recordBytes)
+	s.weight = cmp.Or(s.weight, 1)
 	return s
 }
 

@@ -3,6 +3,7 @@ package flow
 import (
 	"cmp"
 	"math"
+	"time"
 )
 
 // capacity is what commits have shown of the cluster. It rests on one line,
@@ -18,6 +19,7 @@ type capacity struct {
 	gap    float64 // between syncs, on a throttled disk
 	spaced float64 // what a sync takes of that gap, unless it stalls
 	rate   float64 // bytes a second, at the wait that is worth having
+	packed float64 // the part of that rate that the disks are known to store, if nothing compresses
 	cores  cores
 	slack  bool
 	// bursting is set while a burst counts as demand. The load between bursts is thin, so only a very slow commit shows a limit.
@@ -32,6 +34,8 @@ type capacity struct {
 	service float64
 	// steady is set while the queue is neither growing nor draining.
 	steady bool
+	// quickSince is when commits became far quicker than a long fixed delay allows.
+	quickSince time.Time
 }
 
 // wait is the mean delay at the disks beyond which more would add little goodput.
@@ -78,6 +82,18 @@ func (c *capacity) used(delay float64) float64 {
 	return max(1-(c.fixed+timerNoise)/max(delay, timerNoise), 1/mostHeadroom)
 }
 
+// forgetSlowSyncs takes every commit. Averages that suit very slow syncs would outlast them by many seconds.
+func (c *capacity) forgetSlowSyncs(now time.Time, delay float64) {
+	switch {
+	case c.fixed < slowSyncWait || delay > c.fixed/leastSyncs:
+		c.quickSince = time.Time{}
+	case c.quickSince.IsZero():
+		c.quickSince = now
+	case now.Sub(c.quickSince).Seconds() > lullAfter:
+		c.fixed, c.recent, c.service = delay, sample{}, 0
+	}
+}
+
 func (c *capacity) learn(s sample) {
 	wait := c.wait()
 	c.earned += earnedRoom * s.bytes
@@ -98,7 +114,13 @@ func (c *capacity) learn(s sample) {
 	byCommits := c.recent.bytes / c.service
 	byLittle := c.recent.byteSeconds / max(c.trip+delay, timerNoise/10) / c.service
 	least, most := min(byCommits, byLittle), max(byCommits, byLittle)
-	c.steady = max(most, c.rate) < dipChange*min(least, c.rate)
+	// A rate that is held at its floor has settled too. Only a dip can show that slow syncs put it there.
+	c.steady = max(most, c.rate) < dipChange*min(max(least, leastRate), c.rate)
+	packed := min(c.recent.stored/c.recent.bytes, 1)
+	if least > c.rate {
+		c.packed = min(c.packed, packed)
+	}
+	c.packed = max(c.packed, packed*min(least/c.rate, 1))
 	if !c.slack {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)

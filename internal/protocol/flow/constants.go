@@ -51,6 +51,9 @@ const (
 	targetFullness = 0.75     // of a validator's ceiling, or of its queue of signature checks
 	leastPart      = 0.015625 // of the demand, that a quiet validator has credit for
 	slackRate      = 0.8      // of capacity, while a validator needs room to catch up
+	worsePacking   = 4.0      // times the usual queue, that writes may take on disk if they stop compressing
+
+	guessedQueue = startRate * firstBurst // bytes that may queue on disks of which nothing is known
 
 	// The cut.
 	quickWaits   = 0.35  // waits
@@ -83,6 +86,11 @@ const (
 	// The gate.
 	bucketWrites = 7.0 // a bucket's depth, beyond two horizons at the fair rate
 	mostDebt     = 2.0 // times its share, that is held against a gateway
+	lightRate    = 0.5 // of the fair rate, under which a gateway is light
+	savedWrites  = 128 // that a light gateway may save up for a batch: two of the clients' largest
+	savingsDebt  = 4.0 // times that, which it may owe
+	largeWrite   = 2.0 // times the mean
+	mostAtOnce   = 15  // ingresses that can each admit a write before any hears of the others'
 	useMemory    = 2.0 // seconds
 
 	// Hints.

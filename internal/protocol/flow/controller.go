@@ -58,6 +58,9 @@ type Figures struct {
 	// FairRate is in bytes a second, for a gateway of weight 1. Zero is no limit.
 	FairRate   float64
 	WriteBytes float64
+	// Weight is that of the gateways that are writing, and Packed what a byte took on disk in the commits that
+	// showed the Window. Zero stands for 1 in both.
+	Weight, Packed float64
 	// Lull is set while the cluster has room, and keeps the fair rate only in case the rush resumes.
 	Lull bool
 }
@@ -69,11 +72,13 @@ func (f Figures) OverCapacity() bool { return f.FairRate > 0 && !f.Lull }
 // leader's first, empty entry spent at the disks.
 func New(now time.Time, target, firstSync time.Duration, last Figures) *Controller {
 	c := &Controller{
-		capacity: capacity{target: target.Seconds(), fixed: cmp.Or(last.Fixed, firstSync).Seconds(), rate: startRate},
+		capacity: capacity{target: target.Seconds(), fixed: cmp.Or(last.Fixed, firstSync).Seconds(), rate: startRate, packed: cmp.Or(last.Packed, 1)},
 		cut:      ranks, steppedAt: now,
 	}
 	c.load.writeBytes = cmp.Or(last.WriteBytes, TypicalWrite)
 	c.load.heavyBytes = c.load.writeBytes
+	// The first commit outweighs these.
+	c.load.recentBytes, c.load.recentCharges = 1e-6, 1e-6/cmp.Or(last.Weight, 1)
 	// Slow syncs lengthen the queue in time, and must not multiply a guess in bytes.
 	c.capacity.rate *= min(1, DefaultTarget.Seconds()/c.capacity.wait())
 	if last.Window > 0 && last.Horizon > 0 {
@@ -93,6 +98,7 @@ func (c *Controller) Figures() Figures {
 	return Figures{
 		Window: c.capacity.usable() * c.capacity.horizon(), Horizon: duration(c.capacity.horizon()), Fixed: duration(c.capacity.fixed),
 		FairRate: c.pace.rate, WriteBytes: c.load.writeBytes, Lull: c.pace.lull(),
+		Weight: c.load.weight(), Packed: c.capacity.packed,
 	}
 }
 
@@ -112,28 +118,35 @@ func (c *Controller) Room() int {
 	return math.MaxInt
 }
 
-// OnPropose takes an entry with so many bytes of records.
-func (c *Controller) OnPropose(now time.Time, bytes int) {
-	c.pipeline.change(now, 1, bytes)
+// Overflowing reports whether the next entry must be refused, though its writes had credit. That
+// is given before anyone knows how well they pack, and is far too much once they no longer do.
+func (c *Controller) Overflowing() bool {
+	allowed := max(c.mostQueue(), float64(c.pipeline.bytes))
+	return float64(c.pipeline.stored) > max(worsePacking*c.capacity.packed*allowed, guessedQueue)
+}
+
+// OnPropose takes an entry with so many bytes of records, which take so many on disk.
+func (c *Controller) OnPropose(now time.Time, bytes, stored int) {
+	c.pipeline.change(now, 1, bytes, stored)
 	c.paced = max(c.paced-float64(bytes), -c.capacity.work(1))
 }
 
 // Commit is one committed entry.
 type Commit struct {
-	Writes, Bytes int
-	// SquaredBytes is the sum of the squares of its writes' sizes.
-	SquaredBytes float64
-	ProposedAt   time.Time
+	Writes, Bytes, Stored int
+	// SquaredBytes is the sum of the squares of its writes' sizes, and Charges that of their sizes over their gateways' weights.
+	SquaredBytes, Charges float64
+	ProposedAt            time.Time
 }
 
 // OnCommits takes the entries that have just committed together.
 func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 	var s sample
 	for _, e := range commits {
-		c.pipeline.change(now, -1, -e.Bytes)
+		c.pipeline.change(now, -1, -e.Bytes, -e.Stored)
 		c.load.measureSizes(e, &c.capacity)
 		c.lastDelay, c.writes = now.Sub(e.ProposedAt), c.writes+e.Writes
-		s.bytes += float64(e.Bytes)
+		s.bytes, s.stored = s.bytes+float64(e.Bytes), s.stored+float64(e.Stored)
 		s.byteDelay += float64(e.Bytes) * max(c.lastDelay.Seconds()-c.capacity.trip, 0)
 	}
 	s.busy, s.byteSeconds = c.pipeline.busy, c.pipeline.byteSeconds
@@ -147,6 +160,9 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 		if until := now.Add(duration(stallSpacing * s.busy)); until.After(c.slowUntil) {
 			c.slowUntil = until
 		}
+	}
+	if s.bytes > 0 {
+		c.capacity.forgetSlowSyncs(now, s.delay())
 	}
 	switch {
 	case s.bytes == 0 || commits[0].ProposedAt.Before(c.stalledAt):

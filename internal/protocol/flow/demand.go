@@ -5,7 +5,7 @@ import "github.com/weirlog/weir/internal/network/wire"
 // Offer is what a Gate has made of a write.
 type Offer struct {
 	Verdict Verdict
-	rank    uint8
+	rank    int8
 	// withinShare is set if its gateway's bucket had room. Only such writes are demand.
 	withinShare bool
 	// following is set if its gateway writes at about the fair rate.
@@ -18,7 +18,7 @@ type Demand struct {
 	// Starved is the part that was refused, and Following the part from gateways that write at about the fair rate.
 	Starved, Following int64
 	// ByRank also has what idle disks took beyond a share, or the leader would not see its heaviest gateway.
-	ByRank []uint32
+	ByRank, below []uint32
 	// RefusedRequests had nothing accepted, whatever the reason, and took the cores' time all the same.
 	RefusedRequests uint32
 	// withdrawn has been reported already, so it comes off what is taken next.
@@ -29,7 +29,7 @@ type Demand struct {
 func (d *Demand) Accept(o Offer, bytes int) {
 	if o.withinShare {
 		d.Wanted += int64(bytes)
-	} else if o.rank == 0 {
+	} else if o.Verdict != Admit {
 		return
 	}
 	if o.following {
@@ -38,8 +38,18 @@ func (d *Demand) Accept(o Offer, bytes int) {
 	if d.ByRank == nil {
 		d.ByRank = make([]uint32, 0, ranks)
 	}
-	d.ByRank = d.ByRank[:max(len(d.ByRank), int(o.rank)+1)]
-	d.ByRank[o.rank] += uint32(bytes)
+	d.ByRank = addAt(d.ByRank, max(o.rank, 0), bytes)
+	if o.rank < 0 {
+		d.below = addAt(d.below, -1-o.rank, bytes)
+	}
+}
+
+func addAt(counts []uint32, at int8, bytes int) []uint32 {
+	if missing := int(at) + 1 - len(counts); missing > 0 {
+		counts = append(counts, make([]uint32, missing)...)
+	}
+	counts[at] += uint32(bytes)
+	return counts
 }
 
 // Refuse counts a write that was not.
@@ -49,7 +59,7 @@ func (d *Demand) Refuse(o Offer, bytes int) {
 	}
 }
 
-// Withdraw undoes Accept, for a write that the leader has turned back before it reached the disks.
+// Withdraw undoes Accept, for a write that proved to need no room on the disks, or to need a lookup that it could not have.
 func (d *Demand) Withdraw(o Offer, bytes int) {
 	if o.withinShare {
 		d.withdrawn += int64(bytes)
@@ -63,6 +73,6 @@ func (d *Demand) Report(f *wire.Forward) {
 		d.Wanted, d.withdrawn = d.Wanted-less, d.withdrawn-less
 	}
 	f.WantedBytes, f.StarvedBytes, f.FollowingBytes, f.WantedByRank = d.Wanted, d.Starved, d.Following, d.ByRank
-	f.RefusedRequests = d.RefusedRequests
+	f.WantedBelow, f.RefusedRequests = d.below, d.RefusedRequests
 	*d = Demand{withdrawn: d.withdrawn}
 }

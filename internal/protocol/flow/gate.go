@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -18,6 +19,10 @@ type Gate struct {
 	figures Figures
 	credit  Credit
 	since   time.Time // when limiting began
+	// sinceClock is the same on the virtual clock.
+	sinceClock float64
+	// usualWrite is the amount of a write of the mean size.
+	usualWrite float64
 
 	clock   float64
 	clockAt time.Time
@@ -28,6 +33,7 @@ type Gate struct {
 	// coreWait is in horizons. It was last short at coresClearAt.
 	coreWait     float64
 	coresClearAt time.Time
+	coresBusyAt  time.Time
 	swamped      bool
 
 	forCredit, forService returns
@@ -37,8 +43,9 @@ type Gate struct {
 type bucket struct {
 	emptyAt   float64 // on the virtual clock
 	chargedAt float64
+	paidAt    float64 // when it would be empty if it leaked at the light rate
 	inFlight  float32
-	last      float32 // the latest charge, which may exceed the depth
+	last      float32 // the latest charge and the excess of large ones before it, which may exceed the depth
 
 	use     float32 // faded over useMemory
 	fadedAt uint32
@@ -46,16 +53,16 @@ type bucket struct {
 
 // NewGate returns a gate that limits nobody.
 func NewGate(random *rand.Rand) *Gate {
-	return &Gate{random: random, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}}
+	return &Gate{random: random, usualWrite: TypicalWrite, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}}
 }
 
 // Set takes the leader's latest figures and credit.
 func (g *Gate) Set(now time.Time, figures Figures, credit Credit) {
 	g.Advance(now)
 	if !g.Limiting() {
-		g.since = now
+		g.since, g.sinceClock = now, g.clock
 	}
-	g.figures, g.credit = figures, credit
+	g.figures, g.credit, g.usualWrite = figures, credit, figures.WriteBytes/cmp.Or(figures.Weight, 1)
 }
 
 // Advance leaks the buckets up to now.
@@ -75,6 +82,9 @@ func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
 	if g.coreWait = float64(wait) / float64(cmp.Or(g.figures.Horizon, DefaultTarget)); min(before, g.coreWait) <= slowedHorizons {
 		g.coresClearAt = now
 	}
+	if min(before, g.coreWait) > shortWaits/longestWaits {
+		g.coresBusyAt = now
+	}
 	// Outside a rush, a burst or a pause of the process is given time to clear.
 	g.swamped = g.coreWait > slowedHorizons && (g.Limiting() || now.Sub(g.coresClearAt).Seconds() > firstBurst)
 }
@@ -83,6 +93,9 @@ func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
 func (g *Gate) CoreWait() time.Duration {
 	return time.Duration(min(g.coreWait, slowedHorizons) * float64(cmp.Or(g.figures.Horizon, DefaultTarget)))
 }
+
+// CoresBusy reports whether requests have lately had to queue for a core.
+func (g *Gate) CoresBusy() bool { return g.clockAt.Sub(g.coresBusyAt).Seconds() < useMemory }
 
 // Limiting reports whether any gateway is being held to a share.
 func (g *Gate) Limiting() bool { return g.figures.OverCapacity() }
@@ -116,10 +129,14 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	}
 	fill, open := g.fill(b)+ahead, g.credit.Open
 	use := float64(b.use+b.inFlight) + ahead
-	rank := uint8(min(rankOf(use+amount), ranks-1))
+	if batch := float64(b.inFlight) + ahead; g.Limiting() && batch > 0 && batch+amount <= g.savings(b) {
+		// It is light, however its writes are bunched.
+		fill, use = 0, min(use, lightRate*g.figures.FairRate*useMemory)
+	}
+	rank := int8(math.Floor(min(rankOf(use+amount), ranks-1)))
 	if g.Limiting() && fill > g.depth() {
 		// The debt must keep room for a write at each other ingress, or a flooder that tries them all is forgiven those.
-		if fill < mostDebt*g.depth()-bucketWrites*g.figures.WriteBytes && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
+		if fill < mostDebt*g.depth()-bucketWrites*g.usualWrite && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
 			return Offer{Verdict: Admit, rank: rank} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}
@@ -136,7 +153,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		o.Verdict = NoCredit
 	case r.Held < max(open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
 	case r.Held < g.credit.Most && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
-	case g.Limiting() && use > g.figures.FairRate*useMemory/2:
+	case g.Limiting() && use > lightRate*g.figures.FairRate*useMemory:
 		o.Verdict = OverShare
 	default:
 		o.Verdict = NoCredit
@@ -146,7 +163,12 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 
 // depth allows for two commits: one that is charged all at once, and the next, which is in flight.
 func (g *Gate) depth() float64 {
-	return bucketWrites*g.figures.WriteBytes + 2*g.figures.FairRate*g.figures.Horizon.Seconds()
+	return bucketWrites*g.usualWrite + 2*g.figures.FairRate*g.figures.Horizon.Seconds()
+}
+
+// savings is how much less than the light rate a gateway has written, since limiting began. It may be negative.
+func (g *Gate) savings(b *bucket) float64 {
+	return min(lightRate*(g.clock-max(b.paidAt, g.sinceClock)), savedWrites*g.usualWrite)
 }
 
 // RetiredKeys, added to a gateway's number, names a bucket apart from the gateway's own.
@@ -205,6 +227,20 @@ func (g *Gate) Charge(gateway uint32, amount float32) {
 	if g.figures.FairRate > 0 {
 		g.capDebt(b) // or a debt that the gateway has waited out at another ingress would be owed afresh here
 		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
-		b.chargedAt, b.last = g.clock, amount
+		b.paidAt = g.clock - max(g.savings(b)-float64(amount), -savingsDebt*savedWrites*g.usualWrite)/lightRate
+		b.chargedAt, b.last = g.clock, g.unforgiven(b, amount)
 	}
+}
+
+// unforgiven is how far a charge lets a debt go beyond its cap. The cap has room for a
+// usual write at each ingress, so what large ones take beyond that must add up.
+func (g *Gate) unforgiven(b *bucket, amount float32) float32 {
+	if !g.Limiting() {
+		return amount
+	}
+	left := max(b.last-float32(g.clock-b.chargedAt), 0)
+	if float64(amount) < largeWrite*g.usualWrite {
+		return max(amount, left)
+	}
+	return max(amount, left, min(left+amount-float32(g.usualWrite), mostAtOnce*amount))
 }

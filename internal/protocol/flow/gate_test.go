@@ -27,7 +27,9 @@ func limitingGate() (*Gate, time.Time) {
 			g.Charge(light, TypicalWrite)
 		}
 		g.Charge(paced, TypicalWrite)
-		g.Charge(flooder, 3*TypicalWrite)
+		for range 3 {
+			g.Charge(flooder, TypicalWrite)
+		}
 	}
 	return g, now
 }
@@ -69,12 +71,12 @@ func TestNobodyIsOverItsShareInALull(t *testing.T) {
 
 func TestWritesInFlightCountAgainstAShare(t *testing.T) {
 	g, _ := limitingGate()
-	g.Hold(idle, 20*TypicalWrite)
-	if got := verdict(g, idle, 0); got != OverShare {
+	g.Hold(paced, 20*TypicalWrite)
+	if got := verdict(g, paced, 0); got != OverShare {
 		t.Errorf("while they are held the verdict is %d", got)
 	}
-	g.Release(idle, 20*TypicalWrite)
-	if got := verdict(g, idle, 0); got != Admit {
+	g.Release(paced, 20*TypicalWrite)
+	if got := verdict(g, paced, 0); got != Admit {
 		t.Errorf("once they are released the verdict is %d", got)
 	}
 }
@@ -142,6 +144,27 @@ func TestAFlooderAtEveryIngressKeepsToALowFairRate(t *testing.T) {
 		committed += taken
 	}
 	if shares := float64(committed) / length.Seconds() / pace; shares < 1 || shares > 1.5 {
+		t.Errorf("it got %.2f shares", shares)
+	}
+}
+
+func TestBatchesSavedUpForEveryIngressAtOnceAreRepaid(t *testing.T) {
+	const pace, length, every = 10, 2000 * second, 30 * second
+	g, now := limitingGate()
+	committed := 0
+	for range length / every {
+		now = now.Add(every)
+		g.Advance(now)
+		taken := 0
+		for g.Judge(idle, float64(taken)*TypicalWrite, TypicalWrite, Room{}).Verdict == Admit {
+			taken++
+		}
+		for range 9 * taken {
+			g.Charge(idle, TypicalWrite)
+		}
+		committed += 9 * taken
+	}
+	if shares := float64(committed) / length.Seconds() / pace; shares > 1.5 {
 		t.Errorf("it got %.2f shares", shares)
 	}
 }

@@ -14,6 +14,7 @@ func (c *Controller) Fill(grant *wire.Grant, claim *Claim) {
 	grant.ShortBytes, grant.BeyondBytes, grant.CutUse = int64(credit.Short), int64(credit.Most-credit.Open), float32(useAt(credit.Cut))
 	grant.WindowBytes, grant.HorizonMicros, grant.FixedMicros = int64(f.Window), f.Horizon.Microseconds(), f.Fixed.Microseconds()
 	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
+	grant.Weight, grant.Packed = float32(f.Weight), float32(f.Packed)
 	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack
 }
 
@@ -31,5 +32,6 @@ func FiguresOf(grant *wire.Grant) Figures {
 		Window: float64(grant.GetWindowBytes()), Horizon: time.Duration(grant.GetHorizonMicros()) * time.Microsecond,
 		Fixed:    time.Duration(grant.GetFixedMicros()) * time.Microsecond,
 		FairRate: grant.GetFairRate(), WriteBytes: float64(grant.GetWriteBytes()), Lull: grant.GetLull(),
+		Weight: float64(grant.GetWeight()), Packed: float64(grant.GetPacked()),
 	}
 }

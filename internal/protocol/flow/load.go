@@ -27,14 +27,19 @@ type load struct {
 	fullness float64
 	// writeBytes is the mean size of a write, and heavyBytes the same weighted by their bytes.
 	writeBytes, heavyBytes float64
+	// recentBytes is those of the last thousand writes or so, and recentCharges what their gateways were charged.
+	recentBytes, recentCharges float64
 }
+
+// weight is that of the gateways that are writing. It turns bytes into what gateways are charged.
+func (l *load) weight() float64 { return l.recentBytes / l.recentCharges }
 
 func (l *load) onReport(f *wire.Forward) {
 	l.reported.Wanted += f.WantedBytes
 	l.reported.Starved += f.StarvedBytes
 	l.reported.Following += f.FollowingBytes
 	l.reported.RefusedRequests += f.RefusedRequests
-	l.byRank.add(f.WantedByRank)
+	l.byRank.add(f.WantedByRank, f.WantedBelow)
 }
 
 // measure takes the reports of some seconds.
@@ -81,6 +86,10 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 func (l *load) measureSizes(e Commit, c *capacity) {
 	bytes := float64(e.Bytes)
 	l.writeBytes += (bytes - float64(e.Writes)*l.writeBytes) / float64(e.Writes+1000)
+	part := 1000 / float64(e.Writes+1000)
+	if e.Bytes > 0 {
+		l.recentBytes, l.recentCharges = part*l.recentBytes+bytes, part*l.recentCharges+e.Charges
+	}
 	l.heavyBytes += (e.SquaredBytes - bytes*l.heavyBytes) / (bytes + c.rate)
 }
 

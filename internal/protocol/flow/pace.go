@@ -29,7 +29,7 @@ func (p *pace) start(c *capacity, l *load) {
 	if c.steady {
 		waits = 1 // the queue has crept up, so the load nearly fits
 	}
-	rate := min(startAbove*l.rateAt(l.fits(c, waits)), c.usable())
+	rate := min(startAbove*l.rateAt(l.fits(c, waits)), c.usable()/l.weight())
 	*p = pace{rate: max(rate, min(p.rate, p.inUse())), following: p.following}
 }
 
@@ -46,12 +46,13 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	// A gateway learns of a new rate as its next write commits, and shows it with the one after.
 	// Disks with hardly a queue need not wait for that. The queue is surer than capacity, which errs low.
 	fits, care := l.fits(c, l.waits), math.Pow(min(l.waits/shortWaits, 1), 2)
-	lag := lagRounds * (c.horizon() + care*l.heavyBytes/p.rate)
+	lag := lagRounds * (c.horizon() + care*l.heavyBytes/l.weight()/p.rate)
 	if c.cores.rate > 0 && fits > 1 {
 		p.following = 1 // the gentlest rise, since refusals cost the cores their goodput
 	}
 	// No fair share is under an even share among all gateways, however slowly their buckets fill.
-	least, most := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, 1), mostFairRate*c.usable()
+	least, highest := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, l.weight()), mostFairRate*c.usable()/l.weight()
+	most := highest
 	if !p.lull() {
 		p.heaviest, p.age = max(p.heaviest*kept(step, useMemory), l.rateAt(nearlyAll)), p.age+step
 		most = clamp(p.inUse(), least, most)
@@ -66,7 +67,7 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 		p.idleFor = 0
 	}
 	p.rate = p.hold.limit(step, p.rate, l.heard, c.usable())
-	if p.rate == mostFairRate*c.usable() && p.lull() {
+	if p.rate == highest && p.lull() {
 		*p = pace{}
 	}
 }
@@ -86,7 +87,8 @@ type hold struct {
 func (h *hold) limit(step, rate, demand, capacity float64) float64 {
 	switch {
 	case demand >= min(h.demand, capacity)*backLoad:
-		h.demand = max(min(demand, capacity), toward(h.demand, demand, step, useMemory))
+		// A demand that fell with the disks is no silence when they return.
+		h.demand = clamp(toward(h.demand, demand, step, useMemory), min(demand, capacity), capacity/silentLoad/2)
 		h.rate, h.left, h.holding = rate, min(h.left+step, longestHold), false
 	case demand < h.demand*silentLoad:
 		h.holding = true

@@ -80,7 +80,7 @@ func (s *script) admit() {
 	credit := s.Credit(&s.claim)
 	taken := clamp(credit.Most-float64(s.claim.Held), 0, wanted)
 	// All the gateways are in one rank, so chance decides.
-	rank := int(rankOf(offered / tick.Seconds() / s.gateways * useMemory))
+	rank := max(int(rankOf(offered/tick.Seconds()/s.gateways*useMemory)), 0)
 	if float64(s.claim.Held) > credit.Open || s.door.wait().Seconds() > targetFullness*s.capacity.horizon() {
 		taken = min(taken, wanted*clamp(credit.Cut-float64(rank), 0, 1))
 	}
@@ -97,9 +97,9 @@ func (s *script) admit() {
 func (s *script) propose() {
 	if bytes := min(s.waiting, s.Room()); bytes > 0 {
 		s.waiting -= bytes
-		s.OnPropose(s.now, bytes)
+		s.OnPropose(s.now, bytes, bytes)
 		s.uncommitted = append(s.uncommitted, s.now)
-		s.received = append(s.received, Commit{Writes: bytes / TypicalWrite, Bytes: bytes, SquaredBytes: float64(bytes * TypicalWrite), ProposedAt: s.now})
+		s.received = append(s.received, Commit{Writes: bytes / TypicalWrite, Bytes: bytes, Stored: bytes, Charges: float64(bytes), SquaredBytes: float64(bytes * TypicalWrite), ProposedAt: s.now})
 	}
 }
 

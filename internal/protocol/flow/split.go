@@ -39,7 +39,7 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	// Until an overdue commit comes, the disks may have become any amount slower, so only the first guess at capacity holds.
 	longest := math.Inf(1)
 	if c.overdue {
-		longest = startRate * firstBurst
+		longest = guessedQueue
 	}
 	limit := func(queue float64) float64 {
 		queue = min(queue, longest)
@@ -51,7 +51,11 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	open += c.capacity.gap / 2 / c.capacity.wait()
 	return Credit{
 		Short: limit(c.capacity.queue(shortWaits)), Open: limit(c.capacity.queue(open) + c.load.heavyBytes + c.load.burst.bytes),
-		// The last wait is reached only after a burst has overflowed, when the cut keeps it for light gateways.
-		Most: limit(c.capacity.queue(longestWaits+1) + c.load.burst.room(&c.capacity)), Cut: c.cut, Rate: rate,
+		Most: limit(c.mostQueue()), Cut: c.cut, Rate: rate,
 	}
+}
+
+// mostQueue's last wait is reached only after a burst has overflowed, when the cut keeps it for light gateways.
+func (c *Controller) mostQueue() float64 {
+	return c.capacity.queue(longestWaits+1) + c.load.burst.room(&c.capacity)
 }

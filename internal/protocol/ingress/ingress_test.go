@@ -237,8 +237,11 @@ func FuzzGrant(f *testing.F) {
 }
 
 // Late retries come back many times. As demand, they would keep new writes to a pace that leaves the disks idle.
-func TestAWriteRefusedForLookupsIsNoDemand(t *testing.T) {
-	for verdict, wantWrites := range map[wire.Receipt_Verdict]int64{wire.Receipt_COMMITTED: 3, wire.Receipt_LOOKUPS_BUSY: 2} {
+func TestAWriteThatNeedsNoDiskIsNoDemand(t *testing.T) {
+	for verdict, wantWrites := range map[wire.Receipt_Verdict]int64{
+		wire.Receipt_COMMITTED: 3, wire.Receipt_NO_ROOM: 3, wire.Receipt_LOOKUPS_BUSY: 2,
+		wire.Receipt_DUPLICATE: 2, wire.Receipt_CONFLICT: 2, wire.Receipt_TOO_OLD: 2, wire.Receipt_RETIRED_KEY: 2,
+	} {
 		r := newRig(t, 100)
 		for i := range uint64(3) {
 			r.write(nil)
@@ -255,5 +258,23 @@ func TestAWriteRefusedForLookupsIsNoDemand(t *testing.T) {
 		if sent == 0 || wanted != wantWrites*sent/3 {
 			t.Errorf("after %v: %d bytes of demand for three writes of %d in all, want that of %d", verdict, wanted, sent, wantWrites)
 		}
+	}
+}
+
+func TestDuplicatesAreDemandWhileTheCoresAreBusy(t *testing.T) {
+	r := newRig(t, 100)
+	r.CoreWait = func() time.Duration { return 100 * time.Millisecond }
+	for i := range uint64(3) {
+		r.write(nil)
+		r.advance(time.Millisecond)
+		r.advance(time.Millisecond)
+		r.give(&wire.Receipt{First: i, Count: 1, Verdict: wire.Receipt_DUPLICATE, Position: 1})
+	}
+	var wanted, sent int64
+	for _, m := range r.sent {
+		wanted, sent = wanted+m.Forward.GetWantedBytes(), sent+int64(len(m.Forward.GetRecords()))
+	}
+	if sent == 0 || wanted != sent {
+		t.Errorf("%d bytes of demand for %d that were sent", wanted, sent)
 	}
 }

@@ -21,10 +21,20 @@ func (in *Ingress) settle(receipt *wire.Receipt) {
 		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
 			in.gate.Charge(w.gateway, w.charge) // the log will not show it, or not in time
 		}
-		if receipt.Verdict == wire.Receipt_LOOKUPS_BUSY {
-			s.demand.Withdraw(w.offer, int(w.size)) // or its many attempts would lower the pace of new writes
+		if in.isNoDemand(receipt.Verdict) {
+			s.demand.Withdraw(w.offer, int(w.size)) // or it would lower the pace of new writes
 		}
 		in.answer(w, in.result(receipt.Verdict, receipt.Position+i, w))
+	}
+}
+
+// isNoDemand reports whether a write has proved to need nothing of which the cluster is short.
+func (in *Ingress) isNoDemand(verdict wire.Receipt_Verdict) bool {
+	switch verdict {
+	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_TOO_OLD, wire.Receipt_RETIRED_KEY:
+		return !in.gate.CoresBusy() // it costs them as much as a new write
+	default:
+		return verdict == wire.Receipt_LOOKUPS_BUSY
 	}
 }
 
@@ -50,6 +60,8 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, w *slot
 		return in.gate.Refuse(api.OutOfOrder, w.gateway, w.charge)
 	case wire.Receipt_LOOKUPS_BUSY:
 		return in.gate.Refuse(api.LookupsBusy, w.gateway, w.charge)
+	case wire.Receipt_NO_ROOM:
+		return in.gate.Refuse(api.OverCapacity, w.gateway, w.charge)
 	}
 	return in.gate.Unknown(api.LeaderLost)
 }

@@ -40,9 +40,11 @@ func (c *credit) weigh(now time.Time, gateways *state.Gateways) float64 {
 func (c *credit) onCommit(now time.Time, entries []*entry) {
 	c.commits = c.commits[:0]
 	for _, e := range entries {
-		commit := flow.Commit{Writes: len(e.writes), Bytes: e.recordBytes, ProposedAt: e.proposedAt}
+		commit := flow.Commit{Writes: len(e.writes), Bytes: e.recordBytes, Stored: e.storedBytes, ProposedAt: e.proposedAt}
 		for _, w := range e.writes {
-			commit.SquaredBytes += float64(len(w.encoded)) * float64(len(w.encoded))
+			size := float64(len(w.encoded))
+			commit.SquaredBytes += size * size
+			commit.Charges += size / float64(w.weight)
 		}
 		c.commits = append(c.commits, commit)
 	}

@@ -23,10 +23,10 @@ const (
 type entry struct {
 	index      uint64
 	proposedAt time.Time
-	// recordBytes is all that flow control is told of. What the entry takes on disk
-	// depends on other gateways' payloads.
-	recordBytes int
-	writes      []*write
+	// recordBytes is what credit and shares count. What the entry takes on disk depends
+	// on other gateways' payloads, so storedBytes only keeps the queue from overflowing.
+	recordBytes, storedBytes int
+	writes                   []*write
 	// deferred holds writes that have no place in it, but whose receipts wait for its commit.
 	deferred []*write
 }
@@ -93,14 +93,18 @@ func (s *Sequencer) sift(p *packing) bool {
 func (s *Sequencer) place(now time.Time, p *packing) {
 	e := p.entry
 	var data []byte
-	if len(e.writes) > 0 && p.err == nil {
+	refusal, fits := wire.Receipt_NOT_PROPOSED, p.err == nil
+	if s.credit.Overflowing() {
+		refusal, fits = wire.Receipt_NO_ROOM, false
+	}
+	if len(e.writes) > 0 && fits {
 		timeOfDay, agreed := s.TimeOfDay(now)
 		s.date = s.date.Next(s.State.Level(), timeOfDay, agreed)
 		data = p.draft.Place(s.LastPosition+1, s.date)
 	}
-	if len(e.writes)+len(e.deferred) > 0 && (p.err != nil || !s.append(now, data, e)) {
+	if len(e.writes)+len(e.deferred) > 0 && (!fits || !s.append(now, data, e)) {
 		for _, w := range append(e.deferred, e.writes...) {
-			w.refuse(w.keepOrder(wire.Receipt_NOT_PROPOSED))
+			w.refuse(w.keepOrder(refusal))
 		}
 		p.dropped, e.writes = append(p.dropped, e.writes...), nil
 	}
@@ -126,14 +130,15 @@ func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 	case w.keyVersion <= gateway.Retired:
 		return wire.Receipt_RETIRED_KEY
 	}
+	w.weight = float32(gateway.Weight)
 	return wire.Receipt_COMMITTED
 }
 
 func (s *Sequencer) append(now time.Time, data []byte, e *entry) bool {
 	index, ok := s.Propose(data)
 	if ok {
-		s.credit.OnPropose(now, e.recordBytes)
-		e.index, e.proposedAt = index, now
+		e.index, e.proposedAt, e.storedBytes = index, now, len(data)
+		s.credit.OnPropose(now, e.recordBytes, e.storedBytes)
 		s.uncommitted = append(s.uncommitted, e)
 	}
 	return ok

@@ -15,6 +15,7 @@ type write struct {
 	hash         uint32 // of key, in the pending set
 	keyVersion   uint32
 	payloadBytes uint32
+	weight       float32 // its gateway's, once it has been judged
 
 	stage stage
 	// aside is set while it holds no credit. See aside.go.

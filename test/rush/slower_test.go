@@ -1,0 +1,43 @@
+package rush
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/lab/figure"
+)
+
+func syncsOf(length time.Duration) func([]machine) {
+	return everyDisk(func(m *machine) { m.sync = length })
+}
+
+func TestALightLoadIsTakenOnceSyncsHaveBecomeVerySlow(t *testing.T) {
+	for _, sync := range []time.Duration{500 * time.Millisecond, second, 2 * second} {
+		t.Run(sync.String(), func(t *testing.T) {
+			t.Parallel()
+			const rate = 500
+			f := run(t, scenario{seed: 44, validators: 3, merchants: 250, even: true, obeysHints: true, phases: []phase{
+				{length: 10 * second, rate: rate}, {length: 40 * second, rate: rate, change: syncsOf(sync)}, {length: 20 * second, rate: rate},
+			}})
+			figure.AtLeast(t, "commits a second", float64(len(f[2].waits))/f[2].seconds, 0.9*rate)
+		})
+	}
+}
+
+func TestARushResumesSoonAfterVerySlowSyncsEnd(t *testing.T) {
+	for _, slowFor := range []time.Duration{20 * second, 60 * second} {
+		t.Run(slowFor.String(), func(t *testing.T) {
+			t.Parallel()
+			const rate = 2000
+			f := run(t, scenario{
+				seed: 45, validators: 3, machine: machine{rate: 1 << 20}, merchants: 40, even: true, obeysHints: true, recordBytes: 1000,
+				phases: []phase{
+					{length: 10 * second, rate: rate}, {length: slowFor, rate: rate, change: syncsOf(2 * second)},
+					{length: 4 * second, rate: rate, change: syncsOf(2 * time.Millisecond)}, {length: second, rate: rate},
+				},
+			})
+			// A sync that had begun takes up to two of those seconds.
+			figure.AtLeast(t, "goodput in the fifth second", f[3].goodput(), 0.8*f[0].goodput())
+		})
+	}
+}
