@@ -118,6 +118,8 @@ type Room struct {
 	Idle float64
 	// Checked is set once the write's signature has been checked, and so it has had most of its time on a core.
 	Checked bool
+	// Batch is set if its request holds other writes.
+	Batch bool
 }
 
 // Judge decides on a gateway's write. ahead is what the gateway is about to be
@@ -129,7 +131,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	}
 	fill, open := g.fill(b)+ahead, g.credit.Open
 	use := float64(b.use+b.inFlight) + ahead
-	if batch := float64(b.inFlight) + ahead; g.Limiting() && batch > 0 && batch+amount <= g.savings(b) {
+	if r.Batch && g.Limiting() && float64(b.inFlight)+ahead+amount <= g.savings(b) {
 		// It is light, however its writes are bunched.
 		fill, use = 0, min(use, lightRate*g.figures.FairRate*useMemory)
 	}
@@ -235,7 +237,7 @@ func (g *Gate) Charge(gateway uint32, amount float32) {
 // unforgiven is how far a charge lets a debt go beyond its cap. The cap has room for a
 // usual write at each ingress, so what large ones take beyond that must add up.
 func (g *Gate) unforgiven(b *bucket, amount float32) float32 {
-	if !g.Limiting() {
+	if !g.Limiting() || float64(b.last) < largeWrite*g.usualWrite {
 		return amount
 	}
 	left := max(b.last-float32(g.clock-b.chargedAt), 0)

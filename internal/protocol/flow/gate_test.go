@@ -71,12 +71,12 @@ func TestNobodyIsOverItsShareInALull(t *testing.T) {
 
 func TestWritesInFlightCountAgainstAShare(t *testing.T) {
 	g, _ := limitingGate()
-	g.Hold(paced, 20*TypicalWrite)
-	if got := verdict(g, paced, 0); got != OverShare {
+	g.Hold(idle, 20*TypicalWrite)
+	if got := verdict(g, idle, 0); got != OverShare {
 		t.Errorf("while they are held the verdict is %d", got)
 	}
-	g.Release(paced, 20*TypicalWrite)
-	if got := verdict(g, paced, 0); got != Admit {
+	g.Release(idle, 20*TypicalWrite)
+	if got := verdict(g, idle, 0); got != Admit {
 		t.Errorf("once they are released the verdict is %d", got)
 	}
 }
@@ -156,7 +156,7 @@ func TestBatchesSavedUpForEveryIngressAtOnceAreRepaid(t *testing.T) {
 		now = now.Add(every)
 		g.Advance(now)
 		taken := 0
-		for g.Judge(idle, float64(taken)*TypicalWrite, TypicalWrite, Room{}).Verdict == Admit {
+		for g.Judge(idle, float64(taken)*TypicalWrite, TypicalWrite, Room{Batch: true}).Verdict == Admit {
 			taken++
 		}
 		for range 9 * taken {

@@ -81,7 +81,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 		in.refuse(c, api.Reason(session.grant.Stop), results)
 	default:
 		room := session.room(passed.all)
-		room.Checked = s.screened > 0
+		room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1
 		c.offer = in.gate.Judge(c.account(), passed.own, float64(c.charge), room)
 		reason := api.OverCapacity
 		if c.offer.Verdict == flow.OverShare {

@@ -1,0 +1,27 @@
+# Readers that stopped in a rush never caught up
+
+The release check of 0.3.0 met it, and a black-box test by a model that had not written the code showed it on one machine.
+
+## How it showed
+
+Six readers of a 4-core validator stopped for 3 s at 85,000 writes a second. They then lost 32,000 records a second for as long as the rush lasted, so retention could pass them. Readers that never stopped kept up.
+
+## Cause
+
+A reader over 8,192 records behind takes its turns in the lane for replays. While writes came in and readers competed, that lane rested for three quarters of its time, whether or not they were gaining on the log.
+
+## Fix
+
+A lane counts what its readers are due: two records each for every one that the log grows by. It rests only while nothing is due. The count is the lane's and not a reader's, so it also serves readers of pages, who have no lasting state. Searches go by the same rule, but still rest after a turn that waited for the disk.
+
+## Test
+
+`TestReadersThatStoppedInARushCatchUp`, in simulated time. Without the fix none of six caught up. `TestReplaysThatOutrunTheLogLeaveTheCoresToWrites` holds the old limit under a lighter load.
+
+## What else was tried or weighed
+
+Counting a reader as live by time, and not by records, only moves the cliff to a longer pause. Lending late readers the live lane would make tails wait behind replays.
+
+## Cost
+
+In a rush, replays that a sixteenth of the cores cannot keep at twice the log's rate may take the whole of their quarter. More readers than that quarter can serve still fall behind.

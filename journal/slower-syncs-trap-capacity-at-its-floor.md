@@ -1,0 +1,31 @@
+# Very slow syncs trapped capacity at its floor
+
+Found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+Syncs slowed from 2 ms to 500 ms under a load of 1% of the disks' rate. From then on 87% of it was refused, for as long as they stayed slow.
+
+## Cause
+
+Slow syncs look like a queue, so the estimate of capacity fell to its floor. Only a dip can find the syncs' fixed delay, and a dip waits until the estimate agrees with the commits. At the floor it never did, since the commits were lower still.
+
+## Fix
+
+An estimate that is held at its floor counts as steady.
+
+## Test
+
+`TestALightLoadIsTakenOnceSyncsHaveBecomeVerySlow`, in the model. Without the fix it failed for syncs of 500 ms and 2 s.
+
+## What else was tried or weighed
+
+Taking all delay that the floor cannot explain as fixed would need no dip. But on disks or links that really are under the floor, the wait and the queue would then raise each other without end.
+
+In the model, the whole load is taken again after about 10 s with syncs of 500 ms, and 30 s with syncs of 2 s, since it takes two dips.
+
+One form is still open. If every write is large, the queue shrinks to one or two of them. Each then has a sync of its own, and no dip can tell the sync from the bytes. Trying a longer queue would show it, but would make writes time out on disks that really are slow.
+
+## Cost
+
+None by itself. It made the return from slow syncs slower, which [another fix](pace-stays-low-after-slow-disks-return.md) mends.
