@@ -12,16 +12,18 @@ An epoch is the time, and a backup knows nothing of the epochs that were begun f
 
 ## Fix
 
-A restore or a recovery notes its epoch beside the configuration, and goes above any that it finds there. **That mends it only for one host.** A second restore on another still needs `--epoch-above`, as `test/known/bugs/later-restore-gets-a-lower-epoch.py` shows.
+A restore or a recovery notes its epoch beside the configuration and beside the backup, and goes above any that it finds there. A folder of a higher epoch [no longer stops a cluster that works](restore-beside-a-live-cluster.md).
+
+**The number can still be lower** on another host with its own copy of the backup, as `test/known/bugs/later-restore-gets-a-lower-epoch.py` shows. That restore reads the same bytes whether or not the first took place, and has only its clock, so no fix is possible short of `--epoch-above`.
 
 ## Test
 
-`TestASecondRestoreGetsAHigherEpochWhateverTheClockShows`, which failed before the fix.
+`TestASecondRestoreGetsAHigherEpochWhateverTheClockShows`, `TestASecondRestoreOnAnotherHostGetsAHigherEpoch` and `TestOneFolderOfAHigherEpochStopsNoWorkingCluster`, which failed before their fixes.
 
 ## What was tried
 
-A note in the backup was weighed. A restore promises to leave the backup as it is, and each restore may fetch its own copy of an archive.
+A note inside the backup was weighed. A restore promises to leave the backup as it is.
 
 ## Cost
 
-One small file.
+Two small files.

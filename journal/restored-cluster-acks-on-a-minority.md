@@ -1,6 +1,6 @@
 # A restored cluster acknowledges writes on a minority
 
-It was found by a black-box test by a model that had not written the code. **It is open:** one fix was tried, and undone.
+It was found by a black-box test by a model that had not written the code. The first fix was undone, and the second holds.
 
 ## How it shows
 
@@ -10,7 +10,7 @@ Three of five validators have rejoined after a restore, and one of them stops. T
 
 Writes resume once the voters are a majority of the members, and then need only a majority of those voters.
 
-## What was tried
+## What was tried first
 
 In 0223e69 the change of members that let writes resume also gave each absent member an empty seat among Raft's voters, which its promotion or removal took away. That ended the bug, and needed no new format.
 
@@ -24,13 +24,16 @@ Black-box tests then showed four new bugs, which were worse than the old one.
 
 The last three have one root. Raft counted the seats, but `Roster.Majority` and `Roster.Voters` did not, and about a dozen places rely on those, as does the simulation's check of quorums.
 
-## What is left to try
+## Fix
 
-- Seats that the roster counts too, so that there is one notion of a majority. The leader must hold the seats, and writes, back until the healthy voters are a majority of the members, while promotions go on. Validators of 0.3.0 would still count without them.
-- Leave Raft alone, and hold back each answer until a majority of the members have stored the write. Reads would have to wait likewise.
+Raft is left alone. The leader gives no credit until a majority of the voters is also a majority of all validators, and the status says how many must vote. A recovery marks the members that it lists, so that one which is added later holds nothing up. The removal of a voter waits if it would undo that majority.
 
-Waiting for more members before writes resume would break the promise of writes with a majority.
+Holding back each answer was weighed too. Readers and retries would have to wait likewise, and with them every change of members.
 
 ## Test
 
-`test/known/bugs/restored-cluster-acks-on-a-minority.py` shows the bug.
+`TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators`, which failed before the fix. It also removes, adds and replaces validators while one is absent.
+
+## Cost
+
+Writes used to resume with a bare majority. They now need four of five validators, or eight of nine, unless the operator removes the absent ones. Three validators need two, as before. A leader of 0.3.0 does not wait, and a recovery by 0.3.0 marks nobody.

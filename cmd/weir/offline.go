@@ -24,6 +24,9 @@ const maxEpoch = 1 << 52
 // offline is what the commands that change a stopped validator's folder share.
 type offline struct {
 	config                               cli.ConfigFile
+	backup                               string // the absolute path of the one that is restored
+	rights                               folder.Rights
+	gone                                 []string
 	epochAbove                           uint64
 	admitToken, newAddresses, newMembers bool
 	drill, acceptTooOld                  bool
@@ -35,6 +38,9 @@ func (o *offline) epochFlags(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&o.epochAbove, "epoch-above", 0, "an `epoch` to exceed, if this machine's clock may be behind that of an earlier recovery")
 	cmd.Flags().BoolVar(&o.admitToken, "admit-token", false, "make the configuration's founding token an admin token, if the log does not know it")
 	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
+	cmd.Flags().StringSliceVar(&o.rights.KeepTokens, "keep-tokens", nil, "the `names` of the tokens that are still valid, if there are several; the others are removed")
+	cmd.Flags().StringSliceVar(&o.rights.Revoke, "revoke", nil, "the `names` of gateways that have since been revoked or given a new key")
+	cmd.Flags().StringSliceVar(&o.gone, "gone", nil, "the `names` of old validators that are stopped for good, if their hosts do not answer")
 	cmd.Flags().BoolVar(&o.acceptTooOld, "accept-too-old", false, "go on even if some writes that are undone would get too_old when they are sent again")
 }
 
@@ -56,6 +62,7 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	}
 	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), EpochAbove: max(o.epochAbove, noted), AcceptTooOld: o.acceptTooOld}
 	if !o.drill {
+		founder.Rights, founder.Gone = &o.rights, o.gone
 		founder.Inquire = func(ctx context.Context, address string) (wire.Standing, error) {
 			return transport.Inquire(ctx, cfg.Name, cfg.PeerTLS, address)
 		}

@@ -43,6 +43,9 @@ and choose the one with the highest last term, and then the highest last entry.`
 				if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
 					return err
 				}
+				if err := recovery.CheckTokens(); err != nil {
+					return err
+				}
 				warning := fmt.Sprintf("Every write after position %d will be lost for good, even if it was acknowledged, "+
 					"and so will any other that this folder lacks.", recovery.End.Position)
 				if recovery.KeptThrough < recovery.End.Position {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -38,6 +39,9 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 			if cmd.Flags().Changed("drill") {
 				return advise(drill(cmd, backup, drillDir, options, o.acceptTooOld))
 			}
+			if o.backup, err = filepath.Abs(args[0]); err != nil {
+				return err
+			}
 			recovery, err := restore(cmd, backup, &o, options)
 			if err != nil {
 				return advise(err)
@@ -53,7 +57,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup, restore all that is intact and name what is lost")
 	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
-	for _, other := range []string{"config", "new-members", "new-addresses", "admit-token"} {
+	for _, other := range []string{"config", "new-members", "new-addresses", "admit-token", "keep-tokens", "revoke", "gone"} {
 		cmd.MarkFlagsMutuallyExclusive("drill", other)
 	}
 	return cmd

@@ -66,7 +66,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 // worksAlone reports whether a lone recovered voter takes a command. Rights must be taken away before
 // a second voter lets writes resume, and members must change for there to be one.
 func worksAlone(c *api.Command) bool {
-	return c.AddValidator != nil || c.RemoveValidator != nil || c.RevokeGateway != nil || c.RetireKeys != nil || c.RemoveToken != nil
+	return c.AddValidator != nil || c.RemoveValidator != nil || c.RevokeGateway != nil || c.RotateGateway != nil || c.RetireKeys != nil || c.RemoveToken != nil
 }
 
 type commandDone = func(api.CommandResult, error)

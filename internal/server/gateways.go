@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 
 	"github.com/weirlog/weir/api"
 )
@@ -29,8 +30,9 @@ func (v *validator) Gateways(ctx context.Context, name string, after uint32, lim
 	return page, nil
 }
 
+// MatchGateways works on a lone recovered voter too, since a rotation begins with it.
 func (v *validator) MatchGateways(ctx context.Context, match *api.GatewayMatch) (page api.GatewayPage, err error) {
-	if err = v.Await(ctx, 0); err == nil {
+	if err = v.Await(ctx, 0); err == nil || errors.Is(err, errAlone) {
 		page.Gateways, err = v.node.State.Gateways.Match(match)
 	}
 	return page, err

@@ -48,7 +48,7 @@ func TestALogWithBothFormatsServesEveryOperation(t *testing.T) {
 	weir(t, "backup", backup, "--profile", c.ProfilePath())
 	weir(t, "verify", backup)
 	must(t, c.Wipe(0))
-	weir(t, "restore", backup, "--config", c.ConfigPath(0))
+	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--keep-tokens", "samples,recovery")
 	check(t, c, trimPoint+1, end)
 }
 

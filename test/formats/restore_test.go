@@ -32,5 +32,5 @@ func restoreSample(t *testing.T, backup string, c *cluster.Cluster) {
 		}
 		must(t, err)
 	}
-	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token")
+	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token", "--keep-tokens", "founder,samples")
 }

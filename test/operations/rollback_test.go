@@ -4,6 +4,7 @@ package operations
 
 import (
 	"context"
+	"encoding/base64"
 	"strings"
 	"testing"
 	"time"
@@ -99,7 +100,20 @@ func TestARecoveredValidatorVouchesForNothingWhileItIsAlone(t *testing.T) {
 	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
 	s.must(s.Restart(0))
 	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
-	s.refused("only voter", "token", "add", "late", "--role", "admin", "--timeout", "1s")
+	for _, command := range [][]string{ // all that neither changes the members nor takes a right away
+		{"token", "add", "late", "--role", "admin"},
+		{"gateway", "add", "other", base64.StdEncoding.EncodeToString(seededKey("other", 1).PublicKey())},
+		{"gateway", "weight", "shop", "2"},
+		{"gateway", "list"},
+		{"bound", "--max-backlog", "5000"},
+		{"retention", "--max-age", "30d", "--yes"},
+		{"trim", "--through", "1", "--yes"},
+		{"backup", t.TempDir()},
+		{"leader", "move", "v1"},
+	} {
+		s.refused("only voter", append(command, "--timeout", "1s")...)
+	}
+	s.checkNoWrite(0, "while it is alone")
 	if s.readOnce(0, 0) == nil {
 		t.Error("it has served a linearizable read")
 	}
@@ -114,10 +128,7 @@ func TestRightsCanBeTakenAwayBeforeARecoveredClusterWrites(t *testing.T) {
 	s := start(t, cluster.Options{})
 	s.weir("token", "add", "leaver", "--role", "admin")
 	s.write(batchWrites)
-	s.must(s.Stop(s.context(), 0, 1, 2))
-	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
-	s.must(s.Restart(0))
-	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
+	s.recoverAlone("--keep-tokens", "founder,leaver")
 	s.weir("token", "remove", "leaver")
 	_, err := s.Admin(s.context(), api.Command{RetireKeys: &api.Named{Name: "shop"}})
 	s.must(err)

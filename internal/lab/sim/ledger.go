@@ -286,7 +286,7 @@ func (l *ledger) onCluster() {
 	} else if horizon > 0 && horizon < trim {
 		l.w.reach("horizon behind the trim point")
 	}
-	if !cluster.Regrowing { // no write commits meanwhile
+	if !state.AwaitsRejoins(cluster) { // no write commits meanwhile
 		l.quorum = min(l.quorum, cluster.Roster.Majority())
 	}
 	l.configs = append(l.configs, config{l.state.Index(), cluster.Conf})

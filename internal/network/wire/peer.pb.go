@@ -471,7 +471,8 @@ type Pulse struct {
 	EchoMicros    int64    `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
 	UnixMicros    int64    `protobuf:"varint,60,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"` // its time of day, which may be wrong
 	Expired       *Expired `protobuf:"bytes,61,opt,name=expired,proto3" json:"expired,omitempty"`
-	Forked        bool     `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"` // the receiver has applied an entry that differs from the sender's
+	Forked        bool     `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                              // the receiver has applied an entry that differs from the sender's
+	TakesWrites   bool     `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"` // it has a leader, in an epoch that awaits no rejoins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +727,13 @@ func (x *Pulse) GetExpired() *Expired {
 func (x *Pulse) GetForked() bool {
 	if x != nil {
 		return x.Forked
+	}
+	return false
+}
+
+func (x *Pulse) GetTakesWrites() bool {
+	if x != nil {
+		return x.TakesWrites
 	}
 	return false
 }
@@ -1973,7 +1981,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
-	"echoMicros\"\xf7\a\n" +
+	"echoMicros\"\x9a\b\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -2011,7 +2019,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vunix_micros\x18< \x01(\x03R\n" +
 	"unixMicros\x12,\n" +
 	"\aexpired\x18= \x01(\v2\x12.weir.wire.ExpiredR\aexpired\x12\x16\n" +
-	"\x06forked\x18F \x01(\bR\x06forked\"?\n" +
+	"\x06forked\x18F \x01(\bR\x06forked\x12!\n" +
+	"\ftakes_writes\x18P \x01(\bR\vtakesWrites\"?\n" +
 	"\aExpired\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"4\n" +

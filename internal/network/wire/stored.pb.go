@@ -329,13 +329,16 @@ func (x *Note) GetEarlier() uint64 {
 
 // Member is a listed validator. A zero ID means none.
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Voter         uint64                 `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	Learner       uint64                 `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
-	Replica       bool                   `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
-	Leaving       bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Voter   uint64                 `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	Learner uint64                 `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	Replica bool                   `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
+	Leaving bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// It was listed when the epoch began. Only a forced recovery sets this, so
+	// a release that does not know the field carries it along unread.
+	Recovered     bool `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +411,13 @@ func (x *Member) GetReplica() bool {
 func (x *Member) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *Member) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
 	}
 	return false
 }
@@ -1711,14 +1721,15 @@ const file_stored_proto_rawDesc = "" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x04R\x03run\x12\x18\n" +
 	"\ahighest\x18\x04 \x01(\x04R\ahighest\x12\x18\n" +
-	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\x9a\x01\n" +
+	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xb8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\x04R\x05voter\x12\x18\n" +
 	"\alearner\x18\x04 \x01(\x04R\alearner\x12\x18\n" +
 	"\areplica\x18\x05 \x01(\bR\areplica\x12\x18\n" +
-	"\aleaving\x18\x06 \x01(\bR\aleaving\"K\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x1c\n" +
+	"\trecovered\x18\a \x01(\bR\trecovered\"K\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\amembers\x18\x02 \x03(\v2\x11.weir.wire.MemberR\amembers\"G\n" +

@@ -13,6 +13,7 @@ import (
 
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
@@ -148,7 +149,8 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
 		}
 	}
 	var text strings.Builder
-	text.WriteString("\nRepeat any later removal of a validator or a token, and any later change of a gateway's keys.\n")
+	text.WriteString("\nRepeat any later removal of a validator, and any later change of a gateway's keys.\n" +
+		"To shut a gateway out from the first moment, run `weir recover --revoke NAME` here before you start it.\n")
 	if r.AddsToken {
 		text.WriteString("The configuration's founding token is now an admin token, named \"recovery\".\n")
 	} else {
@@ -156,7 +158,8 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
 	}
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {
-		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until a majority has joined.\n", strings.Join(others, ", "))
+		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until %d validators vote, or those that are gone have been removed.\n",
+			strings.Join(others, ", "), max(state.VotersNeeded(r.Cluster.Roster, 0), 1))
 	}
 	text.WriteString("Clients stop at the new epoch until they accept it. Backups need a new folder.\n")
 	_, err := io.WriteString(w, printableLines(text.String()))

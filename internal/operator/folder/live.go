@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -52,5 +55,34 @@ func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
 		}
 		running = fmt.Errorf("%w, or may be about to: the validator at %s runs in epoch %d, with no leader at present", ErrLive, addresses[i], standing.Epoch)
 	}
-	return cmp.Or(ctx.Err(), running)
+	return cmp.Or(ctx.Err(), running, o.checkAccountedFor(old.Roster, func(address string) bool {
+		return outOfReach(failures[slices.Index(addresses, address)])
+	}))
+}
+
+// outOfReach is false for a host that has said that nothing listens there.
+func outOfReach(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial" && !errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// checkAccountedFor fails if a majority of the old voters may be running out of reach, and the new epoch can do without
+// them. With the same members at the same addresses it cannot: it takes no write before it has met or removed one of them.
+func (o Founder) checkAccountedFor(old *wire.Roster, silent func(address string) bool) error {
+	var unknown []string
+	for _, name := range o.Gone {
+		if old.Member(name) == nil {
+			return fmt.Errorf("--gone: the old cluster has no validator named %q", name)
+		}
+	}
+	for _, m := range old.Members {
+		if m.Voter != 0 && silent(m.Address) && !slices.Contains(o.Gone, m.Name) {
+			unknown = append(unknown, m.Name)
+		}
+	}
+	if o.Membership == SameMembers || len(unknown) < old.Majority() {
+		return nil
+	}
+	return fmt.Errorf("a majority of the old voters cannot be reached, and may still take writes, which the new epoch would never hold. "+
+		"Make sure that they are stopped for good, and then give --gone %s", strings.Join(slices.Concat(o.Gone, unknown), ","))
 }

@@ -3,6 +3,11 @@ package folder
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -39,6 +44,36 @@ func TestWhatCountsAsARunningCluster(t *testing.T) {
 		}}
 		if err := founder.checkDown(t.Context(), old); errors.Is(err, ErrLive) != c.live || !c.live && err != nil {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAMovedClusterAccountsForAMajorityOfTheOld(t *testing.T) {
+	old := &wire.Cluster{Roster: &wire.Roster{}}
+	for i, name := range []string{"a", "b", "c"} {
+		old.Roster.Members = append(old.Roster.Members, &wire.Member{Name: name, Address: name, Voter: uint64(i + 1)})
+	}
+	for _, c := range []struct {
+		membership Membership
+		silent     string
+		gone       []string
+		want       string
+	}{
+		{NewMembers, "bc", nil, "--gone b,c"},
+		{NewAddresses, "abc", []string{"a"}, "--gone a,b,c"},
+		{NewAddresses, "bc", []string{"b", "c"}, ""},
+		{NewAddresses, "bc", []string{"d"}, `named "d"`},
+		{NewMembers, "c", nil, ""},
+		{SameMembers, "abc", nil, ""},
+	} {
+		founder := Founder{Membership: c.membership, Gone: c.gone, Inquire: func(_ context.Context, address string) (wire.Standing, error) {
+			if strings.Contains(c.silent, address) {
+				return wire.Standing{}, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
+			}
+			return wire.Standing{}, &net.OpError{Op: "dial", Err: os.NewSyscallError("connect", syscall.ECONNREFUSED)}
+		}}
+		if err := founder.checkDown(t.Context(), old); (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%+v gave %v", c, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,10 @@ type Founder struct {
 	SegmentBytes int64
 	// TokenSHA256, unless empty, becomes an admin token if it is not one.
 	TokenSHA256 []byte
+	// Rights is nil where all are to stay, as in a drill.
+	Rights *Rights
+	// Gone names old validators that the operator knows to be down, though their hosts do not answer.
+	Gone []string
 	// AcceptTooOld begins the epoch in spite of ErrBarsUndone.
 	AcceptTooOld bool
 
@@ -86,6 +91,8 @@ type Recovery struct {
 	staleIDs bool
 	// closeFile is set if the newest file may have a bad frame, which a footer makes harmless.
 	closeFile bool
+	// unnamed is the result of CheckTokens.
+	unnamed error
 }
 
 // PlanRecovery reads the whole of a stopped validator's folder, and changes nothing.
@@ -234,15 +241,28 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	}
 	r.old = old
 	r.AddsToken = len(founder.TokenSHA256) > 0 && !state.Administers(old, founder.TokenSHA256)
+	if founder.Rights != nil && len(founder.Rights.Revoke) > 0 {
+		if current, err = current.WithRevoked(founder.Rights.Revoke); err != nil {
+			return inPlainWords(err)
+		}
+	}
 	r.snapshot, err = current.Force(state.Forcing{
 		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough,
 		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
 		Members: founder.members(old.Roster), TokenSHA256: founder.TokenSHA256,
 	})
+	r.Cluster = r.snapshot.Checkpoint.GetCluster()
+	if err != nil || founder.Rights == nil {
+		return inPlainWords(err)
+	}
+	return r.keepTokens(founder.Rights)
+}
+
+// inPlainWords keeps the state's refusal from passing for an answer of the cluster.
+func inPlainWords(err error) error {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return errors.New(refusal.Message)
 	}
-	r.Cluster = r.snapshot.Checkpoint.GetCluster()
 	return err
 }
 
@@ -262,7 +282,7 @@ func (r *Recovery) Gateways() (live, revoked int) {
 // finished, and after an interruption it can be planned and carried again.
 func (r *Recovery) Carry(ctx context.Context) error {
 	// The plan may be hours old by now.
-	if err := r.founder.checkDown(ctx, r.old); err != nil {
+	if err := cmp.Or(r.CheckTokens(), r.founder.checkDown(ctx, r.old)); err != nil {
 		return err
 	}
 	if err := r.label.Write(r.dir); err != nil {

@@ -106,7 +106,7 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 		c.RetainBytes, c.RetainSeconds = 0, 0
 		state.MoveTrimBack(c, nil, what.start.Position)
 	}
-	return r, what, o.checkListed(r.old.Roster)
+	return r, what, cmp.Or(o.checkListed(r.old.Roster), r.CheckTokens())
 }
 
 // planWhole also returns the state at the backup's end.

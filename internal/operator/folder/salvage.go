@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -97,6 +98,11 @@ func (f *Folder) newSalvage(allHistory bool) (*salvage, error) {
 	if f.lacksStart(allHistory) != nil {
 		if oldest, found := scavenger.Start(); found {
 			start = oldest // files may remain from before a gap
+		}
+		if first := f.Label.First; first > trim.Position+1 && start.Position >= first && start.Index > trim.Index+1 {
+			// A recovery has moved the trim point back before the log's start. Nothing is left that gives the entry there.
+			trim = record.Mark{Index: trim.Index + 1, Term: max(trim.Term, 1), Position: first - 1}
+			f.cluster().Trim = wire.MarkOf(trim)
 		}
 		if start.Index > trim.Index {
 			start = trim // what the cluster had not trimmed is a loss like any other

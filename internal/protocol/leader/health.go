@@ -11,8 +11,10 @@ func Stalled(delay, median time.Duration) bool { return delay > SlowDisk && dela
 
 // healthy reports whether commits can count on a validator. Being current is not enough: a disk
 // that is short of space still keeps up, and so does one that hangs while nothing is written.
-func (v *View) healthy(p *Peer) bool {
-	return p.Current && !p.ShortOfSpace && p.Match >= v.Cluster.Roster.Index && !Stalled(p.syncDelay(), v.MedianSyncDelay)
+func (v *View) healthy(p *Peer) bool { return !p.ShortOfSpace && v.keepsUp(p) }
+
+func (v *View) keepsUp(p *Peer) bool {
+	return p.Current && p.Match >= v.Cluster.Roster.Index && !Stalled(p.syncDelay(), v.MedianSyncDelay)
 }
 
 // self is the leader as its peers are described. Its own lag in applying holds no commit back.

@@ -59,13 +59,24 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 	case m.Learner != 0 && (joining || returned || m.Leaving):
 		return wire.MemberChange_DROP_LEARNER, m.Learner, true
 	case m.Leaving:
-		return wire.MemberChange_REMOVE, 0, m.Name != v.Name && v.majorityWithout(m, 0)
+		return wire.MemberChange_REMOVE, 0, m.Name != v.Name && v.majorityWithout(m, 0) && !v.writesNeed(m)
 	case joining:
 		return wire.MemberChange_ADD_LEARNER, p.RaftId, true
 	case m.Learner != 0 && !m.Replica && p != nil && p.RaftId == m.Learner:
-		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.healthy(p)
+		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.mayVote(p)
 	}
 	return 0, 0, false
+}
+
+// mayVote asks no room of a learner after a recovery: no write fills its disk yet, and a lone voter takes no trim.
+func (v *View) mayVote(p *Peer) bool {
+	return v.healthy(p) || state.AwaitsRejoins(v.Cluster) && v.keepsUp(p)
+}
+
+// writesNeed reports whether writes would stop without a voter, since others have not rejoined after a recovery.
+func (v *View) writesNeed(m *wire.Member) bool {
+	roster := v.Cluster.Roster
+	return m.Voter != 0 && !state.AwaitsRejoins(v.Cluster) && roster.Voters()-1 < state.VotersNeeded(roster, 1)
 }
 
 // majorityWithout reports whether the cluster would go on committing without a member,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -98,7 +99,7 @@ func (v *View) stopReason() api.Reason {
 		withRoom++
 	}
 	switch {
-	case v.Cluster.Regrowing:
+	case state.AwaitsRejoins(v.Cluster):
 		return api.CatchingUp
 	case withRoom < min(v.Roster.Majority(), inReach):
 		return api.NoSpace

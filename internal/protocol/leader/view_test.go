@@ -141,6 +141,7 @@ func TestAMembersNextStep(t *testing.T) {
 		{"the leader has not stored the command", func(v *View) { needed(v); v.Durable = 6 }, "none"},
 		{"the leader has stalled", func(v *View) { needed(v); v.DiskStalled = time.Second }, "none"},
 		{"its learner is full", func(v *View) { learns(v).ShortOfSpace = true }, "none"},
+		{"its learner is full, and no trim can run without it", func(v *View) { learns(v).ShortOfSpace, v.Cluster.Regrowing = true, true }, "PROMOTE 9"},
 		{"its learner has stalled", func(v *View) { learns(v).SyncDelayMicros = 2e6 }, "none"},
 	})
 }

@@ -133,6 +133,8 @@ type Node struct {
 	leader   ingress.Leader // as last logged
 	stopping time.Time      // when a shutdown began
 	current  atomic.Bool
+	// workedAt is when its epoch was last known to take writes.
+	workedAt time.Time
 }
 
 // Open reads the data folder's tail. The rest of recovery happens as it advances.

@@ -76,6 +76,7 @@ func (n *Node) pulse() *wire.Pulse {
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
 		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.retention.Vote,
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
+		TakesWrites:    n.takesWrites(),
 	}
 	if n.running() {
 		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()

@@ -1,16 +1,26 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // ErrSuperseded stops a validator that has met a later epoch of its log.
 var ErrSuperseded = errors.New("the cluster has been recovered by force since this folder was in use, so it may hold " +
 	"writes that the log has lost: move the folder aside, and start the validator with an empty one. " +
 	"If no recovery was meant, stop the validator that was restored, and start this one again as it is")
+
+// ErrOutlived stops a validator whose epoch was to replace one that lives on.
+var ErrOutlived = errors.New("this folder is from a restore or a forced recovery, but a majority in an epoch with a lower number still takes writes: " +
+	"to keep those writes, move this folder aside, and start the validator with an empty one. " +
+	"To give them up, stop that majority for good, and start this validator again as it is")
+
+// workingFor is how long an epoch counts as working after it has lost its leader.
+const workingFor = 10 * time.Second
 
 // standingWait outlasts an election, so that one does not pass for a lost majority.
 const standingWait = 2 * time.Second
@@ -21,4 +31,40 @@ func (n *Node) Standing(done func(wire.Standing)) {
 		info := n.Info()
 		done(wire.Standing{LogID: info.LogID, Epoch: info.Epoch, Working: working})
 	})
+}
+
+func (n *Node) takesWrites() bool {
+	return n.knownLeader().Name != "" && !state.AwaitsRejoins(n.State.Cluster())
+}
+
+// compareEpochs stops a validator that has met another epoch of its log, unless its own is the one to go on.
+// That is the higher, but an epoch that works never yields to one that does not: its writes would be lost.
+func (n *Node) compareEpochs(now time.Time) {
+	self, roster := &n.peers.Self, n.peers.Roster()
+	works := n.takesWrites()
+	var higher, higherWorks, lowerWorks bool
+	taken := 0 // members that work in a lower epoch
+	for _, p := range n.peers.Linked() {
+		switch pulse := p.Pulse; {
+		case len(self.LogID) == 0 || !bytes.Equal(pulse.GetLogId(), self.LogID):
+		case pulse.Epoch == self.Epoch:
+			works = works || p.Trusted() && pulse.TakesWrites
+		case pulse.Epoch > self.Epoch:
+			higher, higherWorks = true, higherWorks || pulse.TakesWrites
+		case pulse.TakesWrites:
+			if lowerWorks = true; roster.Member(p.Name).GetVoter() != 0 {
+				taken++
+			}
+		}
+	}
+	if works {
+		n.workedAt = now
+	}
+	idle := now.Sub(n.workedAt) > workingFor
+	switch {
+	case higherWorks, higher && idle:
+		n.Fail(ErrSuperseded)
+	case lowerWorks && idle && n.phase >= checking && (state.AwaitsRejoins(n.State.Cluster()) || roster.Voters()-taken < roster.Majority()):
+		n.Fail(ErrOutlived)
+	}
 }

@@ -166,8 +166,9 @@ func (n *Node) obstacle(now time.Time) string {
 		return "its link to the leader is too slow to answer writes in time, so it refuses them"
 	case n.knownLeader().Name == "":
 		return "there is no leader yet"
-	case n.State.Cluster().Regrowing:
-		return "after a recovery, it takes no writes until a majority of the validators have rejoined"
+	case state.AwaitsRejoins(n.State.Cluster()):
+		return fmt.Sprintf("after a recovery, it takes no writes until a majority of the voters is one of all validators: "+
+			"wait until %d validators vote, or remove those that are gone", state.VotersNeeded(n.State.Cluster().Roster, 0))
 	case n.upkeep.Trouble() != nil:
 		return n.upkeep.Trouble().Error()
 	}

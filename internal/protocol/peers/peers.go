@@ -66,9 +66,6 @@ type Table struct {
 	Self  Self
 	Notes Notes
 
-	// Superseded is set when a peer is in a later epoch of the same log.
-	Superseded bool
-
 	host      host.Host
 	addresses addresses
 	counter   func() uint64
@@ -287,7 +284,6 @@ func (t *Table) judge(p *Peer) (forgot bool) {
 		return false
 	case bothHaveLogs && pulse.Epoch != self.Epoch:
 		p.Distrust = "it is in another epoch"
-		t.Superseded = t.Superseded || pulse.Epoch > self.Epoch
 		return false
 	}
 	for _, note := range pulse.Notes {

@@ -11,8 +11,8 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-// recoveredToken names the admin token that a forced recovery adds.
-const recoveredToken = "recovery"
+// RecoveredToken names the admin token that a forced recovery adds.
+const RecoveredToken = "recovery"
 
 // Forcing is what a forced recovery changes.
 type Forcing struct {
@@ -36,7 +36,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	noteRemoved(cluster, s.Checkpoint.Cluster.Roster.Members)
 	cluster.Conf = &raftpb.ConfState{}
 	for _, m := range f.Members {
-		if m.Voter != 0 {
+		if m.Recovered = true; m.Voter != 0 {
 			cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 		}
 	}
@@ -47,9 +47,9 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	}
 	if len(f.TokenSHA256) > 0 && !Administers(cluster, f.TokenSHA256) {
 		cluster.Tokens = slices.DeleteFunc(cluster.Tokens, func(t *wire.Token) bool {
-			return t.Name == recoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)
+			return t.Name == RecoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)
 		})
-		cluster.Tokens = append(cluster.Tokens, &wire.Token{Name: recoveredToken, Role: string(api.RoleAdmin), Sha256: f.TokenSHA256})
+		cluster.Tokens = append(cluster.Tokens, &wire.Token{Name: RecoveredToken, Role: string(api.RoleAdmin), Sha256: f.TokenSHA256})
 	}
 
 	// The state may be ahead of the log. Nothing in it may name an index that
@@ -81,15 +81,21 @@ func (s Snapshot) WithRevokedGateway(name string, publicKey []byte) (Snapshot, u
 	return next.Snapshot(), next.Gateways.ByName(name).Number, err
 }
 
+// WithRevoked revokes registered gateways. The result is good only for a Force.
+func (s Snapshot) WithRevoked(names []string) (Snapshot, error) {
+	var next State
+	next.Restore(s)
+	for _, name := range names {
+		if _, err := next.changeGateway(name, (*Gateway).revoke); err != nil {
+			return Snapshot{}, err
+		}
+	}
+	return next.Snapshot(), nil
+}
+
 // Administers reports whether the token with a hash has the admin role.
 func Administers(c *wire.Cluster, tokenSHA256 []byte) bool {
 	return slices.ContainsFunc(c.Tokens, func(t *wire.Token) bool {
 		return t.Role == string(api.RoleAdmin) && bytes.Equal(t.Sha256, tokenSHA256)
 	})
-}
-
-// AloneAfterRecovery reports whether no other listed validator has got a vote since a recovery or a
-// restore. The one voter cannot tell that from a snapshot of its disk, which the others have left behind.
-func AloneAfterRecovery(c *wire.Cluster) bool {
-	return c.GetRegrowing() && len(c.Conf.GetVoters()) == 1
 }

@@ -1,0 +1,53 @@
+//go:build extras
+
+package operations
+
+import (
+	"crypto/sha256"
+	"path/filepath"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"restore", "recover"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+			holder := func(name string, role api.Role) client.Config {
+				cfg, hash := s.config(), sha256.Sum256([]byte(name))
+				cfg.Token = name
+				_, err := s.Admin(s.context(), api.Command{AddToken: &api.AddToken{Name: name, Role: role, SHA256: hash[:]}})
+				s.must(err)
+				return cfg
+			}
+			leaver, reader := holder("leaver", api.RoleAdmin), holder("reader", api.RoleRead)
+			s.write(batchWrites)
+			s.backUp(dir)
+			s.must(s.Stop(s.context(), 0))
+			command := []string{"recover", "--yes", "--config", s.ConfigPath(0)}
+			if name == "restore" {
+				command = []string{"restore", dir, "--config", s.wiped()}
+			}
+
+			s.refused("still valid, of founder,leaver,reader", command...)
+			s.refused(`no token is named "raeder"`, append(command, "--keep-tokens", "founder,raeder")...)
+			s.refused("names no admin token", append(command, "--keep-tokens", "reader")...)
+			s.refused(`no gateway is named "shoq"`, append(command, "--keep-tokens", "founder", "--revoke", "shoq")...)
+			s.weir(append(command, "--keep-tokens", "founder,reader", "--revoke", "shop")...)
+
+			s.startAgain()
+			s.checkRecord(t, s.awaitPage(reader).Records[0])
+			if _, err := s.connect(leaver).Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
+				t.Errorf("the token that was left out got %v", err)
+			}
+			if err := s.gateway(s.key).Write(s.context(), s.newEntries(1)...); !client.HasReason(err, api.RetiredKey) {
+				t.Errorf("the revoked key got %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,61 @@
+//go:build extras
+
+package operations
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/lab/cluster"
+)
+
+func TestARestoredValidatorYieldsToTheClusterThatItMissed(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	s.backUp(dir)
+	s.must(s.Stop(s.context(), 0, 1, 2)) // to the restore, that is the same as out of reach
+	s.weir("restore", dir, "--config", s.wiped())
+	s.must(s.Restart(1, 2))
+	s.write(batchWrites, 1, 2)
+
+	s.refused("still takes writes", "serve", "--config", s.ConfigPath(0))
+	s.write(batchWrites, 1, 2)
+	s.checkLog(1, 2)
+}
+
+// Nothing tells the second restore of the first, so its epoch is the lower.
+func TestOneFolderOfAHigherEpochStopsNoWorkingCluster(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	s.backUp(dir)
+	s.restore(s.copyOf(dir), s.ledger, "--epoch-above", fmt.Sprint(time.Now().Add(time.Hour).UnixMilli()))
+	s.must(s.Stop(s.context(), 2))
+	s.must(s.Wipe(0, 1))
+	s.weir("restore", dir, "--config", s.ConfigPath(1))
+	s.must(s.Restart(0, 1))
+	s.awaitVotes(2)
+	s.write(batchWrites, 0, 1)
+
+	s.refused("still takes writes", "serve", "--config", s.ConfigPath(2))
+	s.write(batchWrites, 0, 1)
+	s.checkLog(0, 1)
+}
+
+func TestASecondRestoreOnAnotherHostGetsAHigherEpoch(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	s.backUp(dir)
+	s.restore(dir, s.ledger, "--epoch-above", fmt.Sprint(time.Now().Add(time.Hour).UnixMilli()))
+	first := s.status(0).Epoch
+	s.must(os.Remove(s.ConfigPath(0) + ".epoch"))
+	s.restore(dir, s.ledger)
+	if second := s.status(0).Epoch; second <= first {
+		t.Fatalf("epoch %d was followed by %d", first, second)
+	}
+}
