@@ -63,7 +63,7 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 	case joining:
 		return wire.MemberChange_ADD_LEARNER, p.RaftId, true
 	case m.Learner != 0 && !m.Replica && p != nil && p.RaftId == m.Learner:
-		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.mayVote(p)
+		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.startsInTime(p) && v.mayVote(p)
 	}
 	return 0, 0, false
 }
@@ -77,6 +77,11 @@ func (v *View) mayVote(p *Peer) bool {
 func (v *View) writesNeed(m *wire.Member) bool {
 	roster := v.Cluster.Roster
 	return m.Voter != 0 && !state.AwaitsRejoins(v.Cluster) && roster.Voters()-1 < state.VotersNeeded(roster, 1)
+}
+
+// startsInTime is false for a log that has lost its oldest files, and so must be copied again.
+func (v *View) startsInTime(p *Peer) bool {
+	return p.Base.GetIndex() <= max(v.Base, v.Cluster.Trim.GetIndex())
 }
 
 // majorityWithout reports whether the cluster would go on committing without a member,

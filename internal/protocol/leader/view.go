@@ -23,6 +23,8 @@ type View struct {
 
 	// The indexes of its newest entries: in memory, on its disk, and applied.
 	Last, Durable, Applied uint64
+	// Base is the index after which its log starts.
+	Base uint64
 	// Reads is the highest level of the log that it reads.
 	Reads record.Level
 

@@ -57,7 +57,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 	v := leader.View{
 		Now: now, Name: n.options.Name, Cluster: n.State.Cluster(), Roster: n.peers.Roster(),
 		Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTrip(),
-		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Reads: n.options.Reads,
+		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Base: n.log.Base().Index, Reads: n.options.Reads,
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(),
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Wanted(),
 		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),

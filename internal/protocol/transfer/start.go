@@ -64,7 +64,7 @@ func (p *Planner) mayStartAfter(now time.Time, index uint64) bool {
 			lacking++
 		}
 	}
-	restored := len(p.State.Cluster().GetRecoveries()) > 0
+	restored := p.State.Cluster().GetEpoch() > 1
 	may := (heardAll || restored && lacking >= roster.Majority()) && !p.heldElsewhere(now, index)
 	p.start.awaited = !may
 	return may
