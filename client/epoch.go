@@ -127,7 +127,7 @@ func (c *Client) newestEpoch() uint64 {
 func (c *Client) checkWriter() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.named || len(c.info.Recoveries) == 0 {
+	if c.named || c.info.Epoch <= firstEpoch {
 		return nil
 	}
 	return &EpochError{Known: firstEpoch, Now: c.info.Epoch}

@@ -22,7 +22,7 @@ func (c *Client) submit(ctx context.Context, call uint64, order *api.Order, writ
 	first := route.turn.Load()
 	for i := range uint64(len(route.endpoints)) {
 		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
-			if len(writes) == 1 && len(writes[0].Payload) >= largeWrite {
+			if len(writes) == 1 && len(writes[0].Payload) >= endpoint.LargeWrite {
 				go c.allowForUpload(ctx, t, wireSize(writes[0].Payload))
 			}
 			results, epoch, err = c.write(ctx, t, call, order, writes)

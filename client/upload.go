@@ -8,12 +8,9 @@ import (
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
-const (
-	// A lone write of largeWrite bytes cannot be split to suit the line, so it may get the time that it
-	// needs at thinLineRate, in bytes a second. A validator would not wait for the largest at a lower rate.
-	largeWrite   = 32 << 10
-	thinLineRate = 12_000
-)
+// A large write may get the time that it needs at thinLineRate, in bytes a second.
+// A validator would not wait for the largest at a lower rate.
+const thinLineRate = 12_000
 
 // allowForUpload gives the attempt of ctx more time, if its validator answers another request
 // meanwhile. Nothing else tells a thin line from a paused validator.

@@ -21,8 +21,10 @@ var pings = keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 35 * tim
 const unacknowledgedFor = 5 * time.Second
 
 // watchful sets unacknowledgedFor at the handshake, since gRPC overwrites what a dialer sets.
+// It also counts what arrives.
 type watchful struct {
 	credentials.TransportCredentials
+	arrivals *arrivals
 }
 
 func (w watchful) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -31,9 +33,9 @@ func (w watchful) ClientHandshake(ctx context.Context, authority string, conn ne
 			return nil, nil, err
 		}
 	}
-	return w.TransportCredentials.ClientHandshake(ctx, authority, conn)
+	return w.TransportCredentials.ClientHandshake(ctx, authority, countedConn{conn, w.arrivals})
 }
 
 func (w watchful) Clone() credentials.TransportCredentials {
-	return watchful{w.TransportCredentials.Clone()}
+	return watchful{w.TransportCredentials.Clone(), w.arrivals}
 }

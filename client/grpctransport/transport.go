@@ -9,8 +9,10 @@ package grpctransport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -47,19 +49,14 @@ func DialPlain(addresses []string, token string) ([]client.Transport, error) {
 func dial(addresses []string, security credentials.TransportCredentials, token string) ([]client.Transport, error) {
 	var transports []client.Transport
 	for _, address := range addresses {
-		conn, err := grpc.NewClient(address,
-			grpc.WithTransportCredentials(watchful{security}),
-			grpc.WithConnectParams(reconnect),
-			grpc.WithKeepaliveParams(pings),
-			grpc.WithDisableServiceConfig(), // which could turn on retries
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)))
+		t, err := newTransport(address, security, token)
 		if err != nil {
-			for _, t := range transports {
-				t.Close()
+			for _, made := range transports {
+				made.Close()
 			}
 			return nil, fmt.Errorf("gRPC address %q: %w", address, err)
 		}
-		transports = append(transports, &transport{conn: conn, weir: weirpb.NewWeirClient(conn), token: token})
+		transports = append(transports, t)
 	}
 	return transports, nil
 }
@@ -69,9 +66,33 @@ type transport struct {
 	weir   weirpb.WeirClient
 	token  string
 	writes streamHolder
+
+	// These are for thin lines. The spare connects only if it is used.
+	arrivals arrivals
+	uploads  atomic.Int32
+	spare    *grpc.ClientConn
 }
 
-func (t *transport) Close() error { return t.conn.Close() }
+func newTransport(address string, security credentials.TransportCredentials, token string) (t *transport, err error) {
+	t = &transport{token: token}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(watchful{security, &t.arrivals}),
+		grpc.WithConnectParams(reconnect),
+		grpc.WithKeepaliveParams(pings),
+		grpc.WithDisableServiceConfig(), // which could turn on retries
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)),
+	}
+	if t.conn, err = grpc.NewClient(address, options...); err != nil {
+		return nil, err
+	}
+	if t.spare, err = grpc.NewClient(address, append(options, grpc.WithIdleTimeout(time.Minute))...); err != nil {
+		return nil, errors.Join(err, t.conn.Close())
+	}
+	t.weir = weirpb.NewWeirClient(t.conn)
+	return t, nil
+}
+
+func (t *transport) Close() error { return errors.Join(t.conn.Close(), t.spare.Close()) }
 
 // connect waits for a connection, so that its absence is told apart from a
 // request that was sent and lost.
@@ -116,7 +137,11 @@ func (t *transport) Info(ctx context.Context) (api.Info, error) {
 	if err := t.connect(ctx); err != nil {
 		return api.Info{}, err
 	}
-	answer, err := t.weir.Info(ctx, &weirpb.InfoRequest{})
+	weir := t.weir
+	if t.uploads.Load() > 0 {
+		weir = weirpb.NewWeirClient(t.spare)
+	}
+	answer, err := weir.Info(ctx, &weirpb.InfoRequest{})
 	if err != nil {
 		return api.Info{}, weirpb.APIError(err)
 	}
@@ -127,6 +152,7 @@ func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result
 	if err := t.connect(ctx); err != nil {
 		return nil, 0, err
 	}
+	defer t.uploading(writes)()
 	answer, err := t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, writes)
 	if err != nil {
 		return nil, 0, err
@@ -138,6 +164,7 @@ func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []
 	if err := t.connect(ctx); err != nil {
 		return nil, 0, err
 	}
+	defer t.uploading(writes)()
 	answer, err := t.weir.WriteOrdered(naming(ctx, client.LogOf(ctx)), &weirpb.OrderedWriteRequest{
 		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
 	})
@@ -154,9 +181,10 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 	if err := t.connect(ctx); err != nil {
 		return api.Page{}, 0, err
 	}
-	answer, err := t.weir.ReadFiltered(t.authorized(ctx), &weirpb.FilteredReadRequest{
+	answer := new(weirpb.Page)
+	err := t.fetch(t.authorized(ctx), weirpb.Weir_ReadFiltered_FullMethodName, &weirpb.FilteredReadRequest{
 		From: query.From, Limit: uint32(query.Limit), MinPosition: query.MinPosition, Filter: weirpb.FromFilter(query.Filter),
-	})
+	}, answer)
 	if err != nil {
 		return api.Page{}, 0, weirpb.APIError(err)
 	}
@@ -165,24 +193,21 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 }
 
 func (t *transport) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, uint64, error) {
-	return t.lookUp(ctx, func(trailer grpc.CallOption) (*weirpb.Record, error) {
-		return t.weir.Lookup(t.authorized(ctx), &weirpb.LookupRequest{Gateway: gateway, Id: id[:]}, trailer)
-	})
+	return t.lookUp(t.authorized(ctx), weirpb.Weir_Lookup_FullMethodName, &weirpb.LookupRequest{Gateway: gateway, Id: id[:]})
 }
 
 func (t *transport) LookupOwn(ctx context.Context, r api.OwnLookup) (api.Record, uint64, error) {
-	return t.lookUp(ctx, func(trailer grpc.CallOption) (*weirpb.Record, error) {
-		request := &weirpb.OwnLookupRequest{Gateway: r.Gateway, Id: r.ID[:], Signature: r.Signature, KeyVersion: r.KeyVersion, LaterFrom: r.LaterFrom}
-		return t.weir.LookupOwn(naming(ctx, client.LogOf(ctx)), request, trailer)
-	})
+	request := &weirpb.OwnLookupRequest{Gateway: r.Gateway, Id: r.ID[:], Signature: r.Signature, KeyVersion: r.KeyVersion, LaterFrom: r.LaterFrom}
+	return t.lookUp(naming(ctx, client.LogOf(ctx)), weirpb.Weir_LookupOwn_FullMethodName, request)
 }
 
-func (t *transport) lookUp(ctx context.Context, call func(trailer grpc.CallOption) (*weirpb.Record, error)) (api.Record, uint64, error) {
+func (t *transport) lookUp(ctx context.Context, method string, request any) (api.Record, uint64, error) {
 	if err := t.connect(ctx); err != nil {
 		return api.Record{}, 0, err
 	}
 	var trailer metadata.MD
-	answer, err := call(grpc.Trailer(&trailer))
+	answer := new(weirpb.Record)
+	err := t.fetch(ctx, method, request, answer, grpc.Trailer(&trailer))
 	var epoch uint64
 	if stated := trailer.Get(api.HeaderEpoch); len(stated) == 1 {
 		epoch, _ = strconv.ParseUint(stated[0], 10, 64)
@@ -202,8 +227,8 @@ func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, de
 		return weirpb.APIError(err)
 	}
 	for {
-		answer, err := pages.Recv()
-		if err != nil {
+		answer := new(weirpb.Page)
+		if err := t.arrivals.during(ctx, func() error { return pages.RecvMsg(answer) }); err != nil {
 			return weirpb.APIError(err)
 		}
 		page, err := answer.API()

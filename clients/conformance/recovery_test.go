@@ -3,6 +3,10 @@
 package conformance
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
 	"os/exec"
 	"slices"
 	"testing"
@@ -103,6 +107,22 @@ func writerWithNoEpoch(f *fixture) {
 	forceRecovery := f.saveLog()
 	lost := f.open(request{}).write(transfers(1)...)
 	forceRecovery()
+
+	// A log that release 0.1.0 restored lists no recovery.
+	unlisted := f.tap(0, edits{response: func(response *http.Response) error {
+		if response.Request.URL.Path != api.PathInfo {
+			return nil
+		}
+		var info api.Info
+		defer response.Body.Close()
+		err := json.NewDecoder(response.Body).Decode(&info)
+		info.Recoveries = nil
+		text, _ := json.Marshal(info)
+		response.Body = io.NopCloser(bytes.NewReader(text))
+		response.Header.Del("Content-Length")
+		return err
+	}})
+	f.open(unlisted.only()).want(epochRose, request{Op: opWrite, Entries: transfers(1)})
 
 	restarted := f.open(request{})
 	var rise response

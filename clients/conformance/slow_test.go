@@ -6,9 +6,12 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
 func shortCallsFailOver(f *fixture) {
@@ -50,4 +53,23 @@ func tailOnAThinLine(f *fixture) {
 	}}).only()
 	way.TimeoutMS = 1500 // the record takes over two seconds
 	f.wantRecords(f.open(way).want(none, request{Op: opTail, From: 1, Limit: 1}).Records, written)
+}
+
+func TestTheLargestRecordPassesAThinLineOverGRPC(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newGoDriver, cluster.Options{Validators: 1, GRPC: true}, client.GenerateKey())
+	line := f.address(f.cluster.GRPCAddrs()[0])
+	line.thin.Store(true)
+	s := f.open(request{GRPC: []string{line.Addr().String()}, TimeoutMS: 1300}) // the record takes over 1.6 s
+	var written []entry
+	for _, op := range []op{opWrite, opWriteOrdered} {
+		written = append(written, s.want(none, request{Op: op, Entries: []entry{{Payload: make([]byte, api.MaxPayloadBytes)}}}).Entries...)
+	}
+	for _, op := range []op{opRead, opTail, opLookup, opLookupOwn} {
+		// A read that has timed out is not repeated, so a busy machine may fail one.
+		f.await(string(op)+" has passed", func() bool {
+			got := s.driver(request{Op: op, From: 1, Limit: 1, ID: written[0].ID, DeadlineMS: 10_000})
+			return got.Failure == none && got.Records[0].ID == written[0].ID && len(got.Records[0].Payload) == api.MaxPayloadBytes
+		})
+	}
 }

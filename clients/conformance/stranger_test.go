@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -17,6 +18,9 @@ import (
 // address passes connections on to a validator, and can be handed to another.
 type address struct {
 	net.Listener
+
+	// thin makes each connection a thinLine, both ways.
+	thin atomic.Bool
 
 	mu     sync.Mutex
 	target string
@@ -59,11 +63,15 @@ func (a *address) relay(near net.Conn) {
 		return
 	}
 	defer context.AfterFunc(tenure, func() { far.Close() })()
+	var up, down io.ReadCloser = near, far
+	if a.thin.Load() {
+		up, down = thinLine{near}, thinLine{far}
+	}
 	go func() {
-		_, _ = io.Copy(far, near)
+		_, _ = io.Copy(far, up)
 		far.Close()
 	}()
-	_, _ = io.Copy(near, far)
+	_, _ = io.Copy(near, down)
 }
 
 func addressPasses(f *fixture) {

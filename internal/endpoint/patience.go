@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// progressBytes is how much of an answer earns more time, so that a trickle does not.
-const progressBytes = 4 << 10
+// ProgressBytes is how much of an answer earns more time, so that a trickle does not.
+const ProgressBytes = 4 << 10
+
+// LargeWrite is the size from which a lone write may get more time, since it cannot be split to suit the line.
+const LargeWrite = 32 << 10
 
 type patienceKey struct{}
 
@@ -51,8 +54,8 @@ type watchedBody struct {
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	// A chunked body fills all of p if it can, however long that takes.
-	n, err := b.ReadCloser.Read(p[:min(len(p), 4*progressBytes)])
-	if b.since += n; b.since >= progressBytes {
+	n, err := b.ReadCloser.Read(p[:min(len(p), 4*ProgressBytes)])
+	if b.since += n; b.since >= ProgressBytes {
 		b.since = 0
 		b.renew()
 	}

@@ -168,7 +168,7 @@ export class Cluster {
    * recovery. That may have lost what the program wrote before it last started.
    */
   checkWriter(): void {
-    if (!this.#named && this.#info?.recoveries.length) throw new EpochError(FIRST_EPOCH, this.#info.epoch);
+    if (!this.#named && this.#info && this.#info.epoch > FIRST_EPOCH) throw new EpochError(FIRST_EPOCH, this.#info.epoch);
   }
 
   /** See Client.keptThrough. */
