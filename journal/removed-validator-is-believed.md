@@ -14,7 +14,13 @@ While it replayed its log, the member judged its peers by the checkpoint, which 
 
 After a start, a validator hears no peer until its state has reached the commit index that its folder held (`node/recall.go`). It does hear them if the replay cannot go on alone: with damage, no checkpoint, or a full disk.
 
-Two other forms are still open: a member that was down during the removal, and one with an empty folder. Neither has ever known of the removal.
+Two other forms concern a member that has never known of the removal: one that was down during it, and one with an empty folder. Through the second, the whole cluster stopped. That ended when [an epoch that works stopped yielding to one that does not](restore-beside-a-live-cluster.md).
+
+A member that was down still exited if it heard the removed validator first. It now listens for 3 s, with no Raft, for a peer of its own epoch that works or knows of the removal (`node/standing.go`). `TestAStartingMemberHearsItsOwnEpochBeforeItYields` failed without that. An old folder therefore exits up to 3 s later after a recovery.
+
+## What is left
+
+An empty validator that can reach only the removed one joins its log, and exits once it hears the others. Until then it has heard just what it would after a proper recovery from that folder, with the others gone for good, and there it must join. A wait would cover a short hang and not a cut, and would delay every recovery, so none was added. The same holds for a member that missed the removal, and reaches nobody else for 3 s.
 
 ## Test
 

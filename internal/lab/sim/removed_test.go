@@ -88,3 +88,26 @@ func TestARemovedNameIsNotAddedAgainWhileAVoterIsAway(t *testing.T) {
 		}
 	})
 }
+
+// The member was down during the removal, and hears the removed validator first.
+func TestAStartingMemberHearsItsOwnEpochBeforeItYields(t *testing.T) {
+	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+		removed, late := followers[0], followers[1]
+		late.losePower(never)
+		w.remove(removed)
+		said := proto.CloneOf(leader.process.said)
+		said.Epoch, said.TakesWrites = said.Epoch+1, false
+		removed.losePower(never)
+		w.inject(faultNamed("pause"), []*machine{leader, followers[2]}, w.now+1500*ms)
+		w.mend([]*machine{late})
+		p := late.process
+		p.onLoop(func() { p.node.OnLinkUp(removed.name) })
+		for range 100 {
+			p.onLoop(func() { p.node.OnMessage(removed.name, wire.Control, &wire.Message{Pulse: said}) })
+			w.pass(50 * ms)
+		}
+		if late.process != p || !p.node.Current() {
+			w.failf("%s believed it:\n%s", late, w.describe())
+		}
+	})
+}

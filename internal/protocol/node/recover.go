@@ -36,7 +36,8 @@ type recovery struct {
 	// held is set while something else is changing the folder.
 	held bool
 	// remains is set if the folder has no usable checkpoint, but holds what is left of a log.
-	remains bool
+	remains    bool
+	outranking outranking
 }
 
 func (n *Node) loadState() error {
@@ -158,7 +159,7 @@ func (n *Node) recover(now time.Time) {
 	case !n.canApply() && n.applied.Index < commit:
 	case n.phase == replaying:
 		n.readTail(next, end, commit)
-	case !n.checkNotes(now):
+	case r.outranking.by != "" || !n.checkNotes(now):
 	case n.phase == checking:
 		n.resumeAtHighestTerm(now)
 		n.enter(resuming)

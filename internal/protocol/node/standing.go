@@ -22,6 +22,16 @@ var ErrOutlived = errors.New("this folder is from a restore or a forced recovery
 // workingFor is how long an epoch counts as working after it has lost its leader.
 const workingFor = 10 * time.Second
 
+// ownEpochWait is how long a starting validator that has met a later epoch listens for its own,
+// which may work, or know that the messenger has been removed.
+const ownEpochWait = 3 * time.Second
+
+// outranking is a starting validator's meeting with a later epoch. It runs no Raft meanwhile.
+type outranking struct {
+	by string // empty if there is none
+	at time.Time
+}
+
 // standingWait outlasts an election, so that one does not pass for a lost majority.
 const standingWait = 2 * time.Second
 
@@ -42,15 +52,16 @@ func (n *Node) takesWrites() bool {
 func (n *Node) compareEpochs(now time.Time) {
 	self, roster := &n.peers.Self, n.peers.Roster()
 	works := n.takesWrites()
-	var higher, higherWorks, lowerWorks bool
+	var higher string
+	var higherWorks, lowerWorks bool
 	taken := 0 // members that work in a lower epoch
 	for _, p := range n.peers.Linked() {
 		switch pulse := p.Pulse; {
-		case len(self.LogID) == 0 || !bytes.Equal(pulse.GetLogId(), self.LogID):
+		case len(self.LogID) == 0 || !bytes.Equal(pulse.GetLogId(), self.LogID) || n.hearsOfRemoval(p.Name):
 		case pulse.Epoch == self.Epoch:
 			works = works || p.Trusted() && pulse.TakesWrites
 		case pulse.Epoch > self.Epoch:
-			higher, higherWorks = true, higherWorks || pulse.TakesWrites
+			higher, higherWorks = p.Name, higherWorks || pulse.TakesWrites
 		case pulse.TakesWrites:
 			if lowerWorks = true; roster.Member(p.Name).GetVoter() != 0 {
 				taken++
@@ -61,10 +72,22 @@ func (n *Node) compareEpochs(now time.Time) {
 		n.workedAt = now
 	}
 	idle := now.Sub(n.workedAt) > workingFor
+	met := &n.recovery.outranking
+	if !idle || n.hearsOfRemoval(met.by) {
+		*met = outranking{}
+	}
+	if higher != "" && idle && met.by == "" {
+		*met = outranking{higher, now}
+	}
 	switch {
-	case higherWorks, higher && idle:
+	case higherWorks, met.by != "" && (n.running() || now.Sub(met.at) > ownEpochWait):
 		n.Fail(ErrSuperseded)
 	case lowerWorks && idle && n.phase >= checking && (state.AwaitsRejoins(n.State.Cluster()) || roster.Voters()-taken < roster.Majority()):
 		n.Fail(ErrOutlived)
 	}
+}
+
+// hearsOfRemoval reports whether a peer has shown that a member of the applied state has since been removed.
+func (n *Node) hearsOfRemoval(name string) bool {
+	return n.State.Cluster().GetRoster().Member(name) != nil && n.peers.Roster().Member(name) == nil
 }

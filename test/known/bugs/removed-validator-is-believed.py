@@ -1,10 +1,7 @@
 """A validator that has been removed forces a recovery on its own folder, and is started. Its certificate must move no member.
 
-    (no flag)   one member has lost its disk, and starts empty
-    --slow      the two other members also hang for the first 1.5 s of its start
-    --down      one member was down during the removal
-    --restart   one member has applied the removal, and is restarted before its next checkpoint
-    --control   with any: every member has applied the removal, and stays up
+    (no flag)   one member has lost its disk, and starts empty, while the two others hang for 1.5 s
+    --control   it keeps its disk, and stays up
 
 Only the shipped commands are used. The recovery runs in a network namespace of its own, where it sees no working majority.
 """
@@ -13,11 +10,8 @@ from lab import *
 control = "--control" in sys.argv
 cluster = Cluster(4).found()
 need(cluster.whole(), "the cluster did not come up")
-cluster.fill(*(100, 200_000) if "--restart" in sys.argv else [5])  # so that a restart has something to replay
+cluster.fill(5)
 v1, v2, v3, v4 = cluster
-restart = "--restart" in sys.argv
-empty = not restart and "--down" not in sys.argv
-control or empty or restart or v3.stop(signal.SIGTERM)
 cluster.leader() is v4 and cluster.must("leader", "move", "v1")
 time.sleep(1)
 cluster.pop()
@@ -27,10 +21,10 @@ need(wait(lambda: len(cluster.leader().status()["validators"]) == 3, 20), "v4 wa
 paid = [cluster.write(b"paid", among=[v1, v2]) for _ in range(20)]
 time.sleep(1)
 v4.stop()
-if v3.alive():
-    need(v3.call(f"/v1/lookup?gateway=shop&id={paid[-1]['id']}")[0] == 200, "v3 has not applied the removal")
-    control or v3.stop(signal.SIGTERM)
-empty and not control and shutil.rmtree(v3.data)
+need(v3.call(f"/v1/lookup?gateway=shop&id={paid[-1]['id']}")[0] == 200, "v3 has not applied the removal")
+if not control:
+    v3.stop(signal.SIGTERM)
+    shutil.rmtree(v3.data)
 shutil.rmtree(v4.data)
 (ROOT / "while-a-member").rename(v4.data)
 done = run(cluster, APART, "recover", "--config", v4.config, "--yes")
@@ -39,7 +33,7 @@ v4.start()
 time.sleep(3)
 need(v1.alive() and v2.alive(), "a member that had applied the removal was stopped")
 
-slow = [v1, v2] if "--slow" in sys.argv else []
+slow = [v1, v2]
 for v in slow:
     v.process.send_signal(signal.SIGSTOP)
 control or v3.start()
