@@ -18,11 +18,11 @@ So `retired_key` no longer shows that the ID had not committed under a newer key
 
 ## Test
 
-`TestARetiredKeyLearnsNothingOfALaterKeysRecords` and `TestARetiredKeyGetsATrimmedPositionOnlyForTheSamePayload`, which fail without the fix. The simulation checks that no key is denied a record of its own. Both scripts now pass.
+`TestARetiredKeyLearnsNothingOfALaterKeysRecords`, which fails without the fix. The simulation checks that no key is denied a record of its own. Both scripts now pass.
 
 ## What is left, and why
 
-The ID index keeps no key for a trimmed record, and the state does not say at which position a key was retired. A wrong guess at such a record gets `retired_key`, but the right one is just what the key's own late retry looks like, and gets the position. `retired-key-confirms-a-trimmed-write` shows that. Either datum would need a new level, and would not help for what is already stored.
+The ID index keeps no key for a trimmed record, and the state does not say at which position a key was retired. So a guess at such a record is just what the key's own late retry looks like, and gets the position. Hiding it from wrong guesses alone was landed and undone: `TestKeysChangeInLogOrder` showed that a key then got no `conflict` for its own trimmed records. `retired-key-confirms-a-trimmed-write` shows what is left. Either datum would need a new level, and would not help for what is already stored.
 
 The time that an answer takes was not made the same for a hidden ID and an unused one.
 

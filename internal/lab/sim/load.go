@@ -229,8 +229,7 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 		l.onTooOld(p, a.write, r.Position)
 	case r.Reason == api.RetiredKey:
 		l.onceAt(l.highestApplied, func() {
-			// The key of a trimmed record is not known, so another payload is not told of it.
-			if a.committedBefore && (a.winner == a.content || a.position > l.state.Cluster().GetTrim().GetPosition()) {
+			if a.committedBefore {
 				a.hiddenFrom = max(a.hiddenFrom, a.key.version)
 				l.checkHidden(a.write)
 			}

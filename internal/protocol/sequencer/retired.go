@@ -21,14 +21,8 @@ func (s *Sequencer) lookUpRetired(r *record.Record) (result lookupResult) {
 	if result.match, result.err = s.Index.FindSigned(r); result.err != nil || result.match.Position == 0 {
 		return result
 	}
+	// The key of a trimmed record is not known, and it may be this one.
 	signedWith, err := s.KeyVersionAt(result.match.Position)
-	switch {
-	case err != nil:
-		result.err = err
-	case signedWith == 0: // The record is trimmed, so only the same payload can be a retry of this key's own.
-		result.hidden = !result.match.SamePayload
-	default:
-		result.hidden = signedWith > r.KeyVersion
-	}
+	result.hidden, result.err = signedWith > r.KeyVersion, err
 	return result
 }

@@ -40,7 +40,7 @@ func TestARetiredKeyLearnsNothingOfALaterKeysRecords(t *testing.T) {
 	c.expectDrained()
 }
 
-func TestARetiredKeyGetsATrimmedPositionOnlyForTheSamePayload(t *testing.T) {
+func TestARetiredKeyStillGetsThePositionOfATrimmedRecord(t *testing.T) {
 	c := newScript(t)
 	c.oldWrites(1, 1)
 	c.command(api.Command{RevokeGateway: &api.Named{Name: "shop-1"}})
@@ -48,5 +48,5 @@ func TestARetiredKeyGetsATrimmedPositionOnlyForTheSamePayload(t *testing.T) {
 		c.send("a", writeOf(1, 1, payload))
 		c.endLookups()
 	}
-	c.expect("a", "#0 duplicate at 1", "#1 retired_key")
+	c.expect("a", "#0 duplicate at 1", "#1 conflict at 1")
 }
