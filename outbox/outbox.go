@@ -44,7 +44,8 @@ const (
 
 // Config says where an outbox is, and what it writes to.
 type Config struct {
-	// Dir is a folder that Create has made. Once a transfer may have committed, it belongs to one gateway and one log for good.
+	// Dir is a folder that Create has made. It belongs to one log once it has taken a transfer and
+	// reached that log, and to one gateway once a transfer may have committed.
 	Dir string
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
 	// Its MaxConnections is by default an eighth of the limit on open files.

@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/proxy"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
 )
@@ -25,12 +26,12 @@ import (
 func (m *merchant) relay(before func(r *http.Request, forward func())) string {
 	target, err := url.Parse(m.URL(0))
 	must(m.t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
+	reverse := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body) // a request that is cut short is malformed
 		forward := func(w http.ResponseWriter) {
 			r.Body = io.NopCloser(strings.NewReader(string(body)))
-			proxy.ServeHTTP(w, r)
+			reverse.ServeHTTP(w, r)
 		}
 		if r.URL.Path == api.PathWrites {
 			before(r, func() { forward(httptest.NewRecorder()) })
@@ -39,6 +40,13 @@ func (m *merchant) relay(before func(r *http.Request, forward func())) string {
 	}))
 	m.t.Cleanup(server.Close)
 	return server.URL
+}
+
+func (m *merchant) shipped(kind proxy.Kind) string {
+	p, err := proxy.Start(m.t.Context(), proxy.Options{Kind: kind, Dir: m.t.TempDir(), Upstreams: m.HTTPAddrs()[:1], Threads: 1})
+	must(m.t, err)
+	m.t.Cleanup(p.Close)
+	return "http://" + p.Addr()
 }
 
 // loseMajority returns once the first validator refuses writes.
@@ -102,6 +110,8 @@ func TestARefusedTransferIsCancelledAtOnceUnlessAProxySaysNothingOfResends(t *te
 		"one that says so": {endpoint: func(m *merchant) string {
 			return m.relay(func(r *http.Request, _ func()) { r.Header.Set(api.HeaderProxy, api.ProxyOnce) })
 		}},
+		"nginx":        {endpoint: func(m *merchant) string { return m.shipped(proxy.Nginx) }},
+		"HAProxy":      {endpoint: func(m *merchant) string { return m.shipped(proxy.HAProxy) }},
 		"a silent one": {func(m *merchant) string { return m.relay(func(*http.Request, func()) {}) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {

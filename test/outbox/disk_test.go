@@ -94,10 +94,11 @@ func (s *site) refusesToStart() (refuses bool) {
 func (s *site) notices() []string { return s.files("FORGOTTEN", "OUTDATED") }
 
 // vouch does what the manual asks of a person whose newest folder is in doubt, only because of a second writer.
+// The outbox may ask for that only if the log has moved past all that it knew.
 func (s *site) vouch() error {
 	notice := s.folder() + "/store/OUTDATED"
 	text, _ := os.ReadFile(notice) // there is seldom one
-	if len(text) == 0 || !s.shared.Load() || s.onCopy.Load() || strings.Count(string(text), "The log cannot tell") < strings.Count(string(text), "\n") {
+	if len(text) == 0 || !s.shared.Load() || !s.unheard.Load() || s.onCopy.Load() || strings.Count(string(text), "The log cannot tell") < strings.Count(string(text), "\n") {
 		return nil
 	}
 	return os.RemoveAll(notice)
@@ -135,9 +136,7 @@ func (s *site) spoilBothCopies() {
 	s.eachOf(s.all(), func(t *transfer) {
 		var now answer
 		s.call(http.MethodGet, "/v1/outbox/"+t.reference, nil, patience, &now)
-		_, barred := t.first(answer.barred)
-		t.uncancelled = barred && (now.State == outbox.Waiting || now.State == outbox.Lost) && s.outdated
-		t.forgotten = now.Reason == outbox.Forgot || t.uncancelled
+		t.forgotten = now.Reason == outbox.Forgot
 	})
 	s.t.Logf("  the notices are %v", s.notices())
 	s.await("a commit once the notices are deleted", func() bool {
@@ -146,6 +145,36 @@ func (s *site) spoilBothCopies() {
 		}
 		return s.tryCommit()
 	})
+	s.recovered()
+}
+
+// meanwhile crosses a fault of the disk with one of the cluster. It calls during in an outage, and otherwise after that fault.
+func (s *site) meanwhile(during func()) {
+	other := pick(s, "nothing", "an outage", "a trim", "validators")
+	switch s.t.Log("  with", other); other {
+	case "an outage":
+		s.proxy.close()
+		defer s.proxy.listen()
+	case "a trim":
+		s.trim()
+	case "validators":
+		s.killValidators()
+	}
+	during()
+}
+
+// failReads takes the whole disk away for a while, which may cost nothing.
+func (s *site) failReads() {
+	s.mayExit.Store(true)
+	must(s.t, os.WriteFile(s.dir+"/no-reads", nil, 0o600))
+	s.meanwhile(func() {
+		if s.linger(); s.coin() {
+			s.whileDown(s.coin(), func() {})
+		}
+		s.linger()
+	})
+	must(s.t, os.Remove(s.dir+"/no-reads"))
+	s.commitOne() // which no notice would allow
 	s.recovered()
 }
 
@@ -158,19 +187,34 @@ func (s *site) hideStore() {
 			must(s.t, os.Mkdir(store, 0o700))
 		}
 	})
-	if !s.refusesToStart() {
-		s.t.Fatal("the outbox has started without its store")
-	}
+	s.meanwhile(func() {
+		if !s.refusesToStart() {
+			s.t.Fatal("the outbox has started without its store")
+		}
+	})
 	s.whileDown(true, func() { must(s.t, errors.Join(os.RemoveAll(store), os.Rename(s.disk+"/hidden", store))) })
 	s.recovered()
 }
 
+// The kinds of folder that may take the right one's place.
+const copiedFiles, snapshot, unusedFolder = "a copy of the files", "a snapshot", "an unused folder"
+
 // oldCopy runs a copy that lacks a committed transfer, puts the later references to it, and then puts the right folder back.
-func (s *site) oldCopy() {
-	old, right := s.disk+"/old", s.disk+"/right"
-	s.whileDown(s.coin(), func() { must(s.t, os.CopyFS(old, os.DirFS(s.folder()))) })
-	if s.coin() {
-		s.t.Log("  a disk's snapshot, which keeps the marker's birth time")
+func (s *site) oldCopy(kind string) {
+	old, right, source := s.disk+"/old", s.disk+"/right", s.folder()
+	if kind == unusedFolder {
+		source = s.unused()
+	}
+	backlog := s.coin()
+	if backlog { // so that the copy has transfers that have never left
+		s.proxy.close()
+		s.linger()
+	}
+	s.whileDown(s.coin(), func() { must(s.t, os.CopyFS(old, os.DirFS(source))) })
+	if backlog {
+		s.proxy.listen()
+	}
+	if kind == snapshot { // which keeps the marker's birth time
 		marker := s.files("marker*")[0]
 		copied := filepath.Join(old, "store", filepath.Base(marker))
 		must(s.t, errors.Join(os.Remove(copied), os.Link(marker, copied)))
@@ -180,6 +224,8 @@ func (s *site) oldCopy() {
 	s.busy.Lock()
 	defer s.busy.Unlock()
 	s.commitOne()
+	s.readLog()
+	paid := s.paidAround(known)
 	pick(s, func() {}, s.trim, s.killValidators, func() { s.trim(); s.killValidators() })()
 	outage := s.coin()
 	s.whileDown(s.coin(), func() {
@@ -189,6 +235,12 @@ func (s *site) oldCopy() {
 		}
 	})
 	s.awaitUp()
+	s.eachOf(paid, func(t *transfer) {
+		a := answer{method: http.MethodDelete}
+		if a.status = s.call(a.method, "/v1/outbox/"+t.reference, nil, patience, &a); a.barred() {
+			s.t.Errorf("%s has cancelled %s, which is in the log:%v", kind, t.reference, a)
+		}
+	})
 	later := slices.Clone(s.all()[known:])
 	slices.Reverse(later)
 	s.eachOf(later, func(t *transfer) { s.call(http.MethodPut, "/v1/outbox/"+t.reference, t.payload(), patience, &answer{}) })
@@ -205,6 +257,14 @@ func (s *site) oldCopy() {
 		s.onCopy.Store(false)
 	})
 	s.awaitUp()
+}
+
+// paidAround returns the transfers near one that are in the log.
+func (s *site) paidAround(n int) []*transfer {
+	all := s.all()
+	return slices.DeleteFunc(slices.Clone(all[max(n-16, 0):min(n+8, len(all))]), func(t *transfer) bool {
+		return !slices.ContainsFunc(s.logs[s.epoch], func(e entry) bool { return e.reference == t.reference })
+	})
 }
 
 // fillDisk leaves a few blocks or inodes, and tries SIGTERM meanwhile.

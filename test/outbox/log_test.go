@@ -68,6 +68,7 @@ func (s *site) trim() {
 	s.backUp()
 	if through := len(s.logs[s.epoch]); through > 0 {
 		allow(&s.mayAge)
+		s.unheard.Store(true)
 		for _, e := range s.logs[s.epoch] {
 			if s.trimmedAt[e.reference].IsZero() {
 				s.trimmedAt[e.reference] = time.Now()
@@ -81,7 +82,7 @@ func (s *site) trim() {
 // restore goes back to the backup that retention follows, and sometimes to the same one again.
 func (s *site) restore() {
 	args := []string{"restore", s.backup(), "--config", s.cluster.ConfigPath(0)}
-	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.coin() && len(files) > 0 && s.mayAge.IsZero() { // no read could show a loss among trimmed records
+	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.coin() && len(files) > 0 {
 		data, err := os.ReadFile(files[len(files)-1])
 		if must(s.t, err); len(data) > 16<<10 { // so that the bit is in a merchant's record
 			s.t.Log("  with a salvage")
@@ -91,6 +92,7 @@ func (s *site) restore() {
 			s.mayOutlivePayloads()
 		}
 	}
+	s.unheard.Store(true)
 	for again := true; again; {
 		s.proxy.mute.Store(true) // so that the copy holds all that the outbox has heard of
 		s.readLog()

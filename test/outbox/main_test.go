@@ -62,21 +62,34 @@ func init() {
 
 const skewBase = 1 << 30
 
-// build makes weir from unchanged sources, but with a time.Now that the file in $SKEW_FILE can shift.
+// failingRead joins File.ReadAt, which then fails while the file in $NO_READS exists.
+const failingRead = `
+	if path := Getenv("NO_READS"); path != "" && syscall.Access(path, 0) == nil {
+		return 0, f.wrapErr("read", syscall.EIO)
+	}`
+
+// build makes weir from unchanged sources, but with a time.Now that the file in $SKEW_FILE can shift, and reads that can fail.
 func build(t *testing.T) string {
 	root, err := exec.Command("go", "env", "GOROOT").Output()
 	must(t, err)
-	dir, std := t.TempDir(), filepath.Join(strings.TrimSpace(string(root)), "src", "time")
-	text, err := os.ReadFile(std + "/time.go")
-	must(t, err)
-	const reading = "sec, nsec, mono := runtimeNow()"
-	if !strings.Contains(string(text), reading) {
-		t.Fatalf("time.Now no longer has the line %q", reading)
+	dir, std := t.TempDir(), filepath.Join(strings.TrimSpace(string(root)), "src")
+	replaced := map[string]string{}
+	put := func(file, text string) {
+		replaced[filepath.Join(std, file)] = filepath.Join(dir, filepath.Base(file))
+		must(t, os.WriteFile(filepath.Join(dir, filepath.Base(file)), []byte(text), 0o600))
 	}
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {std + "/time.go": dir + "/time.go", std + "/skew.go": dir + "/skew.go"}})
-	must(t, errors.Join(err, os.WriteFile(dir+"/overlay", overlay, 0o600),
-		os.WriteFile(dir+"/time.go", []byte(strings.Replace(string(text), reading, reading+"; sec += skew.Load()", 1)), 0o600),
-		os.WriteFile(dir+"/skew.go", fmt.Appendf(nil, skewedClock, skewBase), 0o600)))
+	extend := func(file, line, more string) {
+		text, err := os.ReadFile(filepath.Join(std, file))
+		if must(t, err); !strings.Contains(string(text), line) {
+			t.Fatalf("%s no longer has the line %q", file, line)
+		}
+		put(file, strings.Replace(string(text), line, line+more, 1))
+	}
+	extend("time/time.go", "sec, nsec, mono := runtimeNow()", "; sec += skew.Load()")
+	put("time/skew.go", fmt.Sprintf(skewedClock, skewBase))
+	extend("os/file.go", "func (f *File) ReadAt(b []byte, off int64) (n int, err error) {", failingRead)
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replaced})
+	must(t, errors.Join(err, os.WriteFile(dir+"/overlay", overlay, 0o600)))
 	if output, err := exec.Command("go", "build", "-C", *source, "-overlay", dir+"/overlay", "-o", dir+"/weir", "./cmd/weir").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}

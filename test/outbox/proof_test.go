@@ -35,9 +35,13 @@ func TestTheCheckCanFail(t *testing.T) {
 		"cancelled unasked":      func(_ *record, b *transfer) { hear(b, http.MethodGet, 200, outbox.Cancelled, 0) },
 		"in the log though":      func(_ *record, b *transfer) { hear(b, http.MethodDelete, 200, outbox.Cancelled, 0) },
 		"revived":                func(_ *record, b *transfer) { b.answers[0].State = outbox.Cancelled },
-		"unexpected answer":      func(_ *record, b *transfer) { b.answers[0].Reason = api.Conflict },
-		"misreported":            func(r *record, _ *transfer) { r.epoch, r.logs[2] = 2, log{inA} },
-		"lost":                   func(r *record, b *transfer) { r.logs[1], b.answers = log{inA}, b.answers[:1] },
+		"revived: b, which the log has at 0": func(r *record, b *transfer) {
+			r.logs[1], r.mayAge, r.trimmedAt = log{inA}, b.answers[0].began, map[string]time.Time{"b": b.answers[0].began}
+			b.answers[0].State, b.answers[1].State = outbox.TooOld, outbox.Waiting
+		},
+		"unexpected answer": func(_ *record, b *transfer) { b.answers[0].Reason = api.Conflict },
+		"misreported":       func(r *record, _ *transfer) { r.epoch, r.logs[2] = 2, log{inA} },
+		"lost":              func(r *record, b *transfer) { r.logs[1], b.answers = log{inA}, b.answers[:1] },
 	} {
 		a, b := &transfer{reference: "a"}, &transfer{reference: "b"}
 		hear(a, http.MethodPut, 200, outbox.Committed, 1)

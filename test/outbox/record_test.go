@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -44,8 +45,8 @@ type transfer struct {
 	reference string
 	size      int
 	answers   []answer // in the order of their ends
-	// Under a notice the outbox may forget a transfer, or its cancellation. The merchant then leaves it alone.
-	forgotten, uncancelled bool
+	// Under a notice the outbox may forget a transfer. The merchant then leaves it alone.
+	forgotten bool
 }
 
 type answer struct {
@@ -121,7 +122,7 @@ func (r *record) violations() (found []string) {
 				found = append(found, fmt.Sprintf("doubled: %s as %v and %v in epoch %d%v", e.reference, log[positions[e.reference]-1].id, e.id, epoch, t.answers))
 			}
 			positions[e.reference] = i + 1
-			if a, ok := t.accepted(); ok && r.ordered && a.ended.Before(latestPut) && !t.uncancelled && !r.mayBeLate(t, a) {
+			if a, ok := t.accepted(); ok && r.ordered && a.ended.Before(latestPut) && !r.mayBeLate(t, a) {
 				found = append(found, fmt.Sprintf("out of order: %s at %d of epoch %d%v follows %s%v", e.reference, i+1, epoch, t.answers, latest.reference, latest.answers))
 			}
 			if r.salvaged && t.answers[len(t.answers)-1].State == outbox.TooOld {
@@ -151,6 +152,15 @@ func (r *record) mayBeLate(t *transfer, accepted answer) bool {
 	return again
 }
 
+// mayBeFoundAndUndone says that a transfer was too old though it had committed. One restore may then
+// have shown it to the outbox, and a second may have undone it, after which it is rightly sent again.
+func (r *record) mayBeFoundAndUndone(t *transfer, aged answer) bool {
+	epochs := slices.Sorted(maps.Keys(r.logs))
+	return since(r.trimmedAt[t.reference], aged) && len(epochs) > 2 && slices.ContainsFunc(epochs[1:len(epochs)-1], func(epoch uint64) bool {
+		return slices.ContainsFunc(r.logs[epoch], func(e entry) bool { return e.reference == t.reference })
+	})
+}
+
 func since(cause time.Time, a answer) bool { return !cause.IsZero() && a.ended.After(cause) }
 
 // judge names what is wrong with the answers about a transfer, given its position in the last log or zero.
@@ -158,7 +168,7 @@ func (r *record) judge(t *transfer, position uint64) string {
 	accepted, wasAccepted := t.accepted()
 	barred, wasBarred := t.first(answer.barred)
 	aged, hasAged := t.first(func(a answer) bool { return a.State == outbox.TooOld })
-	hasAged = hasAged && !r.outdated && !since(r.trimmedAt[t.reference], aged) // so the merchant would put it under a new reference
+	hasAged = hasAged && !r.outdated && !r.mayBeFoundAndUndone(t, aged) // so the merchant would put it under a new reference
 	mayBeStored := false
 	for _, a := range t.answers {
 		log := r.logs[a.Epoch]
@@ -181,7 +191,7 @@ func (r *record) judge(t *transfer, position uint64) string {
 	switch last := t.answers[len(t.answers)-1]; {
 	case wasBarred && !wasDeleted:
 		return "cancelled unasked"
-	case position != 0 && (wasBarred && !t.uncancelled || !mayBeStored):
+	case position != 0 && (wasBarred || !mayBeStored):
 		return "in the log though cancelled or refused"
 	case t.forgotten, last.State == outbox.TooOld:
 	case last.Position != position:

@@ -52,7 +52,8 @@ func play(t *testing.T, weir string, seed int) {
 	}{
 		{"SIGKILL", restart(true)}, {"SIGTERM", restart(false)},
 		{"one copy", func() { s.spoilOneCopy(side) }}, {"one copy", func() { s.spoilOneCopy(side) }}, {"one copy", func() { s.spoilOneCopy(side) }},
-		{"both copies", s.spoilBothCopies}, {"no store", s.hideStore}, {"old copy", s.oldCopy}, {"full disk", s.fillDisk},
+		{"both copies", s.spoilBothCopies}, {"no store", s.hideStore}, {"failed reads", s.failReads}, {"full disk", s.fillDisk},
+		{copiedFiles, func() { s.oldCopy(copiedFiles) }}, {snapshot, func() { s.oldCopy(snapshot) }}, {unusedFolder, func() { s.oldCopy(unusedFolder) }},
 		{"outage", func() { s.proxy.close(); s.linger(); restart(s.coin())(); s.linger(); s.proxy.listen() }},
 		{"validators", s.amidKills(s.killValidators)}, {"backup", s.backUp}, {"trim", s.amidKills(s.trim)}, {"trim", s.trim},
 		{"restore", s.amidKills(s.restore)}, {"restore", s.restore},
@@ -93,7 +94,11 @@ func (s *site) tryCommit() bool {
 }
 
 // commitOne gets a new transfer into the log.
-func (s *site) commitOne() { s.t.Helper(); s.await("a new transfer to commit", s.tryCommit) }
+func (s *site) commitOne() {
+	s.t.Helper()
+	s.await("a new transfer to commit", s.tryCommit)
+	s.unheard.Store(false)
+}
 
 // finish lets the outbox settle with no restart, puts again what it calls lost, and checks the record.
 func (s *site) finish(faults int) {

@@ -22,12 +22,13 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/ports"
+	labproxy "github.com/weirlog/weir/internal/lab/proxy"
 )
 
 // patience bounds every wait. It says nothing about speed.
 const patience = 90 * time.Second
 
-// site is a cluster, a proxy, a supervised outbox and its merchant.
+// site is a cluster, a proxy, a supervised outbox and its merchant. For two seeds in three, a shipped proxy stands behind the test's.
 type site struct {
 	*merchant
 	t             *testing.T
@@ -46,6 +47,8 @@ type site struct {
 	exits      atomic.Int64
 	// shared means that a second writer has used the name, and onCopy that the folder is an old one.
 	shared, onCopy atomic.Bool
+	// unheard means that there has been a trim or a restore since the outbox was last seen to commit.
+	unheard atomic.Bool
 }
 
 func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
@@ -63,15 +66,23 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	port, err := reserved.ReserveRow(2)
 	must(t, err)
 	s.proxy = &proxy{t: t, address: ports.Address(port), validators: s.cluster.HTTPAddrs()}
+	if kind := []labproxy.Kind{"", labproxy.Nginx, labproxy.HAProxy}[seed%3]; kind != "" {
+		shipped, err := labproxy.Start(t.Context(), labproxy.Options{Kind: kind, Dir: t.TempDir(), Upstreams: s.cluster.HTTPAddrs(), Threads: 1})
+		must(t, err)
+		t.Cleanup(shipped.Close)
+		t.Log("behind", kind)
+		s.proxy.validators = []string{shipped.Addr()}
+	}
 	s.proxy.listen()
 	t.Cleanup(s.proxy.close)
 	s.merchant = newMerchant("http://" + ports.Address(port+1))
 	must(t, errors.Join(client.SaveKey(s.dir+"/key", key), os.WriteFile(s.dir+"/token", []byte(token), 0o600), os.WriteFile(s.dir+"/skew", nil, 0o600),
 		os.WriteFile(s.dir+"/profile", fmt.Appendf(nil, "endpoints: [http://%s]\n", s.proxy.address), 0o600)))
 	s.setClock(0)
+	must(t, exec.Command(weir, "outbox", "init", "--dir", s.unused()).Run())
 	must(t, exec.Command(weir, "outbox", "init", "--dir", s.folder()).Run())
 	s.box = child.New(child.Spec{
-		Name: "the outbox", Path: weir, Log: s.dir + "/outbox.log", Env: []string{"GOMAXPROCS=2", "SKEW_FILE=" + s.dir + "/skew"},
+		Name: "the outbox", Path: weir, Log: s.dir + "/outbox.log", Env: []string{"GOMAXPROCS=2", "SKEW_FILE=" + s.dir + "/skew", "NO_READS=" + s.dir + "/no-reads"},
 		Args: append([]string{"outbox", "--dir", s.folder(), "--listen", ports.Address(port + 1), "--profile", s.dir + "/profile",
 			"--key", s.dir + "/key", "--token-file", s.dir + "/token"}, flags...),
 		Crashed: func(err error) {
@@ -103,6 +114,9 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 }
 
 func (s *site) folder() string { return s.disk + "/outbox" }
+
+// unused is an empty outbox, such as may lie beneath the mount point of the real one.
+func (s *site) unused() string { return s.disk + "/unused" }
 
 func (s *site) context() context.Context {
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)

@@ -5,6 +5,7 @@ package proxy
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 
@@ -33,13 +34,17 @@ func nginxConfig(listen string, upstreams []string) string {
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		fmt.Fprintf(&temps, "%s_temp_path %[1]s;\n", kind)
 	}
+	user := ""
+	if os.Geteuid() == 0 { // nginx would give its folders to nobody, whom a user namespace may lack
+		user = "\nuser root;"
+	}
 	return apply(deploy.Nginx,
 		edit{`(?:^ *server \S+\.example\.com:7401(?P<options>.*\n))+`, servers.String()},
 		edit{`listen 443 ssl`, "listen " + listen + " reuseport"},
 		edit{`^ *(proxy_)?ssl_.*\n`, ""},
 		edit{`https://`, "http://"},
 		// The lab starts each worker itself: they would outlive a master that is killed.
-		edit{`^worker_processes .*`, "daemon off;\nmaster_process off;"},
+		edit{`^worker_processes .*`, "daemon off;\nmaster_process off;" + user},
 		edit{`^http \{\n`, "${0}" + temps.String()},
 	)
 }
