@@ -15,6 +15,8 @@ type Recovery struct {
 	FromEpoch uint64 `json:"from_epoch"`
 	// KeptThrough is the last position that is surely unchanged. Later ones may hold other records.
 	KeptThrough uint64 `json:"kept_through"`
+	// Cut says that the log ended at KeptThrough. Otherwise it may have kept later records too, as a salvage does.
+	Cut bool `json:"cut,omitempty"`
 }
 
 // KeptSince returns the last position that holds the same record now as it did in
@@ -26,16 +28,27 @@ type Recovery struct {
 // across a recovery made by release 0.1.0, and for an epoch that this log does not
 // descend from, as when one backup has been restored twice.
 func (i Info) KeptSince(epoch uint64) (position uint64, known bool) {
+	position, known, _ = i.since(epoch)
+	return position, known
+}
+
+// CutSince reports that the log has kept no record of an earlier epoch past the position that KeptSince gives.
+func (i Info) CutSince(epoch uint64) bool {
+	_, _, cut := i.since(epoch)
+	return cut
+}
+
+func (i Info) since(epoch uint64) (position uint64, known, cut bool) {
 	at := i.Epoch
-	position = math.MaxUint64
+	position, cut = math.MaxUint64, true
 	for _, r := range slices.Backward(i.Recoveries) {
 		if at == epoch || r.Epoch != at {
 			break
 		}
-		at, position = r.FromEpoch, min(position, r.KeptThrough)
+		at, position, cut = r.FromEpoch, min(position, r.KeptThrough), cut && r.Cut
 	}
 	if at != epoch {
-		return 0, false
+		return 0, false, false
 	}
-	return position, true
+	return position, true, cut
 }

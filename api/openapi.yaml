@@ -348,8 +348,8 @@ components:
     outbox:
       name: Weir-Outbox
       in: header
-      description: For the status page, how many writes the first write's gateway has yet to send, and the age of its oldest unacknowledged one. A report that cannot be read is ignored, and the answer's Weir-Outbox-Error header says why.
-      schema: {type: string, example: "waiting=120, oldest_ms=3400"}
+      description: For the status page, how many writes the first write's gateway has yet to send, the age of its oldest unacknowledged one, and a number that tells the outbox from others of its gateway. A report that cannot be read is ignored, and the answer's Weir-Outbox-Error header says why.
+      schema: {type: string, example: "waiting=120, oldest_ms=3400, source=7"}
     from:
       name: from
       in: query
@@ -564,6 +564,7 @@ components:
               epoch: {type: integer, format: int64, description: The epoch that it began.}
               from_epoch: {type: integer, format: int64, description: The epoch of the folder or backup that it was made from.}
               kept_through: {type: integer, format: int64, description: The last position that is surely unchanged. Later ones may hold other records.}
+              cut: {type: boolean, description: "The log ended at kept_through, so it kept no later record."}
 
     Status:
       allOf:

@@ -24,6 +24,8 @@ const (
 // value is no report.
 type OutboxReport struct {
 	Given bool
+	// AtLeast is set by a validator for the word of a retired key, which may be in anybody's hands.
+	AtLeast bool
 	// Waiting leaves out the writes of requests that are under way, this one included.
 	Waiting uint32
 	// OldestMS is the age of the oldest write that has not been acknowledged.

@@ -11,3 +11,5 @@
 **Test:** `TestTheClusterHearsOfALostTransferUntilItIsPutAgain` failed without it.
 
 **Cost:** A gateway shows as waiting, or as silent, until such transfers are put again or pruned.
+
+**The second outbox, later:** A report now names its source, which is a number from the folder's secret. A validator keeps up to 16 rows for a gateway and adds them up, and passes the source on to its peers. A report with no source is replaced by any later one, as before, so the upgrade of an outbox leaves no row behind. `TestTheOutboxesOfOneGatewayAddUp` and `TestTheStatusCountsWhatWaitsInEachOutboxOfAGateway` failed without it. An outbox that is given up with transfers waiting now stays `Silent` until the validators restart.

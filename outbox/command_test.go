@@ -19,6 +19,8 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/internal/fakelog"
 )
 
 func TestTheCommandGuardsItsFolderAndItsAddress(t *testing.T) {
@@ -157,6 +159,48 @@ func TestATypoInTheGatewaysNameStrandsNothing(t *testing.T) {
 			must(t, m.running.Wait())
 			m.start()
 			waitFor(t, "the commits", func() bool { return m.status().Committed == 20 })
+		})
+	}
+}
+
+func TestTheStatusCountsWhatWaitsInEachOutboxOfAGateway(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"HTTP": nil, "gRPC": {"--grpc"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMerchant(t, cluster.Options{Validators: 3, GRPC: true})
+			wantWaiting := func(want int64) {
+				for i := range 3 {
+					reader, err := client.New(client.Config{Endpoints: []string{m.URL(i)}, Token: m.Token()})
+					must(t, err)
+					waitFor(t, fmt.Sprint(want, " waiting"), func() bool {
+						got, err := reader.Outbox(t.Context(), fakelog.Key.Gateway)
+						return err == nil && got.Waiting == want
+					})
+					must(t, reader.Close())
+				}
+			}
+			// The first has a notice, so it sends nothing that could carry a report.
+			notice := filepath.Join(m.dir, "store", "FORGOTTEN")
+			must(t, os.WriteFile(notice, []byte("Both copies of a book are damaged.\n"), 0o600))
+			m.start(append(flags, "--check-every", "1h")...)
+			wantWaiting(1)
+
+			time.Sleep(time.Second) // after which the first has no more to report
+			dir := t.TempDir()
+			must(t, outbox.Create(dir))
+			second, err := outbox.Open(outbox.Config{Dir: dir, Key: fakelog.Key, Cluster: client.Config{Endpoints: m.URLs()}})
+			must(t, err)
+			defer second.Close()
+			_, err = second.Put("a", []byte("pay"))
+			must(t, err)
+			waitFor(t, "the commit", func() bool { return second.Status().Committed == 1 })
+			for range 10 {
+				time.Sleep(100 * time.Millisecond)
+				wantWaiting(1)
+			}
+			must(t, os.Remove(notice))
+			wantWaiting(0)
 		})
 	}
 }

@@ -133,7 +133,11 @@ func (s *sender) revise(ctx context.Context, source func(t *tx, after api.ID) []
 // judge sends again what may be gone. What it cannot send, it calls lost only on a
 // validator's word: the log may hold much that it cannot prove to be unchanged.
 func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
-	next := make([]row, len(old))
+	info, err := r.client.Identity(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next, since := make([]row, len(old)), r.store.summary().Epoch
 	for i := range old {
 		next[i] = old[i].in(Lost)
 		if old[i].payloadBytes > 0 && old[i].State != TooOld {
@@ -146,6 +150,8 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 			return nil, err
 		} else if old[i].Position <= kept {
 			next[i] = old[i]
+		} else if next[i].State == Waiting && info.Epoch == r.epoch && info.CutSince(max(since, old[i].Epoch)) {
+			next[i].exposure = undone // so that it may get a new ID, if the log forgets a later one
 		}
 	}
 	lookups, ctx := errgroup.WithContext(ctx)

@@ -241,3 +241,21 @@ func TestALostTransferThatHasSurelyNotCommittedGoesThroughWhenItIsPutAgain(t *te
 		})
 	}
 }
+
+func TestATransferThatARestoreHasSurelyUndoneGetsANewIDIfItsOwnIsTooOld(t *testing.T) {
+	t.Parallel()
+	for want, damaged := range map[outbox.State][]int{outbox.Committed: nil, outbox.TooOld: {1}} { // a salvage may have kept it
+		t.Run(string(want), func(t *testing.T) {
+			s := newShop(t, outbox.Config{})
+			s.commit("first")
+			backup := s.log.Copy()
+			s.commit("sale")
+			must(t, s.Close())
+			s.log.RestoreFrom(backup, damaged...)
+			s.forgetAll()
+			s.open()
+			waitFor(t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
+			s.await("sale", want)
+		})
+	}
+}

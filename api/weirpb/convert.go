@@ -13,7 +13,7 @@ func FromInfo(i api.Info) *InfoResponse {
 		Validator: i.Validator, Version: i.Version,
 	}
 	for _, r := range i.Recoveries {
-		x.Recoveries = append(x.Recoveries, &Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough})
+		x.Recoveries = append(x.Recoveries, &Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut})
 	}
 	return x
 }
@@ -29,7 +29,7 @@ func (x *InfoResponse) API() (api.Info, error) {
 		Validator: x.GetValidator(), Version: x.GetVersion(),
 	}
 	for _, r := range x.GetRecoveries() {
-		info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough()})
+		info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough(), Cut: r.GetCut()})
 	}
 	return info, nil
 }

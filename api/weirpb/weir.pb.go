@@ -216,7 +216,9 @@ type Recovery struct {
 	// The epoch of the folder or backup that it was made from.
 	FromEpoch uint64 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
 	// The last position that it kept. Later ones were given anew.
-	KeptThrough   uint64 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	KeptThrough uint64 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	// The log then ended there, so it kept no later record.
+	Cut           bool `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *Recovery) GetKeptThrough() uint64 {
 		return x.KeptThrough
 	}
 	return 0
+}
+
+func (x *Recovery) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 // Write is one signed record on its way in.
@@ -1437,12 +1446,13 @@ const file_weir_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x121\n" +
 	"\n" +
 	"recoveries\x18\x06 \x03(\v2\x11.weir.v1.RecoveryR\n" +
-	"recoveries\"b\n" +
+	"recoveries\"t\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
-	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\x98\x02\n" +
+	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\x12\x10\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\"\x98\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +

@@ -55,7 +55,7 @@ func TestARestoreTakesItsMembersFromTheBackup(t *testing.T) {
 	s.awaitVoters(0, 2, 3)
 	s.write(100, 0)
 	s.checkLog(0, 2, 3)
-	want := []api.Recovery{{Epoch: s.status(0).Epoch, FromEpoch: 1, KeptThrough: 100}}
+	want := []api.Recovery{{Epoch: s.status(0).Epoch, FromEpoch: 1, KeptThrough: 100, Cut: true}}
 	if got := s.status(3).Recoveries; !slices.Equal(got, want) {
 		t.Fatalf("a validator that joined knows of the recoveries %+v, not %+v", got, want)
 	}

@@ -319,6 +319,7 @@ type Outboxes struct {
 	Waiting       []uint32               `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
 	OldestMs      []uint32               `protobuf:"varint,3,rep,packed,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
 	AgeMs         []uint32               `protobuf:"varint,4,rep,packed,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"` // of the report, so that clocks need not agree
+	Sources       []uint32               `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`          // empty from release 0.3.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +378,13 @@ func (x *Outboxes) GetOldestMs() []uint32 {
 func (x *Outboxes) GetAgeMs() []uint32 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return nil
+}
+
+func (x *Outboxes) GetSources() []uint32 {
+	if x != nil {
+		return x.Sources
 	}
 	return nil
 }
@@ -1972,12 +1980,13 @@ const file_peer_proto_rawDesc = "" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
-	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\"t\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\"\x8e\x01\n" +
 	"\bOutboxes\x12\x1a\n" +
 	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
 	"\toldest_ms\x18\x03 \x03(\rR\boldestMs\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x03(\rR\x05ageMs\"J\n" +
+	"\x06age_ms\x18\x04 \x03(\rR\x05ageMs\x12\x18\n" +
+	"\asources\x18\x05 \x03(\rR\asources\"J\n" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +

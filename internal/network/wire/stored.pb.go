@@ -1027,10 +1027,12 @@ func (x *Backup) GetFolder() string {
 
 // Recovery is an api.Recovery.
 type Recovery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FromEpoch     uint64                 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
-	KeptThrough   uint64                 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FromEpoch   uint64                 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	KeptThrough uint64                 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	// The log then ended at kept_through. A release that does not know the field carries it along unread.
+	Cut           bool `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1086,13 @@ func (x *Recovery) GetKeptThrough() uint64 {
 		return x.KeptThrough
 	}
 	return 0
+}
+
+func (x *Recovery) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 // Checkpoint is the replicated state as of a log index.
@@ -1790,12 +1799,13 @@ const file_stored_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\fR\x05limit\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06folder\x18\x02 \x01(\tR\x06folder\"b\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"t\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
-	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\"\xe9\x01\n" +
+	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\x12\x10\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\"\xe9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +

@@ -32,7 +32,7 @@ func (in *Ingress) passOutboxReports(r *request) {
 		result := &r.results[held.at]
 		// A gateway whose key is retired can send nothing else, and this write goes on waiting with the rest.
 		if result.Reason == api.RetiredKey {
-			held.Waiting = min(held.Waiting, math.MaxUint32-1) + 1
+			held.Waiting, held.AtLeast = min(held.Waiting, math.MaxUint32-1)+1, true
 		}
 		if result.Outcome == api.Committed && !result.Duplicate || result.Reason == api.RetiredKey {
 			in.OnOutboxReport(r.deadline.Add(-WriteTimeout), held.gateway, held.OutboxReport)

@@ -223,3 +223,49 @@ func BenchmarkOneStepOfAMillion(b *testing.B) {
 		table.Summarize(now, rush, name)
 	}
 }
+
+func TestTheOutboxesOfOneGatewayAddUp(t *testing.T) {
+	for seed := range uint64(50) {
+		r, random, latest := newRig(), rand.New(rand.NewPCG(seed, 0)), map[uint32]int64{}
+		for range 200 {
+			report := api.NewOutboxReport(random.Int64N(2)*random.Int64N(100), time.Second)
+			report.Source = 1 + random.Uint32N(4)
+			r.now = r.now.Add(2 * time.Millisecond) // peers hear of a report's age in milliseconds
+			r.tables[random.IntN(3)].Take(r.now, 7, report)
+			latest[report.Source] = int64(report.Waiting)
+			r.run(time.Duration(random.IntN(3))*50*time.Millisecond, rush)
+		}
+		r.run(2*time.Second, rush)
+		want := latest[1] + latest[2] + latest[3] + latest[4]
+		r.wantWaiting(t, want)
+		if got := r.tables[0].Gateway(r.now, 7, "shop"); got.Waiting != want || r.tables[0].Status().Gateways > 1 {
+			t.Fatalf("seed %d: the gateway shows %+v, want %d", seed, got, want)
+		}
+	}
+}
+
+func TestAGatewayWithEndlessSourcesTakesBoundedRoom(t *testing.T) {
+	r := newRig()
+	for source := range uint32(1000) {
+		r.tables[0].Take(r.now, 7, api.OutboxReport{Given: true, Waiting: 1, Source: source})
+	}
+	if rows := len(r.tables[0].others[7]); rows != maxOthers {
+		t.Errorf("it has %d other rows", rows)
+	}
+}
+
+func TestARetiredKeyHidesNothingThatWaits(t *testing.T) {
+	for _, own := range []uint32{0, 5} {
+		r := newRig()
+		for source := range uint32(100) {
+			r.now = r.now.Add(time.Millisecond)
+			if source%50 == 0 {
+				r.tables[0].Take(r.now, 7, api.OutboxReport{Given: true, Waiting: 1000, Source: own})
+			}
+			r.tables[0].Take(r.now, 7, api.OutboxReport{Given: true, AtLeast: true, Waiting: 1, Source: source % 40})
+			if got := r.tables[0].Gateway(r.now, 7, "shop"); got.Waiting < 1000 {
+				t.Fatalf("after a report from source %d, the gateway shows %+v", source, got)
+			}
+		}
+	}
+}

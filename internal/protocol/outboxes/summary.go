@@ -2,6 +2,7 @@ package outboxes
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -72,9 +73,24 @@ type point struct {
 // Status returns the latest summary.
 func (t *Table) Status() api.OutboxStatus { return t.summary.status }
 
-// Gateway returns one gateway's latest report.
+// Gateway adds up the latest reports of one gateway's outboxes.
 func (t *Table) Gateway(now time.Time, gateway uint32, name string) api.GatewayOutbox {
-	return t.row(gateway).describe(now.Sub(t.origin), name)
+	var sum row
+	for r := range t.rows(gateway) {
+		sum.add(r)
+	}
+	return sum.describe(now.Sub(t.origin), name)
+}
+
+// add makes r the sum of two outboxes' reports. That is as old as the earlier of those with writes waiting.
+func (r *row) add(other *row) {
+	switch {
+	case r.waiting == 0:
+		*r = *other
+	case other.waiting > 0:
+		r.waiting += min(other.waiting, math.MaxUint32-r.waiting)
+		r.at, r.oldestMS, r.silent = min(r.at, other.at), max(r.oldestMS, other.oldestMS), r.silent || other.silent
+	}
 }
 
 func (r *row) describe(at time.Duration, name string) api.GatewayOutbox {
@@ -112,12 +128,20 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 			return
 		}
 		gateway, last := t.counted[p.next], len(t.counted)-1
-		r := t.row(gateway)
-		r.silent = r.silent || at-max(r.at, s.pausedAt) > silentAfter || at-max(r.at, s.stoppedAt) > silentAfterPause
-		if r.counted = r.waiting > 0; r.counted {
-			p.add(at, entry{gateway, *r})
+		var sending, silent row
+		for r := range t.rows(gateway) {
+			if r.silent = r.silent || at-max(r.at, s.pausedAt) > silentAfter || at-max(r.at, s.stoppedAt) > silentAfterPause; r.silent {
+				silent.add(r)
+			} else {
+				sending.add(r)
+			}
+		}
+		if sending.waiting > 0 || silent.waiting > 0 {
+			p.add(at, entry{gateway, sending})
+			p.add(at, entry{gateway, silent})
 			p.next++
 		} else {
+			t.row(gateway).counted = false
 			t.counted[p.next], t.counted = t.counted[last], t.counted[:last]
 		}
 	}
@@ -136,6 +160,9 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 }
 
 func (p *pass) add(at time.Duration, e entry) {
+	if e.waiting == 0 {
+		return
+	}
 	if e.silent {
 		p.silentGateways++
 		p.silent, _ = rank(p.silent, e)

@@ -6,7 +6,9 @@
 package outboxes
 
 import (
+	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -18,23 +20,26 @@ const (
 	sendEvery = 250 * time.Millisecond
 	maxSent   = 2048
 
-	pageRows = 1024
+	pageRows  = 1024
+	maxOthers = 15
 )
 
-// row is one gateway's latest report.
+// row is one gateway's latest report, or that of one of its other outboxes.
 type row struct {
-	at                time.Duration // since the table's origin; zero if there is none
-	waiting, oldestMS uint32
-	own               bool // this validator took it
-	silent            bool // the gateway has sent nothing for too long since
-	counted, queued   bool // the gateway is in Table.counted, or Table.unsent
+	at                        time.Duration // since the table's origin; zero if there is none
+	waiting, oldestMS, source uint32
+	own                       bool // this validator took it
+	silent                    bool // the outbox has sent nothing for too long since
+	counted, queued           bool // the gateway is in Table.counted, or Table.unsent
 }
 
 // Table is driven by the validator's loop. It holds at most one row, and one place in
-// each list, for each registered gateway: 32 bytes in all.
+// each list, for each registered gateway: 32 bytes in all. A gateway with several outboxes may have maxOthers more rows.
 type Table struct {
 	origin time.Time
 	pages  []*[pageRows]row // by gateway number
+	// others holds the rows of the outboxes that have not made their gateway's latest report.
+	others map[uint32][]row
 	// counted holds the gateways that had writes waiting at the last summary, or since.
 	counted []uint32
 	unsent  []uint32
@@ -46,7 +51,7 @@ type Table struct {
 // New returns an empty table.
 func New(now time.Time) *Table {
 	// A peer's report may be older than this process.
-	return &Table{origin: now.Add(-math.MaxUint32*time.Millisecond - 1)}
+	return &Table{origin: now.Add(-math.MaxUint32*time.Millisecond - 1), others: map[uint32][]row{}}
 }
 
 // row makes room for a gateway if there is none.
@@ -61,27 +66,79 @@ func (t *Table) row(gateway uint32) *row {
 	return &t.pages[page][gateway%pageRows]
 }
 
-// Take notes a report that came with a write which entered here at a given time.
-func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
-	r := t.row(gateway)
-	// Most reports say that nothing waits, as the last one did. Those are not news.
-	news := r.waiting > 0 || report.Waiting > 0
-	if t.update(at, gateway, report.Waiting, report.OldestMS) {
-		if r.own = true; news {
-			t.queue(gateway)
+// rows yields all of a gateway's, with the latest last.
+func (t *Table) rows(gateway uint32) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		for i := range t.others[gateway] {
+			if !yield(&t.others[gateway][i]) {
+				return
+			}
 		}
+		yield(t.row(gateway))
 	}
 }
 
-// update reports false if the row has a later report.
-func (t *Table) update(at time.Time, gateway, waiting, oldestMS uint32) bool {
+// Take notes a report that entered here at a given time.
+func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
+	// Most reports say that nothing waits, as the last one did. Those are not news.
+	news := t.replacedBy(gateway, report.Source).waiting > 0 || report.Waiting > 0
+	next := row{at: at.Sub(t.origin), waiting: report.Waiting, oldestMS: report.OldestMS, source: report.Source, own: true}
+	if report.AtLeast && !t.raise(gateway, &next) {
+		return
+	}
+	if t.update(gateway, next) && news {
+		t.queue(gateway)
+	}
+}
+
+// raise keeps a report from hiding any other. It reports false if the report would need another's place.
+func (t *Table) raise(gateway uint32, next *row) (fits bool) {
+	fits = len(t.others[gateway]) < maxOthers/2
+	for r := range t.rows(gateway) {
+		if fits = fits || r.source == next.source; r.waiting > 0 && (r.source == next.source || r.source == 0) {
+			next.waiting, next.oldestMS = max(next.waiting, r.waiting), max(next.oldestMS, r.oldestMS)
+		}
+	}
+	return fits
+}
+
+// replacedBy returns the last report of a source, or else any that names none. It is empty if there is neither.
+func (t *Table) replacedBy(gateway, source uint32) row {
+	if i := slices.IndexFunc(t.others[gateway], func(r row) bool { return r.source == source }); i >= 0 {
+		return t.others[gateway][i]
+	}
+	if r := t.row(gateway); r.source == source || r.source == 0 {
+		return *r
+	}
+	return row{}
+}
+
+// update reports false if the table has a later report in its place.
+func (t *Table) update(gateway uint32, next row) bool {
 	r := t.row(gateway)
-	if at.Sub(t.origin) < r.at {
+	if next.at < t.replacedBy(gateway, next.source).at {
 		return false
 	}
-	r.at, r.waiting, r.oldestMS, r.silent = at.Sub(t.origin), waiting, oldestMS, false
-	if waiting > 0 && !r.counted {
+	if next.waiting > 0 && !r.counted {
 		r.counted, t.counted = true, append(t.counted, gateway)
+	}
+	source, aside := next.source, next
+	if next.at >= r.at {
+		next.counted, next.queued = r.counted, r.queued
+		if aside, *r = *r, next; aside.source == source {
+			return true
+		}
+	}
+	others := slices.DeleteFunc(t.others[gateway], func(other row) bool { return other.source == source })
+	if aside.source != 0 {
+		others = append(others, aside)
+	}
+	if len(others) > maxOthers { // one that has emptied makes room, or else the first
+		i := max(slices.IndexFunc(others, func(other row) bool { return other.waiting == 0 }), 0)
+		others = slices.Delete(others, i, i+1)
+	}
+	if t.others[gateway] = others; len(others) == 0 {
+		delete(t.others, gateway)
 	}
 	return true
 }
@@ -100,13 +157,15 @@ func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
 	t.sentAt = now
 	m := &wire.Outboxes{}
 	for ; len(t.unsent) > 0 && len(m.Gateways) < maxSent; t.unsent = t.unsent[1:] {
-		r := t.row(t.unsent[0])
-		if r.queued = false; !r.own {
-			continue // a peer has had a later one
+		gateway := t.unsent[0]
+		t.row(gateway).queued = false
+		for r := range t.rows(gateway) {
+			if r.own { // unless a peer has had a later one
+				m.Gateways, m.Waiting = append(m.Gateways, gateway), append(m.Waiting, r.waiting)
+				m.OldestMs, m.Sources = append(m.OldestMs, r.oldestMS), append(m.Sources, r.source)
+				m.AgeMs = append(m.AgeMs, uint32(min((now.Sub(t.origin)-r.at).Milliseconds(), math.MaxUint32)))
+			}
 		}
-		m.Gateways, m.Waiting = append(m.Gateways, t.unsent[0]), append(m.Waiting, r.waiting)
-		m.OldestMs = append(m.OldestMs, r.oldestMS)
-		m.AgeMs = append(m.AgeMs, uint32(min((now.Sub(t.origin)-r.at).Milliseconds(), math.MaxUint32)))
 	}
 	if len(m.Gateways) == 0 {
 		return nil
@@ -121,10 +180,11 @@ func (t *Table) OnPeerReports(now time.Time, m *wire.Outboxes, registered int) {
 		if gateway == 0 || int64(gateway) > int64(registered) {
 			continue
 		}
-		r := t.row(gateway)
-		if t.update(now.Add(-time.Duration(m.AgeMs[i])*time.Millisecond), gateway, m.Waiting[i], m.OldestMs[i]) {
-			r.own = false
-		} else if r.own && r.waiting == 0 && m.Waiting[i] > 0 {
+		next := row{at: now.Sub(t.origin) - time.Duration(m.AgeMs[i])*time.Millisecond, waiting: m.Waiting[i], oldestMS: m.OldestMs[i]}
+		if i < len(m.Sources) { // release 0.3.0 sends none
+			next.source = m.Sources[i]
+		}
+		if r := t.replacedBy(gateway, next.source); !t.update(gateway, next) && r.own && r.waiting == 0 && next.waiting > 0 {
 			t.queue(gateway) // that the outbox has emptied is news after all
 		}
 	}

@@ -29,7 +29,7 @@ type Forcing struct {
 // Force returns the state with which a new epoch begins.
 func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	cluster := proto.CloneOf(s.Checkpoint.Cluster)
-	cluster.Recoveries = append(cluster.Recoveries, &wire.Recovery{Epoch: f.Epoch, FromEpoch: cluster.Epoch, KeptThrough: f.KeptThrough})
+	cluster.Recoveries = append(cluster.Recoveries, &wire.Recovery{Epoch: f.Epoch, FromEpoch: cluster.Epoch, KeptThrough: f.KeptThrough, Cut: f.End == f.KeptThrough})
 	cluster.Recoveries = cluster.Recoveries[max(0, len(cluster.Recoveries)-api.MaxRecoveries):]
 	cluster.Epoch = f.Epoch
 	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName)}

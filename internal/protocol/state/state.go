@@ -84,7 +84,7 @@ func (s *State) Restore(snapshot Snapshot) {
 	s.Gateways.restore(snapshot.Pages)
 	var recoveries []api.Recovery
 	for _, r := range snapshot.Checkpoint.Cluster.GetRecoveries() {
-		recoveries = append(recoveries, api.Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough})
+		recoveries = append(recoveries, api.Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut})
 	}
 	s.recoveries.Store(&recoveries)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)

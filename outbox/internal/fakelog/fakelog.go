@@ -95,7 +95,7 @@ func (l *Log) RestoreFrom(b Backup, damaged ...int) {
 	}
 	l.Replace(records)
 	l.info.Epoch++
-	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept)})
+	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept), Cut: len(damaged) == 0})
 }
 
 // HideLater has a search for later IDs take all the present records for trimmed.
