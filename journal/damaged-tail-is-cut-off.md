@@ -47,7 +47,7 @@ A validator of 0.3.0 counts a marked vote like any other, so the rule holds once
 
 - A cluster pays nothing while it runs. After a garbled tail, it waits for the absent voters if the others are no majority without that one.
 - A sole voter makes two syncs for each group of writes. With syncs of 2 s, it answered 17 of 20 writes `unknown`, against 4 of 25 before (one run each).
-- A flipped byte no longer excuses a broken promise in the simulation.
+- The simulation counts a validator in doubt as damaged, and fails if one is in doubt with no byte of its log made wrong. To count it as healthy was tried: 3 seeds of 1,000 then damaged a second validator, and rightly stopped. A flipped byte no longer excuses a broken promise there.
 
 ## Tests
 

@@ -17,3 +17,5 @@
 **Cost.** One field in the pulse, which 0.3.0 ignores.
 
 **Tests.** `TestAValidatorThatHasMetAForkServesNoRecords` and `TestAlertsForAFork`. The first script still fails for the loss, but the holder no longer serves its side.
+
+**A second look.** The argument stands, and covers every kind of counter or note: the two were not running while the writes committed, or have forgotten it, so nothing of theirs can record it. To refuse an election until an absent voter is heard would end the loss, and break the promise that any majority serves. To acknowledge only once the absent voter holds a note would break the promise that a minority may be down.

@@ -13,3 +13,12 @@
 **Cost.** Straight after a restore, reads need a `min_position` until a second validator has joined, or the missing ones have been removed. Before, all reads worked at once. The same argument shows that this promise and linearizable reads could not both hold.
 
 **Test.** `TestARecoveredValidatorVouchesForNothingWhileItIsAlone` fails without the refusals. The first script passes with `--restored`, whether or not the others are in reach.
+
+**A second look.** The argument needs only that the two starts have the same inputs, so each other input was weighed.
+
+- A mark outside the data folder, such as beside the configuration, would catch a snapshot of that folder alone. A snapshot of the machine takes the mark back too, and the configuration is often read-only.
+- The clock cannot tell an old snapshot from a long stop.
+- The other members dial the validator, and that is how it is warned today. They cannot while they are cut off.
+- Refusing to grow a cluster of one would remove the case, and with it a documented ability. Clusters that have already grown would still have their old snapshots.
+
+So the argument stands.

@@ -116,7 +116,10 @@ func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) 
 }
 
 func (p *process) checkUnwarned() {
-	for _, pulse := range p.heard {
+	for from, pulse := range p.heard {
+		if pulse == nil || slices.Contains(p.node.State.Cluster().GetRemoved(), p.machines[from].name) {
+			continue // a removed validator must not be believed
+		}
 		for _, note := range pulse.GetNotes() {
 			if note.RaftId == p.said.GetRaftId() && note.Run == p.said.GetRun() && note.Earlier > p.said.GetStartCounter() {
 				p.failf("%s speaks in Raft, though a peer's note shows that it has forgotten something", p)

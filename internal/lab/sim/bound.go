@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/weirlog/weir/api"
 )
 
 // grantLife is longer than a grant can be on its way and still be obeyed.
@@ -25,7 +27,7 @@ func (l *ledger) boundInForce() (writes int64) {
 		if p := m.process; p != nil && !p.stale() && p.node.State.Index() > l.applied().Index {
 			ahead = max(ahead, p.node.State.Cluster().GetMaxBacklog())
 		}
-		if p := m.process; p != nil && p.said.GetCanLead() {
+		if p := m.process; p != nil && (p.said.GetCanLead() || p.said.GetPhase() == string(api.PhaseLeader)) { // one that is stopping still grants
 			next, _ := slices.BinarySearchFunc(l.bounds, p.node.State.Index()+1, func(b boundChange, index uint64) int {
 				return cmp.Compare(b.index, index)
 			})

@@ -17,6 +17,8 @@ type past struct {
 	flips   []flip
 	// tainted is set once the folder has held a flipped byte, or files of different ages.
 	tainted bool
+	// logFlipped is set once a byte of a log file has been made wrong. Only that may leave it in doubt.
+	logFlipped bool
 	// lostFile is set once it, or a backup that may be put in its place, has lost a file of the log.
 	lostFile bool
 
@@ -68,9 +70,9 @@ func (m *machine) rotten() bool {
 // identity is the Raft ID that the folder can be trusted with, or zero, and the
 // commit index that it would restart from.
 func (m *machine) identity() (id, commit uint64) {
-	onDisk, trusted := m.durable()
+	onDisk, trusted, inDoubt := m.durable()
 	var local wire.Local
-	if !trusted || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
+	if !trusted || inDoubt || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
 		return 0, 0
 	}
 	life := m.past.lives[local.RaftId]
@@ -183,6 +185,7 @@ func (m *machine) flipAt(name string, offset int64) (exists bool) {
 	if err := m.drive.disk.FlipByte(name, offset, mask); err != nil {
 		m.failf("flipping a byte: %v", err)
 	}
+	m.past.logFlipped = m.past.logFlipped || strings.HasPrefix(name, "log-")
 	m.tell("byte %d of %s is flipped on %s", offset, name, m)
 	m.past.flips, m.past.tainted = append(m.past.flips, flip{name, offset, value ^ mask}), true
 	for _, life := range m.past.lives {

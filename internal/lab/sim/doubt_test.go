@@ -12,7 +12,10 @@ import (
 )
 
 // garbleTail adds rubbish to a stopped machine's log.
-func (m *machine) garbleTail() { m.extendLog([]byte(strings.Repeat("junk", memdisk.TearBytes))) }
+func (m *machine) garbleTail() {
+	m.past.logFlipped = true
+	m.extendLog([]byte(strings.Repeat("junk", memdisk.TearBytes)))
+}
 
 func (m *machine) extendLog(with []byte) {
 	err := disk.WithFile(m.drive.disk, m.lastSegment(), func(f disk.File, size int64) error {

@@ -200,7 +200,7 @@ func TestAStartingVoterSpendsItsVoteInItsPeersTerm(t *testing.T) {
 		term := w.leader().process.said.Term
 		absent.start()
 		w.write(absent, 1)
-		if onDisk, _ := absent.durable(); onDisk.Term != term || onDisk.Vote == 0 {
+		if onDisk, _, _ := absent.durable(); onDisk.Term != term || onDisk.Vote == 0 {
 			w.failf("%s is in term %d with vote %x, and may have voted in term %d", absent, onDisk.Term, onDisk.Vote, term)
 		}
 	})

@@ -113,7 +113,7 @@ func (p *process) checkVote(term, candidate uint64) {
 		return
 	}
 	p.checkedTerm = term
-	onDisk, readable := p.durable()
+	onDisk, readable, _ := p.durable()
 	if readable && !p.rotten() && (onDisk.Term < term || onDisk.Term == term && onDisk.Vote != candidate) {
 		p.failf("%s spoke of its vote in term %d before that was durable", p, term)
 	}

@@ -144,7 +144,8 @@ func (v *View) successor(fit func(*Peer) bool) (best *Peer) {
 	}
 	for i := range v.Peers {
 		p := &v.Peers[i]
-		able := p.Voter && p.CanLead && !p.Unfit && p.Current
+		// One that does not hear this leader on both lanes would ignore it, at every attempt.
+		able := p.Voter && p.Trusts && p.CanLead && !p.Unfit && p.Current
 		// Raft ignores a handover to a voter whose promotion this leader has yet to apply.
 		known := slices.Contains(v.Cluster.Conf.Voters, p.RaftId)
 		if able && known && fit(p) && (best == nil || better(p)) {

@@ -23,7 +23,7 @@ func healthy() *View {
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
 		id := uint64(i + 1)
 		roster.Members, conf.Voters = append(roster.Members, &wire.Member{Name: name, Voter: id}), append(conf.Voters, id)
-		pulse := &wire.Pulse{RaftId: id, CanLead: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level2), Applied: &wire.Mark{Index: 90}}
+		pulse := &wire.Pulse{RaftId: id, CanLead: true, Trusts: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level2), Applied: &wire.Mark{Index: 90}}
 		v.Peers = append(v.Peers, Peer{Name: name, Pulse: pulse, Voter: true, Current: true, Match: 95})
 	}
 	v.Peers = v.Peers[1:]
@@ -61,6 +61,7 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		{"it stops, and the best is unfit", func(v *View) { v.Stopping, v.peer("c").Unfit = true, true }, "b: it is shutting down"},
 		{"it stops, and the best is behind", func(v *View) { v.Stopping, v.peer("c").Current = true, false }, "b: it is shutting down"},
 		{"it stops, and the best is leaving", func(v *View) { v.Stopping, v.Roster.Member("c").Leaving = true, true }, "b: it is shutting down"},
+		{"it stops, and the best does not hear it on both lanes", func(v *View) { v.Stopping, v.peer("c").Trusts = true, false }, "b: it is shutting down"},
 		{"it stops alone", func(v *View) { v.Stopping, v.Peers = true, nil }, "stays"},
 		{"it is removed", func(v *View) { v.Roster.Member("a").Leaving = true }, "c: it is being removed"},
 		{"it is removed, and the best reaches few", func(v *View) { v.Roster.Member("a").Leaving, v.peer("c").Links = true, 2 }, "b: it is being removed"},
