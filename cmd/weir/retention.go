@@ -59,7 +59,11 @@ A change that would delete records or IDs at once says how many, and asks.`,
 				if !upgraded && (change.MaxBytes == nil || change.MaxSeconds == nil) {
 					return cli.Usagef("until every validator has left release 0.2.0, give both --max-bytes and --max-age, with 0 for no limit")
 				}
-				if err := a.confirmRetention(cmd, &confirm, &change); err != nil {
+				previewed := change
+				if change.MaxBytes != nil || change.MaxSeconds != nil { // a preview that repeats only one is refused
+					previewed.MaxBytes, previewed.MaxSeconds = &overview.Retention.MaxBytes, &overview.Retention.MaxSeconds
+				}
+				if err := a.confirmRetention(cmd, &confirm, &previewed); err != nil {
 					return err
 				}
 				if _, err := a.send(cmd, api.Command{SetRetention: &change}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -22,7 +23,14 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 	if err != nil {
 		return api.CommandResult{}, err
 	}
+	respelled, err := state.Respell(stored, command, v.node.State.Cluster())
+	if err != nil {
+		return api.CommandResult{}, err
+	}
 	result, err := v.await(ctx, func(done commandDone) { v.node.Command(stored, done) })
+	if respelled && api.ReasonOf(err) == api.Unauthorized {
+		return result, hint.Errorf(api.CatchingUp, hint.Moment, "the upgrade ended, or the token was removed, before the command could take effect; repeat it")
+	}
 	if err == nil && command.MoveLeader == nil {
 		v.refresh() // so that the caller's next request here sees the change
 	}
@@ -36,7 +44,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 		return nil, errAlone
 	}
 	// Below the third level the log cannot tell a token from an earlier one of its name, so only current knowledge will do.
-	if command.Trim != nil || command.ReportBackup != nil || s.Level() < record.Level3 {
+	if command.Trim != nil || command.ReportBackup != nil || command.PreviewRetention != nil || s.Level() < record.Level3 {
 		if err := v.mayRead(); err != nil {
 			return nil, err
 		}

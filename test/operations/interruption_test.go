@@ -63,7 +63,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		}
 	}
 	backUp := func(d *memdisk.Disk) error {
-		_, err := backup.Run(ctx, d, s.config(), backup.Options{Path: "memory", Rely: true, Prune: true, SegmentBytes: 16 << 10}, progress)
+		_, err := backup.Run(ctx, d, s.config(), backup.Options{Path: "memory", Prune: true, SegmentBytes: 16 << 10}, progress)
 		return err
 	}
 
@@ -76,9 +76,14 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		return errors.New("a validator would run on it")
 	}
 	backed := interrupt(t, memdisk.New(), backUp, unusable, sound(400, 1))
+	// Each of the other attempts began in an empty folder at the same path, and so took back the report.
+	s.checkBackedUp(0)
+	s.must(backUp(backed))
+	s.checkBackedUp(400)
 	s.write(200)
 	s.trim(400, 0)
 	backed = interrupt(t, backed, backUp, sound(400, 1), sound(600, 1))
+	s.checkBackedUp(600)
 
 	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1", "v2": "v2:1"}, Membership: folder.NewMembers, Now: time.UnixMilli(1000)}
 	restored := interrupt(t, memdisk.New(), func(d *memdisk.Disk) error {

@@ -216,3 +216,21 @@ func TestACopyThatIsMendedIsAnotherBackup(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietLogExpiresThroughItsBackupsEnd(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	backedUp := s.backUp(dir)
+	s.weir("retention", "--max-age", "1s", "--yes") // so the file ends in entries that the backup lacks
+	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition == batchWrites+1 })
+	s.write(batchWrites)
+	if s.backUp(dir).Last != 2*batchWrites {
+		t.Fatal("the backup has not gone on")
+	}
+	held, err := state.Load(s.onDiskInMemory(dir))
+	s.must(err)
+	if trim := held.Checkpoint.Cluster.Trim; trim.GetIndex() > backedUp.LastEntry {
+		t.Fatalf("the backup ended at entry %d, and the trim at %v", backedUp.LastEntry, trim)
+	}
+}

@@ -212,8 +212,13 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 			s.serveUnder(i, i, last)
 		}
 	}
-	// Commands pass between the two releases.
+	// Commands pass between the two releases, and an old validator keeps the limit that one does not name.
 	s.oldDoes("retention", "--max-bytes", "1TiB", "--endpoint", s.URL(0))
+	s.refused("both --max-bytes and --max-age", "retention", "--max-age", "30d", "--endpoint", s.URL(last))
+	s.oldDoes("retention", "--max-age", "20d", "--endpoint", s.URL(last))
+	if r := weirJSON[api.Retention](s.site, "retention", "--endpoint", s.URL(last)); r.MaxBytes != 1<<40 || r.MaxSeconds != 20*24*60*60 {
+		t.Fatalf("the retention is now %+v", r)
+	}
 	s.weir("retention", "--max-bytes", "1TiB", "--max-age", "30d", "--endpoint", s.URL(last))
 	s.refused("remembered for ever until", "retention", "--remember-ids", "0", "--yes")
 	s.move(0, s.old) // there is still a way back

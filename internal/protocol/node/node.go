@@ -154,7 +154,7 @@ func Open(o Options) (*Node, error) {
 	}
 	o.Disk = reserved.Whole()
 	n := &Node{options: o, State: &state.State{}}
-	n.retention = &retention.Keeper{State: n.State, Now: o.Now, TimeOfDay: o.TimeOfDay, Logger: o.Log}
+	n.retention = &retention.Keeper{State: n.State, Now: o.Now, TimeOfDay: o.TimeOfDay, Logger: o.Log, Go: o.Host.Go}
 	log, found, err := logstore.Open(reserved.Half(), logstore.Options{
 		SegmentBytes: o.SegmentBytes, SectorBytes: o.SectorBytes, Salt: o.Random.Uint64(), Now: n.retention.SegmentDate,
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
@@ -27,6 +28,7 @@ type Keeper struct {
 	Peers          *peers.Table
 	Now, TimeOfDay func() time.Time
 	Logger         *slog.Logger
+	Go             func(worker host.Worker, work, done func())
 
 	Clock upkeep.AgeClock
 	// Vote is for the pulses. It is nil unless there is an age limit.
@@ -35,6 +37,9 @@ type Keeper struct {
 	ages    upkeep.Ages
 	votedAt time.Time
 	logged  uint64 // the trim point last logged
+	// backupEnd is the batch with a backup's last record, once seeking has ended.
+	backupEnd           record.Mark
+	seeking, seekFailed bool
 }
 
 // SegmentDate is the date for a segment that is closed now. Any goroutine may call it.
@@ -71,7 +76,18 @@ func (k *Keeper) Tend(now time.Time, applied record.Mark, durableCommit uint64, 
 func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, due bool) {
 	cluster := k.State.Cluster()
 	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: k.expired(now), Needed: state.BackupLimit(cluster)}
-	if through = limits.TrimPoint(k.Log.Segments(), applied); through.Position <= cluster.Trim.GetPosition() {
+	through = limits.TrimPoint(k.Log.Segments(), applied)
+	if through.Position == limits.Needed && through.Position > cluster.Trim.GetPosition() {
+		// The file may end in later entries with no records, which the backup has yet to copy.
+		if through = k.backupEnd; through.Position != limits.Needed {
+			if k.seekBackupEnd(limits.Needed); !k.seekFailed {
+				return through, false
+			}
+			limits.Needed--
+			through = limits.TrimPoint(k.Log.Segments(), applied)
+		}
+	}
+	if through.Position <= cluster.Trim.GetPosition() {
 		return through, false
 	}
 	why := "the log is larger than max_bytes"
@@ -80,6 +96,26 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 	}
 	k.Logger.Info("retention asks for a trim", "why", why, "through", through.Position)
 	return through, true
+}
+
+// seekBackupEnd works off the loop, since it may read the disk. After a failure, Due trims only the earlier files, and asks again.
+func (k *Keeper) seekBackupEnd(position uint64) {
+	if k.seeking {
+		return
+	}
+	k.seeking = true
+	var mark record.Mark
+	var err error
+	k.Go(host.Readers, func() {
+		var index uint64
+		if index, err = k.Log.IndexOf(position); err == nil {
+			mark, err = k.Log.MarkAt(index)
+		}
+	}, func() {
+		if k.seeking, k.seekFailed = false, err != nil; err == nil {
+			k.backupEnd = mark
+		}
+	})
 }
 
 // expired is the last position that both the leader and a majority find too old.

@@ -11,7 +11,7 @@ type Limits struct {
 	MaxBytes int64
 	// Expired is the last position that is too old to keep.
 	Expired uint64
-	// Needed is the first position that a backup may still ask for.
+	// Needed is the last position that may go, since a backup may still ask for the rest.
 	Needed uint64
 }
 
@@ -25,7 +25,7 @@ func (l Limits) TrimPoint(segments []logstore.SegmentInfo, applied record.Mark) 
 		kept -= segment.Bytes
 		last := segment.Last
 		unwanted := l.MaxBytes > 0 && kept >= l.MaxBytes || last.Position <= l.Expired
-		if !unwanted || segment.Closed.IsZero() || last.Index > applied.Index || last.Position >= l.Needed {
+		if !unwanted || segment.Closed.IsZero() || last.Index > applied.Index || last.Position > l.Needed {
 			break
 		}
 		through = last

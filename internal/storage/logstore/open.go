@@ -23,8 +23,6 @@ type Recovery struct {
 	// OnlyMoved means that Suspect has no cause but the birth time, as in any
 	// good backup. Vouch would clear it.
 	OnlyMoved bool
-	// Moved means that the last usable file has another birth time than it records, whatever else is amiss.
-	Moved bool
 	// Doubt means that the log ended in rubbish, which may have been a synced
 	// append. It is cut off. Every Open says so until ClearDoubt.
 	Doubt bool
@@ -122,7 +120,6 @@ func (s *survey) recovery() Recovery {
 		State:        state,
 		Suspect:      suspicion.String(),
 		OnlyMoved:    suspicion.Moved && suspicion.Cause == "",
-		Moved:        suspicion.Moved,
 		Doubt:        s.garbled || slices.Contains(s.names, doubtName),
 		LostStart:    s.lostStart,
 		UnknownStart: s.archive && len(s.firsts) == 0 && len(s.chain) > 0 && !s.chain[0].restarts,
@@ -211,9 +208,9 @@ func (l *Log) resume(found *survey) error {
 	if _, err := file.WriteAt(t.unproven(), min(t.proven, t.end)); err != nil {
 		return err
 	}
-	// What follows the prefix is a torn tail. In a suspect folder it may be more,
-	// so there it stays, and the log goes on in a new segment.
-	if !found.found.any() && w.segment.bytes > t.end {
+	// What follows the prefix is a torn tail. After a loss it may be more, so there it stays, and the log goes on
+	// in a new segment. After a mere move it must go: with a footer behind it, it would no longer look torn.
+	if found.found.Cause == "" && w.segment.bytes > t.end {
 		if err := file.Truncate(t.end); err != nil {
 			return err
 		}

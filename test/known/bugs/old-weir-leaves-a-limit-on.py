@@ -1,4 +1,4 @@
-"""The `weir` of release 0.2.0 removes one of two limits on retention. If it reports success, that limit must delete nothing more.
+"""The `weir` of release 0.2.0 removes one limit on retention as it changes the other. If it reports success, that limit must delete nothing more.
 
 With --control the present `weir` does it.
 """
@@ -9,7 +9,7 @@ control = "--control" in sys.argv
 cluster = Cluster(3).found()
 need(cluster.whole(), "the cluster did not come up")
 cluster.must("retention", "--max-bytes", "2TB", "--max-age", "8s", "--yes")
-done = subprocess.run([WEIR if control else OLD_WEIR, "retention", "--max-age", "0"], env=cluster.env, input="", capture_output=True, text=True)
+done = subprocess.run([WEIR if control else OLD_WEIR, "retention", "--max-bytes", "3TB", "--max-age", "0"], env=cluster.env, input="", capture_output=True, text=True)
 print(f"exit code {done.returncode}:", done.stdout + done.stderr, end="")
 if done.returncode:
     finish("the command failed, and so promised nothing")

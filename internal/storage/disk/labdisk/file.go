@@ -95,6 +95,10 @@ func (f *file) Allocate(size int64) error {
 }
 
 func (f *file) Truncate(size int64) error {
+	if f.disk.full() {
+		before, _ := f.Size() // zero if it cannot be measured
+		f.disk.room.Add(max(before-size, 0))
+	}
 	return f.change(func() error { return f.File.Truncate(size) }, func(s *fileState) {
 		s.size = size
 		s.setSynced(s.synced)

@@ -119,7 +119,10 @@ func (r *Reserve) release(keep int) bool {
 	if r.held <= keep {
 		return false
 	}
-	if err := r.folder.Remove(pieceName(r.held - 1)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	name := pieceName(r.held - 1)
+	// A hard link, as in a snapshot made of them, would keep the space. If this fails, the removal may still free it.
+	_ = disk.WithFile(r.folder, name, func(f disk.File, _ int64) error { return f.Truncate(0) })
+	if err := r.folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
 	r.held--

@@ -128,3 +128,16 @@ func TestAFailureToAllocate(t *testing.T) {
 		}
 	}
 }
+
+// linked is a folder of which each file has a second name, so that removing one frees nothing.
+type linked struct{ disk.FS }
+
+func (l linked) Remove(name string) error { return l.Rename(name, "snapshot-"+name) }
+
+func TestAHardLinkDoesNotHoldTheReserve(t *testing.T) {
+	d := memdisk.New()
+	r := refilled(t, linked{d})
+	d.SetCapacity(d.Used())
+	_, err := write(r.Whole(), "index", testBytes)
+	check(t, err)
+}
