@@ -21,6 +21,11 @@ type cores struct {
 // standing reports whether the queue has outlasted a burst, or a pause of the process.
 func (k *cores) standing() bool { return k.stoodFor > firstBurst }
 
+// nearlyFull reports whether the cores have a known limit, and have not settled far below it.
+func (k *cores) nearlyFull() bool {
+	return k.rate > 0 && (k.calmFor < burstPeriod || k.work > k.rate/2)
+}
+
 // learn takes the work of some seconds, and how long requests waited for it.
 func (k *cores) learn(elapsed, work, wait float64, c *capacity) {
 	k.work = toward(k.work, work, elapsed, c.horizon())

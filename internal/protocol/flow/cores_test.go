@@ -92,3 +92,14 @@ func TestTheBusiestOfNineLimitsTheClusterUnlessItIsFarWeaker(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfTheCoresIsOverSoonAfterItEnds(t *testing.T) {
+	for _, load := range []float64{0, mib / 2, 1.5 * mib} {
+		s := shortOfCores(t)
+		s.offer(40*mib, 10*second)
+		s.offer(load, 3*second)
+		if s.Figures().OverCapacity() {
+			t.Errorf("with %v bytes a second, the figures are still %+v", load, s.Figures())
+		}
+	}
+}

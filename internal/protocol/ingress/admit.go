@@ -51,8 +51,10 @@ type ahead struct {
 
 // screen refuses the candidates that would not be admitted now.
 func (in *Ingress) screen(s *scratch, results []api.Result) {
-	in.gate.Advance(in.Now())
+	now := in.Now()
+	in.gate.Advance(now)
 	if in.session != nil {
+		in.session.reserved.expire(now)
 		in.session.considerRequest(len(s.candidates))
 	}
 	var passed ahead
@@ -84,10 +86,17 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 		room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1
 		c.offer = in.gate.Judge(c.account(), passed.own, float64(c.charge), room)
 		reason := api.OverCapacity
-		if c.offer.Verdict == flow.OverShare {
+		switch {
+		case c.offer.Verdict == flow.OverShare:
 			reason = api.OverShare
-		} else if c.offer.Verdict == flow.Admit && session.underCeiling(passed.all, c.size) {
+		case c.offer.Verdict != flow.Admit:
+		case session.underCeiling(passed.all, c.size):
 			return true
+		case !session.needsMostOfCeiling(c.size) || in.Now().Before(session.reserved.next):
+		case !room.Checked:
+			return true // only a genuine write may reserve room
+		default:
+			session.reserve(c.size, in.Now())
 		}
 		in.refuse(c, reason, results)
 		s.noteRefused(c)

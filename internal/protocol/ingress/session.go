@@ -41,6 +41,7 @@ type session struct {
 	held      record.Amount // accepted, and not settled
 
 	idleCredit float64 // until the next Forward goes
+	reserved   reservation
 
 	lastForward int // bytes
 	// expecting is set while the loop will come back for the next Forward unasked.
@@ -92,7 +93,7 @@ func (s *session) room(ahead record.Amount) flow.Room {
 // underCeiling reports whether one more write may be accepted after those ahead.
 func (s *session) underCeiling(ahead record.Amount, size int) bool {
 	after, ceiling := s.backlog().Plus(ahead).Plus(record.OneWrite(size)), s.grant.Ceiling.Value()
-	return after.Writes <= ceiling.Writes && after.Bytes <= ceiling.Bytes
+	return after.Writes <= ceiling.Writes && after.Bytes+s.keptFrom(size) <= ceiling.Bytes
 }
 
 // fullness is the part of the ceiling that is in use, counting those ahead.
@@ -106,6 +107,9 @@ func (s *session) take(r *record.Record, accepted slot) (wake bool) {
 	if n := len(s.unsent); n == 0 || len(s.unsent[n-1].records) >= fullForward {
 		s.unsent = append(s.unsent, unsentForward{records: make([]byte, 0, s.lastForward+s.lastForward/4)})
 		wake = n > 0 || s.forwarded == 0 || !s.expecting
+	}
+	if s.needsMostOfCeiling(int(accepted.size)) {
+		s.reserved.bytes = 0
 	}
 	open := &s.unsent[len(s.unsent)-1]
 	open.records = r.Append(open.records)
