@@ -1,6 +1,7 @@
 package rush
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,6 +39,20 @@ func TestARushResumesSoonAfterVerySlowSyncsEnd(t *testing.T) {
 			})
 			// A sync that had begun takes up to two of those seconds.
 			figure.AtLeast(t, "goodput in the fifth second", f[3].goodput(), 0.8*f[0].goodput())
+		})
+	}
+}
+
+func TestLightGatewaysAreServedAsDisksSlowInARush(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := run(t, scenario{
+				seed: seed, validators: 3, machine: machine{rate: 2 << 20}, merchants: 60, even: true, recordBytes: 1000, rogues: 70, roguesObey: true,
+				phases: []phase{{length: 14 * second, rate: 60, rogueRate: 6000}, {length: 3 * second, rate: 60, rogueRate: 6000, change: diskRate(1 << 19)}},
+			})
+			figure.AtLeast(t, "light first tries", f[1].lightFraction(), 0.98)
+			figure.AtMost(t, "p99", f[1].wait(0.99), 700*time.Millisecond)
 		})
 	}
 }

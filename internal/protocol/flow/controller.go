@@ -226,6 +226,10 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	if c.cut = ranks; c.pace.limiting() || c.overdue {
 		c.cut = c.load.cut(&c.capacity)
 	}
+	if c.pace.limiting() && c.overdue {
+		// The cut goes by a capacity that may be gone, and heavy gateways would fill the room that is kept for light ones.
+		c.cut = min(c.cut, rankOf(lightRate*c.pace.rate*useMemory+c.load.heavyBytes/c.load.weight()))
+	}
 	return true
 }
 
