@@ -34,7 +34,9 @@ type capacity struct {
 	service float64
 	// steady is set while the queue is neither growing nor draining.
 	steady bool
-	// quickSince is when commits became far quicker than a long fixed delay allows.
+	// flooredFor is the seconds of commits for which the rate has been held at its floor.
+	flooredFor float64
+	// quickSince is when commits became far quicker than the slow syncs that are remembered.
 	quickSince time.Time
 }
 
@@ -84,13 +86,14 @@ func (c *capacity) used(delay float64) float64 {
 
 // forgetSlowSyncs takes every commit. Averages that suit very slow syncs would outlast them by many seconds.
 func (c *capacity) forgetSlowSyncs(now time.Time, delay float64) {
-	switch {
-	case c.fixed < slowSyncWait || delay > c.fixed/leastSyncs:
+	// Until a dip has found them, they show only in how much time the recent commits span.
+	switch slow := max(c.fixed, c.recent.busy/commitMemory-c.wait()); {
+	case slow < slowSyncWait || delay > slow/leastSyncs:
 		c.quickSince = time.Time{}
 	case c.quickSince.IsZero():
 		c.quickSince = now
 	case now.Sub(c.quickSince).Seconds() > lullAfter:
-		c.fixed, c.recent, c.service = delay, sample{}, 0
+		c.fixed, c.recent, c.service = min(c.fixed, delay), sample{}, 0
 	}
 }
 
@@ -114,8 +117,12 @@ func (c *capacity) learn(s sample) {
 	byCommits := c.recent.bytes / c.service
 	byLittle := c.recent.byteSeconds / max(c.trip+delay, timerNoise/10) / c.service
 	least, most := min(byCommits, byLittle), max(byCommits, byLittle)
-	// A rate that is held at its floor has settled too. Only a dip can show that slow syncs put it there.
-	c.steady = max(most, c.rate) < dipChange*min(max(least, leastRate), c.rate)
+	if c.flooredFor += s.busy; c.rate > dipChange*leastRate || least > leastRate {
+		c.flooredFor = 0
+	}
+	// A rate that stays at its floor has settled too, and only a dip can show that slow syncs put it there.
+	// One at once would hide a leader's thin link, by emptying it, just as its followers are judging it.
+	c.steady = max(most, c.rate) < dipChange*min(least, c.rate) || c.flooredFor > useMemory && most < dipChange*c.rate
 	packed := min(c.recent.stored/c.recent.bytes, 1)
 	if least > c.rate {
 		c.packed = min(c.packed, packed)
