@@ -12,7 +12,7 @@ Slow syncs look like a queue, so the estimate of capacity fell to its floor. Onl
 
 ## Fix
 
-An estimate that is held at its floor counts as steady.
+An estimate that has been held at its floor for two seconds counts as steady.
 
 ## Test
 
@@ -22,9 +22,11 @@ An estimate that is held at its floor counts as steady.
 
 Taking all delay that the floor cannot explain as fixed would need no dip. But on disks or links that really are under the floor, the wait and the queue would then raise each other without end.
 
-In the model, the whole load is taken again after about 10 s with syncs of 500 ms, and 30 s with syncs of 2 s, since it takes two dips.
+At first a dip could begin as soon as the floor was reached. On a leader's thin link that emptied the queue just as the followers were judging it, and in 2 simulations of 60 the leader stayed about 0.6 s longer. `TestAMinorityOnThinLinksNeitherKeepsNorWinsTheLead` caught that.
 
-One form is still open. If every write is large, the queue shrinks to one or two of them. Each then has a sync of its own, and no dip can tell the sync from the bytes. Trying a longer queue would show it, but would make writes time out on disks that really are slow.
+In the model, the whole load is taken again after about 10 s with syncs of 500 ms, and 35 s with syncs of 2 s, since it takes two dips.
+
+One form is still open, as `slow-syncs-refuse-large-writes`. If every write is large, the queue shrinks to one or two of them. Each then has a sync of its own, and no dip can tell the sync from the bytes. Trying a longer queue would show it, but would make writes time out on disks that really are slow.
 
 ## Cost
 

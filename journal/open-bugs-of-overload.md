@@ -1,0 +1,47 @@
+# Bugs of overload that are still open
+
+Each has a script in `test/known/bugs`. None loses or doubles a write. The project's own checks of release 0.3.0 found them.
+
+## flood-of-the-cores-gives-timeouts
+
+The script offers 50,000 requests a second, mostly on new connections, to half a core. A connection with one refused write costs [about 46 µs](short-of-cores.md#queues-as-old-as-the-timeout), so refusing them all in time would take over two cores.
+
+We tried refusing every request, unchecked, while the queue is stale. These are timeouts a second, in three alternating runs on a busy machine.
+
+| Build | Timeouts |
+| --- | --- |
+| As it was | 20,954, 18,605 and 24,661 |
+| Abandoned requests are [answered](half-closed-client-gets-no-answer.md) | 12,694, 17,554 and 23,311 |
+| And everything is refused while the queue is stale | 15,412, 32,502 and 13,106 |
+
+That is no gain, and it was dropped. A fix must refuse before a request reaches these cores, as a proxy with a limit on its rate does.
+
+## forgeries-stop-commits-on-few-cores
+
+Half a core has 20 µs for each of the script's 25,000 forgeries a second, which is less than reading and refusing one costs. Until its signature is checked, nothing tells a forgery from a genuine write, and the script sends both on the same connections, as a proxy does. So even a validator that lost no time to timeouts would serve genuine writes only in proportion.
+
+Refusing everything while the queue is stale left 0 genuine writes a second of 1,000, against 4. Putting last the names that were lately forged would let anyone demote a gateway. Serving first the connections whose last write committed would help only gateways that connect directly, and was not built.
+
+## resends-wait-after-a-power-cut
+
+In a rush the index of the newest records is held in memory, and after a power cut it must be read from the log again, on a disk that the rush still fills. We tried writing it at once, which [costs 6% of a JSON rush](a-horizon-for-ids.md). Then 387 attempts a second got `lookups_busy`, against 962, and 99 resends were answered, against 4, at a p99 of 13.5 s. Each lookup still reads cold pages behind the log's syncs. That mends too little for its price, and was undone.
+
+## random-ids-are-refused-after-a-power-cut
+
+To show that a random ID is new, the leader needs a filter of every earlier ID, or a read of each index file. After a power cut it has neither in memory. The script's index is about 12 MB on a disk of 1 MiB/s. Saved filters would be a few times smaller, but are a new stored format, and would still take seconds to read. No fix was tried.
+
+## status-undercounts-as-a-rush-begins
+
+A gateway's count travels with a write that commits, since nothing else shows that it is the gateway's own. At the onset the heaviest gateways are paused for seconds, while their counts grow. In the script the status is about 15% short. No fix was tried.
+
+## flooder-gains-after-an-outage
+
+After every validator has restarted, nobody remembers the rush, and nobody is limited until a queue shows overload. In that moment each flooder got about 290 writes in, which is 145 s of its share. After that it got no more than the others. Limiting gateways before any sign of overload would refuse writes that fit after every restart, so no fix was tried.
+
+## light-gateways-are-refused-after-a-lull
+
+Once a lull has outlasted the held pace, the rush's return is a new onset. It first passes for a burst, which is taken whole, and fills the queue to its hard limit before any cut applies. We tried cutting to a quarter of capacity once the queue is within one wait of that limit. In the model, light gateways then got 93% in, against 94%.
+
+## slower-syncs-go-unnoticed
+
+A slower sync on a faster disk gives the same commits as before, so only a dip can tell them apart. Following within three seconds would need a dip that often, and each delays the writes of its second to about 160 ms. No fix was tried.
