@@ -174,3 +174,20 @@ func TestAVouchKeepsTheDoubt(t *testing.T) {
 		t.Errorf("it opens with %+v", found)
 	}
 }
+
+// Open closes a moved folder's last file, and a footer behind its tail would pass for damage.
+func TestACrashInOpenChangesNoVerdictOnAMovedFolder(t *testing.T) {
+	a := newLastAppend(t, awkwardPayloads["text"])
+	for wantDoubt, change := range map[bool]func(disk.File) error{false: func(f disk.File) error { return f.Truncate(a.to - 1) }, true: a.rubbish()} {
+		for step, err := 1, memdisk.ErrCrashed; err != nil; step++ {
+			moved := a.disk.Copy()
+			check(t, disk.WithFile(moved, a.file, func(f disk.File, _ int64) error { return change(f) }))
+			moved.CrashAt(step)
+			_, _, err = Open(moved, a.options)
+			moved.Restart()
+			if _, found := mustOpen(t, moved, a.options); !found.OnlyMoved || found.Doubt != wantDoubt {
+				t.Fatalf("after a crash at step %d it opens with %+v", step, found)
+			}
+		}
+	}
+}
