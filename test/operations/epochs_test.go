@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/outbox"
 )
@@ -140,11 +142,11 @@ func TestAnOutboxAndAReaderComeThroughEveryKindOfEpoch(t *testing.T) {
 			defer s.box.Close()
 			s.reader = s.client()
 
-			for _, kind := range random.Perm(5) {
+			for _, kind := range random.Perm(7) {
 				s.sell(20 + random.IntN(20))
 				s.weir("trim", "--through", fmt.Sprint(len(s.read)-random.IntN(10)), "--yes")
 				s.sell(20)
-				s.disaster(kind, uint64(len(s.read)-random.IntN(15)), other)
+				s.disaster(kind, uint64(len(s.read)-random.IntN(15)), other, random.IntN(2) == 0)
 				s.weir("verify", s.DataDir(0))
 				s.resume()
 				s.settle()
@@ -153,16 +155,16 @@ func TestAnOutboxAndAReaderComeThroughEveryKindOfEpoch(t *testing.T) {
 	}
 }
 
-// disaster loses the latest sales, and for two of its kinds the one at a position too. It begins an epoch.
-func (s *shop) disaster(kind int, position uint64, other client.Key) {
+// disaster loses the latest sales, and for some of its kinds the one at a position too. It begins an epoch.
+func (s *shop) disaster(kind int, position uint64, other client.Key, interrupted bool) {
 	s.t.Helper()
-	const whole, damagedBackup, lagging, damagedFolder, deposed = 0, 1, 2, 3, 4
+	const whole, damagedBackup, lagging, damagedFolder, deposed, cutBackup, cutFolder = 0, 1, 2, 3, 4, 5, 6
 	kept, command := filepath.Join(s.t.TempDir(), "backup"), []string{"recover", "--yes"}
 	switch kind {
-	case whole, damagedBackup:
+	case whole, damagedBackup, cutBackup:
 		s.backUp(kept, "--rely")
 		command = []string{"restore", kept}
-	case lagging, damagedFolder:
+	case lagging, damagedFolder, cutFolder:
 		kept = s.keepFolder()
 		s.resume()
 	case deposed:
@@ -176,9 +178,58 @@ func (s *shop) disaster(kind int, position uint64, other client.Key) {
 	case damagedFolder:
 		s.damage(kept, position)
 		command = append(command, "--drop-from-damage")
+	case cutBackup:
+		s.cutAt(kept, position)
+		command = append(command, "--salvage")
+	case cutFolder:
+		s.cutAt(kept, position)
+		command = append(command, "--drop-from-damage")
 	}
 	if s.wiped(); command[0] == "recover" {
 		s.putBack(kept)
 	}
-	s.weir(append(command, "--config", s.ConfigPath(0))...)
+	command = append(command, "--config", s.ConfigPath(0))
+	if !interrupted || s.killMidway(command) {
+		s.weir(command...)
+	}
+}
+
+// cutAt ends a folder's log in the midst of the entry with a position.
+func (s *site) cutAt(dir string, position uint64) {
+	s.t.Helper()
+	var entry logstore.Extent
+	s.withEntry(dir, position, func(log *logstore.Log, _ logstore.State, index uint64) (err error) {
+		entry, err = log.Locate(index)
+		return err
+	})
+	s.must(os.Truncate(filepath.Join(dir, entry.File), entry.Offset+entry.Bytes/2))
+	for _, path := range s.files(dir, "log-segment-*") {
+		if filepath.Base(path) > entry.File {
+			s.must(os.Remove(path))
+		}
+	}
+}
+
+// killMidway kills a command once it has labelled the data folder, and reports whether it had work left.
+func (s *site) killMidway(command []string) (unfinished bool) {
+	s.t.Helper()
+	labelled := func() bool {
+		_, err := os.Stat(filepath.Join(s.DataDir(0), "folder-label"))
+		return err == nil
+	}
+	cmd, ended := exec.CommandContext(s.context(), clustertest.Binary(s.t), command...), make(chan error, 1)
+	cmd.Stderr = s.t.Output()
+	s.must(cmd.Start())
+	go func() { ended <- cmd.Wait() }()
+	for !labelled() {
+		select {
+		case err := <-ended:
+			s.must(err)
+			return false
+		case <-time.After(200 * time.Microsecond):
+		}
+	}
+	_ = cmd.Process.Kill() // it may just have ended
+	<-ended
+	return labelled()
 }
