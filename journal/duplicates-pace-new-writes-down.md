@@ -12,11 +12,11 @@ An accepted write counts as demand on the disks, and that was withdrawn only for
 
 ## Fix
 
-It is also withdrawn for a duplicate, a conflict, an ID that is too old and a retired key. But such a write costs the cores as much as a new one, so it still counts while requests have lately queued for a core.
+It is also withdrawn for a duplicate, a conflict, an ID that is too old and a retired key. But such a write takes as much of the cores and the ceiling as a new one, so it still counts while either has lately been a limit.
 
 ## Test
 
-`TestAWriteThatNeedsNoDiskIsNoDemand` failed for those four verdicts without the fix. `TestDuplicatesAreDemandWhileTheCoresAreBusy` holds the exception.
+`TestAWriteThatNeedsNoDiskIsNoDemand` failed for those four verdicts without the fix. Two tests beside it hold the exceptions.
 
 ## What else was tried or weighed
 

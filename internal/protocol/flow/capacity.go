@@ -93,7 +93,7 @@ func (c *capacity) forgetSlowSyncs(now time.Time, delay float64) {
 	case c.quickSince.IsZero():
 		c.quickSince = now
 	case now.Sub(c.quickSince).Seconds() > lullAfter:
-		c.fixed, c.recent, c.service = min(c.fixed, delay), sample{}, 0
+		c.fixed, c.recent, c.service, c.steady = min(c.fixed, delay), sample{}, 0, false
 	}
 }
 

@@ -33,7 +33,7 @@ type Gate struct {
 	// coreWait is in horizons. It was last short at coresClearAt.
 	coreWait     float64
 	coresClearAt time.Time
-	coresBusyAt  time.Time
+	strainedAt   time.Time
 	swamped      bool
 
 	forCredit, forService returns
@@ -83,7 +83,7 @@ func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
 		g.coresClearAt = now
 	}
 	if min(before, g.coreWait) > shortWaits/longestWaits {
-		g.coresBusyAt = now
+		g.strainedAt = now
 	}
 	// Outside a rush, a burst or a pause of the process is given time to clear.
 	g.swamped = g.coreWait > slowedHorizons && (g.Limiting() || now.Sub(g.coresClearAt).Seconds() > firstBurst)
@@ -94,8 +94,15 @@ func (g *Gate) CoreWait() time.Duration {
 	return time.Duration(min(g.coreWait, slowedHorizons) * float64(cmp.Or(g.figures.Horizon, DefaultTarget)))
 }
 
-// CoresBusy reports whether requests have lately had to queue for a core.
-func (g *Gate) CoresBusy() bool { return g.clockAt.Sub(g.coresBusyAt).Seconds() < useMemory }
+// SetFullness takes what the ingress reports of its ceiling and its queue of signature checks.
+func (g *Gate) SetFullness(now time.Time, fullness float64) {
+	if fullness > targetFullness/2 {
+		g.strainedAt = now
+	}
+}
+
+// Strained reports whether the cores or the ceiling have lately been a limit, and not only the disks.
+func (g *Gate) Strained() bool { return g.clockAt.Sub(g.strainedAt).Seconds() < useMemory }
 
 // Limiting reports whether any gateway is being held to a share.
 func (g *Gate) Limiting() bool { return g.figures.OverCapacity() }

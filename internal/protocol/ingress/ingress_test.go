@@ -264,6 +264,15 @@ func TestAWriteThatNeedsNoDiskIsNoDemand(t *testing.T) {
 func TestDuplicatesAreDemandWhileTheCoresAreBusy(t *testing.T) {
 	r := newRig(t, 100)
 	r.CoreWait = func() time.Duration { return 100 * time.Millisecond }
+	wantDuplicatesAsDemand(t, r)
+}
+
+func TestDuplicatesAreDemandWhileTheCeilingIsFilling(t *testing.T) {
+	wantDuplicatesAsDemand(t, newRig(t, 2))
+}
+
+func wantDuplicatesAsDemand(t *testing.T, r *rig) {
+	t.Helper()
 	for i := range uint64(3) {
 		r.write(nil)
 		r.advance(time.Millisecond)

@@ -71,6 +71,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 		message, writes := s.forward(now)
 		checks := in.checks.at(now)
 		message.Fullness = max(message.Fullness, float32(checks.used()))
+		in.gate.SetFullness(now, float64(message.Fullness))
 		// Forgers obey no pace, so their part of the wait would only drive the others off the cores.
 		message.CoreWaitMicros = int64(checks.genuinePart() * float64(in.gate.CoreWait().Microseconds()))
 		in.tally.forwarded += uint64(writes)

@@ -32,7 +32,7 @@ func (in *Ingress) settle(receipt *wire.Receipt) {
 func (in *Ingress) isNoDemand(verdict wire.Receipt_Verdict) bool {
 	switch verdict {
 	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_TOO_OLD, wire.Receipt_RETIRED_KEY:
-		return !in.gate.CoresBusy() // it costs them as much as a new write
+		return !in.gate.Strained() // it takes as much of the cores and the ceiling as a new write
 	default:
 		return verdict == wire.Receipt_LOOKUPS_BUSY
 	}
