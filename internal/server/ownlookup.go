@@ -13,7 +13,7 @@ import (
 	"github.com/weirlog/weir/internal/signature"
 )
 
-var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator is spending all the time that it can spare on gateways' lookups")
+var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator is spending all the time that it can spare on lookups")
 
 // LookupOwn judges the key only on current knowledge, so a key opens nothing from
 // the moment that its retirement is acknowledged. A live key opens all of its
@@ -45,7 +45,7 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 	if request.LaterFrom != 0 {
 		return v.findLater(ctx, g, request.ID, request.LaterFrom)
 	}
-	found, err := v.lookupCurrent(request.Gateway, request.ID)
+	found, err := v.lookupCurrent(ctx, request.Gateway, request.ID)
 	if limit := state.BackupLimit(v.node.State.Cluster()); err == nil && limit != math.MaxUint64 {
 		found.BackedUp = &limit
 	}

@@ -69,7 +69,7 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 			return api.Record{}, err
 		}
 		// Like not_found, too_old says where the write is not, which takes current knowledge.
-		found, ok, err := v.Reader.Lookup(gateway, id)
+		found, ok, err := v.find(ctx, gateway, id)
 		if failure, failed := errors.AsType[*api.Error](err); ok || failed && failure.Reason != api.TooOld {
 			return found, err
 		}
@@ -77,12 +77,12 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 	if err := v.Await(ctx, 0); err != nil {
 		return api.Record{}, err
 	}
-	return v.lookupCurrent(gateway, id)
+	return v.lookupCurrent(ctx, gateway, id)
 }
 
 // lookupCurrent is for a caller that has passed a read barrier.
-func (v *validator) lookupCurrent(gateway string, id api.ID) (api.Record, error) {
-	found, ok, err := v.Reader.Lookup(gateway, id)
+func (v *validator) lookupCurrent(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
+	found, ok, err := v.find(ctx, gateway, id)
 	switch {
 	case ok || err != nil:
 		return found, err

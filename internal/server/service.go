@@ -17,6 +17,7 @@ type validator struct {
 	door          *cpu.Door
 	foundingToken []byte
 	tokens        tokenList
+	finding       finding
 	ownLookups    lookupBudget
 	checks        *cpu.Checks
 	setFaults     func(api.Faults) // nil outside a lab

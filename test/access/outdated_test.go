@@ -22,15 +22,15 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
-func (s subject) awaitAnswer(t *testing.T, route string, want int, text string) {
+func (s subject) awaitAnswer(t *testing.T, route string) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		code, body := s.ask(t, route, s.Token(), "")
-		if code == want && strings.Contains(string(body), text) {
+		if code == http.StatusOK {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("%s: got %d %.200q, want %d %q", route, code, body, want, text)
+			t.Fatalf("%s: got %d %.200q", route, code, body)
 		}
 	}
 }
@@ -46,12 +46,12 @@ func TestARestartGivesARemovedTokenNoMoreTime(t *testing.T) {
 		check(t, s.Restart(0))
 		s.awaitPhase(t, api.PhaseChecking)
 	}
-	s.awaitAnswer(t, records, http.StatusOK, "")
+	s.awaitAnswer(t, records)
 	check(t, s.Kill(1, 2))
 
 	restartAfter(time.Minute)
-	s.awaitAnswer(t, records, http.StatusOK, "")
-	s.awaitAnswer(t, profiler, http.StatusOK, "")
+	s.awaitAnswer(t, records)
+	s.awaitAnswer(t, profiler)
 
 	restartAfter(6 * time.Minute)
 	for _, route := range []string{records, profiler, "GET " + api.PathOutbox + "?gateway=" + gateway} {
@@ -61,7 +61,7 @@ func TestARestartGivesARemovedTokenNoMoreTime(t *testing.T) {
 	}
 
 	check(t, s.Restart(1))
-	s.awaitAnswer(t, records, http.StatusOK, "")
+	s.awaitAnswer(t, records)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		info, err := os.Stat(stamp)
 		if check(t, err); time.Since(info.ModTime()) < 5*time.Minute {
@@ -77,7 +77,7 @@ func TestAClonedValidatorServesNoRecords(t *testing.T) {
 	t.Parallel()
 	const records = api.PathRecords + "?min_position=1"
 	s := newSubject(t)
-	s.awaitAnswer(t, "GET "+records, http.StatusOK, "")
+	s.awaitAnswer(t, "GET "+records)
 	check(t, s.Stop(t.Context(), 0))
 	cfg, err := config.Load(s.ConfigPath(0))
 	check(t, err)
@@ -108,5 +108,5 @@ func TestAClonedValidatorServesNoRecords(t *testing.T) {
 			t.Fatalf("the clone was never refused for being one: %v", err)
 		}
 	}
-	s.awaitAnswer(t, "GET "+records, http.StatusOK, "")
+	s.awaitAnswer(t, "GET "+records)
 }

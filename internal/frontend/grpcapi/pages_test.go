@@ -3,7 +3,11 @@ package grpcapi
 import (
 	"testing"
 
+	"google.golang.org/grpc/codes"
+
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
@@ -32,4 +36,20 @@ func TestPagesAreShortWhileMemoryIs(t *testing.T) {
 	if count := pages(); count < 10 {
 		t.Errorf("with little room, it took only %d pages", count)
 	}
+}
+
+func TestALargeLookupIsRefusedWhileMemoryIsShort(t *testing.T) {
+	d := open(t, setup{})
+	d.fake.Commit(servicetest.Writes(1, api.MaxPayloadBytes))
+	client, record := d.client(), d.fake.Records()[0]
+	lookUp := func() error {
+		_, err := client.Lookup(d.withToken(servicetest.ReadToken), &weirpb.LookupRequest{Gateway: record.Gateway, Id: record.ID[:]})
+		return err
+	}
+	for _, quota := range []*limits.Quota{&d.Budget.Bytes, &d.Budget.Transit} {
+		quota.Take(quota.Limit())
+		checkFailure(t, lookUp(), codes.ResourceExhausted, api.OverCapacity)
+		quota.Give(quota.Limit())
+	}
+	check(t, lookUp())
 }

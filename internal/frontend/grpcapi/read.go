@@ -38,7 +38,7 @@ func (c *call) lookup() error {
 	if err = cmp.Or(bearer.Authorize(c.svc, c.authorization(), api.RoleRead), err); err != nil {
 		return err
 	}
-	return c.sendMessage(weirpb.FromRecord(&record))
+	return c.sendRecord(&record)
 }
 
 func (c *call) lookupOwn() error {
@@ -62,7 +62,18 @@ func (c *call) lookupOwn() error {
 	if err != nil {
 		return err
 	}
-	return c.sendMessage(weirpb.FromRecord(&record))
+	return c.sendRecord(&record)
+}
+
+// sendRecord refuses a large record while memory is short. The transport could only close the connection.
+func (c *call) sendRecord(record *api.Record) error {
+	b, size := c.Budget, len(record.Payload)
+	lease := b.Bytes.Lease()
+	defer lease.Release()
+	if !lease.Grow(size) || size > limits.Allowance && b.Transit.Used() > b.Transit.Limit()/2 {
+		return limits.ErrBytes
+	}
+	return c.sendMessage(weirpb.FromRecord(record))
 }
 
 // read also serves Read, whose request is the same less its filter. A failure after

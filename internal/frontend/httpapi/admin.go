@@ -1,29 +1,28 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"io"
 	"math"
-	"slices"
-	"strings"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
 )
 
-const defaultGateways = 1000
+const (
+	defaultGateways = 1000
+	// shortList is how many names and keys are matched without a place among the listings.
+	shortList = 16
+)
 
 func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
 	var command api.Command
-	if err := s.decodeBody(ctx, &command); err != nil {
+	if err := decodeBody(ctx, &lease, &command); err != nil {
 		return err
 	}
 	q := newQuery(ctx, "ticket")
@@ -49,6 +48,12 @@ func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
 	if q.err != nil {
 		return q.err
 	}
+	if name == "" {
+		if !s.Budget.Listings.Take(1) {
+			return limits.ErrListings
+		}
+		defer s.Budget.Listings.Give(1)
+	}
 	page, err := s.svc.Gateways(s.running, name, uint32(after), cmp.Or(int(limit), defaultGateways))
 	if err = s.unlessRemoved(ctx, err); err != nil {
 		return err
@@ -60,9 +65,17 @@ func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {
 }
 
 func (s *Server) matchGateways(ctx *fasthttp.RequestCtx) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
 	var match api.GatewayMatch
-	if err := s.decodeBody(ctx, &match); err != nil {
+	if err := decodeBody(ctx, &lease, &match); err != nil {
 		return err
+	}
+	if len(match.Names)+len(match.Keys) > shortList {
+		if !s.Budget.Listings.Take(1) {
+			return limits.ErrListings
+		}
+		defer s.Budget.Listings.Give(1)
 	}
 	page, err := s.svc.MatchGateways(s.running, &match)
 	if err = s.unlessRemoved(ctx, err); err != nil {
@@ -92,53 +105,14 @@ func (s *Server) unlessRemoved(ctx *fasthttp.RequestCtx, err error) error {
 }
 
 func (s *Server) setFaults(ctx *fasthttp.RequestCtx) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
 	var faults api.Faults
-	if err := s.decodeBody(ctx, &faults); err != nil {
+	if err := decodeBody(ctx, &lease, &faults); err != nil {
 		return err
 	}
 	if err := s.svc.SetFaults(faults); err != nil {
 		return err
 	}
 	return s.answerJSON(ctx, api.CommandResult{Message: "faults set"})
-}
-
-// decodeBody refuses a field that is unknown or given twice, and names it.
-func (s *Server) decodeBody(ctx *fasthttp.RequestCtx, into any) error {
-	lease := s.Budget.Bytes.Lease()
-	defer lease.Release()
-	body, err := readBody(ctx, &lease)
-	if err != nil {
-		return err
-	}
-	defer body.free(&lease)
-
-	decoder := jsontext.NewDecoder(bytes.NewReader(body.text()))
-	if err := json.UnmarshalDecode(decoder, into, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true)); err != nil {
-		return explainJSON(err)
-	}
-	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return malformed("", "the body goes on after its JSON value")
-	}
-	return nil
-}
-
-func explainJSON(err error) error {
-	field := func(at jsontext.Pointer) string {
-		return strings.Join(slices.Collect(at.Tokens()), ".")
-	}
-	syntax, badSyntax := errors.AsType[*jsontext.SyntacticError](err)
-	wrong, badValue := errors.AsType[*json.SemanticError](err)
-	switch {
-	case badSyntax && errors.Is(err, jsontext.ErrDuplicateName):
-		return malformed(field(syntax.JSONPointer), "is given twice")
-	case badSyntax:
-		return malformed("", fmt.Sprintf("the body is not valid JSON after byte %d: %v", syntax.ByteOffset, syntax.Err))
-	case badValue && errors.Is(err, json.ErrUnknownName):
-		return malformed("", fmt.Sprintf("the body's JSON does not fit this route: unknown field %.60q", wrong.JSONPointer.LastToken()))
-	case badValue && wrong.Err != nil:
-		return malformed(field(wrong.JSONPointer), fmt.Sprintf("cannot have this value: %.100v", wrong.Err))
-	case badValue:
-		return malformed(field(wrong.JSONPointer), "has a value of the wrong JSON type")
-	}
-	return malformed("", "the body is empty")
 }

@@ -92,16 +92,22 @@ func (s *Server) answerJSON(ctx *fasthttp.RequestCtx, value any) error {
 
 // answerBytes charges a large answer for as long as it waits for the client, or refuses it.
 func (s *Server) answerBytes(ctx *fasthttp.RequestCtx, contentType string, body []byte) error {
+	return s.answerCharged(ctx, contentType, cap(body), func() []byte { return body })
+}
+
+// answerCharged is answerBytes for a body that is not made unless there is room for its size.
+func (s *Server) answerCharged(ctx *fasthttp.RequestCtx, contentType string, size int, build func() []byte) error {
 	ctx.SetContentType(contentType)
-	if cap(body) <= limits.Allowance {
-		ctx.Response.SetBodyRaw(body)
+	if size <= limits.Allowance {
+		ctx.Response.SetBodyRaw(build())
 		return nil
 	}
-	charged := &chargedBody{bytes.NewReader(body), s.Budget.Bytes.Lease()}
-	if !charged.lease.Grow(cap(body)) {
+	lease := s.Budget.Bytes.Lease()
+	if !lease.Grow(size) {
 		return limits.ErrBytes
 	}
-	ctx.SetBodyStream(charged, len(body))
+	body := build()
+	ctx.SetBodyStream(&chargedBody{bytes.NewReader(body), lease}, len(body))
 	return nil
 }
 

@@ -3,10 +3,12 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
@@ -26,5 +28,36 @@ func TestALargeAnswerOfALookupNeedsRoomInTheBudget(t *testing.T) {
 	d.Budget.Bytes.Give(room)
 	if status := lookUp(large); status != http.StatusOK {
 		t.Errorf("with room, it got %d", status)
+	}
+}
+
+func TestABodyIsChargedForWhatItDecodesTo(t *testing.T) {
+	d := open(t, config.Limits{})
+	add := func(count int) int {
+		return d.post(api.PathAdmin, adminToken, `{"add_gateways":[`+strings.Repeat("{},", count-1)+"{}]}").status
+	}
+	if status := add(1_000_000); status != http.StatusRequestEntityTooLarge {
+		t.Errorf("a million elements got %d", status)
+	}
+	room := d.Budget.Bytes.Limit()
+	d.Budget.Bytes.Take(room)
+	if many, one := add(2000), add(1); many != http.StatusTooManyRequests || one != http.StatusOK {
+		t.Errorf("with no room, 6 KB of elements got %d, and one element %d", many, one)
+	}
+	d.Budget.Bytes.Give(room)
+	if status := add(api.MaxNewGateways); status != http.StatusOK {
+		t.Errorf("with room, the longest list got %d", status)
+	}
+}
+
+func TestOnlySoManyListsAndProfilesAreMadeAtOnce(t *testing.T) {
+	d := open(t, config.Limits{})
+	for path, quota := range map[string]*limits.Quota{api.PathGateways: &d.Budget.Listings, profilePrefix + "goroutine": &d.Budget.Profiles} {
+		quota.Take(quota.Limit())
+		full := d.get(path, adminToken).status
+		quota.Give(quota.Limit())
+		if free := d.get(path, adminToken).status; full != http.StatusTooManyRequests || free != http.StatusOK {
+			t.Errorf("%s got %d with no place free, and then %d", path, full, free)
+		}
 	}
 }

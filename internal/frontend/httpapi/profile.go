@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
 func (s *Server) profile(ctx *fasthttp.RequestCtx) error {
@@ -15,5 +16,11 @@ func (s *Server) profile(ctx *fasthttp.RequestCtx) error {
 	if err = cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleAdmin), err); err != nil {
 		return err
 	}
-	return infallible(pprofhandler.PprofHandler)(ctx)
+	if !s.Budget.Profiles.Take(1) {
+		return limits.ErrProfiles
+	}
+	defer s.Budget.Profiles.Give(1)
+	ctx.Request.ResetBody() // as in infallible
+	pprofhandler.PprofHandler(ctx)
+	return s.answerBytes(ctx, string(ctx.Response.Header.ContentType()), ctx.Response.SwapBody(nil))
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"io"
 	"strconv"
@@ -35,8 +36,10 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 }
 
 func (s *Server) lookupOwn(ctx *fasthttp.RequestCtx) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
 	var request api.OwnLookup
-	if err := s.decodeBody(ctx, &request); err != nil {
+	if err := decodeBody(ctx, &lease, &request); err != nil {
 		return err
 	}
 	record, err := s.svc.LookupOwn(s.running, &request)
@@ -47,7 +50,8 @@ func (s *Server) lookupOwn(ctx *fasthttp.RequestCtx) error {
 }
 
 func (s *Server) answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) error {
-	return s.answerBytes(ctx, typeJSON, append(appendRecord(make([]byte, 0, 512), record), '\n'))
+	size := 512 + base64.StdEncoding.EncodedLen(len(record.Payload))
+	return s.answerCharged(ctx, typeJSON, size, func() []byte { return append(appendRecord(make([]byte, 0, size), record), '\n') })
 }
 
 // records reads its first piece before it answers, so that a failure gets its

@@ -25,6 +25,9 @@ type Budget struct {
 	// disconnected, so it is kept apart from Bytes, with the same limit.
 	Transit Quota
 	Readers Quota
+	// Listings and Profiles count the lists of gateways and the profiles that are being
+	// made. Their sizes are known only afterwards, too late to charge.
+	Listings, Profiles Quota
 
 	// Live paces the readers near the end of the log and History the rest, so
 	// that a tail never waits behind a replay, and neither takes every core.
@@ -57,6 +60,8 @@ func NewFor(cores int, l config.Limits) *Budget {
 		Bytes:       Quota{limit: l.BufferedBytes},
 		Transit:     Quota{limit: l.BufferedBytes},
 		Readers:     Quota{limit: int64(l.Readers)},
+		Listings:    Quota{limit: 16},
+		Profiles:    Quota{limit: 4},
 		Live:        newLane(slots, 0),
 		History:     newLane(slots, historyShare*slots/cores-1),
 		Search:      search,
@@ -75,6 +80,8 @@ var (
 	ErrConnections = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the connections that limits.connections and its limit on open files allow")
 	ErrCalls       = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the calls in progress that limits.connections allows")
 	ErrBytes       = hint.Errorf(api.OverCapacity, hint.Moment, "this validator holds all the request bytes that limits.buffered_bytes allows")
+	ErrListings    = hint.Errorf(api.OverCapacity, hint.Moment, "this validator is making all the lists of gateways that it can at once")
+	ErrProfiles    = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator is making all the profiles that it can at once")
 	ErrReaders     = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the readers that limits.readers allows")
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-func underKey(version uint32, w record.Record) record.Record {
-	w.KeyVersion = version
+func underSecondKey(w record.Record) record.Record {
+	w.KeyVersion = 2
 	return w
 }
 
@@ -17,9 +17,9 @@ func TestARetiredKeyLearnsNothingOfALaterKeysRecords(t *testing.T) {
 	c.send("b", writeOf(1, 1, "early"))
 	c.applyAll()
 	c.command(api.Command{RotateGateway: &api.RotateGateway{Name: "shop-1", PublicKey: publicKey(2)}})
-	c.send("b", underKey(2, writeOf(1, 2, "applied")))
+	c.send("b", underSecondKey(writeOf(1, 2, "applied")))
 	c.applyAll()
-	c.send("b", underKey(2, writeOf(1, 3, "proposed")))
+	c.send("b", underSecondKey(writeOf(1, 3, "proposed")))
 
 	for _, guess := range []record.Record{writeOf(1, 2, "applied"), writeOf(1, 2, "wrong"), writeOf(1, 3, "proposed"), writeOf(1, 3, "wrong")} {
 		c.send("a", guess)
@@ -31,7 +31,7 @@ func TestARetiredKeyLearnsNothingOfALaterKeysRecords(t *testing.T) {
 	// Once it is retired too, the second key still gets answers for its own records and the first's.
 	c.applyAll()
 	c.command(api.Command{RevokeGateway: &api.Named{Name: "shop-1"}})
-	for _, retry := range []record.Record{underKey(2, writeOf(1, 1, "early")), underKey(2, writeOf(1, 2, "other")), writeOf(1, 2, "applied")} {
+	for _, retry := range []record.Record{underSecondKey(writeOf(1, 1, "early")), underSecondKey(writeOf(1, 2, "other")), writeOf(1, 2, "applied")} {
 		c.send("a", retry)
 		c.endLookups()
 	}
