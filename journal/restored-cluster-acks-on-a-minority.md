@@ -28,6 +28,8 @@ The last three have one root. Raft counted the seats, but `Roster.Majority` and 
 
 Raft is left alone. The leader gives no credit until a majority of the voters is also a majority of all validators, and the status says how many must vote. A recovery marks the members that it lists, so that one which is added later holds nothing up. The removal of a voter waits if it would undo that majority.
 
+The first form of this stopped writes when a replacement for an absent validator got its vote, since three voters were then too few for four validators. So once an added one votes, one validator may be absent. `TestReplacingAValidatorThatNeverRejoinedStopsNoWrite` failed before that.
+
 Holding back each answer was weighed too. Readers and retries would have to wait likewise, and with them every change of members.
 
 ## Test

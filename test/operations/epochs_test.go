@@ -230,6 +230,5 @@ func (s *site) killMidway(command []string) (unfinished bool) {
 		}
 	}
 	_ = cmd.Process.Kill() // it may just have ended
-	<-ended
-	return labelled()
+	return <-ended != nil && labelled()
 }

@@ -23,9 +23,9 @@ func (s *site) checkNoWrite(node int, when string) {
 	}
 }
 
-func (s *site) awaitVotes(count int) api.Status {
+func (s *site) awaitVotes(count int) {
 	s.t.Helper()
-	return s.await(0, "the promotions", func(status api.Status) bool {
+	s.await(0, "the promotions", func(status api.Status) bool {
 		voters := 0
 		for _, v := range status.Validators {
 			if v.Voter && v.Current {
@@ -73,6 +73,22 @@ func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
 	s.weir("validator", "remove", "v6")
 	s.awaitVoters(0, 1, 2)
 	s.checkLog(0, 1, 2)
+}
+
+func TestReplacingAValidatorThatNeverRejoinedStopsNoWrite(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.recoverAlone()
+	s.must(s.Wipe(1))
+	s.must(s.Restart(1))
+	s.awaitVotes(2)
+	_, err := s.AddValidator(s.context(), false)
+	s.must(err)
+	s.awaitVotes(3)
+	if status := s.status(0); strings.Contains(status.Waiting, "after a recovery") {
+		t.Fatal(status.Waiting)
+	}
+	s.write(batchWrites, 0)
 }
 
 func TestAKeyCanBeRotatedBeforeARecoveredClusterWrites(t *testing.T) {

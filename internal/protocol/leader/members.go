@@ -76,7 +76,7 @@ func (v *View) mayVote(p *Peer) bool {
 // writesNeed reports whether writes would stop without a voter, since others have not rejoined after a recovery.
 func (v *View) writesNeed(m *wire.Member) bool {
 	roster := v.Cluster.Roster
-	return m.Voter != 0 && !state.AwaitsRejoins(v.Cluster) && roster.Voters()-1 < state.VotersNeeded(roster, 1)
+	return m.Voter != 0 && !state.AwaitsRejoins(v.Cluster) && roster.Voters()-1 < state.VotersNeeded(roster, m)
 }
 
 // startsInTime is false for a log that has lost its oldest files, and so must be copied again.

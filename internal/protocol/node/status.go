@@ -168,7 +168,7 @@ func (n *Node) obstacle(now time.Time) string {
 		return "there is no leader yet"
 	case state.AwaitsRejoins(n.State.Cluster()):
 		return fmt.Sprintf("after a recovery, it takes no writes until a majority of the voters is one of all validators: "+
-			"wait until %d validators vote, or remove those that are gone", state.VotersNeeded(n.State.Cluster().Roster, 0))
+			"wait until %d validators vote, or remove those that are gone", state.VotersNeeded(n.State.Cluster().Roster, nil))
 	case n.upkeep.Trouble() != nil:
 		return n.upkeep.Trouble().Error()
 	}
