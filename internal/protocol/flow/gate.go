@@ -33,6 +33,7 @@ type Gate struct {
 	// coreWait is in horizons. It was last short at coresClearAt.
 	coreWait     float64
 	coresClearAt time.Time
+	coresShortAt time.Time
 	strainedAt   time.Time
 	swamped      bool
 
@@ -82,7 +83,9 @@ func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
 	if g.coreWait = float64(wait) / float64(cmp.Or(g.figures.Horizon, DefaultTarget)); min(before, g.coreWait) <= slowedHorizons {
 		g.coresClearAt = now
 	}
-	if min(before, g.coreWait) > shortWaits/longestWaits {
+	if min(before, g.coreWait) <= shortWaits/longestWaits {
+		g.coresShortAt = now
+	} else if now.Sub(g.coresShortAt).Seconds() > firstBurst {
 		g.strainedAt = now
 	}
 	// Outside a rush, a burst or a pause of the process is given time to clear.

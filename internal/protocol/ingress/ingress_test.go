@@ -264,6 +264,8 @@ func TestAWriteThatNeedsNoDiskIsNoDemand(t *testing.T) {
 func TestDuplicatesAreDemandWhileTheCoresAreBusy(t *testing.T) {
 	r := newRig(t, 100)
 	r.CoreWait = func() time.Duration { return 100 * time.Millisecond }
+	r.advance(0)
+	r.advance(time.Second) // a queue that stands, and not a pause
 	wantDuplicatesAsDemand(t, r)
 }
 
