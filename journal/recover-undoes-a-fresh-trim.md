@@ -26,6 +26,8 @@ It demands the flag of a folder whose Raft ID has not yet taken its place in the
 
 Taking all sealed IDs for trimmed refused sound recoveries, since a run goes on past the trim. The seeded test of epochs showed that.
 
+Treating a rejoining validator's log as cut short refused it even with `--accept-too-old`, since its checkpoint is a peer's. It now only needs the flag.
+
 ## Cost
 
 The folder of any validator that was rejoining needs the flag. If the trim's entry is lost with its file, and nothing else tells of it, the folder is the same as that of a validator which never heard of the trim. The recovery then names the loss and goes on.

@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -168,8 +169,14 @@ func TestARecoveryThatWouldBarUndoneWritesIsRefused(t *testing.T) {
 	for _, path := range s.files(dir, "state-*") {
 		s.must(os.Rename(path, filepath.Join(s.DataDir(0), filepath.Base(path))))
 	}
-	s.refused("could not be sent again", "recover", "--config", s.ConfigPath(0), "--yes")
-	if output := s.weir("recover", "--config", s.ConfigPath(0), "--yes", "--accept-too-old"); !strings.Contains(output, " may get too_old") {
+	s.withEntry(s.DataDir(0), 600, func(log *logstore.Log, stored logstore.State, _ uint64) (err error) {
+		stored.Local, err = (&wire.Local{Name: "v1", RaftId: 1}).Encode() // and a Raft ID that is not listed yet
+		s.must(err)
+		return log.Append(nil, stored)
+	})
+	recovery := []string{"recover", "--config", s.ConfigPath(0), "--yes", "--drop-from-damage"}
+	s.refused("could not be sent again", recovery...)
+	if output := s.weir(append(recovery, "--accept-too-old")...); !strings.Contains(output, " may get too_old") {
 		t.Fatalf("the recovery does not name the writes:\n%s", output)
 	}
 	s.checkEpoch(h, s.startAgain())

@@ -136,9 +136,8 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		cutOff = errCutOff
 		r.End, err = f.Log.MarkAt(damage.Index - 1)
 	}
-	if err == nil && cutOff == nil {
-		cutOff = f.checkKeptItsPlace(current.Checkpoint.Cluster.Roster)
-		err = o.unlessDropped(cutOff)
+	if err == nil { // a joiner's log is not cut off, though its state may be of a later trim
+		err = o.unlessDropped(f.checkKeptItsPlace(current.Checkpoint.Cluster.Roster))
 	}
 	if err != nil {
 		return nil, err
