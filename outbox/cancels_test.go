@@ -125,25 +125,39 @@ func TestAStartInAnOutageHoldsACancellationUntilTheLogHasAnswered(t *testing.T) 
 }
 
 func TestCancelledPayloadsDoNotTakeTheFilesPastTwiceTheLimit(t *testing.T) {
-	const limit = 100_000
-	disk := memdisk.New()
-	s := newShop(t, outbox.Config{MaxBytes: limit}.On(disk).Small())
-	s.log.SetDown(true)
-	s.restart()
-	for i := 0; ; i++ {
-		reference := fmt.Sprint(i)
-		if _, err := s.Put(reference, make([]byte, 500)); err != nil {
-			wantRefusal(t, outbox.Full)(outbox.Transfer{}, err)
-			break
-		}
-		if i%4 != 0 {
-			_, err := s.Cancel(reference)
-			must(t, err)
-		}
-	}
-	s.restart()
-	if used := disk.Used(); used < limit || used > 2*limit {
-		t.Fatalf("its files take %d bytes, and the status is %+v", used, s.Status())
+	t.Parallel()
+	for name, c := range map[string]struct {
+		cfg     outbox.Config
+		payload int
+	}{"small files": {outbox.Config{MaxBytes: 100_000}.Small(), 500}, "real ones": {outbox.Config{MaxBytes: 64 << 20}, 200_000}} {
+		t.Run(name, func(t *testing.T) {
+			disk, kept := memdisk.New(), 0
+			s := newShop(t, c.cfg.On(disk))
+			s.log.SetDown(true)
+			s.restart()
+			for i := range 2000 {
+				reference := fmt.Sprint(i)
+				if _, err := s.Put(reference, make([]byte, c.payload)); err != nil {
+					wantRefusal(t, outbox.Full)(outbox.Transfer{}, err)
+					break
+				}
+				if i%10 == 0 {
+					kept++
+					continue
+				}
+				_, err := s.Cancel(reference)
+				must(t, err)
+			}
+			s.log.SetDown(false)
+			s.drain()
+			s.restart()
+			if used := disk.Used(); used > 2*c.cfg.MaxBytes {
+				t.Errorf("its files take %d bytes, and the status is %+v", used, s.Status())
+			}
+			if len(s.log.Payloads()) != kept || kept < 10 {
+				t.Errorf("the log holds %d of %d", len(s.log.Payloads()), kept)
+			}
+		})
 	}
 }
 

@@ -138,13 +138,13 @@ func TestASlowClockPrunesNothingEarlyThatTheLogHasNotDated(t *testing.T) {
 	} {
 		for when, then := range map[string]func(*shop, *atomic.Int64){
 			"still slow":             func(*shop, *atomic.Int64) {},
-			"put right":              func(_ *shop, offset *atomic.Int64) { offset.Store(0); time.Sleep(time.Minute) },
+			"put right":              func(_ *shop, offset *atomic.Int64) { setClock(offset, 0); time.Sleep(time.Minute) },
 			"restarted in an outage": func(s *shop, _ *atomic.Int64) { s.log.SetDown(true); s.restart() },
 		} {
 			t.Run(name+", "+when, func(t *testing.T) {
 				inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 					s.log.Replace([]api.Record{{Position: 1, Gateway: "other"}})
-					offset.Store(int64(-slow))
+					setClock(offset, -slow)
 					time.Sleep(time.Minute)
 					before := time.Now().Add(-slow + 5*time.Minute)
 					leave(s)
@@ -166,7 +166,7 @@ func TestASlowClockPrunesNothingEarlyThatTheLogHasNotDated(t *testing.T) {
 func TestUntilTheLogHasToldTheTimeNothingIsPrunedByOneThatTheClockHasNotReached(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 		s.log.SetDown(true)
-		offset.Store(int64(-30 * time.Minute))
+		setClock(offset, -30*time.Minute)
 		s.restart()
 		s.put("a")
 		_, err := s.Cancel("a")

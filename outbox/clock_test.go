@@ -36,6 +36,12 @@ func inSimulatedTime(t *testing.T, run func(s *shop, offset *atomic.Int64)) {
 	})
 }
 
+// setClock waits for the store, which reads the clock once for all the steps that share a sync.
+func setClock(offset *atomic.Int64, wrong time.Duration) {
+	synctest.Wait()
+	offset.Store(int64(wrong))
+}
+
 // wantKept takes how many payloads, each of one byte like its reference, the outbox should hold after a while.
 func (s *shop) wantKept(after time.Duration, want int64) {
 	s.t.Helper()
@@ -59,10 +65,10 @@ func TestATransferUnderAWrongClockIsExpiredAndPrunedInItsTurn(t *testing.T) {
 				s.commit("a")
 				time.Sleep(time.Minute)
 				between := time.Now()
-				offset.Store(int64(wrong))
+				setClock(offset, wrong)
 				s.commit("b")
 				s.wantKept(time.Minute, 2)
-				offset.Store(0)
+				setClock(offset, 0)
 				s.commit("c")
 				s.wantKept(keep-3*time.Minute, 3)
 				s.wantKept(4*time.Minute, 0)
@@ -76,10 +82,10 @@ func TestATransferUnderAWrongClockIsExpiredAndPrunedInItsTurn(t *testing.T) {
 
 func TestTheFirstTransferUnderASlowClockIsNotPrunedEarly(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-		offset.Store(int64(-year))
+		setClock(offset, -year)
 		s.commit("a")
 		time.Sleep(time.Minute)
-		offset.Store(0)
+		setClock(offset, 0)
 		s.wantKept(keep+time.Minute, 0)
 		s.wantPruned(time.Now().Add(-day), 0)
 		s.wantPruned(time.Now(), 1)
@@ -90,7 +96,7 @@ func TestPruningUnderASlowClockSparesWhatIsNewer(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 		s.commit("a")
 		s.wantKept(keep+time.Minute, 0)
-		offset.Store(int64(-year))
+		setClock(offset, -year)
 		wantRefusal(t, api.NotFound)(s.Cancel("b")) // which leaves a row with that date
 		s.wantPruned(time.Now().Add(-day), 0)
 	})
@@ -107,7 +113,7 @@ func TestTimeSpentDownCountsOnlyIfTheLogAgrees(t *testing.T) {
 				time.Sleep(time.Minute)
 				must(s.t, s.Close())
 				time.Sleep(c.down)
-				offset.Store(int64(c.clock))
+				setClock(offset, c.clock)
 				s.log.SetClock(c.log)
 				s.open()
 				s.commit("b")
@@ -134,9 +140,9 @@ func TestAClockThatIsALittleSlowPrunesNothingEarly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 				before := time.Now()
-				offset.Store(int64(-30 * time.Minute))
+				setClock(offset, -30*time.Minute)
 				if s.commit("a"); putRight {
-					offset.Store(0)
+					setClock(offset, 0)
 				}
 				s.wantKept(keep+time.Minute, 0)
 				s.restart()
@@ -151,11 +157,11 @@ func TestASlowClockPrunesNoUndatedCommitByATimeThatItHasNotReached(t *testing.T)
 	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 		s.log.Date = func(uint64) api.Time { return api.Time{} }
 		before := time.Now()
-		offset.Store(int64(-30 * time.Minute))
+		setClock(offset, -30*time.Minute)
 		s.commit("a")
 		s.wantKept(keep+time.Minute, 0)
 		s.wantPruned(before, 0)
-		offset.Store(0)
+		setClock(offset, 0)
 		s.wantPruned(time.Now(), 1)
 	})
 }

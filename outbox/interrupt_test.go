@@ -55,12 +55,25 @@ func TestACancellationLeavesOtherRefusedTransfersCancellable(t *testing.T) {
 			pause.For(ctx, 200*time.Millisecond)
 			return ctx.Err()
 		}})
-		s.put("a", "b")
-		for _, reference := range []string{"b", "a"} {
+		references := s.putMany(100)
+		for _, reference := range references[50:] {
 			waitFor(s.t, "a request", func() bool { return underWay.Load() > 0 })
 			_, err := s.Cancel(reference)
 			must(s.t, err)
 		}
+		// The rest stay cancellable after a stop between two requests.
+		waitFor(s.t, "an answer", func() bool { return underWay.Load() == 0 })
+		s.log.SetDown(true)
+		s.restart()
+		for _, reference := range references[:50] {
+			wantRefusal(s.t, outbox.Unconfirmed)(s.Cancel(reference))
+		}
+		s.log.Judge(nil)
+		s.log.SetDown(false)
+		if s.drain(); s.Status().Cancelled != 100 {
+			s.t.Errorf("the status is %+v", s.Status())
+		}
+		s.wantLog()
 	})
 }
 

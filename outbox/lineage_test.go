@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -76,6 +77,45 @@ func TestAnEmptyOrMissingFolderDoesNotOpen(t *testing.T) {
 	}
 	if left, err := os.ReadDir(empty); err != nil || len(left) > 0 {
 		t.Errorf("it has left %v, %v", left, err)
+	}
+}
+
+func TestAnEmptyFolderInThePlaceOfAnotherPaysNothingTwice(t *testing.T) {
+	t.Parallel()
+	for name, transfers := range map[string]int{"made there": -1, "moved there": 1, "moved there after many transfers": 50} {
+		t.Run(name, func(t *testing.T) {
+			beneath := t.TempDir()
+			must(t, outbox.Create(beneath))
+			s := newShop(t, outbox.Config{})
+			for i := range transfers {
+				s.commit(fmt.Sprint(i))
+			}
+			if must(t, s.Close()); transfers >= 0 {
+				to := filepath.Join(t.TempDir(), "moved")
+				must(t, os.Rename(s.cfg.Dir, to))
+				s.cfg.Dir = to
+			}
+			s.open()
+			s.commit("a")
+			paid := len(s.log.Payloads())
+			must(t, s.Close())
+			must(t, os.Rename(s.cfg.Dir, filepath.Join(t.TempDir(), "unmounted")))
+			must(t, os.Mkdir(s.cfg.Dir, 0o700))
+			if _, err := outbox.Open(s.cfg); err == nil {
+				t.Fatal("it has opened a bare mount point")
+			}
+
+			// Somebody had made an outbox there before the disk was mounted.
+			must(t, errors.Join(os.Remove(s.cfg.Dir), os.Rename(beneath, s.cfg.Dir)))
+			s.log.SetDown(true)
+			s.open()
+			s.put("a")
+			s.wantHeld()
+			wantRefusal(t, outbox.Forgot)(s.Put("b", []byte("b")))
+			if _, err := s.Cancel("a"); err != nil || len(s.log.Payloads()) != paid {
+				t.Fatalf("cancelling the repeat gave %v, and the log holds %q", err, s.log.Payloads())
+			}
+		})
 	}
 }
 
@@ -265,6 +305,31 @@ func TestNothingIsSentUntilAValidatorHasAnswered(t *testing.T) {
 			if waitFor(t, "a verdict", func() bool { return s.Status().Forgot || s.Status().Waiting == 0 }); len(s.log.Payloads()) != 2 {
 				t.Errorf("the log holds %q", s.log.Payloads())
 			}
+		})
+	}
+}
+
+func TestAProxyThatPassesNoLookupHoldsOnlyAnOutboxThatHasStartedSince(t *testing.T) {
+	t.Parallel()
+	for name, copyOf := range copies {
+		t.Run(name, func(t *testing.T) {
+			var failing atomic.Bool
+			disk := memdisk.New()
+			s := newShop(t, outbox.Config{CheckEvery: time.Millisecond}.On(disk))
+			blocked := lookupsFail{s.cfg.Cluster.Transports[0], &failing, fmt.Errorf("%w: 403 Forbidden", client.ErrUnreachable)}
+			s.cfg.Cluster = client.Config{Transports: []client.Transport{blocked}, Timeout: 20 * time.Millisecond}
+			s.restart()
+			s.commit("a")
+			failing.Store(true)
+			s.commit("b")
+			must(t, s.Close())
+			s.restartOn(copyOf(disk))
+			s.put("c")
+			waitFor(t, "the problem", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), "403") })
+			s.wantLog("a", "b")
+			failing.Store(false)
+			s.drain()
+			s.wantLog("a", "b", "c")
 		})
 	}
 }

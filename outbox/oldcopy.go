@@ -136,7 +136,12 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition 
 	if err != nil || len(first) == 0 || later(first[0].ID, through) {
 		return nil, err
 	}
-	search := api.OutboxSearch(below(first[0].ID), folderBytesOf(first[0].ID))
+	search := below(first[0].ID) // as it is for an ID of release 0.2.0
+	if l := &s.store.summary().Lineage; l.gave(first[0].ID) {
+		search = api.OutboxSearch(search, l.folderBytes())
+	} else if fromAnOutbox(first[0].ID) { // the folder has had more than one tag since
+		search = api.OutboxSearch(search, [3]byte{})
+	}
 	from, covered := firstPosition, false
 	for goOn := true; goOn && err == nil; {
 		record, failure := s.gateway.FindLater(ctx, search, from)

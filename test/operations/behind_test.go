@@ -68,12 +68,6 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 	for writer, cfg := range outboxes {
 		box, err := outbox.Open(cfg)
 		s.must(err)
-		// The trim could hide an old copy, so a person must vouch for the folder.
-		for deadline := time.Now().Add(patience); os.Remove(filepath.Join(cfg.Dir, "store", "OUTDATED")) != nil; time.Sleep(10 * time.Millisecond) {
-			if status := box.Status(); status.Waiting < transfers || time.Now().After(deadline) {
-				t.Fatalf("there is no notice, and the status is %+v", status)
-			}
-		}
 		for _, reference := range named(writer) {
 			if transfer, err := box.Wait(s.context(), reference); err != nil || transfer.State != outbox.Committed || transfer.ID.Version() != 4 {
 				t.Fatalf("got %+v, %v", transfer, err)

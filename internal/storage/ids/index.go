@@ -86,6 +86,7 @@ type Index struct {
 
 	active      *table                // the loop's own; nil until the next Add
 	tops        tops                  // the loop's own
+	folders     folderTops            // likewise
 	spare       atomic.Pointer[table] // empty, for the next span
 	added       atomic.Uint64         // the last position put in a table
 	target      atomic.Uint64         // the highest position that Seal asked for
@@ -117,6 +118,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	x.tableWrites = min(x.span, cmp.Or(o.maxTable, maxTable))
 	x.plan.Store(&Plan{})
 	x.tops = newTops(x.span)
+	x.folders = make(folderTops, 4*len(x.tops.highest))
 	x.fs, x.secret = fs, newSecret(o.Key)
 	v, err := x.readFolder()
 	if err == nil {
@@ -159,6 +161,7 @@ func (x *Index) Add(first uint64, heads []record.Head) {
 			batch[i] = x.probeFor(heads[position-first+uint64(i)].Key)
 		}
 		x.tops.add(position, batch)
+		x.folders.add(batch)
 		x.active.add(batch)
 		x.added.Store(x.active.last)
 		if x.active.last == x.active.limit {

@@ -35,10 +35,6 @@ func farMark(gateway uint32, ofOutbox bool) cell {
 	return mark
 }
 
-func (k sortKey) ofOutbox() bool {
-	return string([]byte{byte(k.low >> 32), byte(k.low >> 24)}) == api.OutboxMark
-}
-
 // noteFar is for each key that the summary notes.
 func (s *summary) noteFar(k sortKey) {
 	if k.high>>cellShift >= math.MaxUint32 && k.high>>12&0xf == 7 && k.low>>62 == 2 {
@@ -49,6 +45,19 @@ func (s *summary) noteFar(k sortKey) {
 // LaterFrom returns the first stretch of positions, from one on, in which key's gateway may have
 // a UUIDv7 above key's. It is zero if there is none. LaterFrom belongs to the loop.
 func (x *Index) LaterFrom(key record.Key, from uint64) (first, last uint64) {
+	first, last = x.anyLaterFrom(key, from)
+	switch since := x.tops.unbroken; {
+	case first == 0 || first > since.last || !api.IsOutboxSearch(key.ID) || !x.folders.ruleOut(sortKeyOf(key)):
+		return first, last
+	case first < since.first:
+		return first, min(last, since.first-1)
+	default:
+		return x.anyLaterFrom(key, since.last+1)
+	}
+}
+
+// anyLaterFrom is LaterFrom for the IDs of all the gateway's writers.
+func (x *Index) anyLaterFrom(key record.Key, from uint64) (first, last uint64) {
 	k, v := sortKeyOf(key), x.view.Load()
 	first, last = x.datedLaterFrom(v, k, from)
 	holdsFar := func(c cover) bool {
@@ -68,7 +77,7 @@ func (x *Index) LaterFrom(key record.Key, from uint64) (first, last uint64) {
 	return first, last
 }
 
-// datedLaterFrom is LaterFrom without the dates past 2109, unless k has one too.
+// datedLaterFrom is anyLaterFrom without the dates past 2109, unless k has one too.
 func (x *Index) datedLaterFrom(v *view, k sortKey, from uint64) (first, last uint64) {
 	cells, topped := interval{cell(k.high >> cellShift), untimed - 1}, k.mayPrecede(*topOf(x.tops.highest, k.gateway))
 	if cells.low >= math.MaxUint32 {

@@ -153,3 +153,33 @@ func TestAForgottenLaterIDLiesAtOrBeforeItsStatedPosition(t *testing.T) {
 		t.Fatalf("it gives %+v, and that position holds %s", later, n.history.key(later.Position).ID)
 	}
 }
+
+func TestAnOutboxsSearchPassesOverOtherWritersOfItsGateway(t *testing.T) {
+	const span = 64
+	rng, n := seeded(1), newNode(t, newHistory(), Options{Span: span})
+	commit := func(folder byte) record.Key {
+		key := record.Key{Gateway: 1, ID: timedID(epochMillis+n.history.last(), 0, 1)}
+		copy(key.ID[11:], api.OutboxMark+string([]byte{0, 0, folder}))
+		n.history.commit(key)
+		n.settle(Idle)
+		key.ID = api.OutboxSearch(key.ID, [3]byte(key.ID[13:]))
+		return key
+	}
+	old := commit(1)
+	newest := commit(1)
+	for range 5 * span {
+		commit(2)
+	}
+	if first, _ := n.LaterFrom(newest, 3); first != 0 && first <= n.history.last() {
+		t.Errorf("the folder's newest ID calls for a search from %d", first)
+	}
+	for range 2 { // a restart forgets the folders
+		if first, _ := n.LaterFrom(old, 2); first != 2 {
+			t.Errorf("the search for the ID at position 2 begins at %d", first)
+		}
+		n.disk.PowerLoss(rng)
+		n.open()
+		n.apply()
+		commit(2)
+	}
+}
