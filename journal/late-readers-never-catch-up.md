@@ -25,3 +25,7 @@ Counting a reader as live by time, and not by records, only moves the cliff to a
 ## Cost
 
 In a rush, replays that a sixteenth of the cores cannot keep at twice the log's rate may take the whole of their quarter. More readers than that quarter can serve still fall behind.
+
+## A month-end with sixteen readers
+
+Three validators with 128 MiB of retention were offered 90,000 JSON writes a second over gRPC for two minutes, on a machine that had other work. They committed 62,666 a second, so the run is not valid for speed. Its sixteen readers checked all 7,651,103 records, and `unchecked_records` was 0. It was not run on nine machines.

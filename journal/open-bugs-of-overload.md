@@ -45,3 +45,7 @@ Once a lull has outlasted the held pace, the rush's return is a new onset. It fi
 ## slower-syncs-go-unnoticed
 
 A slower sync on a faster disk gives the same commits as before, so only a dip can tell them apart. Following within three seconds would need a dip that often, and each delays the writes of its second to about 160 ms. No fix was tried.
+
+## refusals-under-capacity-on-rationed-syncs
+
+It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried.
