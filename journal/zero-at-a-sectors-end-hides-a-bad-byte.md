@@ -14,11 +14,11 @@
 - It lists the sectors with fewer than eight bytes that are not zero, and those bytes. Such a sector is restored, and is never evidence.
 - The closing frame is padded, so that no append has fewer than eight bytes in a sector.
 
-An append is torn if the file ends before it does, or a sector that is not on the list is empty. All else is damage. The searches for one wrong bit or byte are gone, and so is the second sync for zeros.
+An append is torn if the file ends before it does, or a sector that is not on the list is empty. All else is damage. The second sync for zeros is gone.
 
 **Format.** A preface is a state frame and the padding a longer uvarint, which every earlier release reads. So the version stays 1, and a validator can go back.
 
-**What is left.** Damage that empties a whole sector of the last append, or all of the append's eight or more bytes in it, is the same as a tear. An append by an earlier release has no preface, and is judged by its first bad frame alone.
+**What is left.** Damage that empties a whole sector of the last append, or all of the append's eight or more bytes in it, is the same as a tear. An append by an earlier release has no preface, and is judged by its first bad frame alone, with [the search for one wrong bit](bad-bit-in-an-old-append-passes-for-a-tear.md).
 
 **Cost.** About 39 bytes for each append, and a few more for each sparse stretch. A file system that leaves rubbish at a power cut now costs the vote.
 

@@ -35,9 +35,13 @@ func (p *prefix) isTorn(data []byte, s seed, sectorBytes int64) bool {
 	if len(rest) == 0 || p.flaw == p.end && isPartOf(encodeFooter(&p.contents, s, p.end), rest) {
 		return true
 	}
+	emptyAt := func(sector int64) bool { return isEmpty(data[max(sector, p.end):min(sector+sectorBytes, size)]) }
 	// With no preface, or a bad one, only the first bad frame is known to be part of the append.
 	written := p.preface
 	if written == nil {
+		if wrong, found := loneWrongByte(data, s, p.flaw); found && !emptyAt(wrong-wrong%sectorBytes) {
+			return false
+		}
 		written = &preface{span: span{p.flaw, p.flaw + headerLength(rest)}}
 		if f, ok := parseFrame(rest, s, p.flaw); ok {
 			written.to = f.end
@@ -47,7 +51,7 @@ func (p *prefix) isTorn(data []byte, s seed, sectorBytes int64) bool {
 		return true
 	}
 	for sector := written.from - written.from%sectorBytes; sector < written.to; sector += sectorBytes {
-		if isEmpty(data[max(sector, p.end):min(sector+sectorBytes, size)]) && !written.isSparse(sector) {
+		if emptyAt(sector) && !written.isSparse(sector) {
 			return true
 		}
 	}

@@ -28,16 +28,19 @@ func newLastAppend(t *testing.T, payloads ...[]byte) lastAppend {
 	f.write(5)
 	a := lastAppend{fixture: f, file: f.log.writer.segment.name()}
 	for _, payload := range payloads {
-		var entry *raftpb.Entry
-		a.from = f.log.writer.end
-		entry, a.last = batchAfter(f.log.Last(), f.model.state.Term, 1, payload)
-		f.model.state.Counter++
-		check(t, f.log.Append(entriesOf(entry), f.model.state))
-		check(t, f.log.Sync())
+		a.add(t, payload)
 	}
-	a.to = f.log.writer.end
-	f.disk.Restart()
 	return a
+}
+
+func (a *lastAppend) add(t *testing.T, payload []byte) {
+	var entry *raftpb.Entry
+	a.from = a.log.writer.end
+	entry, a.last = batchAfter(a.log.Last(), a.model.state.Term, 1, payload)
+	a.model.state.Counter++
+	check(t, a.log.Append(entriesOf(entry), a.model.state))
+	check(t, a.log.Sync())
+	a.to = a.log.writer.end
 }
 
 // verdict is what Open makes of the last append.
@@ -187,6 +190,24 @@ func TestACrashInOpenChangesNoVerdictOnAMovedFolder(t *testing.T) {
 			moved.Restart()
 			if _, found := mustOpen(t, moved, a.options); !found.OnlyMoved || found.Doubt != wantDoubt {
 				t.Fatalf("after a crash at step %d it opens with %+v", step, found)
+			}
+		}
+	}
+}
+
+// Releases before 0.4.0 wrote their appends as a backup does.
+func TestNoFlippedBitInAnAppendWithNoPrefacePassesForATear(t *testing.T) {
+	a := newLastAppend(t)
+	a.log.options.Archive = true
+	a.add(t, awkwardPayloads["zeros"])
+	written := contentOf(t, a.disk)[a.file]
+	for offset := a.from; offset < a.to; offset++ {
+		for bit := range 8 {
+			if offset > a.from+100 && offset < a.to-100 && bit != int(offset%8) {
+				continue
+			}
+			if _, got := a.openAfter(t, overwrite(offset, []byte{written[offset] ^ 1<<bit})); got != suspected {
+				t.Fatalf("with bit %d of byte %d flipped, of %d to %d, it was %s", bit, offset, a.from, a.to, got)
 			}
 		}
 	}
