@@ -176,11 +176,10 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 		s.drop(w, wire.Receipt_LOOKUPS_BUSY)
 	case result.err != nil:
 		s.drop(w, wire.Receipt_NOT_CHECKED)
+	case result.hidden: // it goes the way of a new ID, as far as judge, which drops it for its key
+		s.gather(w)
 	case result.match.Position != 0:
 		w.repeats(result.match.Position, result.match.SamePayload)
-		if result.hidden {
-			w.hide()
-		}
 		w.settle()
 		s.settleCopies(w)
 		s.release(w)
