@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -82,14 +83,15 @@ func (s *site) trim() {
 // restore goes back to the backup that retention follows, and sometimes to the same one again.
 func (s *site) restore() {
 	args := []string{"restore", s.backup(), "--config", s.cluster.ConfigPath(0)}
+	var flip func() // a bit of the backup, if this is a salvage
 	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.coin() && len(files) > 0 {
 		data, err := os.ReadFile(files[len(files)-1])
 		if must(s.t, err); len(data) > 16<<10 { // so that the bit is in a merchant's record
-			s.t.Log("  with a salvage")
-			data[len(data)/2] ^= 4
-			must(s.t, os.WriteFile(files[len(files)-1], data, 0o600))
-			args, s.salvaged = append(args, "--salvage"), true
-			s.mayOutlivePayloads()
+			flip = func() {
+				data[len(data)/2] ^= 4
+				must(s.t, os.WriteFile(files[len(files)-1], data, 0o600))
+			}
+			flip()
 		}
 	}
 	s.unheard.Store(true)
@@ -98,7 +100,14 @@ func (s *site) restore() {
 		s.readLog()
 		must(s.t, s.cluster.Wipe(0, 1, 2))
 		s.proxy.mute.Store(false)
-		s.run(args...)
+		if flip != nil && !s.salvage(args) {
+			flip() // as if from another copy of the backup
+			flip = nil
+			must(s.t, s.cluster.Wipe(0, 1, 2))
+		}
+		if flip == nil {
+			s.run(args...)
+		}
 		must(s.t, s.cluster.Restart(0, 1, 2))
 		s.readLog()
 		if again = s.random.IntN(3) == 0; again {
@@ -108,6 +117,21 @@ func (s *site) restore() {
 	}
 	s.backups++
 	s.backUp()
+}
+
+// salvage reports false if it is refused because it would lose IDs whose retries could then commit twice.
+func (s *site) salvage(args []string) bool {
+	output, err := exec.CommandContext(s.context(), s.weir, append(args, "--salvage")...).CombinedOutput()
+	if err != nil && strings.Contains(string(output), "--accept-doubles") {
+		s.t.Log("  a salvage is refused")
+		return false
+	} else if err != nil {
+		s.t.Fatalf("weir %v: %v\n%s", args, err, output)
+	}
+	s.t.Log("  with a salvage")
+	s.salvaged = true
+	s.mayOutlivePayloads()
+	return true
 }
 
 func (s *site) mayOutlivePayloads() {
