@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -167,18 +169,29 @@ func TestUncommittedTailStaysBoundedAcrossElections(t *testing.T) {
 func (r *rig) passTheLead(pair []int) (won int, committed uint64) {
 	r.t.Helper()
 	var firstTerm, term uint64
+	// A move can wait for its voter, and the commits must be followed meanwhile.
+	var asking sync.WaitGroup
+	var busy atomic.Bool
 	r.await("the others to take over", func(v view) bool {
 		at := slices.Index(pair, v.leader())
 		if at >= 0 || committed == 0 {
 			committed = max(committed, v.front())
 		}
-		if at >= 0 && v.term() > term && r.askToHandOver(pair[at], pair[1-at]) {
-			if term, firstTerm = v.term(), cmp.Or(firstTerm, v.term()); term > firstTerm {
-				won++
-			}
+		if at >= 0 && !busy.Load() && v.term() > term {
+			busy.Store(true)
+			asking.Go(func() {
+				defer busy.Store(false)
+				if !r.askToHandOver(pair[at], pair[1-at]) {
+					return
+				}
+				if term, firstTerm = v.term(), cmp.Or(firstTerm, v.term()); term > firstTerm {
+					won++
+				}
+			})
 		}
 		return v.leader() >= 0 && at < 0
 	})
+	asking.Wait()
 	return won, committed
 }
 
