@@ -117,9 +117,9 @@ func (s *sender) revise(ctx context.Context, source func(t *tx, after api.ID) []
 		}
 		err = s.store.do(func(t *tx) {
 			for i := range old {
-				// A caller may have put it again, withdrawn it or pruned it meanwhile.
+				// A caller may have put it again, withdrawn it or pruned it meanwhile, and its payload may have moved.
 				if now, _ := t.find(old[i].Reference); next[i] != old[i] && now.ID == old[i].ID && now.State == old[i].State {
-					next[i].withdrawn = now.withdrawn
+					next[i].withdrawn, next[i].payloadAt = now.withdrawn, now.payloadAt
 					t.replace(now, next[i])
 				}
 			}

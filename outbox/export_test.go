@@ -30,8 +30,11 @@ func (c Config) Through(wrap func(disk.FS) disk.FS) Config {
 }
 
 // Small makes a few dozen transfers call for checkpoints and an index.
-func (c Config) Small() Config {
-	c.sizes = sizes{bookRows: 4, journalBytes: 3000}
+func (c Config) Small() Config { return c.Sized(4, 3000) }
+
+// Sized returns the configuration with other sizes of books and journals.
+func (c Config) Sized(bookRows int, journalBytes int64) Config {
+	c.sizes = sizes{bookRows, journalBytes}
 	return c
 }
 

@@ -79,6 +79,12 @@ func (h *health) noteOversize(r row) {
 	h.oversize = r
 }
 
+func (h *health) oversized() row {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.oversize
+}
+
 func (h *health) isHeldBack() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -107,7 +113,8 @@ func (h *health) problem(held *summary, attempts client.Stats) error {
 	case h.heldBack != nil:
 		return fmt.Errorf("cannot reach the log: %w", h.heldBack)
 	case held.Waiting > 0 && !later(held.Oldest, h.oversize.ID):
-		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size", h.oversize.Reference, h.oversize.payloadBytes)
+		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size, "+
+			"or cancel the transfer by writing a payload that readers ignore under its ID, %s", h.oversize.Reference, h.oversize.payloadBytes, h.oversize.logID())
 	case stalled > stalledAfter:
 		return fmt.Errorf("nothing has committed for %s; the last setback was %q %s", stalled.Round(time.Second), attempts.LastSetback.Reason, attempts.LastSetback.Message)
 	}

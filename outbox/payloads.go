@@ -9,7 +9,7 @@ import (
 	"github.com/weirlog/weir/outbox/internal/twin"
 )
 
-// A payload is written once, in the frame that accepts it. The first copy of
+// A payload lies in the frame that has accepted or moved it. The first copy of
 // that journal stays for as long as any row has its payload there.
 
 // keep stores a payload for a row.

@@ -75,7 +75,7 @@ func (o *Outbox) checkRoom(held *summary, bytes int64) error {
 		full = api.Errorf(Full, "the outbox has reached its limit of %s, with %d transfers waiting and %d others remembered; prune it, or raise the limit",
 			humanize.IBytes(uint64(o.cfg.MaxBytes)), held.Waiting, held.rows()-held.Waiting)
 	case o.store.outgrows(o.cfg.MaxBytes, files+2*bytes):
-		full = api.Errorf(Full, "the outbox's files take %s, which is nearly twice its limit of %s; they shrink as payloads expire and references are pruned, or raise the limit",
+		full = api.Errorf(Full, "the outbox's files take %s, which is nearly twice its limit of %s; they shrink as payloads are moved or expire and references are pruned, or raise the limit",
 			humanize.IBytes(uint64(files)), humanize.IBytes(uint64(o.cfg.MaxBytes)))
 	case free < diskReserve:
 		full = api.Errorf(Full, "the outbox's disk has %s free, and it needs %s to spare", humanize.IBytes(free), humanize.IBytes(diskReserve))

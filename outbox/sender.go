@@ -137,6 +137,9 @@ func (s *sender) pass(ctx context.Context) error {
 	if err == nil {
 		err = s.settleWithdrawals(ctx)
 	}
+	if err == nil {
+		err = s.askAboutOversize(ctx)
+	}
 	if err == nil && s.amidTooOld && !s.mayRenew {
 		err = s.checkBeforeRenewing(ctx)
 		s.mayRenew = err == nil

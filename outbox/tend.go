@@ -19,9 +19,10 @@ const (
 
 // tend looks after the folder: its free space, its notices, and files that go missing or bad.
 func (o *Outbox) tend(ctx context.Context) {
-	var scrubbed uint32 // the books below it have had their turn
-	var retried api.ID  // and likewise the payloads that could not be read
-	var stuck int64     // as the log was last told
+	var scrubbed uint32  // the books below it have had their turn
+	var retried api.ID   // and likewise the payloads that could not be read
+	var compacted uint32 // and the journals that may be sparse
+	var stuck int64      // as the log was last told
 	for turn := 0; ctx.Err() == nil; turn++ {
 		pause.For(ctx, tendEvery)
 		o.measureDisk()
@@ -48,6 +49,9 @@ func (o *Outbox) tend(ctx context.Context) {
 			}
 			t.scrubSuspects()
 		})
+		if err == nil && o.store.crowded(o.cfg.MaxBytes) {
+			compacted, err = o.store.compact(compacted, o.cfg.MaxBytes)
+		}
 		if err != nil {
 			return
 		}

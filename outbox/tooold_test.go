@@ -259,3 +259,15 @@ func TestATransferThatARestoreHasSurelyUndoneGetsANewIDIfItsOwnIsTooOld(t *testi
 		})
 	}
 }
+
+func TestAnotherPayloadUnderItsIDCancelsATransferThatIsTooLargeForAProxy(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.ProxyLimit.Store(1000)
+	large, err := s.Put("large", make([]byte, 2000))
+	must(t, err)
+	s.put("after")
+	waitFor(t, "its ID", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), large.ID.String()) })
+	s.log.Replace([]api.Record{{Position: 1, Gateway: s.cfg.Key.Gateway, ID: large.ID, Payload: []byte("void")}})
+	s.await("large", outbox.Cancelled)
+	s.await("after", outbox.Committed)
+}

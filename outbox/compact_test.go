@@ -1,0 +1,60 @@
+package outbox_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/internal/fakelog"
+)
+
+func TestSparseJournalsNeitherFillTheOutboxEarlyNorLosePayloads(t *testing.T) {
+	const limit = 400_000
+	for name, next := range map[string]func(s *shop, reference string){
+		"of lone commits": func(s *shop, reference string) { s.await(reference, outbox.Committed) },
+		"of cancelled payloads": func(s *shop, reference string) {
+			s.log.SetDown(true)
+			if _, err := s.Put("large "+reference, make([]byte, 1000)); !client.HasReason(err, outbox.Full) {
+				_, err = s.Cancel("large " + reference)
+				must(s.t, err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				disk, random := memdisk.New(), rand.New(rand.NewPCG(1, 1))
+				s.cfg.Dir, s.cfg.Keep, s.cfg.MaxBytes = s.t.TempDir(), day, limit
+				s.cfg = s.cfg.Sized(256, 30_000)
+				must(s.t, s.cfg.On(disk).Create())
+				s.restartOn(disk)
+				var references []string
+				for {
+					reference := fmt.Sprintf("sale-%05d", len(references))
+					if _, err := s.Put(reference, []byte(reference)); err != nil {
+						wantRefusal(s.t, outbox.Full)(outbox.Transfer{}, err)
+						break
+					}
+					references = append(references, reference)
+					next(s, reference)
+					if time.Sleep(100 * time.Millisecond); len(references)%200 == 0 {
+						must(s.t, s.Still(func() { disk = disk.Clone() }))
+						disk.PowerLoss(random)
+						s.restartOn(disk)
+					}
+				}
+				if held, used := s.Status().Bytes, disk.Used(); held < limit*9/10 || used > 2*limit {
+					s.t.Fatalf("it is full with %d bytes, and its files take %d", held, used)
+				}
+				s.log.SetDown(false)
+				s.drain()
+				s.restoreFrom(fakelog.New().Copy())
+				s.wantLog(references...)
+			})
+		})
+	}
+}
