@@ -23,3 +23,8 @@ An append is torn if the file ends before it does, or a sector that is not on th
 **Cost.** About 39 bytes for each append, and a few more for each sparse stretch. A file system that leaves rubbish at a power cut now costs the vote.
 
 **Tests.** `TestNoBadByteInTheLastAppendPassesForATear` and `TestNoPlaceInASectorHidesABadByte` fail without the preface and the padding. `TestATornAppendLeavesNoDoubt` holds the other side, now with sparse payloads too. The first script passes with `--sparse`. Its other form waits for an append on a sector's last byte, which no longer occurs, so it was run with the append as close to the end as it can be.
+
+**Older tests that changed.**
+
+- `TestCostOfWriting` allowed 64 bytes of framing for an append, and now allows 96. The difference is the preface, which is this fix's cost.
+- The two schedules that use `trimAlone` need the peers' first file to stay open through the founding. Prefaces filled one of 2 KiB, so the peers trimmed too, and the schedule then destroyed every copy of some IDs. They use 4 KiB, and now fail if a peer has trimmed.
