@@ -12,7 +12,7 @@ func (s *sender) askAboutOversize(ctx context.Context) error {
 		return nil
 	}
 	record, err := s.gateway.Lookup(ctx, held.logID())
-	if err != nil || record.Trimmed || digestOf(record.Payload) == held.digest {
+	if taken := err == nil && !record.Trimmed && digestOf(record.Payload) != held.digest; !taken {
 		return nil // it stays in doubt, and the pass will meet any failure that lasts
 	}
 	return s.store.do(func(t *tx) {
