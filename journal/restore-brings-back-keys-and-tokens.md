@@ -14,7 +14,9 @@ A new epoch began with all that the backup knew, and only a running cluster coul
 
 `weir restore` and `weir recover` take rights away before anything runs. If there are several tokens they refuse until `--keep-tokens` names those that stay, so a forgotten one is removed. `--admit-token` keeps no other token unnamed. `--revoke` names gateways, and the refusal asks for it too.
 
-**A key that the operator does not name still comes back.** The backup holds the same bytes whether or not the key was revoked later, and the cluster that knew is gone. So a restore can only be told, or shut every gateway out until it is told. That would stop all 35,000 to guard against an operator who would give the same answer.
+A later test found that `--admit-token` did not keep a founding token that the log already knew. It now does.
+
+**A key that the operator does not name still comes back.** So does the backup's only token, unless `--admit-token` replaces it, and the old secret of a name that is kept. The backup holds the same bytes whether or not the key was revoked later, and the cluster that knew is gone. So a restore can only be told, or shut every gateway out until it is told. That would stop all 35,000 to guard against an operator who would give the same answer.
 
 ## Test
 

@@ -108,10 +108,12 @@ func TestABackupThatFindsALossTakesBackItsReport(t *testing.T) {
 	} {
 		dir := s.copyOf(whole)
 		s.backUp(dir, "--rely")
-		opened, err := disk.OpenDir(dir)
-		s.must(err)
-		s.labelAsEarlierRelease(opened)
-		s.must(opened.Close())
+		if len(patterns) > 1 { // this release's label would have it mended
+			opened, err := disk.OpenDir(dir)
+			s.must(err)
+			s.labelAsEarlierRelease(opened)
+			s.must(opened.Close())
+		}
 		other := s.copyOf(dir)
 		for _, pattern := range patterns {
 			for _, path := range append(s.files(dir, pattern), s.files(other, pattern)...) {

@@ -38,7 +38,7 @@ func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
 			s.refused(`no token is named "raeder"`, append(command, "--keep-tokens", "founder,raeder")...)
 			s.refused("names no admin token", append(command, "--keep-tokens", "reader")...)
 			s.refused(`no gateway is named "shoq"`, append(command, "--keep-tokens", "founder", "--revoke", "shoq")...)
-			s.weir(append(command, "--keep-tokens", "founder,reader", "--revoke", "shop")...)
+			s.weir(append(command, "--keep-tokens", "reader", "--admit-token", "--revoke", "shop")...)
 
 			s.startAgain()
 			s.checkRecord(t, s.awaitPage(reader).Records[0])

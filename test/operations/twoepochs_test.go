@@ -25,6 +25,38 @@ func TestARestoredValidatorYieldsToTheClusterThatItMissed(t *testing.T) {
 	s.refused("still takes writes", "serve", "--config", s.ConfigPath(0))
 	s.write(batchWrites, 1, 2)
 	s.checkLog(1, 2)
+
+	// A supervisor starts it again, at a moment when the others have no leader.
+	s.must(s.Stop(s.context(), 1, 2))
+	s.refused("still takes writes", "serve", "--config", s.ConfigPath(0))
+
+	// The operator may still give their writes up.
+	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
+	s.must(s.Wipe(1, 2))
+	s.must(s.Restart(0, 1, 2))
+	s.awaitVoters(0, 1, 2)
+}
+
+func TestAnEmptyValidatorCopiesNoFolderThatHasMetALaterEpoch(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.write(batchWrites)
+	s.recoverAlone()
+	s.must(s.Wipe(1))
+	old := s.serve(s.ConfigPath(2), "", nil)
+	for deadline := time.Now().Add(patience); !old.said("in a later epoch"); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the old folder did not meet the recovered one")
+		}
+	}
+	s.must(s.Pause(0))
+	s.must(s.Restart(1))
+	old.awaitFailure(t)
+	if epoch := s.status(1).Epoch; epoch != 0 {
+		t.Fatalf("it has taken epoch %d", epoch)
+	}
+	s.must(s.Resume(s.context(), 0))
+	s.awaitVotes(2)
 }
 
 // Nothing tells the second restore of the first, so its epoch is the lower.

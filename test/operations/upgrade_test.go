@@ -215,6 +215,7 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	// Commands pass between the two releases, and an old validator keeps the limit that one does not name.
 	s.oldDoes("retention", "--max-bytes", "1TiB", "--endpoint", s.URL(0))
 	s.refused("both --max-bytes and --max-age", "retention", "--max-age", "30d", "--endpoint", s.URL(last))
+	s.await(last, "the limit", func(status api.Status) bool { return status.Retention.MaxBytes > 0 }) // the old weir reads it there
 	s.oldDoes("retention", "--max-age", "20d", "--endpoint", s.URL(last))
 	if r := weirJSON[api.Retention](s.site, "retention", "--endpoint", s.URL(last)); r.MaxBytes != 1<<40 || r.MaxSeconds != 20*24*60*60 {
 		t.Fatalf("the retention is now %+v", r)

@@ -18,16 +18,3 @@ func (p *process) emptySuperseded(cause error) {
 	p.exit(cause)
 	p.wipe()
 }
-
-// emptyOutliving ends an earlier epoch whose folders have made a majority again.
-func (p *process) emptyOutliving(cause error) {
-	if p.stale() {
-		p.failf("%s says that it has replaced a working epoch, and its own has ended", p)
-	}
-	for _, m := range p.machines {
-		if old := m.process; old != nil && old.stale() {
-			old.emptySuperseded(cause)
-		}
-	}
-	p.exit(cause)
-}

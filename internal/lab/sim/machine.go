@@ -244,8 +244,6 @@ func (p *process) turn() {
 	switch err := p.node.Err(); {
 	case errors.Is(err, node.ErrSuperseded):
 		p.emptySuperseded(err)
-	case errors.Is(err, node.ErrOutlived):
-		p.emptyOutliving(err)
 	case errors.Is(err, node.ErrForked):
 		p.emptyForked(err)
 	case err != nil && !p.diskFailed && !p.stoppedByRead(err) && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):

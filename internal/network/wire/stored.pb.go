@@ -149,6 +149,8 @@ type Local struct {
 	MovedId uint64 `protobuf:"varint,5,opt,name=moved_id,json=movedId,proto3" json:"moved_id,omitempty"`
 	// Set if the folder may hold entries that it committed alone, after a rollback.
 	Forked bool `protobuf:"varint,6,opt,name=forked,proto3" json:"forked,omitempty"`
+	// Set if its epoch was to replace one that went on taking writes.
+	Outlived bool `protobuf:"varint,7,opt,name=outlived,proto3" json:"outlived,omitempty"`
 	// What its entries belong to, in case the checkpoint is lost.
 	LogId            []byte `protobuf:"bytes,20,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	Epoch            uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -225,6 +227,13 @@ func (x *Local) GetMovedId() uint64 {
 func (x *Local) GetForked() bool {
 	if x != nil {
 		return x.Forked
+	}
+	return false
+}
+
+func (x *Local) GetOutlived() bool {
+	if x != nil {
+		return x.Outlived
 	}
 	return false
 }
@@ -336,7 +345,7 @@ type Member struct {
 	Learner uint64                 `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
 	Replica bool                   `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
 	Leaving bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// It was listed when the epoch began. Only a forced recovery sets this, so
+	// It was to vote when the epoch began. Only a forced recovery sets this, so
 	// a release that does not know the field carries it along unread.
 	Recovered     bool `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1714,14 +1723,15 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x82\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x9e\x02\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12%\n" +
 	"\x05notes\x18\x04 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x19\n" +
 	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\x12\x16\n" +
-	"\x06forked\x18\x06 \x01(\bR\x06forked\x12\x15\n" +
+	"\x06forked\x18\x06 \x01(\bR\x06forked\x12\x1a\n" +
+	"\boutlived\x18\a \x01(\bR\boutlived\x12\x15\n" +
 	"\x06log_id\x18\x14 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\x12-\n" +
 	"\x13age_clock_unix_nano\x18\x16 \x01(\x03R\x10ageClockUnixNano\"y\n" +

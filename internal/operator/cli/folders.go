@@ -149,7 +149,7 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
 		}
 	}
 	var text strings.Builder
-	text.WriteString("\nRepeat any later removal of a validator, and any later change of a gateway's keys.\n" +
+	text.WriteString("\nRepeat any later removal of a validator or a token, and any later change of a gateway's keys.\n" +
 		"To shut a gateway out from the first moment, run `weir recover --revoke NAME` here before you start it.\n")
 	if r.AddsToken {
 		text.WriteString("The configuration's founding token is now an admin token, named \"recovery\".\n")

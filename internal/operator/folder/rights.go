@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // Rights is what the operator knows, and no folder can: who has been shut out since it was written.
@@ -22,7 +22,7 @@ type Rights struct {
 // ErrTokensUnnamed refuses a new epoch that might bring back a removed token.
 var ErrTokensUnnamed = errors.New("a token that was removed later would work again")
 
-// keepTokens takes all others from the new epoch. One that the Founder adds always stays.
+// keepTokens takes all others from the new epoch. The Founder's own always stays.
 func (r *Recovery) keepTokens(rights *Rights) error {
 	var known []string
 	for _, t := range r.old.Tokens {
@@ -31,18 +31,21 @@ func (r *Recovery) keepTokens(rights *Rights) error {
 	keep := slices.Clone(rights.KeepTokens)
 	if len(keep) == 0 && len(known) > 1 {
 		r.unnamed = fmt.Errorf("%w, and the folder cannot know of one. Give --keep-tokens with those that are still valid, of %s, "+
-			"and --revoke with each gateway that has been revoked or given a new key", ErrTokensUnnamed, strings.Join(known, ","))
+			"but with none that was made anew under its name. Give --revoke with each gateway that has been revoked or given a new key", ErrTokensUnnamed, strings.Join(known, ","))
 		return nil
 	}
-	if r.AddsToken {
-		known, keep = append(known, state.RecoveredToken), append(keep, state.RecoveredToken)
-	} else if len(keep) == 0 {
+	c := r.Cluster
+	for _, t := range c.Tokens {
+		if bytes.Equal(t.Sha256, r.founder.TokenSHA256) {
+			known, keep = append(known, t.Name), append(keep, t.Name)
+		}
+	}
+	if len(keep) == 0 {
 		return nil
 	}
 	if i := slices.IndexFunc(keep, func(name string) bool { return !slices.Contains(known, name) }); i >= 0 {
-		return fmt.Errorf("--keep-tokens: no token is named %q; there are %s", keep[i], strings.Join(known, ","))
+		return fmt.Errorf("--keep-tokens: no token is named %q; there are %s", keep[i], strings.Join(slices.Compact(slices.Sorted(slices.Values(known))), ","))
 	}
-	c := r.Cluster
 	c.Tokens = slices.DeleteFunc(c.Tokens, func(t *wire.Token) bool { return !slices.Contains(keep, t.Name) })
 	if !slices.ContainsFunc(c.Tokens, func(t *wire.Token) bool { return t.Role == string(api.RoleAdmin) }) {
 		return errors.New("--keep-tokens names no admin token; name one, or give --admit-token")

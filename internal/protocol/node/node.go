@@ -135,6 +135,8 @@ type Node struct {
 	current  atomic.Bool
 	// workedAt is when its epoch was last known to take writes.
 	workedAt time.Time
+	// outlived is set once it has yielded to a lower epoch, and is about to stop.
+	outlived bool
 }
 
 // Open reads the data folder's tail. The rest of recovery happens as it advances.

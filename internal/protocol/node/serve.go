@@ -7,7 +7,8 @@ import (
 
 // serveFetch works in any phase, so that validators that all start damaged can mend one another.
 func (n *Node) serveFetch(peer string, request *wire.Fetch) {
-	if n.peers.Roster().Member(peer) == nil {
+	// An empty validator must not take up an epoch that may have ended.
+	if n.peers.Roster().Member(peer) == nil || n.recovery.outranking.by != "" || n.outlived {
 		return
 	}
 	holdings := n.holdings()

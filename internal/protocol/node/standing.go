@@ -17,7 +17,7 @@ var ErrSuperseded = errors.New("the cluster has been recovered by force since th
 // ErrOutlived stops a validator whose epoch was to replace one that lives on.
 var ErrOutlived = errors.New("this folder is from a restore or a forced recovery, but a majority in an epoch with a lower number still takes writes: " +
 	"to keep those writes, move this folder aside, and start the validator with an empty one. " +
-	"To give them up, stop that majority for good, and start this validator again as it is")
+	"To give them up, stop that majority for good, and run `weir recover` here")
 
 // workingFor is how long an epoch counts as working after it has lost its leader.
 const workingFor = 10 * time.Second
@@ -51,6 +51,9 @@ func (n *Node) takesWrites() bool {
 // That is the higher, but an epoch that works never yields to one that does not: its writes would be lost.
 func (n *Node) compareEpochs(now time.Time) {
 	self, roster := &n.peers.Self, n.peers.Roster()
+	if n.outlived {
+		return
+	}
 	works := n.takesWrites()
 	var higher string
 	var higherWorks, lowerWorks bool
@@ -78,13 +81,23 @@ func (n *Node) compareEpochs(now time.Time) {
 	}
 	if higher != "" && idle && met.by == "" {
 		*met = outranking{higher, now}
+		n.options.Log.Warn("a peer is in a later epoch; this validator stops unless its own still takes writes", "peer", higher)
 	}
 	switch {
 	case higherWorks, met.by != "" && (n.running() || now.Sub(met.at) > ownEpochWait):
 		n.Fail(ErrSuperseded)
-	case lowerWorks && idle && n.phase >= checking && (state.AwaitsRejoins(n.State.Cluster()) || roster.Voters()-taken < roster.Majority()):
-		n.Fail(ErrOutlived)
+	case lowerWorks && idle && n.phase >= checking && self.RaftID != 0 && (state.AwaitsRejoins(n.State.Cluster()) || roster.Voters()-taken < roster.Majority()):
+		n.yieldForGood()
 	}
+}
+
+// yieldForGood notes that in the folder first. Started again while the others had no leader, it would stop them.
+func (n *Node) yieldForGood() {
+	n.stopRaft()
+	n.outlived, n.recovery.held = true, true
+	hard := n.writer.State()
+	n.writer.SetLocal(n.local(n.peers.Self.RaftID))
+	n.writer.Save(hard.Term, hard.Vote, hard.Commit, func() { n.Fail(ErrOutlived) })
 }
 
 // hearsOfRemoval reports whether a peer has shown that a member of the applied state has since been removed.

@@ -11,8 +11,8 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-// RecoveredToken names the admin token that a forced recovery adds.
-const RecoveredToken = "recovery"
+// recoveredToken names the admin token that a forced recovery adds.
+const recoveredToken = "recovery"
 
 // Forcing is what a forced recovery changes.
 type Forcing struct {
@@ -47,9 +47,9 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	}
 	if len(f.TokenSHA256) > 0 && !Administers(cluster, f.TokenSHA256) {
 		cluster.Tokens = slices.DeleteFunc(cluster.Tokens, func(t *wire.Token) bool {
-			return t.Name == RecoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)
+			return t.Name == recoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)
 		})
-		cluster.Tokens = append(cluster.Tokens, &wire.Token{Name: RecoveredToken, Role: string(api.RoleAdmin), Sha256: f.TokenSHA256})
+		cluster.Tokens = append(cluster.Tokens, &wire.Token{Name: recoveredToken, Role: string(api.RoleAdmin), Sha256: f.TokenSHA256})
 	}
 
 	// The state may be ahead of the log. Nothing in it may name an index that
