@@ -29,7 +29,7 @@ A validator answers a resumed TLS 1.2 session with an empty ticket, which RFC 50
 
 The machine was shared, so the proxy had a raised priority for this table. The rush was not run again on separate machines.
 
-With no zone, each of nginx's workers must find a paused validator by itself. So reads and commands now move on after 4 s, and not only once a write has shown the way.
+With no zone, each of nginx's workers must find a paused validator by itself. So reads and commands now move on after 6 s, and not only once a write has shown the way. With 4 s, a command that was committing on very slow disks was sent again, and timed out.
 
 ## Test
 
@@ -43,4 +43,4 @@ With no zone, each of nginx's workers must find a paused validator by itself. So
 
 ## Cost
 
-HAProxy leaves a paused validator after up to 3 s, where it took under one. Up to 512 writes wait for that. nginx's pool is for each worker, so it may open more connections. A client that resumes a TLS 1.2 session shows the same ticket each time.
+HAProxy leaves a paused validator after up to 3 s, where it took under one. Up to 512 writes wait for that. nginx's pool is for each worker, so it may open more connections. Behind nginx, a command whose commit takes over 6 s is sent again, and may end as unknown. A client that resumes a TLS 1.2 session shows the same ticket each time.
