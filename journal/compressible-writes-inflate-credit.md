@@ -20,6 +20,8 @@ The receipt has a new verdict. A validator of 0.3.0 answers `unknown` for it, wh
 
 `TestABurstThatNoLongerCompressesIsRefusedBeyondAShortQueue`. Without the fix nothing was refused. It also holds that neither zeros alone nor noise alone is refused.
 
+On real processes, a burst of ordered requests kept its order through these refusals, and no refused write committed. That also held beside a follower from before this change, which answered `leader_lost`.
+
 ## What else was tried or weighed
 
 Capping credit by the stored rate would need no new verdict. But in a steady rush of writes that compress well, no queue could then form, and the queue is what turns fairness on. Charging packed bytes would tell a gateway how its payloads compress beside others'. The refusal tells only that over 1.3 MB is waiting.
