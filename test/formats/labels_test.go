@@ -5,11 +5,13 @@ package formats
 import (
 	"context"
 	"math"
+	"os"
 	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
@@ -69,5 +71,13 @@ func TestSampleLabelsOfInterruptedJobsStillOpen(t *testing.T) {
 	}
 	if label := inspect(t, openSample(t, "label-recovering")).Label; label.Kind != folder.Recovering || label.Committed != 42 {
 		t.Errorf("that of a recovery is %+v", label)
+	}
+}
+
+func TestASampleOfALocalStateStillSaysThatItsEpochWasOutlived(t *testing.T) {
+	stored, err := os.ReadFile("testdata/v4/local-outlived")
+	must(t, err)
+	if local, err := wire.DecodeLocal(stored); err != nil || !local.Outlived || local.Name != "v1" {
+		t.Errorf("it is %v, %v", local, err)
 	}
 }
