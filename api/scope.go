@@ -28,7 +28,8 @@ const (
 
 // HeaderFrom is on the answer to a batch that has not committed whole. It holds the port from which the
 // request came, or FromProxy. So a client can tell whether a proxy may have hidden an earlier attempt.
+// A proxy that sends HeaderProxy gives its own client's port in this header, so that it vouches for no proxy in front of it.
 const HeaderFrom = "Weir-From"
 
-// FromProxy says that the request had a HeaderProxy, and so came from a proxy that hides no resend.
+// FromProxy says that the request had a HeaderProxy and no port, and so came from a proxy that hides no resend.
 const FromProxy = "proxy"

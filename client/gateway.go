@@ -135,6 +135,10 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 	writes[0].Outbox = g.report()
 	began := time.Now()
 	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, relayed), call, order, writes)
+	// The writes behind one that is too old were refused for its sake, and so would an earlier copy's have been.
+	if i := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome != api.Committed }); order != nil && i >= 0 && results[i].Reason == api.TooOld {
+		*relayed = false
+	}
 	g.throttle.land(p, time.Since(began), !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason))
 	return results, epoch, err
 }

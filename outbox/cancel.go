@@ -45,7 +45,9 @@ func (o *Outbox) tryCancel(reference string, paused bool) (Transfer, bool, error
 		case r.State == Cancelled:
 			return r, nil
 		case !left.refused():
-			needsPause = left == claimed
+			if needsPause = left == claimed; r.exposure.uncommitted() && t.unvouched(&r) {
+				t.settleWithdrawal(r, true) // so that it gets no new ID, even if the notice is deleted
+			}
 			return r, api.Errorf(AlreadySent, "reference %q has been sent and is now %s, so it cannot be cancelled", reference, r.State)
 		case r.withdrawn:
 		case left == unsent && !unchecked:
@@ -55,7 +57,7 @@ func (o *Outbox) tryCancel(reference string, paused bool) (Transfer, bool, error
 		default:
 			needsPause = true
 		}
-		return r, api.Errorf(Unconfirmed, "reference %q will not be sent, but only the log can show that it has not committed, and that has not answered; ask again", reference)
+		return r, api.Errorf(Unconfirmed, "reference %q is held back until the log has shown whether it has committed; ask again", reference)
 	})
 	if client.HasReason(err, Stopped) { // the step may still be running
 		return transfer, false, err

@@ -53,8 +53,10 @@ func (m *merchant) till(name int, told *receipts, closing *atomic.Bool) {
 		accepted, cancelled := status == http.StatusOK || status == http.StatusAccepted, false
 		if accepted && name == 0 && n%10 == 0 {
 			// After a start, the log must first confirm it.
-			for status = http.StatusServiceUnavailable; status == http.StatusServiceUnavailable; {
-				_, status = insist(http.MethodDelete, reference)
+			for answer := (api.Error{Reason: outbox.Unconfirmed}); m.t.Context().Err() == nil && (status == 0 || answer.Reason == outbox.Unconfirmed); {
+				answer = api.Error{}
+				status = m.call(http.MethodDelete, "/v1/outbox/"+reference, "", &answer)
+				time.Sleep(2 * time.Millisecond)
 			}
 			accepted, cancelled = status == http.StatusOK || status == http.StatusConflict, status == http.StatusOK
 		}

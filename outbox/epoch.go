@@ -69,6 +69,9 @@ func (r *recovery) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.revise(ctx, (*tx).rowsWithTwoIDs, r.withFirstIDs); err != nil {
+		return err
+	}
 	if err := r.store.do(func(t *tx) { t.Epoch = r.epoch; t.Lineage.keepThrough(kept) }); err != nil {
 		return err
 	}
@@ -137,7 +140,7 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 	if err != nil {
 		return nil, err
 	}
-	next, since := make([]row, len(old)), r.store.summary().Epoch
+	next, held := make([]row, len(old)), r.store.summary()
 	for i := range old {
 		next[i] = old[i].in(Lost)
 		if old[i].payloadBytes > 0 && old[i].State != TooOld {
@@ -150,7 +153,8 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 			return nil, err
 		} else if old[i].Position <= kept {
 			next[i] = old[i]
-		} else if next[i].State == Waiting && info.Epoch == r.epoch && info.CutSince(max(since, old[i].Epoch)) {
+		} else if next[i].State == Waiting && info.Epoch == r.epoch && info.CutSince(max(held.Epoch, old[i].Epoch)) &&
+			(later(old[i].ID, held.Lineage.DoubtThrough) || held.Lineage.DoubtEpoch < held.Epoch) { // or a copy's original may have sent it again
 			next[i].exposure = undone // so that it may get a new ID, if the log forgets a later one
 		}
 	}

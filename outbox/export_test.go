@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"context"
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -59,3 +60,6 @@ func (o *Outbox) InMemory() (books, references int, err error) {
 	err = o.store.do(func(t *tx) { books, references = len(t.shelf.loaded), len(t.store.references.recent) })
 	return books, references, err
 }
+
+// Hold returns once no request is under way, and lets no more leave.
+func (o *Outbox) Hold() (release func()) { return o.sender.gateway.Hold(context.Background()) }

@@ -118,6 +118,8 @@ type row struct {
 	exposure exposure
 	// renewed means that its ID was too old for the log. See logID.
 	renewed bool
+	// firstLeft means that it was renewed after its first ID had been sent, which another backup may hold.
+	firstLeft bool
 	// withdrawn means that its cancellation awaits the log's word.
 	withdrawn bool
 }
@@ -178,22 +180,25 @@ const (
 	headBytes   = 62
 	referenceAt = headBytes + 17
 	// These share the byte of the exposure.
-	renewedBit, withdrawnBit = 0x80, 0x40
+	renewedBit, withdrawnBit, firstLeftBit = 0x80, 0x40, 0x20
 	// loggedBit is above any journal's number.
 	loggedBit = 1 << 63
 )
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld}
 
-func (r record) id() api.ID         { return api.ID(r) }
-func (r record) state() State       { return codedStates[r[16]] }
-func (r record) exposure() exposure { return exposure(r[17] &^ (renewedBit | withdrawnBit)) }
-func (r record) withdrawn() bool    { return r[17]&withdrawnBit != 0 }
-func (r record) payloadBytes() int  { return int(binary.BigEndian.Uint32(r[18:])) }
-func (r record) journal() uint32    { return binary.BigEndian.Uint32(r[22:]) }
-func (r record) position() uint64   { return binary.BigEndian.Uint64(r[46:]) }
-func (r record) size() int          { return referenceAt + int(r[referenceAt-1]) }
-func (r record) reference() []byte  { return r[referenceAt:r.size()] }
+func (r record) id() api.ID   { return api.ID(r) }
+func (r record) state() State { return codedStates[r[16]] }
+func (r record) exposure() exposure {
+	return exposure(r[17] &^ (renewedBit | withdrawnBit | firstLeftBit))
+}
+func (r record) firstLeft() bool   { return r[17]&firstLeftBit != 0 }
+func (r record) withdrawn() bool   { return r[17]&withdrawnBit != 0 }
+func (r record) payloadBytes() int { return int(binary.BigEndian.Uint32(r[18:])) }
+func (r record) journal() uint32   { return binary.BigEndian.Uint32(r[22:]) }
+func (r record) position() uint64  { return binary.BigEndian.Uint64(r[46:]) }
+func (r record) size() int         { return referenceAt + int(r[referenceAt-1]) }
+func (r record) reference() []byte { return r[referenceAt:r.size()] }
 
 func (r record) acceptedAt() time.Time { return r.timeAt(30) }
 
@@ -205,6 +210,9 @@ func (r *row) appendHead(b []byte) []byte {
 	b = append(append(b, r.ID[:]...), byte(slices.Index(codedStates[:], r.State)), byte(r.exposure))
 	if r.renewed {
 		b[len(b)-1] |= renewedBit
+	}
+	if r.firstLeft {
+		b[len(b)-1] |= firstLeftBit
 	}
 	if r.withdrawn {
 		b[len(b)-1] |= withdrawnBit
@@ -233,6 +241,7 @@ func (r record) row() row {
 		exposure:     r.exposure(),
 		renewed:      r[17]&renewedBit != 0,
 		withdrawn:    r.withdrawn(),
+		firstLeft:    r.firstLeft(),
 	}
 	if at := binary.BigEndian.Uint64(r[22:]); at&loggedBit != 0 {
 		decoded.payloadAt, decoded.loggedBy = place{}, time.UnixMilli(int64(at&^loggedBit)).UTC()

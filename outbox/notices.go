@@ -29,7 +29,7 @@ var advice = map[notice]string{
 }
 
 // shownNoticeBytes bounds what an error repeats of a notice.
-const shownNoticeBytes = 500
+const shownNoticeBytes = 600
 
 type notices struct {
 	folder *folder

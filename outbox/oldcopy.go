@@ -41,7 +41,8 @@ func (s *sender) checkLineage(ctx context.Context) error {
 			t.noteOldCopy(sign, s.lastAtStart)
 		case sign.Trimmed:
 			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has trimmed another writer's later ID %s, by position %d, and "+
-				"perhaps some of this folder's with it. If you know that this is the newest folder, only delete this notice.", sign.ID, sign.Position)
+				"perhaps some of this folder's with it. If you know that this is the newest folder, only delete this notice. Otherwise first cancel "+
+				"each waiting transfer that may be a repeat: that answers already_sent, but keeps it from being paid under a new ID.", sign.ID, sign.Position)
 			t.Lineage.Unvouched = s.lastAtStart
 		default:
 			t.post(outdated, "This folder had never taken a transfer, and another outbox of its gateway has since sent %s, at position %d. "+
@@ -117,7 +118,8 @@ func (s *sender) checkBeforeRenewing(ctx context.Context) error {
 	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
 		return err
 	}
-	_, err := s.checkUnsent(ctx, s.store.summary().LastID, known+1)
+	hiding, err := s.checkUnsent(ctx, s.store.summary().LastID, known+1)
+	s.hidden = hiding != nil
 	return err
 }
 

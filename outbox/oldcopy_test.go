@@ -188,3 +188,30 @@ func TestAStartDoesNotAskAboutEachWriteOfAnotherWriter(t *testing.T) {
 		t.Errorf("it asked %d times", s.log.Searches.Load()-before)
 	}
 }
+
+func TestAnOldCopyRenewsNothingThatItWouldNotCancel(t *testing.T) {
+	t.Parallel()
+	for name, copyOf := range copies {
+		t.Run(name, func(t *testing.T) {
+			disk := memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("sale")
+			old := s.stopAndCopy(func() *memdisk.Disk { return copyOf(disk) })
+			s.log.Restore(0)
+			s.restart()
+			waitFor(t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
+			s.drain()
+			must(t, s.Close())
+			s.beside().commit("other")
+			s.log.HideLater()
+			s.forgetAll()
+			s.restartOn(old)
+			waitFor(t, "the notice", func() bool { return s.Status().Forgot })
+			if name == "of its disk" { // a copy of the files knows by itself
+				wantRefusal(t, outbox.AlreadySent)(s.Cancel("sale"))
+			}
+			must(t, old.Remove("OUTDATED"))
+			s.await("sale", outbox.TooOld)
+		})
+	}
+}

@@ -199,7 +199,7 @@ func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
 				return old, err
 			}
 			next.ID, next.renewed, next.AcceptedAt, next.exposure, revived = old.ID, old.renewed, old.AcceptedAt, old.exposure, true
-			next.withdrawn = old.withdrawn
+			next.withdrawn, next.firstLeft = old.withdrawn, old.firstLeft
 		default:
 			return old, nil
 		}

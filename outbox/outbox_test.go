@@ -376,8 +376,12 @@ func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
 	}
 	must(t, s.Close())
 	s.open()
-	if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(time.Second), Lost: true}); err != nil || pruned != 3 {
-		t.Fatalf("pruned %d, %v", pruned, err)
+	// After a start in an outage, a cancellation waits for the log, and so does a prune by a time that has not come.
+	wantRefusal(t, outbox.Unconfirmed)(s.Cancel(references[3]))
+	for i, ahead := range []time.Duration{time.Hour, 59 * time.Second} {
+		if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(ahead), Lost: true}); err != nil || pruned != 3*i {
+			t.Fatalf("%s ahead, it pruned %d, %v", ahead, pruned, err)
+		}
 	}
 	wantRefusal(t, outbox.Forgot)(s.Get(references[0])) // as for any unknown reference, until the log has been asked
 	first, err := s.List(outbox.Waiting, api.ID{})
@@ -389,8 +393,12 @@ func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
 	s.log.Restore(0)
 	s.log.SetDown(false)
 	s.drain()
-	s.wantLog(append([]string{"kept"}, references[3:]...)...)
+	s.wantLog(append([]string{"kept"}, references[4:]...)...)
 	wantRefusal(t, api.NotFound)(s.Get(references[0]))
+	s.await(references[3], outbox.Cancelled)
+	if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(time.Hour), Lost: true}); err != nil || pruned != 1 {
+		t.Errorf("once the log was back, it pruned %d, %v", pruned, err)
+	}
 }
 
 func TestAFullOutboxRefusesOnlyWhatIsNew(t *testing.T) {

@@ -227,6 +227,9 @@ func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 		if p.after, bytes = old.ID, bytes+old.payloadBytes; payload == nil {
 			continue
 		}
+		if p.mayRenew && p.hidden && old.exposure == relayed && !old.renewed {
+			old.exposure = sent
+		}
 		c := &claim{row: old, before: old.exposure, mayRenew: p.mayRenew, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
 		c.NeverSent = old.exposure.uncommitted()
 		c.InDoubt = !c.NeverSent
@@ -299,6 +302,7 @@ func (p *pass) giveBack(t *tx, c *claim) {
 	default:
 		// Only an ID that the log has barred is renewed, since an old copy of the folder would send any other.
 		next.exposure, next.renewed = c.before, next.renewed || c.tooOld() && c.mayRenew
+		next.firstLeft = next.firstLeft || next.renewed && !c.row.renewed && !c.before.refused()
 		if c.Relayed && c.before == unsent {
 			next.exposure = relayed
 		}

@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,7 +26,11 @@ import (
 
 // relay is a proxy to the first validator. It calls before with each batch, which that may send on by itself.
 func (m *merchant) relay(before func(r *http.Request, forward func())) string {
-	target, err := url.Parse(m.URL(0))
+	return m.relayTo(m.URL(0), before)
+}
+
+func (m *merchant) relayTo(upstream string, before func(r *http.Request, forward func())) string {
+	target, err := url.Parse(upstream)
 	must(m.t, err)
 	reverse := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -110,9 +116,11 @@ func TestARefusedTransferIsCancelledAtOnceUnlessAProxySaysNothingOfResends(t *te
 		"one that says so": {endpoint: func(m *merchant) string {
 			return m.relay(func(r *http.Request, _ func()) { r.Header.Set(api.HeaderProxy, api.ProxyOnce) })
 		}},
-		"nginx":        {endpoint: func(m *merchant) string { return m.shipped(proxy.Nginx) }},
-		"HAProxy":      {endpoint: func(m *merchant) string { return m.shipped(proxy.HAProxy) }},
-		"a silent one": {func(m *merchant) string { return m.relay(func(*http.Request, func()) {}) }, true},
+		"nginx":                       {endpoint: func(m *merchant) string { return m.shipped(proxy.Nginx) }},
+		"HAProxy":                     {endpoint: func(m *merchant) string { return m.shipped(proxy.HAProxy) }},
+		"a silent one before nginx":   {func(m *merchant) string { return m.relayTo(m.shipped(proxy.Nginx), func(*http.Request, func()) {}) }, true},
+		"a silent one before HAProxy": {func(m *merchant) string { return m.relayTo(m.shipped(proxy.HAProxy), func(*http.Request, func()) {}) }, true},
+		"a silent one":                {func(m *merchant) string { return m.relay(func(*http.Request, func()) {}) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -151,4 +159,26 @@ func TestAHiddenResendDoublesNoLineOfWeirWrite(t *testing.T) {
 	if page, err := m.reader().Read(t.Context(), client.Query{From: 1}); err != nil || len(page.Records) != 1 {
 		t.Errorf("the log holds %+v, %v", page.Records, err)
 	}
+}
+
+func TestARelayedRefusalLeavesNoNewIDIfTheLogCannotTell(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 3})
+	s := m.open(m.resending())
+	s.putRefused("sale")
+	sale, err := s.Get("sale")
+	must(t, err)
+	release := s.Hold()
+	must(t, s.Close())
+	release()
+	m.regainMajority()
+	m.run("write", "other", "--id", client.NewID().String())
+	m.run("trim", "--through", "2", "--yes")
+	waitFor(t, "the log to forget", func() bool {
+		_, err := m.reader().Lookup(t.Context(), fakelog.Key.Gateway, sale.ID)
+		return client.HasReason(err, api.TooOld)
+	})
+	s.open()
+	waitFor(t, "the notice", func() bool { return os.Remove(filepath.Join(m.dir, "store", "OUTDATED")) == nil })
+	s.await("sale", outbox.TooOld)
 }

@@ -31,11 +31,13 @@ type sender struct {
 	logClock logClock
 	// unstored counts the commits that the store still holds as waiting.
 	unstored atomic.Int64
-	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and the next three.
+	// amidTooOld lasts from an ID that is too old until a first ID commits. Only passes use it, and the next four.
 	amidTooOld bool
 	// mayRenew means that since then the log has been asked whether what seems unsent here has committed.
 	mayRenew bool
-	search   copySearch
+	// hidden means that it could not tell, for another writer's trimmed ID.
+	hidden bool
+	search copySearch
 	// writes is the most that the next call may have.
 	writes int
 	// lastAtStart is the last transfer of earlier starts.

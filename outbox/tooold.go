@@ -67,3 +67,36 @@ func (s *sender) withRenewals(ctx context.Context, old []row) ([]row, error) {
 	}
 	return next, lookups.Wait()
 }
+
+// rowsWithTwoIDs returns those that a recovery may send again, and that have left under both their IDs.
+func (t *tx) rowsWithTwoIDs(after api.ID) []row {
+	return t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 },
+		func(r record) bool { return r.firstLeft() && (r.state() == Waiting || r.state() == Lost) })
+}
+
+// withFirstIDs takes back a renewal if this log holds the first ID, or cannot tell. A newer backup may.
+func (r *recovery) withFirstIDs(ctx context.Context, old []row) ([]row, error) {
+	next := slices.Clone(old)
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for i := range next {
+		lookups.Go(func() error {
+			_, err := r.gateway.Lookup(ctx, old[i].logID())
+			if !client.HasReason(err, api.NotFound) {
+				return err
+			}
+			_, err = r.gateway.Lookup(ctx, old[i].ID)
+			if client.HasReason(err, api.NotFound) {
+				return nil
+			} else if err != nil && !client.HasReason(err, api.TooOld) {
+				return err
+			}
+			next[i].renewed, next[i].firstLeft, next[i].exposure = false, false, sent
+			if old[i].State == Lost {
+				return r.lookUp(ctx, next[i], &next[i])
+			}
+			return nil
+		})
+	}
+	return next, lookups.Wait()
+}

@@ -271,3 +271,27 @@ func TestAnotherPayloadUnderItsIDCancelsATransferThatIsTooLargeForAProxy(t *test
 	s.await("large", outbox.Cancelled)
 	s.await("after", outbox.Committed)
 }
+
+func TestANewerBackupThatHoldsTheFirstIDGetsNoRenewedOne(t *testing.T) {
+	t.Parallel()
+	for want, forgotten := range map[outbox.State]bool{outbox.Committed: false, outbox.TooOld: true} {
+		t.Run(string(want), func(t *testing.T) {
+			s := newShop(t, outbox.Config{CheckEvery: time.Millisecond})
+			older := s.log.Copy()
+			s.commit("sale")
+			newer := s.log.Copy()
+			s.forgetAll()
+			s.restoreFrom(older)
+			if id := s.await("sale", outbox.Committed).ID; id.Version() != 4 {
+				t.Fatalf("it has kept the ID %s", id)
+			}
+			if !forgotten {
+				s.log.Judge(nil)
+			}
+			s.restoreFrom(newer)
+			if s.await("sale", want); len(s.log.Payloads()) != 1 {
+				t.Errorf("the log holds %q", s.log.Payloads())
+			}
+		})
+	}
+}

@@ -19,9 +19,14 @@ type withdrawals struct {
 	Last  api.ID `json:"last"`
 }
 
+// unvouched reports that a standing notice says that the original of this folder may have sent a row.
+func (t *tx) unvouched(r *row) bool {
+	return t.store.notices.holdsSending() && !later(r.ID, t.Lineage.Unvouched)
+}
+
 // mayHaveLeft is a row's exposure, as far as cancelling goes.
 func (t *tx) mayHaveLeft(r *row) exposure {
-	if t.store.notices.holdsSending() && !later(r.ID, t.Lineage.Unvouched) {
+	if t.unvouched(r) {
 		return sent
 	}
 	return r.exposure
@@ -100,7 +105,7 @@ func (t *tx) settleWithdrawal(r row, logged bool) {
 		return
 	}
 	next := r
-	if next.withdrawn = false; logged {
+	if next.withdrawn = false; logged || t.unvouched(&r) {
 		next.exposure = sent
 	}
 	t.replace(r, next)

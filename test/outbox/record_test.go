@@ -173,7 +173,8 @@ func (r *record) judge(t *transfer, position uint64) string {
 	for _, a := range t.answers {
 		log := r.logs[a.Epoch]
 		switch {
-		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "outbox_full", "over_capacity", "forgot", "unconfirmed", "stopped", "too_old"}, a.Reason):
+		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "outbox_full", "over_capacity", "forgot", "unconfirmed", "stopped", "too_old"}, a.Reason),
+			a.Reason == outbox.Unconfirmed && (a.method != http.MethodDelete || wasBarred && a.began.After(barred.ended)):
 			return "unexpected answer"
 		case a.State == outbox.Committed && (a.Position-1 >= uint64(len(log)) || log[a.Position-1] != entry{t.reference, a.ID, true}):
 			return "not at its position"

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net"
+	"strconv"
 
 	"net/http"
 
@@ -23,6 +24,8 @@ func stateSender(ctx *fasthttp.RequestCtx) {
 	from := api.FromProxy
 	if len(ctx.Request.Header.Peek(api.HeaderProxy)) == 0 {
 		_, from, _ = net.SplitHostPort(ctx.RemoteAddr().String()) // with none, the client assumes a proxy
+	} else if port, err := strconv.ParseUint(string(ctx.Request.Header.Peek(api.HeaderFrom)), 10, 16); err == nil {
+		from = strconv.FormatUint(port, 10)
 	}
 	ctx.Response.Header.Set(api.HeaderFrom, from)
 }
