@@ -110,6 +110,7 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.stopRaft()
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
+	n.recall.warnedBy = nil // of the ID that is given up
 	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, doubt: n.identity.doubt}
 
 	id := wire.RaftID(n.options.Random.Uint64())
@@ -181,6 +182,9 @@ func (n *Node) checkNotes(now time.Time) bool {
 	me, roster := &n.identity, n.peers.Roster()
 	if me.checked {
 		return true
+	}
+	if n.heedWarnings() {
+		return false
 	}
 	intact := n.intactVoters(now)
 	if intact < roster.Majority() {

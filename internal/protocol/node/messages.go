@@ -30,6 +30,9 @@ func (n *Node) OnLinkDown(peer string) {
 // OnMessage takes a message from a peer.
 func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	now := n.options.Now()
+	if n.Recalling() {
+		n.keepWarning(peer, m.Pulse)
+	}
 	if n.Recalling() || n.wasRemoved(peer) {
 		n.peers.Ignore(now, peer, lane)
 		return

@@ -286,16 +286,22 @@ func (t *Table) judge(p *Peer) (forgot bool) {
 		p.Distrust = "it is in another epoch"
 		return false
 	}
-	for _, note := range pulse.Notes {
-		if note.RaftId == self.RaftID && self.StartCounter < beforeRun(note, self.Run) {
-			forgot = true
-		}
-	}
 	p.Distrust = ""
 	if note := t.Notes.meet(p.Name, pulse, t.roster); pulse.StartCounter < note.Earlier {
 		p.Distrust = "its folder has gone back in time"
 	}
-	return forgot
+	return t.Warns(pulse)
+}
+
+// Warns reports whether a pulse's notes show that this validator's folder has gone back in time.
+func (t *Table) Warns(pulse *wire.Pulse) bool {
+	self := &t.Self
+	if len(self.LogID) > 0 && len(pulse.LogId) > 0 && (!bytes.Equal(self.LogID, pulse.LogId) || pulse.Epoch != self.Epoch) {
+		return false
+	}
+	return slices.ContainsFunc(pulse.Notes, func(note *wire.Note) bool {
+		return note.RaftId == self.RaftID && self.StartCounter < beforeRun(note, self.Run)
+	})
 }
 
 // Pulse tells a peer of this validator. It completes the pulse, and sends a
