@@ -174,11 +174,19 @@ func TestARelayedRefusalLeavesNoNewIDIfTheLogCannotTell(t *testing.T) {
 	m.regainMajority()
 	m.run("write", "other", "--id", client.NewID().String())
 	m.run("trim", "--through", "2", "--yes")
-	waitFor(t, "the log to forget", func() bool {
-		_, err := m.reader().Lookup(t.Context(), fakelog.Key.Gateway, sale.ID)
-		return client.HasReason(err, api.TooOld)
-	})
+	for _, endpoint := range m.URLs() { // each forgets in its own time
+		reader, err := client.New(client.Config{Endpoints: []string{endpoint}, Token: m.Token()})
+		must(t, err)
+		waitFor(t, "the log to forget", func() bool {
+			_, err := reader.Lookup(t.Context(), fakelog.Key.Gateway, sale.ID)
+			return client.HasReason(err, api.TooOld)
+		})
+		must(t, reader.Close())
+	}
 	s.open()
-	waitFor(t, "the notice", func() bool { return os.Remove(filepath.Join(m.dir, "store", "OUTDATED")) == nil })
+	waitFor(t, "a verdict", func() bool {
+		must(t, os.RemoveAll(filepath.Join(m.dir, "store", "OUTDATED"))) // the folder is the newest
+		return s.Status().Waiting == 0
+	})
 	s.await("sale", outbox.TooOld)
 }
