@@ -34,7 +34,8 @@ func (o outgoing) size() int { return wireSize(o.Payload) }
 
 // take gives the entry the result of an attempt in an epoch.
 func (o *outgoing) take(result api.Result, epoch uint64, relayed bool) {
-	o.Relayed = (o.Relayed || relayed) && result.Outcome != api.Committed
+	// A copy that had just committed would not be forgotten yet.
+	o.Relayed = (o.Relayed || relayed && result.Reason != api.TooOld) && result.Outcome != api.Committed
 	if o.record(result); o.Committed() {
 		if o.Epoch = epoch; o.OnCommit != nil {
 			o.OnCommit(o.Entry)

@@ -49,3 +49,14 @@ func TestWritesLeaveAValidatorThatIsAtALimitOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAnswerThatCouldHideACommitMarksAnEntryAsRelayed(t *testing.T) {
+	for result, want := range map[string]bool{`"refused", "reason": "no_leader"`: true, `"invalid", "reason": "too_old", "position": 9`: false} {
+		server := serve(t, reply(200, `{"results": [{"outcome": `+result+`}]}`))
+		_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
+		entry := entries(1)[0]
+		if err := gateway.TryWrite(t.Context(), entry); err == nil || entry.Relayed != want {
+			t.Errorf("after %+v, Relayed is %v", entry.Result, entry.Relayed)
+		}
+	}
+}

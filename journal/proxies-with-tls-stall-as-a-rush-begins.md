@@ -29,11 +29,11 @@ A validator answers a resumed TLS 1.2 session with an empty ticket, which RFC 50
 
 The machine was shared, so the proxy had a raised priority for this table. The rush was not run again on separate machines.
 
-With no zone, each of nginx's workers must find a paused validator by itself. So reads and commands now move on after 6 s, and not only once a write has shown the way. With 4 s, a command that was committing on very slow disks was sent again, and timed out.
+With no zone, each of nginx's workers must find a paused validator by itself. So reads now move on after 6 s, and not only once a write has shown the way. Commands [must not](nginx-times-out-commands-on-slow-disks.md).
 
 ## Test
 
-`TestAProxyCanResumeOneSessionAgainAndAgain`, `TestHAProxyBearsWithChecksThatAreLateForASecond`, and two more routes in `TestNginxMovesOnFromAPausedUpstreamWithNoSmallWriteToLearnFrom`. Each fails without its fix.
+`TestAProxyCanResumeOneSessionAgainAndAgain`, `TestHAProxyBearsWithChecksThatAreLateForASecond`, and one more route in `TestNginxMovesOnFromAPausedUpstreamWithNoSmallWriteToLearnFrom`. Each fails without its fix.
 
 ## What else was tried
 
@@ -43,4 +43,4 @@ With no zone, each of nginx's workers must find a paused validator by itself. So
 
 ## Cost
 
-HAProxy leaves a paused validator after up to 3 s, where it took under one. Up to 512 writes wait for that. nginx's pool is for each worker, so it may open more connections. Behind nginx, a command whose commit takes over 6 s is sent again, and may end as unknown. A client that resumes a TLS 1.2 session shows the same ticket each time.
+HAProxy leaves a paused validator after up to 3 s, where it took under one. Up to 512 writes wait for that. nginx's pool is for each worker, so it may open more connections. A command can meet a paused validator at a worker that has yet to learn of it. A client that resumes a TLS 1.2 session shows the same ticket each time.

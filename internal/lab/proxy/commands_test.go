@@ -42,7 +42,7 @@ func ask(t *testing.T, p *Process, path, body string) {
 // HAProxy has its health checks for this.
 func TestNginxMovesOnFromAPausedUpstreamWithNoSmallWriteToLearnFrom(t *testing.T) {
 	for _, kind := range installed(t, Nginx) {
-		for path, body := range map[string]string{api.PathInfo: "", api.PathRecords: "", api.PathAdmin: "command", api.PathWrites: strings.Repeat("large", 30_000)} {
+		for path, body := range map[string]string{api.PathInfo: "", api.PathRecords: "", api.PathWrites: strings.Repeat("large", 30_000)} {
 			paused := newFake(t, func(_ http.ResponseWriter, r *http.Request) {
 				_, _ = io.Copy(io.Discard, r.Body)
 				<-r.Context().Done()
@@ -54,6 +54,22 @@ func TestNginxMovesOnFromAPausedUpstreamWithNoSmallWriteToLearnFrom(t *testing.T
 			if paused.requests.Load() == 0 {
 				t.Errorf("no request for %s met the paused upstream", path)
 			}
+		}
+	}
+}
+
+// A second copy would wait for a commit of its own, by when the client has given up.
+func TestASlowCommandIsSentOnce(t *testing.T) {
+	t.Parallel()
+	for _, kind := range installed(t, Nginx) {
+		slow := newFake(t, func(http.ResponseWriter, *http.Request) { time.Sleep(7 * time.Second) })
+		p := start(t, Options{Kind: kind, Upstreams: []string{slow.address}, Threads: 1})
+		response, err := http.Post("http://"+p.Addr()+api.PathAdmin, "text/plain", strings.NewReader("command"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusOK || slow.requests.Load() != 1 {
+			t.Errorf("it got %s, and was sent %d times", response.Status, slow.requests.Load())
 		}
 	}
 }

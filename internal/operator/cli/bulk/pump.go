@@ -76,7 +76,7 @@ func (s *Summary) add(line int, e *client.Entry) {
 	if tooLarge(e) {
 		s.TooLarge, s.firstTooLarge = s.TooLarge+1, cmp.Or(s.firstTooLarge, line)
 	}
-	if e.InDoubt || e.Relayed && e.Result.Outcome == api.Refused { // the proxy may have sent it twice
+	if e.InDoubt || forgotten(e) || e.Relayed && e.Result.Outcome == api.Refused { // the proxy may have sent it twice
 		s.InDoubt++
 	}
 	if !e.Committed() {
