@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,5 +60,14 @@ func TestOnlySoManyListsAndProfilesAreMadeAtOnce(t *testing.T) {
 		if free := d.get(path, adminToken).status; full != http.StatusTooManyRequests || free != http.StatusOK {
 			t.Errorf("%s got %d with no place free, and then %d", path, full, free)
 		}
+	}
+}
+
+func TestTheLargestCommandFitsTheSmallestBudget(t *testing.T) {
+	d := open(t, config.Limits{BufferedBytes: 16 << 20})
+	gateways := slices.Repeat([]api.NewGateway{{Name: "shop", PublicKey: make([]byte, api.KeyBytes), Weight: 2}}, api.MaxNewGateways)
+	body := marshal(t, api.Command{AddGateways: gateways})
+	if status := d.post(api.PathAdmin, adminToken, body+strings.Repeat(" ", api.MaxRequestBytes-len(body))).status; status != http.StatusOK {
+		t.Errorf("it got %d", status)
 	}
 }
