@@ -13,3 +13,5 @@
 **Test:** `TestAnotherPayloadUnderItsIDCancelsATransferThatIsTooLargeForAProxy` failed without it.
 
 **Cost:** One lookup for each try of such a transfer.
+
+With `--ordered=false` later transfers pass it. Since it is in doubt, it then ends `too_old` if the log forgets one of those before the limit is raised. That is known from the code.
