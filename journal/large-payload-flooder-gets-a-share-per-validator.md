@@ -12,7 +12,7 @@ As its bucket drained, each validator admitted one write before it heard of the 
 
 ## Fix
 
-While gateways are limited, what writes of over twice the mean size take beyond the mean adds up in that cap, for up to 15 of them.
+While gateways are limited, what writes of four times the mean size or more take beyond the mean adds up in that cap, for up to 15 of them.
 
 ## Test
 
@@ -24,4 +24,4 @@ Adding up the excess of every write, however small, lengthened pauses at a rush'
 
 ## Cost
 
-A gateway with large writes pauses for longer if several were taken at once.
+A gateway with large writes pauses for longer if several were taken at once, but no longer than they take to repay, which `TestAGatewayWithLargeWritesWaitsOnlyForWhatItTook` holds. Counting from twice the mean size lengthened hints for no gain in the model.

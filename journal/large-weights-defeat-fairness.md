@@ -12,7 +12,7 @@ A gateway is charged its bytes over its weight, but three limits were in plain b
 
 ## Fix
 
-The leader measures the weight of the gateways that are writing, as the committed bytes over their charges, and every grant carries it. The depth and the pace's limits are divided by it. Ranks go down by another factor of a million. Those below 0 travel in a field of their own, and are also counted at 0, so a leader of 0.3.0 sees what it saw before.
+A bucket's depth goes by its own gateway's weight. The leader measures the weight of the gateways that are writing, as the committed bytes over their charges, and divides the pace's limits by it. Every grant carries it for the next leader. Ranks go down by another factor of a million. Those below 0 travel in a field of their own, and are also counted at 0, so a leader of 0.3.0 sees what it saw before.
 
 ## Test
 
@@ -24,4 +24,4 @@ Dividing all weights by the mean of the registered gateways would be wrong where
 
 ## Cost
 
-None with weights of 1, where every figure is the same as before.
+Eight bytes for each gateway. With weights of 1, every figure is the same as before.

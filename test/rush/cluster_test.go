@@ -110,7 +110,7 @@ func (c *cluster) found() {
 	must(c.t, err)
 	var all []*wire.GatewayPage_Gateway
 	for g := range c.merchants + c.rogues {
-		all = append(all, &wire.GatewayPage_Gateway{Name: strconv.Itoa(g), Weight: c.weight, Keys: zeros[:api.KeyBytes]})
+		all = append(all, &wire.GatewayPage_Gateway{Name: strconv.Itoa(g), Weight: c.weightOf(g), Keys: zeros[:api.KeyBytes]})
 	}
 	for some := range slices.Chunk(all, gatewaysPerPage) {
 		page, err := state.DecodePage(len(snapshot.Pages), &wire.GatewayPage{Gateways: some})

@@ -25,8 +25,8 @@ type scenario struct {
 	bound      int64
 
 	merchants int
-	// weight is every gateway's.
-	weight float64
+	// weight is every merchant's, and the rogues' too unless they have their own.
+	weight, rogueWeight float64
 	// even gives every merchant the same rate.
 	even bool
 	// recordBytes is the merchants' mean. Large records let a few stand for a fast disk's load.
@@ -67,7 +67,7 @@ func (s scenario) withDefaults() scenario {
 	s.roundTrip, s.sync = cmp.Or(s.roundTrip, 300*time.Microsecond), cmp.Or(s.sync, 2*time.Millisecond)
 	s.rate, s.recordBytes = cmp.Or(s.rate, referenceDisk), cmp.Or(s.recordBytes, typicalRecord)
 	s.rogues, s.rogueBytes = cmp.Or(s.rogues, 10), cmp.Or(s.rogueBytes, s.recordBytes)
-	s.weight = cmp.Or(s.weight, 1)
+	s.weight, s.rogueWeight = cmp.Or(s.weight, 1), cmp.Or(s.rogueWeight, s.weight, 1)
 	return s
 }
 
@@ -101,6 +101,13 @@ func (s *scenario) meanBytes(g int) int {
 		return 16 * s.recordBytes
 	}
 	return s.recordBytes
+}
+
+func (s *scenario) weightOf(g int) float64 {
+	if g >= s.merchants {
+		return s.rogueWeight
+	}
+	return s.weight
 }
 
 func everyDisk(change func(*machine)) func([]machine) {

@@ -43,7 +43,7 @@ func TestLightGatewaysMaySendBatches(t *testing.T) {
 }
 
 func TestAFlooderGainsLittleFromLargeWrites(t *testing.T) {
-	for _, size := range []int{450, 1000, 4000, 16_000} {
+	for _, size := range []int{450, 900, 1500, 4000, 16_000} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			const merchants = 40
@@ -53,6 +53,20 @@ func TestAFlooderGainsLittleFromLargeWrites(t *testing.T) {
 			})[1]
 			obedient := float64(f.committed-f.rogueCommitted) * typicalRecord / merchants
 			figure.AtMost(t, "its shares", float64(f.rogueCommitted*size)/obedient, 1.5)
+		})
+	}
+}
+
+func TestLightGatewaysAreServedBesideGreatWeights(t *testing.T) {
+	for _, batch := range []int{1, 16} {
+		t.Run(fmt.Sprint(batch), func(t *testing.T) {
+			t.Parallel()
+			rush := func(length time.Duration) phase { return phase{length: length, rate: 8, rogueRate: 1500} }
+			f := run(t, scenario{
+				seed: 46, validators: 3, machine: machine{rate: 1 << 20}, merchants: 16, even: true, batch: batch, recordBytes: 1000,
+				rogues: 2, rogueWeight: 100, roguesObey: true, phases: []phase{rush(40 * second), rush(100 * second)},
+			})
+			figure.AtLeast(t, "light first tries", f[1].lightFraction(), 0.98)
 		})
 	}
 }

@@ -2,10 +2,10 @@ package flow
 
 import "runtime"
 
-// Charge is the arguments of one Gate.Charge.
+// Charge is the arguments of one Gate.Charge, and of the SetWeight before it.
 type Charge struct {
-	Gateway uint32
-	Amount  float32
+	Gateway        uint32
+	Amount, Weight float32
 }
 
 // ChargeAll is Charge for a batch. Few of its buckets are in the processor's cache, and
@@ -17,6 +17,7 @@ func (g *Gate) ChargeAll(charges []Charge) {
 	}
 	runtime.KeepAlive(fetched)
 	for _, c := range charges {
+		g.SetWeight(c.Gateway, c.Weight)
 		g.Charge(c.Gateway, c.Amount)
 	}
 }

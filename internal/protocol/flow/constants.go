@@ -89,7 +89,7 @@ const (
 	lightRate    = 0.5 // of the fair rate, under which a gateway is light
 	savedWrites  = 128 // that a light gateway may save up for a batch: two of the clients' largest
 	savingsDebt  = 4.0 // times that, which it may owe
-	largeWrite   = 2.0 // times the mean
+	largeWrite   = 4.0 // times the mean
 	mostAtOnce   = 15  // ingresses that can each admit a write before any hears of the others'
 	useMemory    = 2.0 // seconds
 

@@ -79,6 +79,7 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 	c.load.heavyBytes = c.load.writeBytes
 	// The first commit outweighs these.
 	c.load.recentBytes, c.load.recentCharges = 1e-6, 1e-6/cmp.Or(last.Weight, 1)
+	c.load.recentLogs = c.load.recentBytes * math.Log(c.load.weight())
 	// Slow syncs lengthen the queue in time, and must not multiply a guess in bytes.
 	c.capacity.rate *= min(1, DefaultTarget.Seconds()/c.capacity.wait())
 	if last.Window > 0 && last.Horizon > 0 {
@@ -136,7 +137,9 @@ type Commit struct {
 	Writes, Bytes, Stored int
 	// SquaredBytes is the sum of the squares of its writes' sizes, and Charges that of their sizes over their gateways' weights.
 	SquaredBytes, Charges float64
-	ProposedAt            time.Time
+	// WeightLogs is the sum of their sizes times the logarithms of those weights.
+	WeightLogs float64
+	ProposedAt time.Time
 }
 
 // OnCommits takes the entries that have just committed together.
@@ -228,7 +231,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	}
 	if c.pace.limiting() && c.overdue {
 		// The cut goes by a capacity that may be gone, and heavy gateways would fill the room that is kept for light ones.
-		c.cut = min(c.cut, rankOf(lightRate*c.pace.rate*useMemory+c.load.heavyBytes/c.load.weight()))
+		c.cut = min(c.cut, rankOf(lightRate*c.pace.rate*useMemory+c.load.heavyBytes/c.load.usualWeight()))
 	}
 	return true
 }

@@ -21,8 +21,6 @@ type Gate struct {
 	since   time.Time // when limiting began
 	// sinceClock is the same on the virtual clock.
 	sinceClock float64
-	// usualWrite is the amount of a write of the mean size.
-	usualWrite float64
 
 	clock   float64
 	clockAt time.Time
@@ -48,13 +46,14 @@ type bucket struct {
 	inFlight  float32
 	last      float32 // the latest charge and the excess of large ones before it, which may exceed the depth
 
+	weight  float32
 	use     float32 // faded over useMemory
 	fadedAt uint32
 }
 
 // NewGate returns a gate that limits nobody.
 func NewGate(random *rand.Rand) *Gate {
-	return &Gate{random: random, usualWrite: TypicalWrite, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}}
+	return &Gate{random: random, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}}
 }
 
 // Set takes the leader's latest figures and credit.
@@ -63,7 +62,7 @@ func (g *Gate) Set(now time.Time, figures Figures, credit Credit) {
 	if !g.Limiting() {
 		g.since, g.sinceClock = now, g.clock
 	}
-	g.figures, g.credit, g.usualWrite = figures, credit, figures.WriteBytes/cmp.Or(figures.Weight, 1)
+	g.figures, g.credit = figures, credit
 }
 
 // Advance leaks the buckets up to now.
@@ -146,14 +145,14 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		fill, use = 0, min(use, lightRate*g.figures.FairRate*useMemory)
 	}
 	rank := int8(math.Floor(min(rankOf(use+amount), ranks-1)))
-	if g.Limiting() && fill > g.depth() {
+	if g.Limiting() && fill > g.depth(b) {
 		// The debt must keep room for a write at each other ingress, or a flooder that tries them all is forgiven those.
-		if fill < mostDebt*g.depth()-bucketWrites*g.usualWrite && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
+		if fill < mostDebt*g.depth(b)-bucketWrites*g.usualWrite(b) && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
 			return Offer{Verdict: Admit, rank: rank} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}
 	}
-	if g.Limiting() && fill > g.depth()/2 {
+	if g.Limiting() && fill > g.depth(b)/2 {
 		open = g.credit.Short // it is ahead of its pace, and must not fill the queue for which others would be cut
 	}
 	o := Offer{
@@ -173,14 +172,22 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	return o
 }
 
+// SetWeight takes a gateway's weight, which is 1 until then.
+func (g *Gate) SetWeight(gateway uint32, weight float32) { g.bucket(gateway).weight = weight }
+
+// usualWrite is the amount that a gateway is charged for a write of the mean size.
+func (g *Gate) usualWrite(b *bucket) float64 {
+	return g.figures.WriteBytes / float64(cmp.Or(b.weight, 1))
+}
+
 // depth allows for two commits: one that is charged all at once, and the next, which is in flight.
-func (g *Gate) depth() float64 {
-	return bucketWrites*g.usualWrite + 2*g.figures.FairRate*g.figures.Horizon.Seconds()
+func (g *Gate) depth(b *bucket) float64 {
+	return bucketWrites*g.usualWrite(b) + 2*g.figures.FairRate*g.figures.Horizon.Seconds()
 }
 
 // savings is how much less than the light rate a gateway has written, since limiting began. It may be negative.
 func (g *Gate) savings(b *bucket) float64 {
-	return min(lightRate*(g.clock-max(b.paidAt, g.sinceClock)), savedWrites*g.usualWrite)
+	return min(lightRate*(g.clock-max(b.paidAt, g.sinceClock)), savedWrites*g.usualWrite(b))
 }
 
 // RetiredKeys, added to a gateway's number, names a bucket apart from the gateway's own.
@@ -205,7 +212,7 @@ func (g *Gate) fill(b *bucket) float64 {
 
 // capDebt keeps a debt run up at a high fair rate from taking hours to repay at a low one.
 func (g *Gate) capDebt(b *bucket) {
-	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth()+float64(b.last))
+	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth(b)+float64(b.last))
 }
 
 // faded returns a gateway's bucket with its use brought up to date.
@@ -215,7 +222,7 @@ func (g *Gate) faded(gateway uint32) *bucket {
 		b.use *= float32(kept(float64(age)*useStep.Seconds(), useMemory))
 		b.fadedAt = g.step
 		if g.Limiting() { // what it wrote before it was told the fair rate is not held against it
-			b.use = min(b.use, float32(mostDebt*g.figures.FairRate*useMemory+g.depth())+b.last)
+			b.use = min(b.use, float32(mostDebt*g.figures.FairRate*useMemory+g.depth(b))+b.last)
 		}
 	}
 	return b
@@ -239,7 +246,7 @@ func (g *Gate) Charge(gateway uint32, amount float32) {
 	if g.figures.FairRate > 0 {
 		g.capDebt(b) // or a debt that the gateway has waited out at another ingress would be owed afresh here
 		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
-		b.paidAt = g.clock - max(g.savings(b)-float64(amount), -savingsDebt*savedWrites*g.usualWrite)/lightRate
+		b.paidAt = g.clock - max(g.savings(b)-float64(amount), -savingsDebt*savedWrites*g.usualWrite(b))/lightRate
 		b.chargedAt, b.last = g.clock, g.unforgiven(b, amount)
 	}
 }
@@ -247,12 +254,12 @@ func (g *Gate) Charge(gateway uint32, amount float32) {
 // unforgiven is how far a charge lets a debt go beyond its cap. The cap has room for a
 // usual write at each ingress, so what large ones take beyond that must add up.
 func (g *Gate) unforgiven(b *bucket, amount float32) float32 {
-	if !g.Limiting() || float64(b.last) < largeWrite*g.usualWrite {
+	if !g.Limiting() || float64(b.last) < largeWrite*g.usualWrite(b) {
 		return amount
 	}
 	left := max(b.last-float32(g.clock-b.chargedAt), 0)
-	if float64(amount) < largeWrite*g.usualWrite {
+	if float64(amount) < largeWrite*g.usualWrite(b) {
 		return max(amount, left)
 	}
-	return max(amount, left, min(left+amount-float32(g.usualWrite), mostAtOnce*amount))
+	return max(amount, left, min(left+amount-float32(g.usualWrite(b)), mostAtOnce*amount))
 }

@@ -27,9 +27,7 @@ func limitingGate() (*Gate, time.Time) {
 			g.Charge(light, TypicalWrite)
 		}
 		g.Charge(paced, TypicalWrite)
-		for range 3 {
-			g.Charge(flooder, TypicalWrite)
-		}
+		g.Charge(flooder, 3*TypicalWrite)
 	}
 	return g, now
 }
@@ -109,7 +107,7 @@ func TestAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
 	const rate = 200 * TypicalWrite
 	g, now := limitingGate()
 	g.Set(now, Figures{Horizon: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite}, g.credit)
-	g.Charge(flooder, float32(g.depth()))
+	g.Charge(flooder, float32(g.depth(g.bucket(flooder))))
 	for range 100 {
 		if wait, empty := hint(g, flooder), duration(g.fill(g.bucket(flooder))/rate); wait > empty {
 			t.Fatalf("the hint is %v, and the bucket is empty after %v", wait, empty)
@@ -166,5 +164,37 @@ func TestBatchesSavedUpForEveryIngressAtOnceAreRepaid(t *testing.T) {
 	}
 	if shares := float64(committed) / length.Seconds() / pace; shares > 1.5 {
 		t.Errorf("it got %.2f shares", shares)
+	}
+}
+
+// One large write at a small weight makes the mean charge huge, and that of a great weight makes it tiny.
+func TestOtherGatewaysWeightsChangeNobodysBucket(t *testing.T) {
+	for _, weight := range []float64{0.004, 100} {
+		g, now := limitingGate()
+		figures := g.figures
+		figures.Weight = weight
+		g.Set(now, figures, g.credit)
+		g.Charge(light, 3*TypicalWrite)
+		if within, over := verdict(g, light, 0), verdict(g, flooder, 0); within != Admit || over != OverShare {
+			t.Errorf("beside weights of %v, a light gateway has verdict %d and a flooder %d", weight, within, over)
+		}
+	}
+}
+
+func TestAGatewayWithLargeWritesWaitsOnlyForWhatItTook(t *testing.T) {
+	const size, rate = 64 * TypicalWrite, 10 * TypicalWrite
+	for _, atOnce := range []int{1, 3, 9} {
+		g, now := limitingGate()
+		g.Advance(now.Add(time.Minute))
+		for range atOnce {
+			g.Charge(idle, size)
+		}
+		wait := hint(g, idle)
+		if repaid := duration(float64(atOnce) * size / rate); wait > repaid {
+			t.Errorf("after %d at once the hint is %v, and they are repaid in %v", atOnce, wait, repaid)
+		}
+		if g.Advance(now.Add(time.Minute + wait)); verdict(g, idle, 0) != Admit {
+			t.Errorf("after %d at once and a wait of %v, it is refused", atOnce, wait)
+		}
 	}
 }

@@ -63,10 +63,10 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 	if rate, b := g.figures.FairRate, g.bucket(gateway); g.Limiting() {
 		// After a burst or a stall, a low rate is gone again in a moment.
 		trusted := foresight * g.clockAt.Sub(g.since).Seconds()
-		drain := clamp((g.fill(b)-g.depth()/2)/rate, 0, trusted)
+		drain := clamp((g.fill(b)-g.depth(b)/2)/rate, 0, trusted)
 		// The cut is low only while a queue is mended. A longer pause would idle the disks, or pass for a lull.
 		fade := min(useMemory*math.Log(float64(b.use)/(2*useAt(g.credit.Cut))), g.figures.Horizon.Seconds(), lullAfter)
-		wait, spread = max(drain, fade), spread/4+min((float64(amount)+g.usualWrite)/rate, trusted)
+		wait, spread = max(drain, fade), spread/4+min((float64(amount)+g.usualWrite(b))/rate, trusted)
 	}
 	return duration(min(wait+g.random.Float64()*spread, longestHint))
 }

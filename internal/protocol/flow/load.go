@@ -29,10 +29,15 @@ type load struct {
 	writeBytes, heavyBytes float64
 	// recentBytes is those of the last thousand writes or so, and recentCharges what their gateways were charged.
 	recentBytes, recentCharges float64
+	// recentLogs is those bytes times the logarithms of their gateways' weights.
+	recentLogs float64
 }
 
 // weight is that of the gateways that are writing. It turns bytes into what gateways are charged.
 func (l *load) weight() float64 { return l.recentBytes / l.recentCharges }
+
+// usualWeight is the geometric mean, which a few writes of an extreme weight hardly move.
+func (l *load) usualWeight() float64 { return math.Exp(l.recentLogs / l.recentBytes) }
 
 func (l *load) onReport(f *wire.Forward) {
 	l.reported.Wanted += f.WantedBytes
@@ -89,6 +94,7 @@ func (l *load) measureSizes(e Commit, c *capacity) {
 	part := 1000 / float64(e.Writes+1000)
 	if e.Bytes > 0 {
 		l.recentBytes, l.recentCharges = part*l.recentBytes+bytes, part*l.recentCharges+e.Charges
+		l.recentLogs = part*l.recentLogs + e.WeightLogs
 	}
 	l.heavyBytes += (e.SquaredBytes - bytes*l.heavyBytes) / (bytes + c.rate)
 }

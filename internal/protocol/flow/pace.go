@@ -46,7 +46,7 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	// A gateway learns of a new rate as its next write commits, and shows it with the one after.
 	// Disks with hardly a queue need not wait for that. The queue is surer than capacity, which errs low.
 	fits, care := l.fits(c, l.waits), math.Pow(min(l.waits/shortWaits, 1), 2)
-	lag := lagRounds * (c.horizon() + care*l.heavyBytes/l.weight()/p.rate)
+	lag := lagRounds * (c.horizon() + care*l.heavyBytes/l.usualWeight()/p.rate)
 	if c.cores.rate > 0 && fits > 1 {
 		p.following = 1 // the gentlest rise, since refusals cost the cores their goodput
 	}

@@ -84,6 +84,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 	default:
 		room := session.room(passed.all)
 		room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1
+		in.gate.SetWeight(c.account(), float32(c.gateway.Weight))
 		c.offer = in.gate.Judge(c.account(), passed.own, float64(c.charge), room)
 		reason := api.OverCapacity
 		switch {

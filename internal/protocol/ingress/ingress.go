@@ -106,7 +106,7 @@ func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 	for i := range batch.Heads {
 		head := &batch.Heads[i]
 		if g := in.State.Gateways.OnLoop(head.Gateway); g != nil {
-			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: weighted(head.Size(), g)})
+			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: weighted(head.Size(), g), Weight: float32(g.Weight)})
 		}
 	}
 	in.gate.ChargeAll(in.charges)

@@ -266,14 +266,23 @@ func TestDuplicatesAreDemandWhileTheCoresAreBusy(t *testing.T) {
 	r.CoreWait = func() time.Duration { return 100 * time.Millisecond }
 	r.advance(0)
 	r.advance(time.Second) // a queue that stands, and not a pause
-	wantDuplicatesAsDemand(t, r)
+	wantDemandOfThreeDuplicates(t, r, 3)
+}
+
+func TestDuplicatesAreNoDemandAfterABriefWaitForTheCores(t *testing.T) {
+	r := newRig(t, 100)
+	r.CoreWait = func() time.Duration { return 100 * time.Millisecond }
+	r.advance(0)
+	r.advance(100 * time.Millisecond)
+	r.CoreWait = nil
+	wantDemandOfThreeDuplicates(t, r, 1) // the last has yet to be withdrawn
 }
 
 func TestDuplicatesAreDemandWhileTheCeilingIsFilling(t *testing.T) {
-	wantDuplicatesAsDemand(t, newRig(t, 2))
+	wantDemandOfThreeDuplicates(t, newRig(t, 2), 3)
 }
 
-func wantDuplicatesAsDemand(t *testing.T, r *rig) {
+func wantDemandOfThreeDuplicates(t *testing.T, r *rig, writes int64) {
 	t.Helper()
 	for i := range uint64(3) {
 		r.write(nil)
@@ -285,7 +294,7 @@ func wantDuplicatesAsDemand(t *testing.T, r *rig) {
 	for _, m := range r.sent {
 		wanted, sent = wanted+m.Forward.GetWantedBytes(), sent+int64(len(m.Forward.GetRecords()))
 	}
-	if sent == 0 || wanted != sent {
+	if sent == 0 || wanted != writes*sent/3 {
 		t.Errorf("%d bytes of demand for %d that were sent", wanted, sent)
 	}
 }

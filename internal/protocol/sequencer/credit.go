@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -45,6 +46,9 @@ func (c *credit) onCommit(now time.Time, entries []*entry) {
 			size := float64(len(w.encoded))
 			commit.SquaredBytes += size * size
 			commit.Charges += size / float64(w.weight)
+			if w.weight != 1 {
+				commit.WeightLogs += size * math.Log(float64(w.weight))
+			}
 		}
 		c.commits = append(c.commits, commit)
 	}
