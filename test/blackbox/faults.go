@@ -29,6 +29,8 @@ type injector struct {
 	*host
 	rng      *rand.Rand
 	busyHost bool
+	// madeRoom is set if the last disks that were filled without reserves stored something all the same.
+	madeRoom *bool
 }
 
 // oneFollower, as a recipe's victims, is one validator that does not lead.
@@ -87,7 +89,7 @@ func (in injector) recipes() []recipe {
 // inject plays each of the plan's recipes once.
 func (in injector) inject(ctx context.Context, p plan, seed uint64) error {
 	// This one goes first, so that what it lets be acknowledged must survive all the others.
-	in.rng = rand.New(rand.NewPCG(seed, 1))
+	in.rng, in.madeRoom = rand.New(rand.NewPCG(seed, 1)), new(false)
 	if err := in.play(ctx, in.fillWithReserve(), 0); err != nil {
 		return err
 	}
@@ -98,6 +100,11 @@ func (in injector) inject(ctx context.Context, p plan, seed uint64) error {
 	in.rng.Shuffle(len(recipes), func(i, j int) { recipes[i], recipes[j] = recipes[j], recipes[i] })
 	for _, r := range recipes {
 		if err := in.play(ctx, r, 0); err != nil {
+			return err
+		}
+	}
+	for tries := 0; *in.madeRoom && tries < mostRefills; tries++ {
+		if err := in.play(ctx, in.fillWithoutReserve(), 0); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,9 @@ const (
 	reserveBytes = 64 << 20
 )
 
+// mostRefills is how often disks are filled again, if a file that was about to be deleted made room each time.
+const mostRefills = 6
+
 // fillWithReserve fills a majority's disks, which can still store what fits in their reserves.
 func (in injector) fillWithReserve() recipe {
 	var before fileSizes
@@ -46,7 +49,11 @@ func (in injector) fillWithoutReserve() recipe {
 			}
 			return err
 		},
-		inspect: func(f *fault) error { return in.noteGains(f, before) },
+		inspect: func(f *fault) error {
+			err := in.noteGains(f, before)
+			*in.madeRoom = f.gainedOnFullDisks() > 0
+			return err
+		},
 		undo: func(ctx context.Context, nodes []int) error {
 			return errors.Join(in.heal(ctx, nodes), in.resizeReserves(nodes, reserveBytes/reserveFiles))
 		},
