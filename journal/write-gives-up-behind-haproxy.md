@@ -22,4 +22,4 @@ Two older tests demanded that no write fail beside a dead upstream, and had come
 
 ## Cost
 
-A read that is under way as its validator is taken out must be asked again.
+A read that is under way as its validator is taken out must be asked again. The first question still gets a whole `--timeout`, even if `--wait` is shorter.
