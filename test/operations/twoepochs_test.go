@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
@@ -35,6 +37,54 @@ func TestARestoredValidatorYieldsToTheClusterThatItMissed(t *testing.T) {
 	s.must(s.Wipe(1, 2))
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVoters(0, 1, 2)
+}
+
+// A leader that wakes from a freeze believes for a moment that it still has its majority.
+func TestALoneOldLeaderEndsNoRecovery(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.write(batchWrites)
+	s.must(s.Stop(s.context(), 0, 1, 2))
+	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
+	old := map[string]*stray{s.Name(1): s.serve(s.ConfigPath(1), "", nil), s.Name(2): s.serve(s.ConfigPath(2), "", nil)}
+	leader := s.await(1, "a leader", func(status api.Status) bool { return status.Ready && status.Leader != "" }).Leader
+	frozen := old[leader]
+	s.must(frozen.Process.Signal(syscall.SIGSTOP))
+	delete(old, leader)
+	for _, follower := range old {
+		s.must(follower.Process.Kill())
+		<-follower.exited
+	}
+	s.must(s.Restart(0))
+	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
+
+	s.must(frozen.Process.Signal(syscall.SIGCONT))
+	// It runs for some seconds more, and an empty validator that hears only it must not copy its epoch.
+	emptied := 2
+	if leader == s.Name(2) {
+		emptied = 1
+	}
+	for deadline := time.Now().Add(patience); !frozen.said("in a later epoch"); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the old leader did not see that it is outranked")
+		}
+	}
+	s.must(s.Wipe(emptied))
+	s.must(s.Pause(0))
+	s.must(s.Restart(emptied))
+	time.Sleep(time.Second)
+	if epoch := s.status(emptied).Epoch; epoch != 0 {
+		t.Fatalf("the empty validator has taken epoch %d", epoch)
+	}
+	s.must(s.Resume(s.context(), 0))
+	select {
+	case <-frozen.exited:
+	case <-s.context().Done():
+		t.Fatal("the old leader still runs")
+	}
+	if s.awaitVotes(2); !frozen.said("recovered by force") {
+		t.Fatal("the old leader stopped for another reason")
+	}
 }
 
 func TestAnEmptyValidatorCopiesNoFolderThatHasMetALaterEpoch(t *testing.T) {

@@ -135,6 +135,10 @@ type Node struct {
 	current  atomic.Bool
 	// workedAt is when its epoch was last known to take writes.
 	workedAt time.Time
+	// outranked is set from when it meets a later epoch until it is clear that it need not stop.
+	outranked bool
+	// lowerSince is since when peers have said that a lower epoch takes writes, or zero.
+	lowerSince time.Time
 	// outlived is set once it has yielded to a lower epoch, and is about to stop.
 	outlived bool
 }

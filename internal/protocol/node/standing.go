@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -50,14 +51,14 @@ func (n *Node) takesWrites() bool {
 // compareEpochs stops a validator that has met another epoch of its log, unless its own is the one to go on.
 // That is the higher, but an epoch that works never yields to one that does not: its writes would be lost.
 func (n *Node) compareEpochs(now time.Time) {
-	self, roster := &n.peers.Self, n.peers.Roster()
+	self := &n.peers.Self
 	if n.outlived {
 		return
 	}
 	works := n.takesWrites()
 	var higher string
-	var higherWorks, lowerWorks bool
-	taken := 0 // members that work in a lower epoch
+	var higherWorks bool
+	var lower []string // the peers that say that a lower epoch takes writes
 	for _, p := range n.peers.Linked() {
 		switch pulse := p.Pulse; {
 		case len(self.LogID) == 0 || !bytes.Equal(pulse.GetLogId(), self.LogID) || n.hearsOfRemoval(p.Name):
@@ -66,13 +67,19 @@ func (n *Node) compareEpochs(now time.Time) {
 		case pulse.Epoch > self.Epoch:
 			higher, higherWorks = p.Name, higherWorks || pulse.TakesWrites
 		case pulse.TakesWrites:
-			if lowerWorks = true; roster.Member(p.Name).GetVoter() != 0 {
-				taken++
-			}
+			lower = append(lower, p.Name)
 		}
 	}
 	if works {
-		n.workedAt = now
+		n.workedAt, n.outranked = now, false
+	} else if higher != "" && !n.outranked {
+		n.outranked = true
+		n.options.Log.Warn("a peer is in a later epoch; this validator stops unless its own still takes writes", "peer", higher)
+	}
+	if len(lower) == 0 {
+		n.lowerSince = time.Time{}
+	} else if n.lowerSince.IsZero() {
+		n.lowerSince = now
 	}
 	idle := now.Sub(n.workedAt) > workingFor
 	met := &n.recovery.outranking
@@ -81,14 +88,35 @@ func (n *Node) compareEpochs(now time.Time) {
 	}
 	if higher != "" && idle && met.by == "" {
 		*met = outranking{higher, now}
-		n.options.Log.Warn("a peer is in a later epoch; this validator stops unless its own still takes writes", "peer", higher)
+	}
+	if idle && met.by == "" { // the messenger has gone, or has been removed
+		n.outranked = false
 	}
 	switch {
 	case higherWorks, met.by != "" && (n.running() || now.Sub(met.at) > ownEpochWait):
 		n.Fail(ErrSuperseded)
-	case lowerWorks && idle && n.phase >= checking && self.RaftID != 0 && (state.AwaitsRejoins(n.State.Cluster()) || roster.Voters()-taken < roster.Majority()):
+	case len(lower) > 0 && idle && n.phase >= checking && self.RaftID != 0 && n.outlivedBy(now, lower):
 		n.yieldForGood()
 	}
+}
+
+// outlivedBy weighs the word of the peers that say that a lower epoch takes writes. That of a
+// minority counts only once it has lasted, since a leader that wakes from a freeze says so too.
+func (n *Node) outlivedBy(now time.Time, lower []string) bool {
+	roster := n.peers.Roster()
+	var listed, listedLower, votersLower int
+	for _, m := range roster.GetMembers() {
+		if m.Replica {
+			continue
+		}
+		if listed++; slices.Contains(lower, m.Name) {
+			if listedLower++; m.Voter != 0 {
+				votersLower++
+			}
+		}
+	}
+	shutOut := state.AwaitsRejoins(n.State.Cluster()) || roster.Voters()-votersLower < roster.Majority()
+	return shutOut && (listedLower > listed/2 || now.Sub(n.lowerSince) > workingFor)
 }
 
 // yieldForGood notes that in the folder first. Started again while the others had no leader, it would stop them.
