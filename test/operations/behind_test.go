@@ -34,7 +34,11 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 
 	// Two outboxes take transfers while they are cut off, and a pipe opens its run.
 	outboxes := map[string]outbox.Config{"ordered": {}, "unordered": {Unordered: true}}
-	for writer, cfg := range outboxes {
+	// They drain as they were made, since an unused folder doubts itself if another outbox has sent later transfers.
+	writers := []string{"ordered", "unordered"}
+	for _, writer := range writers {
+		cfg := outboxes[writer]
+		time.Sleep(2 * time.Millisecond) // IDs are dated to the millisecond
 		cfg.Dir, cfg.Key, cfg.Cluster = s.newOutbox(), s.key, s.config()
 		outboxes[writer] = cfg
 		cfg.Cluster.Endpoints = []string{s.URL(0) + "/nowhere"}
@@ -65,8 +69,8 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 
 	_, err = io.WriteString(pipe, strings.Join(named("pipe"), "\n")+"\n")
 	s.must(errors.Join(err, pipe.Close(), cmd.Wait()))
-	for writer, cfg := range outboxes {
-		box, err := outbox.Open(cfg)
+	for _, writer := range writers {
+		box, err := outbox.Open(outboxes[writer])
 		s.must(err)
 		for _, reference := range named(writer) {
 			if transfer, err := box.Wait(s.context(), reference); err != nil || transfer.State != outbox.Committed || transfer.ID.Version() != 4 {

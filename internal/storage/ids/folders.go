@@ -1,6 +1,10 @@
 package ids
 
-import "github.com/weirlog/weir/api"
+import (
+	"math"
+
+	"github.com/weirlog/weir/api"
+)
 
 // folderTops is tops for the IDs of outboxes, by gateway and folder, some of which share a place. It
 // covers the same positions. So an outbox's search need not read what others write under its name.
@@ -17,7 +21,16 @@ func (f folderTops) of(k sortKey) *uint64 { return topOf(f, k.gateway+uint32(k.l
 
 func (f folderTops) add(probes []probe) {
 	for i := range probes {
-		if k := probes[i].sortKey; k.ofOutbox() && k.high>>12&0xf == 7 {
+		k := probes[i].sortKey
+		if !k.ofOutbox() {
+			continue
+		}
+		// A renewed ID counts as the one that it replaces. No search finds it, so the
+		// trimmed ID that made it too old must go on showing that the folder may be an old copy.
+		if k.high>>12&0xf == 4 && k.high>>cellShift < math.MaxUint32 {
+			k.high |= 7 << 12
+		}
+		if k.high>>12&0xf == 7 {
 			*f.of(k) = max(*f.of(k), k.high)
 			k.low = 0 // which stands for any folder
 			*f.of(k) = max(*f.of(k), k.high)

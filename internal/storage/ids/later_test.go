@@ -183,3 +183,28 @@ func TestAnOutboxsSearchPassesOverOtherWritersOfItsGateway(t *testing.T) {
 		commit(2)
 	}
 }
+
+func TestAnotherWritersTrimmedIDCountsOnceAFoldersLaterOneHasBeenRenewed(t *testing.T) {
+	const span = 64
+	n := newNode(t, newHistory(), Options{Span: span})
+	for i := range uint64(2 * span) {
+		n.history.commit(record.Key{Gateway: 1, ID: timedID(epochMillis+10+i, 0, 1)})
+		n.settle(Idle)
+	}
+	n.forgetAndTrim(span)
+	folder := [3]byte{0, 0, 1}
+	asked, renewed := timedID(epochMillis, 0, 1), record.Key{Gateway: 1, ID: timedID(epochMillis+1, 0, 1)}
+	copy(renewed.ID[11:], api.OutboxMark+string(folder[:]))
+	renewed.ID[6] &^= 0x30
+	for _, want := range []bool{false, true} {
+		for _, of := range [][3]byte{folder, {}} {
+			if found := n.search(record.Key{Gateway: 1, ID: api.OutboxSearch(asked, of)}, 1, span); found != want {
+				t.Errorf("the search for folder %x gave %t", of, found)
+			}
+		}
+		if !want {
+			n.history.commit(renewed)
+			n.settle(Idle)
+		}
+	}
+}
