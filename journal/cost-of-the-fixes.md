@@ -16,3 +16,16 @@ The median fell by 1%, which is inside the old build's range, and the slower run
 In the five seconds after the rush, the generator fell behind and the p99 rose to over 600 ms in two runs of the new build and one of the old. The bench calls those three runs not valid. The cause was not traced.
 
 The load has no ordered requests, so this says nothing of outboxes that now send in order.
+
+## The later fixes
+
+The preface of each append, the changes to flow control and the other fixes through `18df2bb` were timed in the same way, with `month-end-json.yaml` too. The host kept the cores waiting for under 20 s in each pair of runs.
+
+| Scenario | Build | Goodput in the rush | Its p99, ms |
+| --- | --- | --- | --- |
+| Random payloads | `3f5b9a9` | 44,476, 44,827, 44,820 | 86, 84, 83 |
+| | `18df2bb` | 44,786, 44,732, 44,782 | 84, 113, 97 |
+| JSON | `3f5b9a9` | 89,865, 89,893, 89,893 | 85, 84, 85 |
+| | `18df2bb` | 89,887, 89,882, 89,899 | 82, 80, 88 |
+
+Goodput is level. With random payloads, the new build's p99 was above the old one's range in two runs of three. The generator again fell behind after the rush in one run of each build, which the bench calls not valid, and the run with 113 ms is one of those. Every promise held in all twelve.
