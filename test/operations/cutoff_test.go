@@ -11,6 +11,8 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 // removeAll deletes the files of a folder that match a pattern, of which there may be none.
@@ -78,4 +80,30 @@ func TestAStartDoesNotHideLostFilesFromARecovery(t *testing.T) {
 	if kept := s.startAgain(); s.checkEpoch(h, kept) > 0 || kept == 0 {
 		t.Fatalf("the recovery kept all through position %d, or bars later writes", kept)
 	}
+}
+
+func TestAStartDoesNotHideATrimFromARecovery(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.extend(nil, 100, client.NewID)
+	s.must(s.Stop(s.context(), 0))
+	early := s.copyOf(s.DataDir(0))
+	s.must(s.Restart(0))
+	s.awaitVoters(0)
+	s.extend(nil, 100, client.NewID)
+	s.weir("trim", "--through", "200", "--yes")
+	s.backUp(dir)
+
+	// The checkpoint has the trim, the log has lost its end, and a start has taken a new Raft ID.
+	s.wiped()
+	s.must(os.CopyFS(s.DataDir(0), os.DirFS(early)))
+	for _, path := range s.files(dir, "state-*") {
+		s.must(os.Rename(path, filepath.Join(s.DataDir(0), filepath.Base(path))))
+	}
+	s.withEntry(s.DataDir(0), 100, func(log *logstore.Log, stored logstore.State, _ uint64) (err error) {
+		stored.Local, err = (&wire.Local{Name: "v1", RaftId: 1}).Encode()
+		s.must(err)
+		return log.Append(nil, stored)
+	})
+	s.refused("trimmed writes must not commit again", "recover", "--config", s.ConfigPath(0), "--yes", "--drop-from-damage")
 }

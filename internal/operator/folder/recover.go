@@ -136,8 +136,10 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 		cutOff = errCutOff
 		r.End, err = f.Log.MarkAt(damage.Index - 1)
 	}
-	if err == nil { // a joiner's log is not cut off, though its state may be of a later trim
-		err = o.unlessDropped(f.checkKeptItsPlace(current.Checkpoint.Cluster.Roster))
+	var rejoining error
+	if err == nil {
+		rejoining = f.checkKeptItsPlace(current.Checkpoint.Cluster.Roster)
+		err = o.unlessDropped(rejoining)
 	}
 	if err != nil {
 		return nil, err
@@ -162,6 +164,12 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	if f.index.Forgotten() > 0 {
 		if err := r.checkLimits(f, current.Checkpoint.Cluster); err != nil {
 			return nil, err
+		}
+	}
+	// Such a folder may have lost files, or may be a joiner's with a peer's later state. Only the operator can tell.
+	if rejoining != nil && !o.AcceptTooOld {
+		if err := f.checkNoTrimCutOff(ctx, current, r.End); err != nil {
+			return nil, fmt.Errorf("%w. If there is none, --accept-too-old undoes them all the same", err)
 		}
 	}
 	if err := r.force(ctx, current); err != nil {
