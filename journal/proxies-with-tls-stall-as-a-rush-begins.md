@@ -33,7 +33,7 @@ With no zone, each of nginx's workers must find a paused validator by itself. So
 
 ## What is left
 
-The script of this name stays, since it gives the proxy no priority and still fails on a busy machine. At a load average near 25 on 32 cores, nginx took 1.2 to 1.3 s and HAProxy 2.1 s. Between 34 and 74, nginx took 2 to 6 s and HAProxy 6 to 8 s, where HAProxy with no TLS took 1.1 to 1.3 s. It was not run on an idle machine.
+The script of this name stays, since it gives the proxy no priority and still fails on a busy machine. At a load average near 25 on 32 cores, nginx took 1.2 to 1.3 s and HAProxy 2.1 s. Between 34 and 74, nginx took 2 to 6 s and HAProxy 6 to 8 s, where HAProxy with no TLS took 1.1 to 1.3 s. On an idle machine, in three runs each, nginx took 1.2 to 1.7 s and HAProxy 1.6 to 1.8 s, against the script's limit of 1.5 s.
 
 HAProxy decodes a session for each connection, which is about a second of one core for its pool. Fewer connections would need HTTP/2 on the client port.
 
