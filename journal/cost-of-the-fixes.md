@@ -29,3 +29,12 @@ The preface of each append, the changes to flow control and the other fixes thro
 | | `18df2bb` | 89,887, 89,882, 89,899 | 82, 80, 88 |
 
 Goodput is level. With random payloads, the new build's p99 was above the old one's range in two runs of three. The generator again fell behind after the rush in one run of each build, which the bench calls not valid, and the run with 113 ms is one of those. Every promise held in all twelve.
+
+The last of them, through `e967875`, were timed twice more with random payloads.
+
+| Build | Goodput in the rush | Its p99, ms | Runs that were not valid |
+| --- | --- | --- | --- |
+| `3f5b9a9` | 44,538, 44,832, 44,861, 44,506, 44,804, 44,841 | 84, 83, 87, 84, 85, 84 | 2 of 6 |
+| `e967875` | 44,754, 44,837, 44,872, 44,747, 44,824, 44,756 | 90, 84, 83, 127, 84, 91 | 5 of 6 |
+
+The runs that were not valid met [a crowd of retries after the rush](retries-crowd-in-after-a-rush.md).
