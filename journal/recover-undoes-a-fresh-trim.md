@@ -30,4 +30,4 @@ Treating a rejoining validator's log as cut short refused it even with `--accept
 
 ## Cost
 
-The folder of any validator that was rejoining needs the flag. If the trim's entry is lost with its file, and nothing else tells of it, the folder is the same as that of a validator which never heard of the trim. No fix can tell them apart, so the recovery names the loss and goes on, as `test/known/bugs/recovery-loses-a-fresh-trim-with-its-file.py` shows.
+The folder of any validator that was rejoining needs the flag. If the trim's entry is lost with its file, and nothing else tells of it, the folder is the same as that of a validator which never heard of the trim. So a trim is now [saved in a checkpoint before it is confirmed](recovery-loses-a-fresh-trim-with-its-file.md).

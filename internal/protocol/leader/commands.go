@@ -25,6 +25,14 @@ type command struct {
 	index   uint64       // zero until it is proposed
 }
 
+// unsavedTrim is an operator's trim that has been applied. Its answer waits for a checkpoint,
+// so that no forced recovery undoes a confirmed trim for the loss of the file with its entry.
+type unsavedTrim struct {
+	command
+	result    api.CommandResult
+	trimIndex uint64
+}
+
 func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 	c := command{from: from, request: m.Request, stored: m.Command}
 	var err error
@@ -44,7 +52,7 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
 	case c.decoded != nil && c.decoded.MoveLeader != nil && l.issued(guard.Ticket):
 		l.ask(now, c)
-	case len(l.commands) >= maxCommands:
+	case len(l.commands)+len(l.unsaved) >= maxCommands:
 		l.refuse(c, errTooMany)
 	default:
 		if l.issued(guard.Ticket) {
@@ -106,8 +114,19 @@ func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 	if errors.Is(applied.Err, state.ErrTicketExpired) {
 		applied.Err = l.issueTicket()
 	}
-	l.answer(l.commands[0], applied.Result, applied.Err)
+	if c := l.commands[0]; c.stored.Trim != nil && c.stored.Guard != nil && applied.Err == nil {
+		l.unsaved = append(l.unsaved, unsavedTrim{c, applied.Result, l.options.State.Cluster().Trim.GetIndex()})
+	} else {
+		l.answer(c, applied.Result, applied.Err)
+	}
 	l.commands = l.commands[1:]
+}
+
+func (l *Leader) confirmTrims() {
+	for len(l.unsaved) > 0 && l.unsaved[0].trimIndex <= l.options.SavedTrim() {
+		l.answer(l.unsaved[0].command, l.unsaved[0].result, nil)
+		l.unsaved = l.unsaved[1:]
+	}
 }
 
 // End answers the commands under way, once the term is over.
@@ -115,8 +134,12 @@ func (l *Leader) End() {
 	for _, q := range l.questions {
 		l.refuse(q.command, errUnconfirmed)
 	}
+	lost := hint.Errorf(api.LeaderLost, hint.Election, "the leader changed, so the command may or may not take effect; it is safe to repeat")
+	for _, trim := range l.unsaved {
+		l.refuse(trim.command, lost)
+	}
 	for _, c := range l.commands {
-		l.refuse(c, hint.Errorf(api.LeaderLost, hint.Election, "the leader changed, so the command may or may not take effect; it is safe to repeat"))
+		l.refuse(c, lost)
 	}
 }
 

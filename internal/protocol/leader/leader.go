@@ -52,6 +52,8 @@ type Options struct {
 	NewSequencer func(now time.Time, firstDelay time.Duration) *sequencer.Sequencer
 	// TrimDue returns where retention would have the log start, if that has moved.
 	TrimDue func(now time.Time) (through record.Mark, due bool)
+	// SavedTrim is the index of the trim point in the validator's checkpoint.
+	SavedTrim func() uint64
 	// PreviewRetention answers the command of that name.
 	PreviewRetention func(*api.RetentionChange) api.CommandResult
 }
@@ -74,6 +76,7 @@ type Leader struct {
 
 	handover     handover
 	commands     []command
+	unsaved      []unsavedTrim
 	questions    []*question
 	tickets      uint64 // how many it has issued
 	latestTaken  uint64 // the highest of them that came back on a command for the log
@@ -139,6 +142,7 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 		l.sequencer = l.options.NewSequencer(now, l.firstDelay)
 	}
 	l.answerQuestions(now)
+	l.confirmTrims()
 	if now.Sub(l.decidedAt) >= decideEvery {
 		l.decidedAt = now
 		l.decide(l.view(now))

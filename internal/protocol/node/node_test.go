@@ -151,12 +151,14 @@ func (r *rig) command() (carriedOut func() bool) {
 	return r.admin(&api.Command{SetBound: &api.Bound{}})
 }
 
-func (r *rig) admin(c *api.Command) (carriedOut func() bool) {
+func (r *rig) admin(c *api.Command) (carriedOut func() bool) { return r.adminTrimming(c, nil) }
+
+func (r *rig) adminTrimming(c *api.Command, trim *wire.Mark) (carriedOut func() bool) {
 	answered := false
 	var send func(ticket string)
 	send = func(ticket string) {
 		guard := &wire.Guard{By: "founder", TokenSha256: r.options.FoundingTokenSHA256}
-		stored, err := state.Guarded(c, nil, ticket, guard)
+		stored, err := state.Guarded(c, trim, ticket, guard)
 		r.must(err)
 		r.Command(stored, func(_ api.CommandResult, err error) {
 			if answered = err == nil; api.TicketIn(err) != "" {

@@ -46,6 +46,11 @@ type checkpoints struct {
 // Checkpointed is the index of the checkpoint on disk.
 func (u *Upkeep) Checkpointed() uint64 { return u.checkpoints.saved.Checkpoint.Index }
 
+// SavedTrim is the index of the trim point in the checkpoint on disk.
+func (u *Upkeep) SavedTrim() uint64 {
+	return u.checkpoints.saved.Checkpoint.Cluster.GetTrim().GetIndex()
+}
+
 // AbandonCheckpoint gives up one that is under way, as the state is being replaced.
 func (u *Upkeep) AbandonCheckpoint() { u.checkpoints.saving = nil }
 
@@ -71,7 +76,9 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 	if c.changed != u.options.State.Changed() {
 		c.changed, c.changedAt = u.options.State.Changed(), now
 	}
-	return float64(c.unsavedBytes) >= u.replayLimit(now.Sub(c.beganAt), s) || u.trimWaits() ||
+	// A forced recovery must learn of a trim even if the file with its entry is lost.
+	trimmed := u.options.State.Cluster().GetTrim().GetIndex() > u.SavedTrim()
+	return float64(c.unsavedBytes) >= u.replayLimit(now.Sub(c.beganAt), s) || u.trimWaits() || trimmed ||
 		commanded && now.Sub(c.changedAt) >= checkpointQuiet+time.Duration(s.Stagger*float64(checkpointSpread))
 }
 
