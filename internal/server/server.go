@@ -86,7 +86,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
-		Disk: watched, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
+		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, Refresh: l.refresh, RunChecks: checks.Run, CoreWait: door.Wait,
 	}
 	if cfg.Lab != nil {

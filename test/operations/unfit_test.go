@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -98,6 +99,21 @@ func TestAValidatorThatLosesItsFolderAcknowledgesNothingAndStops(t *testing.T) {
 	if v.awaitFailure(t); !v.said("was deleted, moved or replaced") {
 		t.Error("it did not say why it stopped")
 	}
+}
+
+func TestAValidatorThatLosesAFileAcknowledgesNoRetry(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports a deletion at once")
+	}
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	v, g, id := s.takeOver(0, "", nil), s.gateway(s.key), client.NewID()
+	s.must(g.Write(s.context(), &client.Entry{ID: id}))
+	s.must(os.Remove(filepath.Join(s.DataDir(0), "log-segment-0000000000000001")))
+	if g.TryWrite(s.context(), &client.Entry{ID: id}) == nil {
+		t.Error("a retry was acknowledged")
+	}
+	v.awaitFailure(t)
 }
 
 func TestAnIdleValidatorThatLosesAFileStopsEvenIfNobodyReadsItsLog(t *testing.T) {

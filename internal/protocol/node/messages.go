@@ -64,6 +64,8 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 // dispatch takes the messages that a validator may also send to itself.
 func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 	switch {
+	case (len(m.Grant.GetReceipts()) > 0 || m.CommandAnswer != nil) && !n.mayAcknowledge():
+		return
 	case m.Grant != nil:
 		n.Ingress.OnGrant(now, from, m.Grant)
 	case m.Close != nil:
@@ -76,6 +78,17 @@ func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 	if n.leading != nil {
 		n.leading.OnMessage(now, from, m)
 	}
+}
+
+// mayAcknowledge stops a validator whose folder has lost a file. Its syncs would too, but
+// a retry needs none, and nor does a write that the others have committed.
+func (n *Node) mayAcknowledge() bool {
+	if n.options.Lost == nil {
+		return true
+	}
+	err := n.options.Lost()
+	n.Fail(err)
+	return err == nil
 }
 
 func (n *Node) send(peer string, lane wire.Lane, m *wire.Message) {

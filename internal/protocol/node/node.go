@@ -54,6 +54,8 @@ type Options struct {
 	Version             string
 
 	Disk disk.FS
+	// Lost fails once the folder is known to lack a file, and never waits for the disk. It may be nil.
+	Lost func() error
 	Host host.Host
 	// Now measures durations, and never jumps. TimeOfDay is the machine's clock, which
 	// may be wrong; nil means Now.

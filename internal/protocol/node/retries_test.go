@@ -1,9 +1,11 @@
 package node
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
 )
 
@@ -37,5 +39,22 @@ func TestALateRetryReadsLittleWhateverLiesAroundIt(t *testing.T) {
 		if results[0].Reason != api.Conflict || results[0].Position != position {
 			t.Fatalf("another payload for position %d got %+v", position, results[0])
 		}
+	}
+}
+
+// A retry needs no sync, so the check in each sync cannot stop it.
+func TestNoRetryIsAcknowledgedOnceAFileIsGone(t *testing.T) {
+	var lost error
+	r := newRigWith(t, Options{IndexSpan: 32, Lost: func() error { return lost }})
+	r.addGateway()
+	r.write(api.ID{1}, []byte("paid"))
+	lost = disk.ErrVanished
+	results := make([]api.Result, 1)
+	r.Ingress.Submit([]api.Write{r.signed(api.ID{1}, []byte("paid"))}, results, func() {})
+	for range 100 {
+		r.turn()
+	}
+	if r.Ingress.Close(); results[0].Outcome != api.Unknown || !errors.Is(r.Err(), disk.ErrVanished) {
+		t.Errorf("the retry got %+v, and the validator's error is %v", results[0], r.Err())
 	}
 }

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
-// departures is the names that have left a folder. The kernel queues each
-// before the call that removed it returns, so none is heard of late.
+// departures is the names whose files have left a folder or been replaced. The kernel queues
+// each before the call that removed it returns, so none is heard of late.
 type departures struct {
 	fd     int // negative if the system gave no watch, and once closed
 	buffer [4096]byte
@@ -21,8 +22,11 @@ func watchDepartures(path string) *departures {
 		return &departures{fd: -1}
 	}
 	d := &departures{fd: fd}
-	if _, err := unix.InotifyAddWatch(fd, path, unix.IN_DELETE|unix.IN_MOVED_FROM); err != nil {
+	if _, err := unix.InotifyAddWatch(fd, path, unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_MOVE_SELF); err != nil {
 		d.close()
+	}
+	for above := filepath.Dir(path); above != filepath.Dir(above); above = filepath.Dir(above) {
+		_, _ = unix.InotifyAddWatch(d.fd, above, unix.IN_MOVE_SELF|unix.IN_MASK_ADD) // it may be closed to us
 	}
 	return d
 }
@@ -37,7 +41,11 @@ func (d *departures) take() (names []string, all bool) {
 		for events := d.buffer[:n]; len(events) > 0; {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
 			all = all && mask&unix.IN_Q_OVERFLOW == 0
-			names, events = append(names, string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00"))), events[end:]
+			name := string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00"))
+			if mask&unix.IN_MOVE_SELF != 0 {
+				name = wholeFolder
+			}
+			names, events = append(names, name), events[end:]
 		}
 	}
 }

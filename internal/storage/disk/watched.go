@@ -15,8 +15,8 @@ import (
 // all of them would be gone at the next start.
 var ErrVanished = errors.New("was deleted, moved or replaced while it was in use")
 
-// Watched is a Dir that notices such a loss in every Sync of any of its files. Check
-// does so between syncs, and also sees what another host has taken from a network file system.
+// Watched is a Dir that notices such a loss in every Sync of any of its files. Lost does so at
+// once, by the system's word alone. Check also sees what another host has taken from a network file system.
 type Watched struct {
 	*Dir
 	needed func(name string) bool
@@ -26,23 +26,24 @@ type Watched struct {
 	changing sync.RWMutex
 	mu       sync.Mutex
 	files    map[string]*listing
-
-	// hearing is held while departures are looked into, so that no Sync passes one that another has taken.
-	hearing    sync.Mutex
+	// own counts the calls of this process that are changing each name.
+	own        map[string]int
 	departures *departures
+	unheard    bool // set if a departure may have gone unreported since the last listing
 	lost       error
+
+	// searching is held while a Sync lists the folder, so that no other passes what that one will find.
+	searching sync.Mutex
 }
 
 // listing is a file's place in the folder.
 type listing struct {
 	name string // empty once it has been removed
-	// leaving is set while this process removes or renames it.
-	leaving bool
 }
 
 // Watch follows the files of d whose loss matters, which needed picks by name.
 func Watch(d *Dir, needed func(name string) bool) (*Watched, error) {
-	w := &Watched{Dir: d, needed: needed, files: map[string]*listing{}, departures: watchDepartures(d.path)}
+	w := &Watched{Dir: d, needed: needed, files: map[string]*listing{}, own: map[string]int{}, departures: watchDepartures(d.path)}
 	names, err := d.List()
 	for _, name := range names {
 		w.files[name] = &listing{name: name}
@@ -55,23 +56,54 @@ func Watch(d *Dir, needed func(name string) bool) (*Watched, error) {
 
 // Close closes the Dir too.
 func (w *Watched) Close() error {
-	w.hearing.Lock()
-	defer w.hearing.Unlock()
+	w.mu.Lock()
 	w.departures.close()
+	w.mu.Unlock()
 	return w.Dir.Close()
 }
 
-// leave keeps a Sync from waiting for a slow removal, to learn that it was this process's own.
-func (w *Watched) leave(name string) (done func()) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	l := cmp.Or(w.files[name], &listing{})
-	l.leaving = true
-	return func() {
+// change marks a name's departures as this process's own, until done is called.
+func (w *Watched) change(name string) (done func()) {
+	count := func(calls int) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		l.leaving = false
+		w.hear()
+		if w.own[name] += calls; w.own[name] == 0 {
+			delete(w.own, name)
+		}
 	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// hear judges the departures that the system has reported. The caller holds w.mu.
+func (w *Watched) hear() {
+	names, all := w.departures.take()
+	w.unheard = w.unheard || !all
+	for _, name := range names {
+		if name == wholeFolder || name == LockName || w.own[name] == 0 && w.files[name] != nil && w.needed(name) {
+			w.lost = cmp.Or(w.lost, w.vanished(name))
+		}
+	}
+}
+
+// wholeFolder stands among the departures for the folder itself.
+const wholeFolder = "."
+
+func (w *Watched) vanished(name string) error {
+	if name == wholeFolder {
+		return fmt.Errorf("the data folder %s %w", w.path, ErrVanished)
+	}
+	return fmt.Errorf("the file %s %w", filepath.Join(w.path, name), ErrVanished)
+}
+
+// Lost fails for good with ErrVanished once the system has reported that something else
+// took the folder or a needed file. It never waits for the disk.
+func (w *Watched) Lost() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.hear()
+	return w.lost
 }
 
 // move gives a name to a listing, or to none, in place of the one that had it.
@@ -91,6 +123,7 @@ func (w *Watched) move(l *listing, name string) {
 func (w *Watched) Create(name string) (File, error) {
 	w.changing.RLock()
 	defer w.changing.RUnlock()
+	defer w.change(name)()
 	f, err := w.Dir.Create(name)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -119,7 +152,7 @@ func (w *Watched) Open(name string) (File, error) {
 func (w *Watched) Remove(name string) error {
 	w.changing.RLock()
 	defer w.changing.RUnlock()
-	defer w.leave(name)()
+	defer w.change(name)()
 	err := w.Dir.Remove(name)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		w.mu.Lock()
@@ -133,7 +166,8 @@ func (w *Watched) Remove(name string) error {
 func (w *Watched) Rename(from, to string) error {
 	w.changing.RLock()
 	defer w.changing.RUnlock()
-	defer w.leave(from)()
+	defer w.change(from)()
+	defer w.change(to)()
 	err := w.Dir.Rename(from, to)
 	if err == nil && from != to {
 		w.mu.Lock()
@@ -146,12 +180,12 @@ func (w *Watched) Rename(from, to string) error {
 // Check fails with ErrVanished if the folder or a needed file is no longer in its
 // place. It passes over other failures, which the folder's users meet for themselves.
 func (w *Watched) Check() error {
-	if err := w.checkFolder(); err != nil {
+	if err := cmp.Or(w.checkFolder(), w.Lost()); err != nil {
 		return err
 	}
 	// Without the lock's file, a process on another host could take the folder.
-	if path := filepath.Join(w.path, LockName); w.lock != nil && displaced(path, w.lock) {
-		return fmt.Errorf("the file %s %w", path, ErrVanished)
+	if w.lock != nil && displaced(filepath.Join(w.path, LockName), w.lock) {
+		return w.vanished(LockName)
 	}
 	return w.checkNames(w.unlisted())
 }
@@ -177,7 +211,7 @@ func (w *Watched) checkNames(names []string) error {
 	for _, name := range names {
 		w.mu.Lock()
 		l := w.files[name]
-		own := l == nil || l.leaving
+		own := l == nil || w.own[name] > 0
 		w.mu.Unlock()
 		if own {
 			continue
@@ -191,19 +225,26 @@ func (w *Watched) checkNames(names []string) error {
 
 // checkDepartures fails for good once a needed file has left the folder.
 func (w *Watched) checkDepartures() error {
-	w.hearing.Lock()
-	defer w.hearing.Unlock()
-	names, all := w.departures.take()
-	if !all {
-		names = w.unlisted()
+	w.searching.Lock()
+	defer w.searching.Unlock()
+	w.mu.Lock()
+	w.hear()
+	unheard := w.unheard
+	w.unheard = false
+	w.mu.Unlock()
+	var err error
+	if unheard {
+		err = w.checkNames(w.unlisted())
 	}
-	w.lost = cmp.Or(w.lost, w.checkNames(names))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lost = cmp.Or(w.lost, err)
 	return w.lost
 }
 
 func (w *Watched) checkFolder() error {
 	if displaced(w.path, w.folder) {
-		return fmt.Errorf("the data folder %s %w", w.path, ErrVanished)
+		return w.vanished(wholeFolder)
 	}
 	return nil
 }
@@ -214,8 +255,8 @@ func (w *Watched) checkFile(l *listing, open *os.File) error {
 		w.mu.Lock()
 		name := l.name
 		w.mu.Unlock()
-		if path := filepath.Join(w.path, name); name != "" && w.needed(name) && displaced(path, open) {
-			return fmt.Errorf("the file %s %w", path, ErrVanished)
+		if name != "" && w.needed(name) && displaced(filepath.Join(w.path, name), open) {
+			return w.vanished(name)
 		}
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -38,7 +39,7 @@ func TestAWatchedFolderNoticesWhatOthersTakeAway(t *testing.T) {
 			return errors.Join(os.Rename(path, path+"2"), os.CopyFS(path, os.DirFS(path+"2")))
 		}, true, true},
 		"the open file is deleted":  {func(path string) error { return os.Remove(path + "/active") }, true, true},
-		"the open file is replaced": {func(path string) error { return os.Rename(path+"/spare", path+"/active") }, true, false},
+		"the open file is replaced": {func(path string) error { return os.Rename(path+"/spare", path+"/active") }, true, runtime.GOOS == "linux"},
 		"a closed file is deleted":  {func(path string) error { return os.Remove(path + "/closed") }, true, true},
 		"a closed file is moved":    {func(path string) error { return os.Rename(path+"/closed", path+"2") }, true, true},
 		"a closed file is deleted after more changes than Linux queues": {func(path string) (err error) {
@@ -69,14 +70,15 @@ func TestAWatchedFolderIsNotAlarmedByItsOwnChanges(t *testing.T) {
 	changing.Go(func() {
 		for range 300 {
 			f, err := w.Create("temporary")
-			err = errors.Join(err, w.Rename("temporary", "closed"), w.Remove("closed"), f.Sync(), f.Close())
+			again, againErr := w.Create("temporary")
+			err = errors.Join(err, againErr, again.Close(), w.Rename("temporary", "closed"), w.Remove("closed"), f.Sync(), f.Close())
 			if err := errors.Join(err, w.Rename("active", "renamed"), w.Rename("renamed", "active")); err != nil {
 				t.Error(err)
 			}
 		}
 	})
 	for range 300 {
-		if err := errors.Join(active.Sync(), w.Check()); err != nil {
+		if err := errors.Join(active.Sync(), w.Check(), w.Lost()); err != nil {
 			t.Fatal(err)
 		}
 	}

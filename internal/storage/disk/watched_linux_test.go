@@ -1,0 +1,39 @@
+package disk_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+func TestALossIsKnownAtOnceWithNoSync(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm func(path string) error
+		lost bool
+	}{
+		"the folder is deleted": {os.RemoveAll, true},
+		"the folder is moved":   {func(path string) error { return os.Rename(path, path+"2") }, true},
+		"its parent is moved":   {func(path string) error { return os.Rename(filepath.Dir(path), filepath.Dir(path)+"2") }, true},
+		"the lock is deleted":   {func(path string) error { return os.Remove(filepath.Join(path, disk.LockName)) }, true},
+		"a file is deleted":     {func(path string) error { return os.Remove(path + "/closed") }, true},
+		"a file is moved":       {func(path string) error { return os.Rename(path+"/closed", path+"2") }, true},
+		"a file is replaced":    {func(path string) error { return os.Rename(path+"/spare", path+"/closed") }, true},
+		"a spare file is moved": {func(path string) error { return os.Rename(path+"/spare", path+"/other") }, false},
+		"a neighbour comes and goes": {func(path string) error {
+			return errors.Join(os.Mkdir(path+"2", 0o700), os.Rename(path+"2", path+"3"), os.Remove(path+"3"))
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, w, _ := watchedFolder(t)
+			if err := errors.Join(w.Lost(), c.harm(path)); err != nil {
+				t.Fatal(err)
+			}
+			if err := w.Lost(); errors.Is(err, disk.ErrVanished) != c.lost {
+				t.Errorf("Lost gave %v", err)
+			}
+		})
+	}
+}
