@@ -5,6 +5,8 @@ package operations
 import (
 	"crypto/sha256"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -14,8 +16,12 @@ import (
 
 func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"restore", "recover"} {
-		t.Run(name, func(t *testing.T) {
+	named, admitted := []string{"--keep-tokens", "founder,reader"}, []string{"--keep-tokens", "reader", "--admit-token"}
+	for _, c := range []struct {
+		name string
+		keep []string
+	}{{"restore", named}, {"recover", named}, {"restore", admitted}, {"recover", admitted}} {
+		t.Run(c.name+" "+strings.Join(c.keep, " "), func(t *testing.T) {
 			t.Parallel()
 			s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
 			holder := func(name string, role api.Role) client.Config {
@@ -30,7 +36,7 @@ func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
 			s.backUp(dir)
 			s.must(s.Stop(s.context(), 0))
 			command := []string{"recover", "--yes", "--config", s.ConfigPath(0)}
-			if name == "restore" {
+			if c.name == "restore" {
 				command = []string{"restore", dir, "--config", s.wiped()}
 			}
 
@@ -38,10 +44,11 @@ func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
 			s.refused(`no token is named "raeder"`, append(command, "--keep-tokens", "founder,raeder")...)
 			s.refused("names no admin token", append(command, "--keep-tokens", "reader")...)
 			s.refused(`no gateway is named "shoq"`, append(command, "--keep-tokens", "founder", "--revoke", "shoq")...)
-			s.weir(append(command, "--keep-tokens", "reader", "--admit-token", "--revoke", "shop")...)
+			s.weir(slices.Concat(command, c.keep, []string{"--revoke", "shop"})...)
 
 			s.startAgain()
 			s.checkRecord(t, s.awaitPage(reader).Records[0])
+			s.checkRecord(t, s.awaitPage(s.config()).Records[0]) // with the founder's token
 			if _, err := s.connect(leaver).Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
 				t.Errorf("the token that was left out got %v", err)
 			}

@@ -128,8 +128,15 @@ func TestKeysChangeInLogOrder(t *testing.T) {
 	}
 	// Retries under the retired key get their receipts, also once the records are gone.
 	s.checkRetries(rotatedAt)
-	s.trim(s.last())
+	s.trim(s.last(), upTo(3)...)
 	s.checkRetries(rotatedAt)
+	// The first key learns nothing of the second's first record, whatever payload it guesses.
+	later := page.Records[1]
+	for _, guess := range []*client.Entry{{ID: later.ID, Payload: later.Payload}, {ID: later.ID, Payload: []byte("wrong")}} {
+		if err := s.gateway(first).Write(s.context(), guess); !client.HasReason(err, api.RetiredKey) || guess.Result.Position != 0 {
+			t.Errorf("a guess at a trimmed record got %+v", guess.Result)
+		}
+	}
 
 	s.must(s.Stop(s.context(), 0))
 	s.weir("verify", s.DataDir(0))

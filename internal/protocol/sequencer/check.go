@@ -29,7 +29,7 @@ func (s *Sequencer) check(w *write) {
 		s.retries[w.key] = append(s.retries[w.key], w)
 	default:
 		w.repeats(first.position, bytes.Equal(w.payload(), first.payload()))
-		if first.keyVersion > w.keyVersion && s.hasRetiredKey(w) {
+		if first.keyVersion > w.keyVersion && s.retiredFrom(w) != 0 {
 			w.hide()
 		}
 		if first.index <= s.commit {

@@ -128,10 +128,10 @@ func (s *Sequencer) dropOverdue(now time.Time) {
 func (s *Sequencer) startJob(now time.Time) {
 	l := &s.lookups
 	writes := make([]*write, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
-	var retired [mostInOneJob]bool
+	var retiredFrom [mostInOneJob]uint64
 	for i := range writes {
 		writes[i] = l.queue.pop()
-		retired[i] = s.hasRetiredKey(writes[i])
+		retiredFrom[i] = s.retiredFrom(writes[i])
 	}
 	job := &lookupJob{writes: writes, began: now, results: make([]lookupResult, len(writes))}
 	l.running = append(l.running, job)
@@ -141,8 +141,8 @@ func (s *Sequencer) startJob(now time.Time) {
 			result := &job.results[i]
 			switch _, result.err = r.Cut(w.encoded); {
 			case result.err != nil:
-			case retired[i]:
-				*result = s.lookUpRetired(&r)
+			case retiredFrom[i] != 0:
+				*result = s.lookUpRetired(&r, retiredFrom[i])
 			default:
 				result.match, result.err = s.Index.FindSigned(&r)
 			}

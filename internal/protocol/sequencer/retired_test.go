@@ -27,7 +27,7 @@ func TestARetiredKeyLearnsNothingOfALaterKeysRecords(t *testing.T) {
 		c.endLookups()
 	}
 	c.commitAll()
-	c.expectAll("#0 retired_key", "#1 retired_key", "#2 retired_key", "#3 retired_key")
+	c.expect("a", "#0 retired_key", "#1 retired_key", "#2 retired_key", "#3 retired_key")
 
 	// Once it is retired too, the second key still gets answers for its own records and the first's.
 	c.applyAll()

@@ -98,6 +98,9 @@ func (c *script) command(command api.Command) {
 	c.must(err)
 	data, err := proto.Marshal(encoded)
 	c.must(err)
+	snapshot := c.s.State.Snapshot()
+	snapshot.Checkpoint.NextPosition = uint64(len(c.indexed) + 1) // the state is given no batches
+	c.s.State.Restore(snapshot)
 	applied, err := c.s.State.Apply(&raftpb.Entry{Index: new(c.s.State.Index() + 1), Data: record.CommandData(data)})
 	c.must(errors.Join(err, applied.Err))
 }

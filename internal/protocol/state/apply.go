@@ -40,7 +40,9 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	}
 	s.index = e.GetIndex()
 	if d, err := record.Describe(e); err != nil || d.Kind == record.KindBatch || d.Kind == record.KindEmpty {
-		s.takeDate(&d)
+		if s.takeDate(&d); d.Kind == record.KindBatch {
+			s.next = d.First + uint64(d.Count)
+		}
 		return Applied{}, err
 	}
 	s.changed = s.index

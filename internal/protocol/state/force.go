@@ -58,6 +58,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		MoveTrimBack(cluster, nil, 0)
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
+	forced.Checkpoint.NextPosition = f.End + 1
 	forced.Checkpoint.DateUnixMilli = cutDates(cluster, s.Checkpoint.DateUnixMilli, f.End)
 	forced.Checkpoint.DateLeaps = slices.DeleteFunc(slices.Clone(s.Checkpoint.DateLeaps), func(leap *wire.DateStep) bool { return leap.Position > f.End })
 	for _, page := range s.Pages {

@@ -48,10 +48,14 @@ func (s *State) changeGateway(name string, change func(*Gateway) (api.CommandRes
 	}
 	changed := *current
 	result, err := change(&changed)
-	if err == nil {
-		s.Gateways.put(s.index, changed)
+	if err != nil {
+		return result, err
 	}
-	return result, err
+	if undated := int(changed.Retired) - len(changed.retiredFrom); undated > 0 && s.next != 0 {
+		changed.retiredFrom = slices.Concat(changed.retiredFrom, slices.Repeat([]uint64{s.next}, undated))
+	}
+	s.Gateways.put(s.index, changed)
+	return result, nil
 }
 
 func (g *Gateway) rotate(r *api.RotateGateway) (api.CommandResult, error) {

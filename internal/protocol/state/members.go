@@ -47,7 +47,9 @@ func Found(f Founding) (Snapshot, error) {
 	for _, m := range cluster.Roster.Members {
 		cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 	}
-	return Snapshot{Checkpoint: checkpointOf(0, cluster)}, checkBound(cluster)
+	checkpoint := checkpointOf(0, cluster)
+	checkpoint.NextPosition = 1
+	return Snapshot{Checkpoint: checkpoint}, checkBound(cluster)
 }
 
 func byName(a, b *wire.Member) int { return cmp.Compare(a.Name, b.Name) }

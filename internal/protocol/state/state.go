@@ -23,6 +23,7 @@ type State struct {
 
 	index   uint64
 	changed uint64
+	next    uint64 // the position of the next batch, or zero if that is not known
 	date    atomic.Int64
 	leaps   atomic.Pointer[[]*wire.DateStep]
 	cluster atomic.Pointer[wire.Cluster]
@@ -72,6 +73,7 @@ func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
 	checkpoint := checkpointOf(s.index, s.Cluster())
 	checkpoint.DateUnixMilli, checkpoint.DateLeaps = s.date.Load(), s.Leaps()
+	checkpoint.NextPosition = s.next
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
 	}
@@ -80,7 +82,7 @@ func (s *State) Snapshot() Snapshot {
 
 // Restore replaces the state.
 func (s *State) Restore(snapshot Snapshot) {
-	s.index = snapshot.Checkpoint.Index
+	s.index, s.next = snapshot.Checkpoint.Index, snapshot.Checkpoint.NextPosition
 	s.Gateways.restore(snapshot.Pages)
 	var recoveries []api.Recovery
 	for _, r := range snapshot.Checkpoint.Cluster.GetRecoveries() {
