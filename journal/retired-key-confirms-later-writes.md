@@ -22,7 +22,7 @@ So `retired_key` no longer shows that the ID had not committed under a newer key
 
 ## What is left, and why
 
-The ID index keeps no key for a trimmed record, and the state does not say at which position a key was retired. So a guess at such a record is just what the key's own late retry looks like, and gets the position. Hiding it from wrong guesses alone was landed and undone: `TestKeysChangeInLogOrder` showed that a key then got no `conflict` for its own trimmed records. `retired-key-confirms-a-trimmed-write` shows what is left. Either datum would need a new level, and would not help for what is already stored.
+Trimmed records have [a file of their own](retired-key-confirms-a-trimmed-write.md).
 
 A lookup takes time that an unused ID may be spared, so an answer's timing can still hint that an ID is in use. So can an ordered request, in the moment between a write's proposal and its application.
 

@@ -25,6 +25,7 @@ func TestWriteSamples(t *testing.T) {
 	writeGatewayFiles(t, c, set)
 	writeWaypoints(t, set)
 	writePrefaces(t, set)
+	writeRetiredPage(t, set)
 	writeHorizon(t, set)
 	writeOutlines(t, set)
 	writeSplitBatch(t, set)

@@ -1,0 +1,43 @@
+//go:build extras
+
+package formats
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+const retiredPage = "gateways-retired"
+
+// writeRetiredPage saves a gateway with three keys, of which two are retired and the first has a known end.
+func writeRetiredPage(t *testing.T, set string) {
+	data, err := proto.Marshal(&wire.GatewayPage{Version: 9, Gateways: []*wire.GatewayPage_Gateway{
+		{Name: "shop", Weight: 1, Keys: make([]byte, 3*api.KeyBytes), Retired: 2, RetiredFrom: []uint64{rotatedAt + 1}},
+	}})
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(set, retiredPage), data, 0o600))
+}
+
+func TestASampleGatewayStillSaysWhereItsKeyEnded(t *testing.T) {
+	for _, set := range setsWith(t, retiredPage) {
+		data, err := os.ReadFile(filepath.Join(set, retiredPage))
+		must(t, err)
+		var encoded wire.GatewayPage
+		must(t, proto.Unmarshal(data, &encoded))
+		page, err := state.DecodePage(0, &encoded)
+		must(t, err)
+		var s state.State
+		s.Restore(state.Snapshot{Checkpoint: &wire.Checkpoint{}, Pages: []*state.Page{page}})
+		if g := s.Gateways.ByName("shop"); g.SignsBefore(1) != rotatedAt+1 || g.SignsBefore(2) != math.MaxUint64 {
+			t.Errorf("%s: the keys sign before %d and %d", set, g.SignsBefore(1), g.SignsBefore(2))
+		}
+	}
+}
