@@ -15,8 +15,6 @@ The median fell by 1%, which is inside the old build's range, and the slower run
 
 In the five seconds after the rush, the generator fell behind and the p99 rose to over 600 ms in two runs of the new build and one of the old. The bench calls those three runs not valid. The cause was not traced.
 
-The load has no ordered requests, so this says nothing of outboxes that now send in order.
-
 ## The later fixes
 
 The preface of each append, the changes to flow control and the other fixes through `18df2bb` were timed in the same way, with `month-end-json.yaml` too. The host kept the cores waiting for under 20 s in each pair of runs.
@@ -38,3 +36,18 @@ The last of them, through `e967875`, were timed twice more with random payloads.
 | `e967875` | 44,754, 44,837, 44,872, 44,747, 44,824, 44,756 | 90, 84, 83, 127, 84, 91 | 5 of 6 |
 
 The runs that were not valid met [a crowd of retries after the rush](retries-crowd-in-after-a-rush.md).
+
+## Ordered gateways
+
+Outboxes now send in order, and the lab's load does not. So `6d950a2` was timed against itself, with a change to the load generator that was not kept: every request was an ordered one, and each gateway had one request in flight. The phases were 10, 40 and 15 s, with `batch: 4096`, in three alternating runs.
+
+| In the rush | Unordered | Ordered |
+| --- | --- | --- |
+| Goodput | 44,550, 44,812, 44,760 | 44,890, 44,854, 44,865 |
+| p99 of commits, ms | 85, 85, 86 | 133, 135, 170 |
+| p99 of refusals, ms | 59, 62, 62 | 221, 266, 389 |
+| The validators' CPU, s | 314, 278, 280 | 472, 495, 495 |
+| The worst validator's memory, MiB | 215, 223, 218 | 245, 239, 254 |
+| Light gateways' writes that got in at the first try | 99.99% or more | 99.95%, 99.89%, 99.75% |
+
+Goodput is level. Order costs about 70% more CPU, and answers take longer. The bench found every promise held in all six runs, but it called the three unordered ones not valid, for the crowd of retries after the rush. No ordered run had that crowd.
