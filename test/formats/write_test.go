@@ -26,6 +26,7 @@ func TestWriteSamples(t *testing.T) {
 	writeWaypoints(t, set)
 	writePrefaces(t, set)
 	writeRetiredPage(t, set)
+	writeLeaps(t, set)
 	writeHorizon(t, set)
 	writeOutlines(t, set)
 	writeSplitBatch(t, set)
