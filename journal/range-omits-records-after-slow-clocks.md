@@ -5,7 +5,7 @@
 | Form | How it showed |
 | --- | --- |
 | Clocks a day behind are put right, and the log stays quiet | `weir read --since` gave 60 of 63 records, and exited with 0 |
-| Wrong clocks are put right in two steps | A range said `done` without 52 of 93 records, and another passed over a trim |
+| Wrong clocks are put right in two steps (`clocks-put-right-in-two-steps`) | A range said `done` without 52 of 93 records, and another passed over a trim |
 | Records that were dated ahead are trimmed | The range of their dates was answered as empty, and not as `trimmed` |
 
 **Cause.** Where the dates went back, the reader guessed which side was right: the later, unless one single leap forward undid the step. It also took one early record as proof about all trimmed ones, across steps.
