@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/transfer"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -18,9 +19,12 @@ func (n *Node) newPlanner() *transfer.Planner {
 	return &transfer.Planner{
 		Fetcher: transfer.Fetcher{Now: o.Now, Random: o.Random, Send: n.send, Go: o.Host.Go},
 		Log:     n.log, State: n.State, Peers: n.peers, Logger: o.Log, ReplaceState: n.replaceState, ReplaceLog: n.replaceLog,
-		CheckPeer: func(theirs *wire.Cluster) error {
-			err := n.lineage.checkPeer(theirs)
-			if errors.Is(err, ErrSuperseded) {
+		CheckPeer: func(theirs *wire.Checkpoint) error {
+			err := state.CheckFormat(theirs)
+			if err == nil {
+				err = n.lineage.checkPeer(theirs.Cluster)
+			}
+			if errors.Is(err, ErrSuperseded) || errors.Is(err, state.ErrNewerFormat) { // no other peer can do better
 				n.Fail(err)
 			}
 			return err

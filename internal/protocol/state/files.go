@@ -27,6 +27,9 @@ const (
 // ErrNoCheckpoint means that the folder holds no whole snapshot.
 var ErrNoCheckpoint = errors.New("no usable checkpoint")
 
+// ErrNewerFormat means that only a later release can use a checkpoint.
+var ErrNewerFormat = errors.New("a newer release wrote it")
+
 func pageFile(number int, version uint64) string {
 	return fmt.Sprintf("%s%05d-%d", pagePrefix, number, version)
 }
@@ -62,10 +65,10 @@ func checkpointOf(index uint64, cluster *wire.Cluster) *wire.Checkpoint {
 
 // CheckFormat fails for a checkpoint that this release cannot use.
 func CheckFormat(c *wire.Checkpoint) error {
-	if format := record.Level(c.GetFormat()); format < record.Level1 || format > record.NewestLevel {
-		return fmt.Errorf("the checkpoint has format %d, and this release reads formats 1 to %d", format, record.NewestLevel)
+	if c.GetFormat() > uint32(record.NewestLevel) {
+		return fmt.Errorf("the checkpoint has format %d, and this release reads formats 1 to %d; %w", c.Format, record.NewestLevel, ErrNewerFormat)
 	}
-	if cluster := c.Cluster; len(cluster.GetLogId()) != len(api.LogID{}) || len(cluster.IndexKey) != len(Founding{}.IndexKey) ||
+	if cluster := c.GetCluster(); c.GetFormat() == 0 || len(cluster.GetLogId()) != len(api.LogID{}) || len(cluster.IndexKey) != len(Founding{}.IndexKey) ||
 		len(cluster.Roster.GetMembers()) == 0 || cluster.Conf == nil {
 		return errors.New("the checkpoint is incomplete")
 	}

@@ -23,7 +23,7 @@ type Planner struct {
 	Peers  *peers.Table
 	Logger *slog.Logger
 	// CheckPeer fails for a peer's state that this folder must not take.
-	CheckPeer    func(*wire.Cluster) error
+	CheckPeer    func(*wire.Checkpoint) error
 	ReplaceState func(snapshot state.Snapshot, done func(error))
 	ReplaceLog   func(base record.Mark)
 
@@ -167,11 +167,7 @@ func (p *Planner) askForIDs(index *ids.Index, through uint64) {
 }
 
 func (p *Planner) onCheckpoint(checkpoint *wire.Checkpoint) error {
-	err := state.CheckFormat(checkpoint)
-	if err == nil {
-		err = p.CheckPeer(checkpoint.Cluster)
-	}
-	switch {
+	switch err := p.CheckPeer(checkpoint); {
 	case err != nil:
 		return err
 	case p.State.Cluster() != nil && checkpoint.Index <= p.State.Index() || checkpoint.Index < p.Log.Base().Index:
