@@ -139,6 +139,9 @@ func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
 	}
 	cfg.Log.Info("the outbox is listening", "address", listener.Addr(), "token_file", tokenFile,
 		"gateway", cfg.Key.Gateway, "waiting", box.Status().Waiting)
+	if file, err := os.Stat(tokenFile); o.tokenFile == "" && err == nil && file.Mode().Perm()&0o040 == 0 {
+		return outboxhttp.ServeOwnUser(cmd.Context(), listener, box, token)
+	}
 	return outboxhttp.Serve(cmd.Context(), listener, box, token)
 }
 

@@ -41,6 +41,8 @@ type handler struct {
 	box    *outbox.Outbox
 	token  []byte
 	budget *limits.Budget
+	// ownUser means that the token counts only from this process's user and from root.
+	ownUser bool
 	// routes holds the methods of each path. A ServeMux would clean a reference such
 	// as "a//b" into another transfer's.
 	routes map[string]map[string]route
@@ -98,6 +100,11 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := checkToken(r, h.token); err != nil && !route.open {
 		return err
+	}
+	if h.ownUser && !route.open && path != "/metrics" { // which a scraper with a copy of the token may read
+		if err := r.Context().Value(callerKey{}).(caller).checkUser(); err != nil {
+			return err
+		}
 	}
 	if !known {
 		advice := "/openapi.yaml lists what it has"

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -30,10 +31,14 @@ func (l callers) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return caller{conn.(*limits.Conn)}, nil
+	return caller{conn.(*limits.Conn), new(atomic.Bool)}, nil
 }
 
-type caller struct{ *limits.Conn }
+type caller struct {
+	*limits.Conn
+	// trusted is set once checkUser has passed.
+	trusted *atomic.Bool
+}
 
 // Write gives up on a caller that does not read. The server's own timeout would count the wait for a commit too.
 func (c caller) Write(p []byte) (int, error) {

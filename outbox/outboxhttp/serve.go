@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -25,13 +26,30 @@ const (
 // Serve answers on the listener until ctx ends or the outbox stops. It does not
 // close the outbox.
 func Serve(ctx context.Context, listener net.Listener, box *outbox.Outbox, token string) error {
+	return serve(ctx, listener, newHandler(box, token))
+}
+
+// ServeOwnUser is Serve for a token that no other user is meant to have. While an outbox is down, any user can
+// listen on its port and hear the token. So on Linux, at a loopback address, the token counts only
+// from this process's user and from root, except for /metrics.
+func ServeOwnUser(ctx context.Context, listener net.Listener, box *outbox.Outbox, token string) error {
+	h := newHandler(box, token)
+	if address, ok := listener.Addr().(*net.TCPAddr); ok && address.IP.IsLoopback() {
+		err := checkOwnersAreKnown(address.AddrPort())
+		if h.ownUser = err == nil; err != nil {
+			slog.Warn("this system does not say which user calls, so any who learns the token can use it; a unix socket is safer", "error", err)
+		}
+	}
+	return serve(ctx, listener, h)
+}
+
+func serve(ctx context.Context, listener net.Listener, h *handler) error {
 	ctx, stop := context.WithCancel(ctx) // which also ends the requests that wait
 	defer stop()
 	room, err := limits.ShareDescriptors()
 	if err != nil {
 		return err
 	}
-	h := newHandler(box, token)
 	h.budget.CapConnections(room.Callers(), room.Visitors)
 	server := &http.Server{
 		Handler:           h,
@@ -48,7 +66,7 @@ func Serve(ctx context.Context, listener net.Listener, box *outbox.Outbox, token
 	case err := <-failed:
 		return err
 	case <-ctx.Done():
-	case <-box.Done():
+	case <-h.box.Done():
 	}
 	stop()
 	patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopWithin)

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package outboxhttp
+
+import (
+	"errors"
+	"net/netip"
+)
+
+func socketOwner(_, _ netip.AddrPort) (int, error) { return 0, errors.ErrUnsupported }
