@@ -11,3 +11,9 @@
 **Test:** `TestASlowClockPrunesNothingEarlyThatTheLogHasNotDated` and `TestUntilTheLogHasToldTheTimeNothingIsPrunedByOneThatTheClockHasNotReached` failed without it.
 
 **Cost:** After a slow clock has been put right, undated rows from before stay until a prune's time is past that moment.
+
+## Which prunes must wait for the log's time
+
+A prune by a time that is yet to come used to spare every undated commit. It now asks a validator for the time, and takes them if the clocks agree. `TestARightClockPrunesAnUndatedCommitByATimeThatIsYetToCome` failed without that.
+
+Two waits cannot go, if a prune is to spare all that was accepted from its time on. With no validator, a time in the future looks just like a slow clock. And a transfer that committed after the prune's time may have been accepted after it too, under a clock that was slow only during an outage.

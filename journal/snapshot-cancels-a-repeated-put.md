@@ -8,7 +8,12 @@
 
 **Fix:** None. The notice `OUTDATED` comes when the outage ends, and nothing is paid twice.
 
-**Also considered:** Nothing on the disk tells this start from a plain one, so the only cure is that no outbox which starts in an outage confirms any cancellation. [Withdrawing](snapshot-cancels-in-an-outage.md) these too would break the promise to cancel what was never sent, where it is needed most. It would not help in the end either: the log cannot say which reference a later ID had, so the repeat would still have to be cancelled.
+**Tried:** [Withdrawing](snapshot-cancels-in-an-outage.md) every transfer until the log has checked the folder, whether it was put before the start or after. It failed in two ways, and was taken out.
+
+- The script's `DELETE` then answered `unconfirmed`, but the transfer read `cancelled` as soon as the cluster was back. The log holds no references, so it cannot say that a later ID was this one's, and cancelling is the manual's way to be rid of a repeat.
+- An outbox that had started in an outage cancelled nothing that was put since. Every test that cancels with no cluster failed.
+
+**Why no fix keeps both promises:** Take two runs that start in an outage on the same bytes, and get the same `PUT` and `DELETE`. In one the folder is the newest, and the outbox must cancel what was never sent. In the other it is a snapshot whose original has paid that reference, and it must not. It sees the same in both. A witness outside the folder would only tell some of them apart, since a snapshot of the whole machine takes that back too.
 
 **Test:** `test/known/bugs/snapshot-cancels-a-repeated-put.py` shows it.
 

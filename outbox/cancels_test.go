@@ -127,33 +127,45 @@ func TestAStartInAnOutageHoldsACancellationUntilTheLogHasAnswered(t *testing.T) 
 func TestCancelledPayloadsDoNotTakeTheFilesPastTwiceTheLimit(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		cfg     outbox.Config
-		payload int
-	}{"small files": {outbox.Config{MaxBytes: 100_000}.Small(), 500}, "real ones": {outbox.Config{MaxBytes: 64 << 20}, 200_000}} {
+		cfg                outbox.Config
+		payload, keepEvery int
+	}{
+		"small files": {outbox.Config{MaxBytes: 100_000}.Small(), 500, 10},
+		"fuller ones": {outbox.Config{MaxBytes: 100_000}.Small(), 500, 4},
+		"real ones":   {outbox.Config{MaxBytes: 64 << 20}, 200_000, 10},
+	} {
 		t.Run(name, func(t *testing.T) {
 			disk, kept := memdisk.New(), 0
 			s := newShop(t, c.cfg.On(disk))
 			s.log.SetDown(true)
 			s.restart()
-			for i := range 2000 {
+			measure := func(when string, least int64) {
+				if used := disk.Used(); used < least || used > 2*c.cfg.MaxBytes {
+					t.Fatalf("%s its files take %d bytes, and the status is %+v", when, used, s.Status())
+				}
+			}
+			for i := 0; ; i++ {
 				reference := fmt.Sprint(i)
 				if _, err := s.Put(reference, make([]byte, c.payload)); err != nil {
 					wantRefusal(t, outbox.Full)(outbox.Transfer{}, err)
 					break
 				}
-				if i%10 == 0 {
+				if c.cfg.MaxBytes >= 64<<20 { // with books of four rows, one checkpoint's catalog outweighs the room that is kept for it
+					measure("as it fills", 0)
+				}
+				if i%c.keepEvery == 0 {
 					kept++
 					continue
 				}
 				_, err := s.Cancel(reference)
 				must(t, err)
 			}
+			s.restart()
+			measure("when it is full", c.cfg.MaxBytes)
 			s.log.SetDown(false)
 			s.drain()
 			s.restart()
-			if used := disk.Used(); used > 2*c.cfg.MaxBytes {
-				t.Errorf("its files take %d bytes, and the status is %+v", used, s.Status())
-			}
+			measure("when it has drained", 0)
 			if len(s.log.Payloads()) != kept || kept < 10 {
 				t.Errorf("the log holds %d of %d", len(s.log.Payloads()), kept)
 			}

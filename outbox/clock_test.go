@@ -165,3 +165,15 @@ func TestASlowClockPrunesNoUndatedCommitByATimeThatItHasNotReached(t *testing.T)
 		s.wantPruned(time.Now(), 1)
 	})
 }
+
+func TestARightClockPrunesAnUndatedCommitByATimeThatIsYetToCome(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.log.Date = func(uint64) api.Time { return api.Time{} }
+		s.commit("a")
+		s.wantKept(keep+time.Minute, 0)
+		s.log.SetDown(true)
+		s.wantPruned(time.Now().Add(day), 0)
+		s.log.SetDown(false)
+		s.wantPruned(time.Now().Add(day), 1)
+	})
+}

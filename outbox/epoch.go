@@ -143,7 +143,7 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 	next, held := make([]row, len(old)), r.store.summary()
 	for i := range old {
 		next[i] = old[i].in(Lost)
-		if old[i].payloadBytes > 0 && old[i].State != TooOld {
+		if old[i].payloadBytes > 0 && !old[i].barredByAge() {
 			next[i].State = Waiting
 		}
 		if old[i].State != Committed {
@@ -173,8 +173,8 @@ func (r *recovery) lookUp(ctx context.Context, old row, next *row) error {
 	record, err := r.gateway.Lookup(ctx, old.logID())
 	switch {
 	case client.HasReason(err, api.NotFound):
-		if old.State == TooOld { // the merchant may have put it under a new reference since
-			*next = old
+		if old.barredByAge() {
+			*next = old.in(TooOld)
 		} else if old.exposure != unsent {
 			next.exposure = undone
 		}
@@ -189,10 +189,13 @@ func (r *recovery) lookUp(ctx context.Context, old row, next *row) error {
 		*next = old
 	default:
 		next.State, next.Position, next.Epoch, next.CommittedAt = Committed, record.Position, r.epoch, time.Now().UTC()
-		next.exposure = sent
+		next.exposure, next.wasTooOld = sent, old.barredByAge()
 	}
 	return nil
 }
+
+// barredByAge reports that a row must never be sent again, since the merchant may have put it under a new reference.
+func (r *row) barredByAge() bool { return r.State == TooOld || r.wasTooOld }
 
 // horizonIn reports whether a lookup has ended in api.TooOld, and if so the last position
 // at which the write may have committed.

@@ -122,6 +122,8 @@ type row struct {
 	firstLeft bool
 	// withdrawn means that its cancellation awaits the log's word.
 	withdrawn bool
+	// wasTooOld means that a restore has shown it to have committed, after it had been TooOld.
+	wasTooOld bool
 }
 
 // place is where a payload lies.
@@ -180,7 +182,7 @@ const (
 	headBytes   = 62
 	referenceAt = headBytes + 17
 	// These share the byte of the exposure.
-	renewedBit, withdrawnBit, firstLeftBit = 0x80, 0x40, 0x20
+	renewedBit, withdrawnBit, firstLeftBit, wasTooOldBit = 0x80, 0x40, 0x20, 0x10
 	// loggedBit is above any journal's number.
 	loggedBit = 1 << 63
 )
@@ -190,7 +192,7 @@ var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5:
 func (r record) id() api.ID   { return api.ID(r) }
 func (r record) state() State { return codedStates[r[16]] }
 func (r record) exposure() exposure {
-	return exposure(r[17] &^ (renewedBit | withdrawnBit | firstLeftBit))
+	return exposure(r[17] &^ (renewedBit | withdrawnBit | firstLeftBit | wasTooOldBit))
 }
 func (r record) firstLeft() bool   { return r[17]&firstLeftBit != 0 }
 func (r record) withdrawn() bool   { return r[17]&withdrawnBit != 0 }
@@ -213,6 +215,9 @@ func (r *row) appendHead(b []byte) []byte {
 	}
 	if r.firstLeft {
 		b[len(b)-1] |= firstLeftBit
+	}
+	if r.wasTooOld {
+		b[len(b)-1] |= wasTooOldBit
 	}
 	if r.withdrawn {
 		b[len(b)-1] |= withdrawnBit
@@ -242,6 +247,7 @@ func (r record) row() row {
 		renewed:      r[17]&renewedBit != 0,
 		withdrawn:    r.withdrawn(),
 		firstLeft:    r.firstLeft(),
+		wasTooOld:    r[17]&wasTooOldBit != 0,
 	}
 	if at := binary.BigEndian.Uint64(r[22:]); at&loggedBit != 0 {
 		decoded.payloadAt, decoded.loggedBy = place{}, time.UnixMilli(int64(at&^loggedBit)).UTC()

@@ -31,9 +31,8 @@ func (c *pruneCut) hidesCommits() bool { return c.Through != api.ID{} && !c.Only
 // waiting, or whose payload is still kept. Putting a forgotten
 // reference makes a new transfer.
 func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
-	if o.sender.logClock.now().IsZero() && which.Before.Sub(o.cfg.clock()) > clocksDiffer {
-		o.sender.checkInBriefly(ctx) // without the log's time, more is spared
-	}
+	// Only the log can tell a time that is yet to come from a slow clock.
+	compared := which.Before.Sub(o.cfg.clock()) > clocksDiffer && o.sender.compareClocks(ctx)
 	cut, err := o.findCut(ctx, which.Before)
 	if err != nil {
 		return 0, err
@@ -51,7 +50,7 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 			if r.State == Lost || r.State == TooOld {
 				done = which.Lost
 			}
-			if after = r.ID; done && !t.mayBeSince(&r, which.Before, o.sender.logClock.now()) {
+			if after = r.ID; done && !t.mayBeSince(&r, which.Before, o.sender.logClock.now(), compared) {
 				t.replace(r, row{})
 				t.Pruned.OnlyCancelled = t.Pruned.OnlyCancelled && r.State == Cancelled
 				pruned++

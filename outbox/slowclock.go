@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -51,13 +52,21 @@ func (c *logClock) now() time.Time {
 	return time.Time{}
 }
 
-// mayBeSince reports that a row's own date cannot be believed to lie before a time. Where the log
-// has told neither the row's date nor the present, a time that this machine has not reached puts it in doubt.
-func (t *tx) mayBeSince(r *row, since, logNow time.Time) bool {
+// compareClocks reports whether a validator has told the time during the call.
+func (s *sender) compareClocks(ctx context.Context) bool {
+	before := s.logClock.last.Load()
+	s.checkInBriefly(ctx)
+	return s.logClock.last.Load() != before
+}
+
+// mayBeSince reports that a row's own date cannot be believed to lie before a time. Where the log has told neither
+// the row's date nor the present, a time that this machine has not reached puts it in doubt. A commit has no date
+// if the validators' clocks have jumped, so for that the clocks must have just been compared.
+func (t *tx) mayBeSince(r *row, since, logNow time.Time, compared bool) bool {
 	if !r.loggedBy.IsZero() {
 		return !r.loggedBy.Before(since)
 	}
-	if since.Sub(t.now) > clocksDiffer && (logNow.IsZero() || r.State == Committed) {
+	if since.Sub(t.now) > clocksDiffer && (logNow.IsZero() || r.State == Committed && !compared) {
 		return true
 	}
 	if !later(r.ID, t.Slow.Through) && !t.Slow.By.Before(since) {

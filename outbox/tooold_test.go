@@ -79,12 +79,19 @@ func TestWhatMayHaveCommittedLongAgoIsNeitherRenewedNorFailed(t *testing.T) {
 	s.log.Judge(nil)
 	whole := s.log.Copy()
 	s.log.Replace(nil)
-	s.restoreFrom(s.log.Copy())
+	empty := s.log.Copy()
+	s.restoreFrom(empty)
 	s.await("unanswered", outbox.TooOld)
 	s.wantLog("next")
 
 	s.restoreFrom(whole)
 	s.wantLog("next", "unanswered")
+
+	// That still holds once a log has shown it to have committed.
+	s.restart()
+	s.restoreFrom(empty)
+	s.wantLog("next")
+	s.await("unanswered", outbox.TooOld)
 }
 
 func TestTransfersThatAreTooLargeForAProxyHoldUpNoOthers(t *testing.T) {

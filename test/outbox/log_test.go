@@ -70,11 +70,6 @@ func (s *site) trim() {
 	if through := len(s.logs[s.epoch]); through > 0 {
 		allow(&s.mayAge)
 		s.unheard.Store(true)
-		for _, e := range s.logs[s.epoch] {
-			if s.trimmedAt[e.reference].IsZero() {
-				s.trimmedAt[e.reference] = time.Now()
-			}
-		}
 		s.run("trim", "--through", fmt.Sprint(through), "--yes", "--profile", s.cluster.ProfilePath())
 	}
 	s.linger()

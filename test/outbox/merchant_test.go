@@ -30,7 +30,7 @@ type merchant struct {
 }
 
 func newMerchant(url string) *merchant {
-	return &merchant{url: url, client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, record: record{logs: map[uint64][]entry{}, trimmedAt: map[string]time.Time{}}}
+	return &merchant{url: url, client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, record: record{logs: map[uint64][]entry{}}}
 }
 
 // call returns the status, or zero if no answer came in time.

@@ -36,7 +36,7 @@ func TestTheCheckCanFail(t *testing.T) {
 		"in the log though":      func(_ *record, b *transfer) { hear(b, http.MethodDelete, 200, outbox.Cancelled, 0) },
 		"revived":                func(_ *record, b *transfer) { b.answers[0].State = outbox.Cancelled },
 		"revived: b, which the log has at 0": func(r *record, b *transfer) {
-			r.logs[1], r.mayAge, r.trimmedAt = log{inA}, b.answers[0].began, map[string]time.Time{"b": b.answers[0].began}
+			r.logs[1], r.mayAge = log{inA}, b.answers[0].began
 			b.answers[0].State, b.answers[1].State = outbox.TooOld, outbox.Waiting
 		},
 		"unexpected answer": func(_ *record, b *transfer) { b.answers[0].Reason = api.Conflict },

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -23,9 +22,8 @@ type record struct {
 	outdated  bool // the outbox has said that it lost changes
 	salvaged  bool
 	transfers []*transfer
-	logs      map[uint64][]entry   // each epoch's whole log, trimmed records included
-	epoch     uint64               // the last
-	trimmedAt map[string]time.Time // by reference
+	logs      map[uint64][]entry // each epoch's whole log, trimmed records included
+	epoch     uint64             // the last
 	hangs     []string
 
 	// When a fault first gave the outbox cause to answer lost, and too_old.
@@ -152,15 +150,6 @@ func (r *record) mayBeLate(t *transfer, accepted answer) bool {
 	return again
 }
 
-// mayBeFoundAndUndone says that a transfer was too old though it had committed. One restore may then
-// have shown it to the outbox, and a second may have undone it, after which it is rightly sent again.
-func (r *record) mayBeFoundAndUndone(t *transfer, aged answer) bool {
-	epochs := slices.Sorted(maps.Keys(r.logs))
-	return since(r.trimmedAt[t.reference], aged) && len(epochs) > 2 && slices.ContainsFunc(epochs[1:len(epochs)-1], func(epoch uint64) bool {
-		return slices.ContainsFunc(r.logs[epoch], func(e entry) bool { return e.reference == t.reference })
-	})
-}
-
 func since(cause time.Time, a answer) bool { return !cause.IsZero() && a.ended.After(cause) }
 
 // judge names what is wrong with the answers about a transfer, given its position in the last log or zero.
@@ -168,7 +157,7 @@ func (r *record) judge(t *transfer, position uint64) string {
 	accepted, wasAccepted := t.accepted()
 	barred, wasBarred := t.first(answer.barred)
 	aged, hasAged := t.first(func(a answer) bool { return a.State == outbox.TooOld })
-	hasAged = hasAged && !r.outdated && !r.mayBeFoundAndUndone(t, aged) // so the merchant would put it under a new reference
+	hasAged = hasAged && !r.outdated // so the merchant would put it under a new reference
 	mayBeStored := false
 	for _, a := range t.answers {
 		log := r.logs[a.Epoch]
