@@ -24,6 +24,7 @@ type fake struct {
 	epoch    uint64
 	position uint64
 	attempts []attempt
+	checkIns []api.OutboxReport
 	// answer returns the zero Result to commit. n counts writes from zero.
 	answer func(n int, w api.Write) (api.Result, error)
 	tail   func(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error

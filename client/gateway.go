@@ -37,7 +37,9 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 		return nil, fmt.Errorf("log %s is a restore drill, which takes no writes; use the live cluster's profile", c.logID())
 	}
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
-	return &Gateway{client: c, key: key, signer: key.signer(), throttle: newThrottle(c.timeout)}, nil
+	g := &Gateway{client: c, key: key, signer: key.signer()}
+	g.throttle = newThrottle(c.timeout, g.checkInIfDue)
+	return g, nil
 }
 
 // Format keeps the secret out of anything that prints a Gateway.
@@ -110,6 +112,7 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 			flight.launch(ctx, p, fresh[:p.writes])
 			fresh = fresh[p.writes:]
 		} else {
+			g.throttle.heldBack(ctx)
 			break
 		}
 	}
@@ -132,12 +135,16 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil
 	}
 	defer g.door.leave()
-	writes[0].Outbox = g.report()
+	report := g.report()
+	writes[0].Outbox = report
 	began := time.Now()
 	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, relayed), call, order, writes)
 	// The writes behind one that is too old were refused for its sake, and so would an earlier copy's have been.
 	if i := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome != api.Committed }); order != nil && i >= 0 && results[i].Reason == api.TooOld {
 		*relayed = false
+	}
+	if results[0].Outcome == api.Committed && !results[0].Duplicate {
+		g.throttle.counted(report.Waiting)
 	}
 	g.throttle.land(p, time.Since(began), !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason))
 	return results, epoch, err

@@ -194,7 +194,9 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 		if c.patient {
 			p, _ = c.gateway.throttle.wait(sending, rest, true) // it fails only when sending ends
 		} else if sending.Err() == nil {
-			p = c.gateway.throttle.try(rest)
+			if p = c.gateway.throttle.try(rest); p.writes == 0 {
+				c.gateway.throttle.heldBack(sending)
+			}
 		}
 		n := p.writes
 		if n == 0 {

@@ -18,6 +18,9 @@ import (
 // and a caller that sends one write after another has none waiting in between.
 const idleAfter = 250 * time.Millisecond
 
+// measureEvery is how often a caller that is held back sees whether a check-in is due.
+const measureEvery = 100 * time.Millisecond
+
 // burst is how many writes of batches go at once before any is answered. Every
 // write that a full cluster refuses lengthens the pause that it asks for.
 const burst = 256
@@ -34,9 +37,12 @@ type Stats struct {
 // throttle shares one Pacer among the goroutines that write for a gateway.
 type throttle struct {
 	origin time.Time
+	// onStale is called, without mu, for a caller that is held back while the cluster's count of the outbox is old.
+	onStale func(context.Context)
 
 	mu        sync.Mutex
 	pacer     pace.Pacer
+	checkIns  pace.CheckIns
 	line      pace.Line
 	waiters   list.List // of *waiter; the first watches the clock
 	byID      bool      // see Gateway.SendOldestFirst
@@ -53,8 +59,8 @@ type waiter struct {
 // permit is leave to send one request. The zero value is none.
 type permit struct{ writes, bytes, load int }
 
-func newThrottle(timeout time.Duration) *throttle {
-	return &throttle{origin: time.Now(), line: pace.NewLine(timeout)}
+func newThrottle(timeout time.Duration, onStale func(context.Context)) *throttle {
+	return &throttle{origin: time.Now(), onStale: onStale, line: pace.NewLine(timeout)}
 }
 
 // try lets as many of the waiting writes through as the pace allows now. It never
@@ -130,7 +136,8 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (
 		}
 		var due <-chan time.Time // only a landing makes room on the line
 		if len(fitting) > 0 {
-			due = time.After(t.delay())
+			t.heldBack(ctx)
+			due = time.After(min(t.delay(), measureEvery))
 		}
 		select {
 		case <-due:
@@ -139,6 +146,28 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (
 			return permit{}, context.Cause(ctx)
 		}
 	}
+}
+
+// heldBack takes a caller that may not send yet.
+func (t *throttle) heldBack(ctx context.Context) {
+	t.mu.Lock()
+	stale := t.checkIns.Stale(time.Since(t.origin), &t.pacer)
+	t.mu.Unlock()
+	if stale {
+		t.onStale(ctx)
+	}
+}
+
+func (t *throttle) checkInDue(waiting uint32) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.checkIns.Due(time.Since(t.origin), waiting)
+}
+
+func (t *throttle) counted(waiting uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.checkIns.Counted(time.Since(t.origin), waiting)
 }
 
 // land frees a request's part of the line.

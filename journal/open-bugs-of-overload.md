@@ -30,10 +30,6 @@ In a rush the index of the newest records is held in memory, and after a power c
 
 To show that a random ID is new, the leader needs a filter of every earlier ID, or a read of each index file. After a power cut it has neither in memory. The script's index is about 12 MB on a disk of 1 MiB/s. Saved filters would be a few times smaller, but are a new stored format, and would still take seconds to read. No fix was tried.
 
-## status-undercounts-as-a-rush-begins
-
-A gateway's count travels with a write that commits, since nothing else shows that it is the gateway's own. At the onset the heaviest gateways are paused for seconds, while their counts grow. In the script the status is about 15% short. No fix was tried.
-
 ## flooder-gains-after-an-outage
 
 After every validator has restarted, nobody remembers the rush, and nobody is limited until a queue shows overload. In that moment each flooder got about 290 writes in, which is 145 s of its share. After that it got no more than the others. Limiting gateways before any sign of overload would refuse writes that fit after every restart, so no fix was tried.

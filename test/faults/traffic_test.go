@@ -132,3 +132,6 @@ func (r *rig) failOver(limit time.Duration, strike func(leader int) error) (depo
 	figure.RealAtMost(r.t, "time until commits resume", time.Since(struck), limit)
 	return deposed
 }
+
+// CheckIn implements part of load.Observer. No fault test judges the count of waiting writes.
+func (*traffic) CheckIn(api.OwnLookup) {}

@@ -18,10 +18,11 @@ import (
 const burstLength = 30 * time.Millisecond
 
 type gateway struct {
-	pacer   pace.Pacer
-	outbox  []write
-	wakeAt  time.Duration
-	refused bool // its next attempt obeys a hint
+	pacer    pace.Pacer
+	checkIns pace.CheckIns
+	outbox   []write
+	wakeAt   time.Duration
+	refused  bool // its next attempt obeys a hint
 }
 
 // write is one that is not yet acknowledged.
@@ -38,6 +39,7 @@ type traffic struct {
 	cumulative []float64 // the merchants' shares of the load
 	sequence   uint64
 	outboxes   int
+	checkIns   int
 	started    time.Duration
 	phase      phase
 	figures    *figures
@@ -172,6 +174,10 @@ func (tr *traffic) arrive(g int) {
 	gw.outbox = append(gw.outbox, w)
 	tr.outboxes++
 	tr.pump(g)
+	if gw.checkIns.Stale(tr.now, &gw.pacer) && gw.checkIns.Due(tr.now, uint32(len(gw.outbox))) {
+		tr.checkIns++
+		tr.reports.Take(tr.time(), tr.state.Gateways.ByName(strconv.Itoa(g)).Number, api.NewOutboxReport(int64(len(gw.outbox)), 0))
+	}
 }
 
 // pump sends what the gateway's pacer allows.
@@ -234,6 +240,7 @@ func (tr *traffic) attempt(g int, w write, count int) {
 	tr.ingresses[via].Submit(writes, results, func() {
 		for i := range results {
 			if results[i].Outcome == api.Committed {
+				gw.checkIns.Counted(tr.now, writes[0].Outbox.Waiting)
 				tr.onCommitted(g, w, len(writes[i].Payload)+recordOverhead, tr.now-sent)
 			} else {
 				tr.figures.refused++

@@ -1,4 +1,5 @@
 import type { OrderJson, Result, WriteJson } from "./api.js";
+import type { CheckIns } from "./checkins.js";
 import type { Cluster } from "./cluster.js";
 import type { Entry } from "./entry.js";
 import { ApiError, EpochError } from "./errors.js";
@@ -30,6 +31,7 @@ export interface Sender {
   key: Key;
   throttle: Throttle;
   outbox: OutboxReporter;
+  checkIns: CheckIns;
 }
 
 /** The log and the epoch that one call keeps to. */
@@ -49,7 +51,7 @@ export const fitRequest = ({ cluster }: Sender, next: Outgoing[]): number[] => w
 
 /** Makes one request, which is ordered if it has an order. */
 export async function send(
-  { cluster, key, throttle, outbox }: Sender,
+  { cluster, key, throttle, outbox, checkIns }: Sender,
   { logId, epoch }: Target,
   permit: Permit,
   group: Outgoing[],
@@ -59,7 +61,10 @@ export async function send(
   const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, logId, outgoing.entry)));
   const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
   const began = performance.now();
-  const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, epoch, order, outbox: outbox.header(throttle.inFlight) }, signal);
+  const report = outbox.report(throttle.inFlight);
+  const header = report && `waiting=${report.waiting}, oldest_ms=${report.oldestMs}`;
+  const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, epoch, order, outbox: header }, signal);
+  if (report && attempt.results[0]?.outcome === "committed" && !attempt.results[0].duplicate) checkIns.counted(report.waiting);
   throttle.land(permit, performance.now() - began, attempt.error === undefined || attempt.error instanceof ApiError);
   return attempt;
 }

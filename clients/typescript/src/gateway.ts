@@ -1,4 +1,5 @@
 import { isDrill, type LogRecord, MAX_PAYLOAD_BYTES, parseUuid, type Result, toRecord } from "./api.js";
+import { CheckIns } from "./checkins.js";
 import type { Cluster } from "./cluster.js";
 import { Entry } from "./entry.js";
 import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, WriteError } from "./errors.js";
@@ -19,7 +20,9 @@ export class Gateway {
   /** @internal */
   constructor(cluster: Cluster, key: Key) {
     if (isDrill(cluster.logId ?? "")) throw new Error(`log ${cluster.logId} is a restore drill, which takes no writes`);
-    this.#sender = { cluster, key, throttle: new Throttle(cluster.ring.timeoutMs), outbox: new OutboxReporter() };
+    const checkIns = new CheckIns();
+    const throttle = new Throttle(cluster.ring.timeoutMs, () => checkIns.sendIfDue(this.#sender));
+    this.#sender = { cluster, key, throttle, outbox: new OutboxReporter(), checkIns };
   }
 
   /** Counts the gateway's attempts so far. */

@@ -97,9 +97,11 @@ export class Key {
     return this.#sign(SIGNING_DOMAIN, logId, id, payload);
   }
 
-  /** Signs a lookup of one of the gateway's own writes. */
-  signLookup(logId: string, id: string): Buffer {
-    return this.#sign(LOOKUP_DOMAIN, logId, id, Buffer.of());
+  /** Signs a lookup of one of the gateway's own writes, with its later_from if it has one. */
+  signLookup(logId: string, id: string, laterFrom = 0n): Buffer {
+    const from = Buffer.alloc(laterFrom === 0n ? 0 : 8);
+    if (from.length > 0) from.writeBigUInt64BE(laterFrom);
+    return this.#sign(LOOKUP_DOMAIN, logId, id, from);
   }
 
   #sign(domain: Buffer, logId: string, id: string, payload: Uint8Array): Buffer {

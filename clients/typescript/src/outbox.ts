@@ -51,11 +51,11 @@ export class OutboxReporter {
     this.#unsettled--;
   }
 
-  /** The value of Weir-Outbox. A measure that throws costs the report, and not the writes. */
-  header(inFlight: number): string | undefined {
+  /** A measure that throws costs the report, and not the writes. */
+  report(inFlight: number): { waiting: number; oldestMs: number } | undefined {
     try {
       const { uncommitted, oldestMs } = this.measure();
-      return `waiting=${fit(uncommitted - inFlight)}, oldest_ms=${fit(oldestMs)}`;
+      return { waiting: fit(uncommitted - inFlight), oldestMs: fit(oldestMs) };
     } catch {
       return undefined;
     }

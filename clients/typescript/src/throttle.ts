@@ -11,6 +11,9 @@ import { onAbort } from "./wait.js";
  */
 const IDLE_AFTER_MS = 250;
 
+/** How often a call that is held back sees whether a check-in is due. */
+const MEASURE_EVERY_MS = 100;
+
 /** How many writes of batches go at once before any is answered. */
 const BURST = 256;
 
@@ -44,8 +47,11 @@ export class Throttle {
   #heldUntil = 0;
   #timer: NodeJS.Timeout | undefined;
   readonly #line: Line;
+  readonly #onHeld: () => void;
 
-  constructor(timeoutMs: number) {
+  /** onHeld hears often while the cluster's pace holds a call back. With no pace, it is a fault that does. */
+  constructor(timeoutMs: number, onHeld: () => void) {
+    this.#onHeld = onHeld;
     this.#line = new Line(timeoutMs);
   }
 
@@ -137,6 +143,7 @@ export class Throttle {
     const now = performance.now();
     const writes = this.#pacer.take(now, waiting.length, Math.random());
     if (writes < waiting.length) this.#heldUntil = Math.max(now, this.#pacer.next());
+    if (writes === 0 && waiting.length > 0 && this.#pacer.pace > 0) this.#onHeld();
     const bytes = sum(waiting.slice(0, writes));
     return writes > 0 ? { writes, bytes, load: this.#line.send(bytes) } : undefined;
   }
@@ -150,7 +157,7 @@ export class Throttle {
       if (fitting.length === 0) return; // only a landing makes room
       const permit = this.#take(fitting);
       if (!permit) {
-        this.#timer = setTimeout(() => this.#serve(), Math.ceil(this.delayMs()));
+        this.#timer = setTimeout(() => this.#serve(), Math.min(Math.ceil(this.delayMs()), MEASURE_EVERY_MS));
         return;
       }
       this.#waiters.delete(waiter);

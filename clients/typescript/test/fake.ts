@@ -25,15 +25,18 @@ export const commitAll: Script = ({ writes }) => ({ results: writes.map((_, i) =
 
 export const recordAt = (position: number) => ({ position, gateway: "shop", id: LOG_ID, payload: "aGk=", signature: "" });
 
-/** Starts a validator that answers /v1/info itself, and everything else by the script. */
-export async function fake(t: TestContext, script: Script): Promise<{ url: string; seen: Seen[]; stop(): void }> {
+/** Starts a validator that answers /v1/info and check-ins itself, and everything else by the script. */
+export async function fake(t: TestContext, script: Script): Promise<{ url: string; seen: Seen[]; checkIns: string[]; stop(): void }> {
   const seen: Seen[] = [];
+  const checkIns: string[] = [];
   const server = http.createServer(async (request, response) => {
     const url = new URL(request.url ?? "", "http://fake");
     const body = await text(request).catch(() => "");
     let answer: unknown = { log_id: LOG_ID, epoch: 1, signatures: "ed25519", validator: "v1", version: "test" };
     response.setHeader("Weir-Epoch", 1);
-    if (url.pathname !== "/v1/info") {
+    if (body.includes('fffe0b0c"')) {
+      checkIns.push(body);
+    } else if (url.pathname !== "/v1/info") {
       const now = { url, headers: request.headers, bytes: body.length, writes: body ? JSON.parse(body).writes : [] };
       seen.push(now);
       answer = await script(now, response);
@@ -43,7 +46,7 @@ export async function fake(t: TestContext, script: Script): Promise<{ url: strin
   await once(server.listen(0, "127.0.0.1"), "listening");
   const stop = () => server.close().closeAllConnections();
   t.after(stop);
-  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, seen, stop };
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, seen, checkIns, stop };
 }
 
 /** Starts a fake validator, and a client of it. */

@@ -30,3 +30,16 @@ test("a program's own outbox is reported, and cannot cost a write", async (t) =>
     ["waiting=4998, oldest_ms=1234", "waiting=4294967295, oldest_ms=0", undefined],
   );
 });
+
+test("a gateway that a rush pauses reports its growing outbox", async (t) => {
+  let refused = false;
+  const { gateway, checkIns } = await connect(t, (request, response) => {
+    if (refused) return commitAll(request, response);
+    refused = true;
+    return { results: [{ outcome: "refused", reason: "over_share", retry_after_ms: 1500, pace: 2 }] };
+  });
+  gateway.reportOutbox(() => ({ uncommitted: refused ? 300 : 1, oldestMs: 16 }));
+  await gateway.write(entries(1));
+  assert.equal(checkIns.length, 1);
+  assert.match(checkIns[0]!, /^\{"later_from":9223372036854775807,"gateway":"shop","id":"0000012c-0000-0010-0000-0000fffe0b0c",/);
+});

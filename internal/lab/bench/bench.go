@@ -48,6 +48,7 @@ type run struct {
 	monitor    *monitor
 	readers    *readers
 	readBacks  *readBacks
+	checkIns   *checkIns
 	start      time.Time
 	result     report.Run
 }
@@ -74,10 +75,10 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	ledger := check.NewLedger(r.scenario.GatewayCount(), population, &r.violations)
 	r.log = check.NewLog(ledger, last+1, r.Remote != nil)
 	r.readers = newReaders(r, last+1)
-	r.readBacks = newReadBacks(r, ledger)
+	r.readBacks, r.checkIns = newReadBacks(r, ledger), newCheckIns(r.site)
 	r.generator, err = load.New(load.Options{
 		Population: population, LogID: r.site.info.LogID, Endpoints: r.site.endpoints, Direct: r.site.direct, Trunks: r.site.trunks,
-		Connections: connectionBudget(r.scenario), Ledger: ledger, Observer: observer{r.readers, r.readBacks},
+		Connections: connectionBudget(r.scenario), Ledger: ledger, Observer: observer{r.readers, r.readBacks, r.checkIns},
 	})
 	if err != nil {
 		return nil, err
@@ -94,6 +95,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 type observer struct {
 	*readers
 	*readBacks
+	*checkIns
 }
 
 // connectionBudget is the file descriptors left once readers have theirs.
@@ -146,6 +148,7 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	faults := newFaults(r)
 	background.Go(func() { r.monitor.run(ctx) })
 	background.Go(func() { r.readBacks.run(ctx) })
+	background.Go(func() { r.checkIns.run(ctx) })
 	background.Go(func() { faults.run(ctx) })
 	r.readers.start(ctx)
 	defer r.readers.stop()

@@ -20,6 +20,7 @@ type gateway struct {
 	leftovers      leftovers
 
 	pacer    pace.Pacer // stays unpaced unless the gateway obeys hints
+	checkIns pace.CheckIns
 	wake     time.Duration
 	answered time.Duration // when the pacer last heard
 	told     bool          // the next attempt answers a refusal's hint
@@ -108,6 +109,22 @@ func (s *shard) pump(gw *gateway, now time.Duration) {
 	}
 }
 
+// checkIn reports the outbox of a gateway that is held back, as the clients do.
+func (s *shard) checkIn(gw *gateway, now time.Duration) {
+	if gw.group.NoReports || !gw.checkIns.Stale(now, &gw.pacer) || !gw.checkIns.Due(now, uint32(gw.waiting())) {
+		return
+	}
+	oldest := s.schedule.Load().arrival(gw.group, gw.unsent.mark)
+	if len(gw.again) > 0 {
+		oldest = gw.again[0].arrived
+	}
+	request := api.CheckIn(api.NewOutboxReport(int64(gw.waiting()), now-oldest))
+	request.Gateway = gw.name
+	signature := gw.signer.Sign(request.Signed(s.options.LogID))
+	request.Signature = signature[:]
+	s.options.Observer.CheckIn(request)
+}
+
 func (s *shard) takeUnsent(gw *gateway) write {
 	at := s.schedule.Load().arrival(gw.group, gw.unsent.mark)
 	w := write{gateway: gw, arrived: at, due: at, tick: gw.nextTick(s.start.Add(at))}
@@ -135,6 +152,9 @@ func (s *shard) react(w *write, result *api.Result, endpoint int, now time.Durat
 		}
 		gw.pacer.Answer(now, result, s.random.Float64())
 		gw.answered = now
+		if result.Outcome == api.Committed && !result.Duplicate {
+			gw.checkIns.Counted(now, w.outbox.Waiting)
+		}
 		gw.told = gw.told || result.Outcome == api.Refused && result.RetryAfterMS > 0
 	}
 	if gw.pacer.Paced() || gw.lane.open != nil {

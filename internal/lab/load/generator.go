@@ -32,6 +32,8 @@ type Receipt struct {
 type Observer interface {
 	Acked(position uint64, at time.Time)
 	ReadBack(Receipt)
+	// CheckIn sends a signed request, and ignores its answer.
+	CheckIn(api.OwnLookup)
 }
 
 // Options configures a Generator.

@@ -190,6 +190,8 @@ func (s *shard) arrive(now time.Duration) {
 			q.replaceFirst(gw.unborn.mark, gw)
 			if gw.wake == never {
 				s.stir(gw)
+			} else {
+				s.checkIn(gw, now)
 			}
 		}
 	}

@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+func (f *fake) LookupOwn(_ context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if report := request.Report(); report.Given {
+		f.checkIns = append(f.checkIns, report)
+	}
+	return api.Record{}, f.epoch, api.Errorf(api.NotFound, "the log is empty")
+}
+
+func TestAGatewayThatARushPausesReportsItsGrowingOutbox(t *testing.T) {
+	const pause = 3 * time.Second
+	write := func(t *testing.T, g *client.Gateway) {
+		if err := g.Write(t.Context(), entries(1)...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	try := func(t *testing.T, g *client.Gateway) {
+		for g.TryWrite(t.Context(), entries(1)...) != nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	for name, c := range map[string]struct {
+		send            func(*testing.T, *client.Gateway)
+		pace, perSecond float64
+		want            bool
+	}{
+		"in a call":             {write, 2, 100, true},
+		"between tries":         {try, 2, 100, true},
+		"not if it stays small": {write, 2, 2, false},
+		"not in an outage":      {write, 0, 100, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				validator, began := script(refusal(pause.Milliseconds(), c.pace)), time.Now()
+				_, gateway := connect(t, client.Config{}, validator)
+				gateway.ReportOutbox(func() (int64, time.Duration) { return 1 + int64(c.perSecond*time.Since(began).Seconds()), 0 })
+				c.send(t, gateway)
+				synctest.Wait()
+				got := validator.checkIns
+				if !c.want && len(got) > 0 || c.want && (len(got) == 0 || len(got) > 8 || got[len(got)-1].Waiting < 250) {
+					t.Errorf("in a pause of %v it reported %+v", pause, got)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,37 @@
+package pace
+
+import "time"
+
+const (
+	// staleAfter is the least age of a report that a check-in replaces.
+	staleAfter = 400 * time.Millisecond
+	// The count must have grown by leastGrowth writes, and by one part in growthParts. So
+	// check-ins are far fewer than the writes that they tell of, and rarer as a rush goes on.
+	leastGrowth, growthParts = 8, 10
+)
+
+// CheckIns decides when a gateway that a rush holds back should report its outbox with no write.
+// Only a write that commits carries a report that counts, and the gateways with most waiting
+// have the longest pauses. The zero value is a gateway that has reported nothing.
+type CheckIns struct {
+	at      time.Duration
+	waiting uint32
+}
+
+// Counted takes the report of a write that has just committed.
+func (c *CheckIns) Counted(now time.Duration, waiting uint32) { *c = CheckIns{now, waiting} }
+
+// Stale reports whether it is worth measuring the outbox for Due. A gateway that has been
+// given no pace is waiting out a fault, to which check-ins would only add load.
+func (c *CheckIns) Stale(now time.Duration, p *Pacer) bool {
+	return p.Paced() && p.Pace() > 0 && now-c.at >= staleAfter
+}
+
+// Due reports whether a stale report is now far too low. If so, the caller owes a check-in.
+func (c *CheckIns) Due(now time.Duration, waiting uint32) bool {
+	if waiting < c.waiting || waiting-c.waiting < max(leastGrowth, c.waiting/growthParts) {
+		return false
+	}
+	c.Counted(now, waiting)
+	return true
+}
