@@ -4,6 +4,7 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -42,17 +43,48 @@ func ask(t *testing.T, p *Process, path, body string) {
 // HAProxy has its health checks for this.
 func TestNginxMovesOnFromAPausedUpstreamWithNoSmallWriteToLearnFrom(t *testing.T) {
 	for _, kind := range installed(t, Nginx) {
-		for path, body := range map[string]string{api.PathInfo: "", api.PathRecords: "", api.PathWrites: strings.Repeat("large", 30_000)} {
-			paused := newFake(t, func(_ http.ResponseWriter, r *http.Request) {
+		for path, body := range map[string]string{
+			api.PathInfo: "", api.PathRecords: "", api.PathWrites: strings.Repeat("large", 30_000), api.PathAdmin: "command", api.PathFetch: "piece",
+		} {
+			var met atomic.Bool
+			paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				met.Store(true)
 				_, _ = io.Copy(io.Discard, r.Body)
 				<-r.Context().Done()
-			})
-			p := start(t, Options{Kind: kind, Upstreams: []string{paused.address, newFake(t, echo).address}, Threads: 1})
+			}))
+			t.Cleanup(paused.Close)
+			p := start(t, Options{Kind: kind, Upstreams: []string{paused.Listener.Addr().String(), newFake(t, echo).address}, Threads: 1})
+			met.Store(false) // by the start's own requests
 			for range 4 {
 				ask(t, p, path, body)
 			}
-			if paused.requests.Load() == 0 {
+			if !met.Load() {
 				t.Errorf("no request for %s met the paused upstream", path)
+			}
+		}
+	}
+}
+
+func TestACommandArrivesWholeEvenIfNoUpstreamIsHealthy(t *testing.T) {
+	for _, kind := range installed(t, Nginx) {
+		for _, health := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+			upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == api.PathHealth {
+					w.WriteHeader(health)
+					return
+				}
+				body, _ := io.ReadAll(r.Body)
+				fmt.Fprintln(w, r.Method, r.URL, r.Header.Get("Weir-Proxy"), len(body))
+			}))
+			t.Cleanup(upstream.Close)
+			p := start(t, Options{Kind: kind, Upstreams: []string{upstream.Listener.Addr().String()}, Threads: 1})
+			response, err := http.Post("http://"+p.Addr()+api.PathAdmin+"?ticket=a%2Bb", "text/plain", strings.NewReader(strings.Repeat("x", 1<<20)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			got, _ := io.ReadAll(response.Body)
+			if response.Body.Close(); string(got) != "POST /v1/admin?ticket=a%2Bb once 1048576\n" {
+				t.Errorf("with a health of %d, the command arrived as %q", health, got)
 			}
 		}
 	}
