@@ -109,13 +109,30 @@ func expectEcho(t *testing.T, address, body string) {
 	}
 }
 
-// endingNothing keeps HAProxy from ending the requests at an upstream as it marks that one down,
-// which would now and then catch one in the instant between a refused connection and its retry.
-func endingNothing(kind Kind) []edit {
-	if kind != HAProxy {
-		return nil
+// pastADeadUpstream wants ten writes echoed by each kind of proxy, which begin starts with the options given.
+//
+// HAProxy is set to end the requests on their way to an upstream as it marks that one down. That happens
+// once, so one write may get a 502 or no answer. A write that it failed to send elsewhere would get a 503.
+// It is also run without that setting, and must then lose none.
+func pastADeadUpstream(t *testing.T, begin func(*testing.T, Options) *Process) {
+	check := func(t *testing.T, o Options, mayEndOne bool) {
+		p := begin(t, o)
+		for echoes := 0; echoes < 10; {
+			switch status, answer, _ := post(p.Addr(), "write"); {
+			case status == http.StatusOK && answer == "write":
+				echoes++
+			case (status == 0 || status == http.StatusBadGateway) && mayEndOne:
+				mayEndOne = false
+			default:
+				t.Fatalf("after %d echoes, a write got %d %.80q", echoes, status, answer)
+			}
+		}
 	}
-	return []edit{{` on-marked-down shutdown-sessions`, ""}}
+	eachKind(t, func(t *testing.T, kind Kind) {
+		if check(t, Options{Kind: kind}, kind == HAProxy); kind == HAProxy {
+			check(t, Options{Kind: kind, edits: []edit{{` on-marked-down shutdown-sessions`, ""}}}, false)
+		}
+	})
 }
 
 func TestRequestsTakeTurnsOnPooledConnections(t *testing.T) {
@@ -153,17 +170,15 @@ func TestManyInFlightGetTheirOwnAnswers(t *testing.T) {
 }
 
 func TestRefusedConnectionGoesToTheNextUpstream(t *testing.T) {
-	eachKind(t, func(t *testing.T, kind Kind) {
+	pastADeadUpstream(t, func(t *testing.T, o Options) *Process {
 		var reserved ports.Set
-		defer reserved.Release()
+		t.Cleanup(reserved.Release)
 		dead, err := reserved.Reserve(0)
 		if err != nil {
 			t.Fatal(err)
 		}
-		p := start(t, Options{Kind: kind, Upstreams: []string{ports.Address(dead), newFake(t, echo).address}, edits: endingNothing(kind)})
-		for range 10 {
-			expectEcho(t, p.Addr(), "write")
-		}
+		o.Upstreams = []string{ports.Address(dead), newFake(t, echo).address}
+		return start(t, o)
 	})
 }
 
@@ -216,18 +231,17 @@ func TestRefusalsGetThroughWhenNoUpstreamIsReady(t *testing.T) {
 }
 
 func TestPooledConnectionsThatAnUpstreamClosedAreNotUsed(t *testing.T) {
-	eachKind(t, func(t *testing.T, kind Kind) {
+	pastADeadUpstream(t, func(t *testing.T, o Options) *Process {
 		stops, stays := newFake(t, echo), newFake(t, echo)
-		p := start(t, Options{Kind: kind, Upstreams: []string{stops.address, stays.address}, Threads: 1, edits: endingNothing(kind)})
+		o.Upstreams, o.Threads = []string{stops.address, stays.address}, 1
+		p := start(t, o)
 		for range 4 {
 			expectEcho(t, p.Addr(), "before")
 		}
 		stops.close()
 		// A request may race with the news, but then the whole pool is known to be dead.
 		time.Sleep(200 * time.Millisecond)
-		for range 10 {
-			expectEcho(t, p.Addr(), "write")
-		}
+		return p
 	})
 }
 
