@@ -6,7 +6,10 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -47,4 +50,30 @@ func TestAnInterruptedCallWrapsItsContextsError(t *testing.T) {
 	if _, err := c.Read(ctx, client.Query{}); !errors.Is(err, context.Canceled) {
 		t.Errorf("the error is %v", err)
 	}
+}
+
+// pausedFirst never answers the first question that any of the client's transports gets.
+type pausedFirst struct {
+	client.Transport
+	asked *atomic.Bool
+}
+
+func (p pausedFirst) Info(ctx context.Context) (api.Info, error) {
+	if !p.asked.Swap(true) {
+		<-ctx.Done()
+		return api.Info{}, ctx.Err()
+	}
+	return p.Transport.Info(ctx)
+}
+
+func TestAFirstCallWithLittleTimeGetsPastAPausedValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		paused := pausedFirst{newFake(), new(atomic.Bool)}
+		_, gateway := connect(t, client.Config{LogID: testLog, Transports: []client.Transport{paused, paused}})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if err := gateway.Write(ctx, entries(1)...); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -46,6 +46,8 @@ func TestWriteWaitsOutAFirstQuestionThatGoesToAPausedValidator(t *testing.T) {
 	u.ok(way...)
 	toHold.Store(100)
 	u.expect(cli.ExitTryLater, "", append(way, "--wait", "1500ms")...)
+	// The limit for one validator is longer than any test, so only --wait can end this.
+	u.expect(cli.ExitTryLater, "", "write", "pay", "--endpoint", proxy.URL, "--timeout", "1h", "--wait", "200ms")
 	if records := u.records(); len(records) != 1 {
 		t.Fatalf("the log holds %d records", len(records))
 	}

@@ -12,13 +12,13 @@ import (
 // Identify learns the job's log. It bears with silence for the job's Patience, since a proxy may
 // have passed the question to a paused validator. A wrong address shows at once.
 func (j *Job) Identify(ctx context.Context, c *client.Client) (api.Info, error) {
-	began := time.Now()
-	info, err := c.Identity(ctx)
-	if !errors.Is(err, context.DeadlineExceeded) {
-		return info, err
+	if j.Patience == 0 {
+		return c.Identity(ctx)
 	}
-	patient, cancel := context.WithDeadline(ctx, began.Add(j.Patience))
+	began := time.Now()
+	patient, cancel := context.WithTimeout(ctx, j.Patience)
 	defer cancel()
+	info, err := c.Identity(patient)
 	for errors.Is(err, context.DeadlineExceeded) && patient.Err() == nil {
 		info, err = c.Identity(patient)
 	}
