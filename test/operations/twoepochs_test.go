@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -37,6 +38,51 @@ func TestARestoredValidatorYieldsToTheClusterThatItMissed(t *testing.T) {
 	s.must(s.Wipe(1, 2))
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVoters(0, 1, 2)
+}
+
+// Release 0.3.0 exits at any word of a higher epoch, so it must hear none.
+func TestAStrayRestoreStopsNoValidatorOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	asOld := fmt.Sprintf(`exec %q serve --config "$1"`, release030.build(t))
+	for name, third := range map[string]string{"in the midst of an upgrade": "", "before an upgrade": asOld} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, dir := start(t, cluster.Options{}), filepath.Join(t.TempDir(), "backup")
+			s.write(batchWrites)
+			s.backUp(dir)
+			s.must(s.Stop(s.context(), 0, 1, 2))
+			s.weir("restore", dir, "--config", s.wiped())
+			old, other := s.serve(s.ConfigPath(1), asOld, nil), s.serve(s.ConfigPath(2), third, nil)
+			s.write(batchWrites, 1, 2)
+
+			restored := s.serve(s.ConfigPath(0), "", nil)
+			select {
+			case <-old.exited:
+				t.Fatal("the live majority was stopped")
+			case <-restored.exited:
+			case <-s.context().Done():
+			}
+			if !restored.said("still takes writes") {
+				t.Fatal("the restored validator did not yield")
+			}
+			s.write(batchWrites, 1, 2)
+
+			// With no majority beside it, its folder is an old one.
+			s.must(errors.Join(old.Process.Kill(), other.Process.Kill()))
+			<-old.exited
+			<-other.exited
+			s.weir("recover", "--config", s.ConfigPath(2), "--yes")
+			s.must(s.Restart(2))
+			old = s.serve(s.ConfigPath(1), asOld, nil)
+			select {
+			case <-old.exited:
+			case <-s.context().Done():
+			}
+			if !old.said("recovered by force") {
+				t.Fatal("the old folder still runs")
+			}
+		})
+	}
 }
 
 // A leader that wakes from a freeze believes for a moment that it still has its majority.

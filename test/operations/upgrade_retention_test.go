@@ -43,7 +43,7 @@ func TestRetentionKeepsALimitThatADistantValidatorHasYetToHearOf(t *testing.T) {
 
 func TestTheOldCommandIsToldThatItCannotRemoveALimit(t *testing.T) {
 	t.Parallel()
-	s, old := start(t, cluster.Options{Validators: 1}), buildLastRelease(t)
+	s, old := start(t, cluster.Options{Validators: 1}), release020.build(t)
 	s.weir("retention", "--max-bytes", "1TiB", "--max-age", "30d")
 	for _, flag := range []string{"--max-age", "--max-bytes"} {
 		output, err := exec.CommandContext(s.context(), old, "retention", flag, "0", "--profile", s.ProfilePath()).CombinedOutput()

@@ -21,34 +21,9 @@ import (
 )
 
 const (
-	// lastRelease is the commit of release 0.2.0.
-	lastRelease = "62ed64f"
-	longestGap  = 2 * time.Second
-	raised      = "the log moves to it"
+	longestGap = 2 * time.Second
+	raised     = "the log moves to it"
 )
-
-// buildLastRelease needs the repository's history.
-func buildLastRelease(t *testing.T) string {
-	dir := t.TempDir()
-	run := func(in string, command ...string) error {
-		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
-		cmd.Dir, cmd.Stderr = in, t.Output()
-		return cmd.Run()
-	}
-	if run(".", "git", "cat-file", "-e", lastRelease) != nil {
-		t.Skip("this copy of the source lacks the history of release 0.2.0")
-	}
-	for _, err := range []error{
-		run("../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), lastRelease),
-		run(dir, "tar", "xf", "source.tar"),
-		run(dir, "go", "build", "-buildvcs=false", "-o", "weir-0.2.0", "./cmd/weir"),
-	} {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	return filepath.Join(dir, "weir-0.2.0")
-}
 
 // oldSite is a site that began on release 0.2.0.
 type oldSite struct {
@@ -66,7 +41,7 @@ func startOld(t *testing.T) *oldSite {
 	}
 	s := &oldSite{
 		site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)},
-		old:  buildLastRelease(t), installed: filepath.Join(t.TempDir(), "weir"),
+		old:  release020.build(t), installed: filepath.Join(t.TempDir(), "weir"),
 	}
 	s.install(s.old)
 	s.Cluster = clustertest.StartProgram(t, s.installed, options)

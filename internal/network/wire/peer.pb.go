@@ -395,6 +395,7 @@ type Beat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClockMicros   int64                  `protobuf:"varint,1,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	EchoMicros    int64                  `protobuf:"varint,2,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	WeighsEpochs  bool                   `protobuf:"varint,3,opt,name=weighs_epochs,json=weighsEpochs,proto3" json:"weighs_epochs,omitempty"` // unset by release 0.3.0, which exits at any pulse of a higher epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,8 +444,15 @@ func (x *Beat) GetEchoMicros() int64 {
 	return 0
 }
 
-// Pulse is all that a validator says of itself. It is the first message on a
-// link and is then repeated, so losing one loses nothing.
+func (x *Beat) GetWeighsEpochs() bool {
+	if x != nil {
+		return x.WeighsEpochs
+	}
+	return false
+}
+
+// Pulse is all that a validator says of itself. Only beats come before it on
+// a link, and it is repeated, so losing one loses nothing.
 type Pulse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	LogId           []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"` // empty until it has a log
@@ -1986,11 +1994,12 @@ const file_peer_proto_rawDesc = "" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
 	"\toldest_ms\x18\x03 \x03(\rR\boldestMs\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x03(\rR\x05ageMs\x12\x18\n" +
-	"\asources\x18\x05 \x03(\rR\asources\"J\n" +
+	"\asources\x18\x05 \x03(\rR\asources\"o\n" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
-	"echoMicros\"\x9a\b\n" +
+	"echoMicros\x12#\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x9a\b\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +

@@ -48,6 +48,16 @@ func (r *Roster) Voters() int {
 // Majority is how many voters make one.
 func (r *Roster) Majority() int { return r.Voters()/2 + 1 }
 
+// Validators counts the members that vote, or are meant to.
+func (r *Roster) Validators() (count int) {
+	for _, m := range r.GetMembers() {
+		if !m.Replica {
+			count++
+		}
+	}
+	return count
+}
+
 // Has reports whether id is the member's voter or learner.
 func (m *Member) Has(id uint64) bool {
 	return id != 0 && (m.GetVoter() == id || m.GetLearner() == id)

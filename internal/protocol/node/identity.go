@@ -76,7 +76,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 
 func (n *Node) local(id uint64) []byte {
 	local, err := (&wire.Local{
-		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Outlived: n.outlived, Notes: n.peers.Notes.All(),
+		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Outlived: n.verdict == outlived, Notes: n.peers.Notes.All(),
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()),
 	}).Encode()
 	if err != nil {

@@ -125,6 +125,8 @@ type Node struct {
 
 	// Decided at each tick.
 	candidacy   consensus.Candidacy
+	verdict     verdict
+	epochTimes  epochTimes
 	holdEntries bool
 	scope       api.Scope // of refusals
 
@@ -135,14 +137,6 @@ type Node struct {
 	leader   ingress.Leader // as last logged
 	stopping time.Time      // when a shutdown began
 	current  atomic.Bool
-	// workedAt is when its epoch was last known to take writes.
-	workedAt time.Time
-	// outranked is set from when it meets a later epoch until it is clear that it need not stop.
-	outranked bool
-	// lowerSince is since when peers have said that a lower epoch takes writes, or zero.
-	lowerSince time.Time
-	// outlived is set once it has yielded to a lower epoch, and is about to stop.
-	outlived bool
 }
 
 // Open reads the data folder's tail. The rest of recovery happens as it advances.

@@ -48,9 +48,12 @@ func (n *Node) sendPulses(now time.Time) {
 }
 
 func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
-	if n.wasRemoved(p.Name) {
+	switch {
+	case n.wasRemoved(p.Name):
 		n.peers.Dismiss(now, p)
-	} else {
+	case n.hidesEpochFrom(now, p):
+		n.peers.KeepLink(now, p)
+	default:
 		pulse := n.pulse()
 		pulse.Forked = n.forks.proven[p.Name]
 		n.peers.Pulse(now, p, pulse)

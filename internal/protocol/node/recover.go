@@ -36,8 +36,7 @@ type recovery struct {
 	// held is set while something else is changing the folder.
 	held bool
 	// remains is set if the folder has no usable checkpoint, but holds what is left of a log.
-	remains    bool
-	outranking outranking
+	remains bool
 }
 
 func (n *Node) loadState() error {
@@ -159,7 +158,7 @@ func (n *Node) recover(now time.Time) {
 	case !n.canApply() && n.applied.Index < commit:
 	case n.phase == replaying:
 		n.readTail(next, end, commit)
-	case r.outranking.by != "" || !n.checkNotes(now):
+	case n.verdict >= listening || !n.checkNotes(now):
 	case n.phase == checking:
 		n.resumeAtHighestTerm(now)
 		n.enter(resuming)

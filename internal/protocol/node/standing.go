@@ -3,10 +3,11 @@ package node
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
@@ -19,19 +20,6 @@ var ErrSuperseded = errors.New("the cluster has been recovered by force since th
 var ErrOutlived = errors.New("this folder is from a restore or a forced recovery, but a majority in an epoch with a lower number still takes writes: " +
 	"to keep those writes, move this folder aside, and start the validator with an empty one. " +
 	"To give them up, stop that majority for good, and run `weir recover` here")
-
-// workingFor is how long an epoch counts as working after it has lost its leader.
-const workingFor = 10 * time.Second
-
-// ownEpochWait is how long a starting validator that has met a later epoch listens for its own,
-// which may work, or know that the messenger has been removed.
-const ownEpochWait = 3 * time.Second
-
-// outranking is a starting validator's meeting with a later epoch. It runs no Raft meanwhile.
-type outranking struct {
-	by string // empty if there is none
-	at time.Time
-}
 
 // standingWait outlasts an election, so that one does not pass for a lost majority.
 const standingWait = 2 * time.Second
@@ -48,81 +36,63 @@ func (n *Node) takesWrites() bool {
 	return n.knownLeader().Name != "" && !state.AwaitsRejoins(n.State.Cluster())
 }
 
-// compareEpochs stops a validator that has met another epoch of its log, unless its own is the one to go on.
-// That is the higher, but an epoch that works never yields to one that does not: its writes would be lost.
+// compareEpochs acts on the verdict of weighEpochs.
 func (n *Node) compareEpochs(now time.Time) {
-	self := &n.peers.Self
-	if n.outlived {
+	before := n.verdict
+	if before == outlived {
 		return
 	}
-	works := n.takesWrites()
-	var higher string
-	var higherWorks bool
-	var lower []string // the peers that say that a lower epoch takes writes
+	view := n.epochView()
+	switch n.verdict, n.epochTimes = weighEpochs(now, view, n.epochTimes); {
+	case n.verdict == superseded:
+		n.Fail(ErrSuperseded)
+	case n.verdict == outlived:
+		n.yieldForGood()
+	case n.verdict != goOn && before == goOn:
+		n.options.Log.Warn("a peer is in a later epoch; this validator stops unless its own still takes writes", "peer", view.higher)
+	}
+}
+
+func (n *Node) epochView() epochView {
+	self := &n.peers.Self
+	v := epochView{
+		works: n.takesWrites(), messengerRemoved: n.hearsOfRemoval(n.epochTimes.messenger),
+		roster: n.peers.Roster(), awaitsRejoins: state.AwaitsRejoins(n.State.Cluster()),
+		running: n.running(), replayed: n.phase >= checking && self.RaftID != 0,
+	}
 	for _, p := range n.peers.Linked() {
 		switch pulse := p.Pulse; {
 		case len(self.LogID) == 0 || !bytes.Equal(pulse.GetLogId(), self.LogID) || n.hearsOfRemoval(p.Name):
 		case pulse.Epoch == self.Epoch:
-			works = works || p.Trusted() && pulse.TakesWrites
+			v.works = v.works || p.Trusted() && pulse.TakesWrites
 		case pulse.Epoch > self.Epoch:
-			higher, higherWorks = p.Name, higherWorks || pulse.TakesWrites
-		case pulse.TakesWrites:
-			lower = append(lower, p.Name)
+			v.higher, v.higherWorks = p.Name, v.higherWorks || pulse.TakesWrites
+		case pulse.TakesWrites, !p.WeighsEpochs() && leadsMost(p, v.roster):
+			v.lower = append(v.lower, p.Name)
 		}
 	}
-	if works {
-		n.workedAt, n.outranked = now, false
-	} else if higher != "" && !n.outranked {
-		n.outranked = true
-		n.options.Log.Warn("a peer is in a later epoch; this validator stops unless its own still takes writes", "peer", higher)
-	}
-	if len(lower) == 0 {
-		n.lowerSince = time.Time{}
-	} else if n.lowerSince.IsZero() {
-		n.lowerSince = now
-	}
-	idle := now.Sub(n.workedAt) > workingFor
-	met := &n.recovery.outranking
-	if !idle || n.hearsOfRemoval(met.by) {
-		*met = outranking{}
-	}
-	if higher != "" && idle && met.by == "" {
-		*met = outranking{higher, now}
-	}
-	if idle && met.by == "" { // the messenger has gone, or has been removed
-		n.outranked = false
-	}
-	switch {
-	case higherWorks, met.by != "" && (n.running() || now.Sub(met.at) > ownEpochWait):
-		n.Fail(ErrSuperseded)
-	case len(lower) > 0 && idle && n.phase >= checking && self.RaftID != 0 && n.outlivedBy(now, lower):
-		n.yieldForGood()
-	}
+	return v
 }
 
-// outlivedBy weighs the word of the peers that say that a lower epoch takes writes. That of a
-// minority counts only once it has lasted, since a leader that wakes from a freeze says so too.
-func (n *Node) outlivedBy(now time.Time, lower []string) bool {
-	roster := n.peers.Roster()
-	var listed, listedLower, votersLower int
-	for _, m := range roster.GetMembers() {
-		if m.Replica {
-			continue
-		}
-		if listed++; slices.Contains(lower, m.Name) {
-			if listedLower++; m.Voter != 0 {
-				votersLower++
-			}
-		}
+// leadsMost is the sign that release 0.3.0 takes writes, since its pulse does not say.
+func leadsMost(p *peers.Peer, roster *wire.Roster) bool {
+	return p.In(api.PhaseLeader) && int(p.Pulse.Links)+1 > roster.Validators()/2
+}
+
+// hidesEpochFrom spares a validator of release 0.3.0, which exits at the first word of a higher epoch.
+// One that takes no writes yet says nothing to it, until it is clear that the lower takes none either.
+func (n *Node) hidesEpochFrom(now time.Time, p *peers.Peer) bool {
+	if p.WeighsEpochs() || !state.AwaitsRejoins(n.State.Cluster()) {
+		return false
 	}
-	shutOut := state.AwaitsRejoins(n.State.Cluster()) || roster.Voters()-votersLower < roster.Majority()
-	return shutOut && (listedLower > listed/2 || now.Sub(n.lowerSince) > workingFor)
+	mayBeLower := p.Pulse == nil || len(p.Pulse.LogId) > 0 && p.Pulse.Epoch < n.peers.Self.Epoch
+	return mayBeLower && (now.Sub(p.LinkedAt) <= listenFor || n.epochTimes.lowerWorks(now))
 }
 
 // yieldForGood notes that in the folder first. Started again while the others had no leader, it would stop them.
 func (n *Node) yieldForGood() {
 	n.stopRaft()
-	n.outlived, n.recovery.held = true, true
+	n.recovery.held = true
 	hard := n.writer.State()
 	n.writer.SetLocal(n.local(n.peers.Self.RaftID))
 	n.writer.Save(hard.Term, hard.Vote, hard.Commit, func() { n.Fail(ErrOutlived) })

@@ -320,7 +320,7 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 			pulse.Roster = t.roster
 		}
 	}
-	pulse.ClockMicros = now.Sub(t.origin).Microseconds() + 1
+	pulse.ClockMicros = t.clockMicros(now)
 	if p.Pulse != nil {
 		pulse.EchoMicros = p.Pulse.ClockMicros + now.Sub(p.pulseAt).Microseconds()
 	}

@@ -193,15 +193,7 @@ func changeRoster(roster *wire.Roster, c *wire.MemberChange) bool {
 	return true
 }
 
-func regrown(roster *wire.Roster) bool {
-	listed := 0
-	for _, m := range roster.Members {
-		if !m.Replica {
-			listed++
-		}
-	}
-	return roster.Voters() > listed/2
-}
+func regrown(roster *wire.Roster) bool { return roster.Voters() > roster.Validators()/2 }
 
 func nextConf(conf *raftpb.ConfState, change *raftpb.ConfChangeV2) (*raftpb.ConfState, error) {
 	changer := confchange.Changer{Tracker: tracker.MakeProgressTracker(1, 0)}

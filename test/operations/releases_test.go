@@ -1,0 +1,41 @@
+//go:build extras
+
+package operations
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// A release is named by its commit.
+type release string
+
+const (
+	release010 release = "f0506b4"
+	release020 release = "62ed64f"
+	release030 release = "3f5b9a9"
+)
+
+// build returns the release's program. It needs the repository's history.
+func (r release) build(t *testing.T) string {
+	dir := t.TempDir()
+	run := func(in string, command ...string) error {
+		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
+		cmd.Dir, cmd.Stderr = in, t.Output()
+		return cmd.Run()
+	}
+	if run(".", "git", "cat-file", "-e", string(r)) != nil {
+		t.Skipf("this copy of the source lacks commit %s", r)
+	}
+	for _, err := range []error{
+		run("../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), string(r)),
+		run(dir, "tar", "xf", "source.tar"),
+		run(dir, "go", "build", "-trimpath", "-buildvcs=false", "-o", "old-weir", "./cmd/weir"),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return filepath.Join(dir, "old-weir")
+}
