@@ -45,6 +45,9 @@ func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
 	s.weir("restore", dir, "--config", s.ConfigPath(0))
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVotes(3)
+	if s.status(0).Ready {
+		t.Error("it says that it is ready, and takes no writes")
+	}
 	s.must(s.Kill(2))
 	s.checkNoWrite(0, "with two of five running")
 	s.await(0, "the reason", func(status api.Status) bool { return strings.Contains(status.Waiting, "until 4 validators vote") })

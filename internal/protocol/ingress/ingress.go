@@ -114,11 +114,11 @@ func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 
 func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(bytes) / g.Weight) }
 
-// Ready reports whether there is a session.
+// Ready reports whether there is a session, in a cluster that awaits no rejoins after a recovery.
 func (in *Ingress) Ready() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.session != nil && !in.refusing
+	return in.session != nil && !in.refusing && in.session.grant.Stop != string(api.CatchingUp)
 }
 
 // Limiting reports whether the cluster is holding gateways to their shares.
