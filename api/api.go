@@ -53,7 +53,8 @@ type Info struct {
 	Signatures Scheme `json:"signatures"`
 	Validator  string `json:"validator"`
 	Version    string `json:"version"`
-	// Recoveries are the latest that led to this epoch, oldest first. See KeptSince.
+	// Recoveries are the latest that led to this epoch, oldest first. Before them come
+	// any that kept less, and were given up for a later one. See KeptSince and KeptAlways.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }
 

@@ -32,6 +32,19 @@ func (i Info) KeptSince(epoch uint64) (position uint64, known bool) {
 	return position, known
 }
 
+// KeptAlways is KeptSince for a position whose epoch is not known. It returns the last position that has held
+// one record in every epoch that the log knows of, and an epoch in which the next may have held another.
+func (i Info) KeptAlways() (position, epoch uint64) {
+	epoch = 1
+	position, _ = i.KeptSince(epoch)
+	for _, r := range i.Recoveries {
+		if r.KeptThrough < position { // so the log does not descend from it
+			position, epoch = r.KeptThrough, r.Epoch
+		}
+	}
+	return position, epoch
+}
+
 // CutSince reports that the log has kept no record of an earlier epoch past the position that KeptSince gives.
 func (i Info) CutSince(epoch uint64) bool {
 	_, _, cut := i.since(epoch)

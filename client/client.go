@@ -82,7 +82,7 @@ type Client struct {
 	newest   uint64    // the highest epoch seen
 	// named is whether the caller has given an epoch, in the Config or to AcceptEpoch.
 	named bool
-	// readers is the epoch of the positions that reads give with none. It follows accepted,
+	// readers is the epoch of the positions that reads give with none, or zero if that may be any. It follows accepted,
 	// but not past a recovery of which only other calls have been told; see AcceptEpoch.
 	readers uint64
 	// The latest epochs that such reads, and all other calls, have had in an EpochError.
@@ -107,7 +107,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		timeout: cmp.Or(cfg.Timeout, DefaultTimeout), log: cfg.LogID,
-		accepted: cfg.Epoch, newest: cfg.Epoch, named: cfg.Epoch != 0, readers: cmp.Or(cfg.Epoch, firstEpoch),
+		accepted: cfg.Epoch, newest: cfg.Epoch, named: cfg.Epoch != 0, readers: cfg.Epoch,
 	}
 	rules := ringRules{timeout: c.timeout, onFailure: cfg.OnFailure, naming: c.naming}
 	c.data, c.control = newRing(data, rules), newRing(control, rules)

@@ -137,7 +137,7 @@ func (c *Client) checkWriter() error {
 type reading struct {
 	// epoch is the only one whose answers count. It is zero until the client knows one.
 	epoch uint64
-	// since is the one in which the positions before the start were read.
+	// since is the one in which the positions before the start were read, or zero if that may be any.
 	since uint64
 	// told is the client's mark for this kind of reader.
 	told *uint64
@@ -157,8 +157,13 @@ func (c *Client) beginReading(named uint64) reading {
 // The client must have learned the log's identity in the reader's epoch.
 func (c *Client) checkStart(r reading, from uint64) error {
 	info := c.learned()
-	if kept, _ := info.KeptSince(r.since); r.since < r.epoch && from > 0 && from-1 > kept {
-		return &EpochError{Known: r.since, Now: info.Epoch}
+	kept, since := info.KeptAlways()
+	if r.since != 0 {
+		since = r.since
+		kept, _ = info.KeptSince(since)
+	}
+	if since < r.epoch && from > 0 && from-1 > kept {
+		return &EpochError{Known: since, Now: info.Epoch}
 	}
 	return nil
 }

@@ -61,6 +61,7 @@ var cases = []struct {
 	{name: "a reader that names its epoch keeps it", cluster: single, run: namedEpochIsKept},
 	{name: "no other call lets a reader past reused positions", cluster: single, run: othersLeaveTheGuardOn},
 	{name: "one reader's acceptance does not speak for another", cluster: single, run: eachReaderIsTold},
+	{name: "a reader with no epoch hears of a restore that was given up", cluster: single, run: abandonedRestore},
 	{name: "many tasks share a client through recoveries", cluster: single, run: crowdThroughRecoveries},
 	{name: "short calls leave a silent endpoint", cluster: single, run: shortCallsFailOver},
 	{name: "a tail waits for a record that keeps arriving", cluster: single, run: tailOnAThinLine},

@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 // single is enough to recover, and quick at it.
@@ -141,5 +142,34 @@ func suppliedID(f *fixture) {
 	got := f.open(request{}).want(uncommitted, request{Op: opTryWrite, Entries: append(transfers(1), unsent, committed)}).Entries
 	for i, want := range []api.Outcome{api.Refused, api.Refused, api.Unknown} {
 		f.wantResult(got[i], want, "unreachable")
+	}
+}
+
+func abandonedRestore(f *fixture) {
+	f.open(request{}).write(transfers(2)...)
+	restoreOld := f.backUp()
+	f.open(request{}).write(transfers(4)...)
+	restoreNew := f.backUp()
+	restoreOld()
+	f.newcomer().write(transfers(2)...)
+	abandoned := f.epoch()
+
+	for range 2 { // the second must not forget what the first knew
+		restoreNew()
+		for _, op := range []op{opRead, opTail} {
+			f.open(request{}).want(epochRose, request{Op: op, From: 4, Limit: 1})
+			f.open(request{}).want(none, request{Op: op, From: 3, Limit: 1})
+		}
+		for epoch, want := range map[uint64]uint64{1: 6, abandoned: 0} {
+			if kept := f.open(request{}).want(none, request{Op: opKeptThrough, Epoch: epoch}).Last; kept != want {
+				f.Errorf("epoch %d is said to be kept through position %d, want %d", epoch, kept, want)
+			}
+		}
+		for from, want := range map[string]int{"3": 0, "4": cli.ExitRecovered} {
+			read := exec.Command(clustertest.Binary(f.T), "read", "--profile", f.cluster.ProfilePath(), "--from", from)
+			if out, _ := read.CombinedOutput(); read.ProcessState.ExitCode() != want {
+				f.Errorf("weir read --from %s: %v, want %d: %s", from, read.ProcessState, want, out)
+			}
+		}
 	}
 }

@@ -56,11 +56,10 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	if _, err := pki.PeerConfig(cfg.Name, cfg.PeerTLS); err != nil {
 		return nil, folder.Founder{}, cli.Usagef("peer_tls: %w", err)
 	}
-	noted, err := o.notedEpoch()
-	if err != nil {
+	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), EpochAbove: o.epochAbove, AcceptTooOld: o.acceptTooOld}
+	if err := o.readEpochNotes(&founder); err != nil {
 		return nil, folder.Founder{}, err
 	}
-	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), EpochAbove: max(o.epochAbove, noted), AcceptTooOld: o.acceptTooOld}
 	if !o.drill {
 		founder.Rights, founder.Gone = &o.rights, o.gone
 		founder.Inquire = func(ctx context.Context, address string) (wire.Standing, error) {

@@ -58,7 +58,7 @@ and choose the one with the highest last term, and then the highest last entry.`
 				if err := recovery.Carry(cmd.Context()); err != nil {
 					return advise(err)
 				}
-				o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster.Epoch)
+				o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster)
 				return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 			})
 		},

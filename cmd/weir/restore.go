@@ -46,7 +46,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 			if err != nil {
 				return advise(err)
 			}
-			o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster.Epoch)
+			o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster)
 			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 		},
 	}

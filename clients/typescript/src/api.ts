@@ -16,7 +16,7 @@ export interface Info {
   signatures: Scheme;
   validator: string;
   version: string;
-  /** The latest that led to this epoch, oldest first. */
+  /** The latest that led to this epoch, oldest first. Before them come any that kept less, and were given up for a later one. */
   recoveries: Recovery[];
 }
 
@@ -39,6 +39,13 @@ export function keptSince(info: Info, epoch: number): number {
     position = Math.min(position, recovery.keptThrough);
   }
   return at === epoch ? position : 0;
+}
+
+/** The last position that has held one record in every epoch that the log knows of, and an epoch in which the next may have held another. */
+export function keptAlways(info: Info): [position: number, epoch: number] {
+  let least: [number, number] = [keptSince(info, 1), 1];
+  for (const { keptThrough, epoch } of info.recoveries) if (keptThrough < least[0]) least = [keptThrough, epoch];
+  return least;
 }
 
 /**

@@ -1,6 +1,6 @@
 // What reads and writes share: the endpoints, and which log and epoch they must serve.
 
-import { type Info, type InfoJson, isDrill, keptSince, NO_LOG, toInfo } from "./api.js";
+import { type Info, type InfoJson, isDrill, keptAlways, keptSince, NO_LOG, toInfo } from "./api.js";
 import { Bookmarks, type Leave } from "./bookmarks.js";
 import type { Endpoint, Request } from "./endpoint.js";
 import { ApiError, EpochError, permanent, StrangerError, UnreachableError } from "./errors.js";
@@ -21,7 +21,7 @@ export type Caller = "reader" | "other";
 export interface Reading {
   /** The only one whose answers count. It is zero until the client knows one. */
   epoch: number;
-  /** The one in which the positions before the start were read. */
+  /** The one in which the positions before the start were read, or zero if that may be any. */
   since: number;
   caller: Caller;
 }
@@ -36,7 +36,8 @@ export class Cluster {
   #accepted: number; // the epoch that the caller knows of
   #newest: number; // the highest epoch seen
   #named: boolean; // whether the caller has given an epoch, in the Config or to acceptEpoch
-  // The epoch of the positions that reads give with none. It follows #accepted, but not past a recovery of which only others have been told.
+  // The epoch of the positions that reads give with none, or zero if that may be any.
+  // It follows #accepted, but not past a recovery of which only others have been told.
   #readers: number;
   readonly #told: Record<Caller, number> = { reader: 0, other: 0 };
 
@@ -49,7 +50,7 @@ export class Cluster {
     this.#logId = logId;
     this.#accepted = this.#newest = epoch;
     this.#named = epoch !== 0;
-    this.#readers = epoch || FIRST_EPOCH;
+    this.#readers = epoch;
   }
 
   /** Full requests take turns among the validators, so that no one of them checks all their signatures. */
@@ -160,7 +161,8 @@ export class Cluster {
    */
   checkStart({ epoch, since }: Reading, from: number): void {
     const info = this.#info!;
-    if (since < epoch && from - 1 > keptSince(info, since)) throw new EpochError(since, info.epoch);
+    const [kept, known] = since ? [keptSince(info, since), since] : keptAlways(info);
+    if (known < epoch && from - 1 > kept) throw new EpochError(known, info.epoch);
   }
 
   /**

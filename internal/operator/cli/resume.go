@@ -27,6 +27,13 @@ func (s *Start) InPresentEpoch(ctx context.Context, c *client.Client, notes io.W
 	if err != nil {
 		return err
 	}
+	if s.Epoch == 0 {
+		info, err := c.Identity(ctx) // as KeptThrough has just learned it
+		if err != nil {
+			return err
+		}
+		kept, _ = info.KeptAlways()
+	}
 	now := c.Epoch()
 	if s.Epoch > now {
 		return Usagef("--epoch is %d, but the log is in epoch %d", s.Epoch, now)

@@ -44,7 +44,9 @@ type Founder struct {
 	// folder cannot know what epochs other copies of it have begun.
 	Now        time.Time
 	EpochAbove uint64
-	Simulated  Simulated
+	// Earlier has other recoveries that the operator's files tell of, by their log.
+	Earlier   map[api.LogID][]api.Recovery
+	Simulated Simulated
 }
 
 // RecoveryOptions says how to force a recovery.
@@ -254,7 +256,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 		}
 	}
 	r.snapshot, err = current.Force(state.Forcing{
-		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough,
+		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough, Earlier: founder.Earlier[api.LogID(old.LogId)],
 		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
 		Members: founder.members(old.Roster), TokenSHA256: founder.TokenSHA256,
 	})

@@ -20,6 +20,8 @@ type Forcing struct {
 	Index, Epoch uint64
 	// End is the last position before that entry, and KeptThrough the last that is surely unchanged.
 	End, KeptThrough uint64
+	// Earlier are recoveries of the same log that are known, whether or not the state descends from them.
+	Earlier []api.Recovery
 	// Members has one voter, the validator that is being recovered.
 	Members []*wire.Member
 	// TokenSHA256, unless empty, is a token that must be able to administer.
@@ -30,6 +32,12 @@ type Forcing struct {
 func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	cluster := proto.CloneOf(s.Checkpoint.Cluster)
 	cluster.Recoveries = append(cluster.Recoveries, &wire.Recovery{Epoch: f.Epoch, FromEpoch: cluster.Epoch, KeptThrough: f.KeptThrough, Cut: f.End == f.KeptThrough})
+	for _, e := range f.Earlier {
+		// Its readers hold records that no listed recovery speaks for. It goes first, since clients follow the list from its end.
+		if !slices.ContainsFunc(cluster.Recoveries, func(r *wire.Recovery) bool { return r.KeptThrough <= e.KeptThrough }) {
+			cluster.Recoveries = slices.Insert(cluster.Recoveries, 0, &wire.Recovery{Epoch: e.Epoch, FromEpoch: e.FromEpoch, KeptThrough: e.KeptThrough})
+		}
+	}
 	cluster.Recoveries = cluster.Recoveries[max(0, len(cluster.Recoveries)-api.MaxRecoveries):]
 	cluster.Epoch = f.Epoch
 	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName)}
