@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -75,6 +76,42 @@ func TestAPingDoesNotCutOffASlowUpload(t *testing.T) {
 	}
 	defer transports[0].Close()
 	if _, _, err := transports[0].WriteOrdered(t.Context(), api.Order{}, []api.Write{{Payload: make([]byte, api.MaxPayloadBytes)}}); err != nil {
+		t.Error(err)
+	}
+}
+
+// queued holds up the handshake of each connection but the first, as an upload on that one does.
+type queued struct {
+	net.Listener
+	full bool
+}
+
+func (q *queued) Accept() (net.Conn, error) {
+	conn, err := q.Listener.Accept()
+	if err == nil && q.full {
+		time.Sleep(reconnect.MinConnectTimeout + time.Second)
+	}
+	q.full = true
+	return conn, err
+}
+
+func TestAQuestionGetsThroughTheQueueThatAnUploadFills(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	weirpb.RegisterWeirServer(server, validator{})
+	go func() { _ = server.Serve(&queued{Listener: listener}) }()
+	defer server.Stop()
+	line, err := newTransport(listener.Addr().String(), insecure.NewCredentials(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	defer line.uploading([]api.Write{{Payload: make([]byte, api.MaxPayloadBytes)}})()
+	if _, err := line.Info(t.Context()); err != nil {
 		t.Error(err)
 	}
 }

@@ -3,18 +3,24 @@ package cli
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
 
 // stretchesAhead is how many stretches of the log are fetched while one is
-// visited. Each holds at most two pages.
+// visited, on a wide line. Each holds at most two pages.
 const stretchesAhead = 6
+
+// wideLineRate, in bytes a second, leaves each stretch enough of the line that its validator does not take it for stalled.
+const wideLineRate = 256 << 10
 
 type fetched struct {
 	records []api.Record
 	err     error
+	// wide is whether the page has shown that the line can be shared.
+	wide bool
 }
 
 // ReadRange visits up to limit records in order, as far as the log reached when
@@ -30,19 +36,16 @@ func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64
 	start := first.Records[0].Position
 	end := start + min(limit-1, first.Last-start)
 
-	stretches := make(chan chan fetched, stretchesAhead)
-	go func() {
-		defer close(stretches)
-		for from := first.Next; from <= end; from += api.MaxPageRecords {
+	var stretches []chan fetched
+	next := first.Next
+	keepFetching := func(count int) {
+		for ; len(stretches) < count && next <= end; next += api.MaxPageRecords {
 			pages := make(chan fetched, 1)
-			select {
-			case stretches <- pages:
-				go fetchStretch(ctx, read, from, min(from+api.MaxPageRecords-1, end), pages)
-			case <-ctx.Done():
-				return
-			}
+			stretches = append(stretches, pages)
+			go fetchStretch(ctx, read, next, min(next+api.MaxPageRecords-1, end), pages)
 		}
-	}()
+	}
+	keepFetching(1)
 	visitPage := func(page fetched) error {
 		for i := range page.records {
 			if err := visit(&page.records[i]); err != nil {
@@ -54,8 +57,11 @@ func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64
 	if err := visitPage(fetched{records: first.Records}); err != nil {
 		return err
 	}
-	for pages := range stretches {
-		for page := range pages {
+	for len(stretches) > 0 {
+		for page := range stretches[0] {
+			if page.wide {
+				keepFetching(1 + stretchesAhead)
+			}
 			if err := visitPage(page); err != nil {
 				return err
 			}
@@ -63,6 +69,8 @@ func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64
 		if ctx.Err() != nil { // the stretch may have been cut short
 			break
 		}
+		stretches = stretches[1:]
+		keepFetching(1)
 	}
 	return ctx.Err()
 }
@@ -71,9 +79,12 @@ func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64
 func fetchStretch(ctx context.Context, read Pages, from, through uint64, pages chan<- fetched) {
 	defer close(pages)
 	for from <= through {
+		began := time.Now()
 		page, err := read(ctx, client.Query{From: from, Limit: int(through - from + 1), MinPosition: through})
+		bytes := float64(bytesOnLine(page.Records))
+		wide := bytes >= max(leastPageBytes, wideLineRate*time.Since(began).Seconds())
 		select {
-		case pages <- fetched{page.Records, err}:
+		case pages <- fetched{page.Records, err, wide}:
 		case <-ctx.Done():
 			return
 		}

@@ -36,13 +36,16 @@ func SizedToLine(read Pages) Pages {
 			page, err = read(ctx, query)
 		}
 		if n := int64(len(page.Records)); n > 0 {
-			bytes := n * recordOverhead
-			for i := range page.Records {
-				bytes += int64(len(page.Records[i].Payload))
-			}
-			fits := max(n*int64(pageTime)/int64(time.Since(began)+1), n*leastPageBytes/bytes, 1)
+			fits := max(n*int64(pageTime)/int64(time.Since(began)+1), n*leastPageBytes/bytesOnLine(page.Records), 1)
 			most.Store(min(fits, most.Load()*pageGrowth, api.MaxPageRecords))
 		}
 		return page, err
 	}
+}
+
+func bytesOnLine(records []api.Record) (bytes int64) {
+	for i := range records {
+		bytes += recordOverhead + int64(len(records[i].Payload))
+	}
+	return bytes
 }
