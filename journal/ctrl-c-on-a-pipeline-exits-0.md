@@ -24,6 +24,8 @@ A run that read a pipe counts as finished only if no signal has come by 0.1 s af
 
 `late-interrupt-doubles-a-pipeline` shows that, with a second between the two. No wait is long enough for every case, since a pipe that ends at a line break with no signal is just a finished input, and the command must then exit. It is the case of a writer that died between two lines.
 
+Keeping the note of a finished run was built, and the script's rerun then asked. But so would any new job that begins as a finished one did, since the two see the same bytes and the same exit. It was undone.
+
 ## Cost
 
 A command that reads a pipe takes up to 0.1 s longer.

@@ -16,6 +16,12 @@ The restored log knows nothing of the answer. To it the held request is byte for
 
 Refusing every UUIDv7 from before the restore unless it names the epoch would end the bug. It would also shut out each such gateway's backlog, just after a disaster, until its code was changed. The clients, the outbox and `weir write` all name their epoch, and the manual's rule for a new ID now asks for that.
 
+## What was tried
+
+A validator was built that refuses every write with no epoch once the log has left epoch 1. The held write then got `wrong_epoch`, and the transfer was in the log once. But so did the gateway's resend of its lost write, at every attempt, and the script stopped there: "the lost write did not commit again". It passed only with a gateway that had been changed to name the epoch, which never had the bug.
+
+So the change trades a double, which needs a proxy that was not restarted as the restore's steps ask, for the loss of every such gateway's undone writes at every restore. It was undone. Refusing only IDs from before the restore is no better, since both IDs are.
+
 ## Test
 
 `test/known/bugs/held-write-commits-after-restore.py` shows the bug.

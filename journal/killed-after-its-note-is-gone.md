@@ -22,7 +22,11 @@ The window is much narrower, and is not closed. A finished run first dates its n
 
 No call both removes a file and exits. Keeping a finished note for the hour would close the window, but `weir write hello` could then not be run twice, and a finished input is promised to be written anew.
 
-The script of this name still shows it, and no order of steps can change that. The next run sees only the disk, and must write anew after an exit with 0. So the disk must say "finished" at some moment before that exit, and a kill just after that moment leaves the same disk. A second process that waits for the exit status only moves the window: whatever the caller waits for, be it a shell or `ssh`, can be killed after the status has been taken.
+The script of this name still shows it, and no order of steps can change that. The next run sees only the disk, and must write anew after an exit with 0. So the disk must say "finished" at some moment before that exit, and a kill just after that moment leaves the same disk.
+
+A process that outlives the command could learn its exit status, as Linux 6.15 allows, and put the note back. That would cover a kill of the one process. It would not cover a kill of its container or its service, which ends both, so it was not built.
+
+Keeping the finished note was built. A new input that shared a line with a finished one then exited with 2 and asked, which ends the promise that a finished input is written anew, so it was undone.
 
 ## Cost
 

@@ -14,4 +14,6 @@ Such a client holds endpoints and a key, and nothing else. A user who means the 
 - **Remembering the first log that was met** needs storage, which a library does not have. What has storage does so already: `weir found` fills in the profile, and an outbox binds its folder.
 - **Putting the log in the key's file** fails for the usual way of registering, in which the administrator sees only the public key.
 
+The first was built, for writers alone. The script then passed, with exit code 1. But no client without the ID could write any more, to the right cluster either: 20 tests of package `client` failed, and the manual's own examples for TypeScript and for gRPC give none. It was undone.
+
 A key of its own for each cluster also rules this out.

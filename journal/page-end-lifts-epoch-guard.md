@@ -28,7 +28,9 @@ A position that the client did not hand out carries no epoch. Two cases remain, 
 - A reader resumes from storage after another has accepted the new epoch. Its calls are just those of one reader that has put its records right, which the manual lets go on at any position.
 - It resumes at exactly the position where another reader has stopped and not yet gone on. Its call is just the one that the other reader would make.
 
-The client could only refuse both programs of each pair. That was built for the second case, by deleting the leave that a bookmark gives. It stopped every reader that pages by `Next` alone at its second page, for good, on any log that has ever been restored. That is [a bug which had been fixed before](paging-stops-on-a-restored-log.md), so it was undone. In the first case a refusal would send a single reader of pages back to the last kept position for ever.
+The client could only refuse both programs of each pair. That was built for the second case, by deleting the leave that a bookmark gives. It stopped every reader that pages by `Next` alone at its second page, for good, on any log that has ever been restored. That is [a bug which had been fixed before](paging-stops-on-a-restored-log.md), so it was undone.
+
+For the first case a Go client was built in which `AcceptEpoch` speaks for no reader. A lone reader that had had its error, accepted the epoch and asked again then got the same error. Two conformance cases failed at that step, which is the manual's way to go on, so this was undone too. Letting only one read pass for each acceptance would not help: in the script the other reader's is the next, at the same position.
 
 Naming the epoch, in `Query.Epoch` or with `TailIn`, rules out both.
 
