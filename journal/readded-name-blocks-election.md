@@ -12,7 +12,7 @@ v2 had applied the removal and missed the addition, so it ignored all that v3 se
 
 ## Fix
 
-The leader gives no ticket for adding a removed name unless every voter is in reach and current. It says which is not, and that a new name will do. A voter that goes down in the moment between the ticket and the commit can still miss the addition, as `test/known` shows.
+The leader gives no ticket for adding a removed name unless every voter is in reach and current. It says which is not, and that a new name will do. A voter that goes down in the moment between the ticket and the commit is dealt with in [a later entry](voter-misses-a-name-added-again.md).
 
 ## Test
 

@@ -117,7 +117,7 @@ func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) 
 
 func (p *process) checkUnwarned() {
 	for from, pulse := range p.heard {
-		if pulse == nil || slices.Contains(p.node.State.Cluster().GetRemoved(), p.machines[from].name) {
+		if pulse == nil || p.dismisses(p.machines[from]) {
 			continue // a removed validator must not be believed
 		}
 		for _, note := range pulse.GetNotes() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +88,34 @@ func TestARemovedNameIsNotAddedAgainWhileAVoterIsAway(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A voter can also die between the command's ticket and its commit.
+func TestANameThatIsBackVotesOnlyOnceEveryVoterHasStoredThat(t *testing.T) {
+	for name, c := range map[string]struct {
+		diesAfter time.Duration
+		votes     bool
+	}{"it missed the addition": {0, false}, "it stored the addition": {2 * time.Second, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+				back, away := followers[0], followers[1]
+				w.remove(back)
+				back.losePower(never)
+				w.pass(time.Second)
+				w.try(leader.process, w.newCommand(&api.Command{AddValidator: &api.AddValidator{Name: back.name, Address: back.address()}}), nil)
+				w.cut([]*machine{leader}, []*machine{away}, w.now+time.Second, wire.Bulk)
+				w.pass(100*ms + c.diesAfter)
+				away.losePower(never)
+				w.mend([]*machine{back})
+				w.pass(5 * time.Second)
+				m := leader.process.node.State.Cluster().Roster.Member(back.name)
+				if waiting := back.process.node.Status().Waiting; m == nil || (m.Voter != 0) != c.votes || !c.votes && !strings.Contains(waiting, away.name) {
+					w.failf("%s is listed as %v, and says %q", back, m, waiting)
+				}
+			})
+		})
+	}
 }
 
 // The member was down during the removal, and hears the removed validator first.

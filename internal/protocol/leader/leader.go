@@ -81,6 +81,7 @@ type Leader struct {
 	tickets      uint64 // how many it has issued
 	latestTaken  uint64 // the highest of them that came back on a command for the log
 	lastMove     pastMove
+	returns      returns
 	memberChange uint64 // the index of the latest proposed
 	levelChange  uint64 // likewise
 	trial        uint64 // the index of the empty entry that tries the disks for a removal, or zero
@@ -95,7 +96,7 @@ type opener struct {
 
 // New begins the term that Raft has just won.
 func New(now time.Time, o Options) *Leader {
-	return &Leader{options: o, term: o.Raft.Term(), began: now, idsAgedAt: now}
+	return &Leader{options: o, term: o.Raft.Term(), began: now, idsAgedAt: now, returns: returns{}}
 }
 
 // Term is the term that it leads.

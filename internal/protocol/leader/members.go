@@ -11,6 +11,7 @@ func (l *Leader) changeMembers(v *View) {
 	if v.Applied < l.memberChange {
 		return
 	}
+	l.returns.note(v)
 	if len(v.Cluster.Conf.VotersOutgoing) > 0 {
 		// Raft leaves a joint configuration when it next applies an entry.
 		if v.Last == v.Applied {
@@ -22,7 +23,7 @@ func (l *Leader) changeMembers(v *View) {
 	l.trial = 0 // unless a removal still waits for it
 	for _, m := range v.Cluster.Roster.Members {
 		step, learner, due := v.nextStep(m)
-		if !due {
+		if !due || step == wire.MemberChange_PROMOTE && l.returns.mayBeIgnored(v, m.Name) {
 			continue
 		}
 		if step == wire.MemberChange_REMOVE && (trial == 0 || !v.majorityWithout(m, trial)) {
@@ -40,6 +41,9 @@ func (l *Leader) changeMembers(v *View) {
 		}
 		if index, ok := l.options.Raft.ProposeConfChange(change); ok {
 			l.memberChange, l.trial = index, 0
+			if step == wire.MemberChange_REMOVE {
+				delete(l.returns, m.Name)
+			}
 			l.options.Log.Info("changing members", "step", step.String(), "validator", m.Name)
 		}
 		return

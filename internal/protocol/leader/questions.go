@@ -63,18 +63,4 @@ func (l *Leader) ticketFor(now time.Time, c *api.Command) error {
 	return l.issueTicket()
 }
 
-// checkReturn lets a removed name be used again only while every voter can hear of that.
-// One that missed it would go on ignoring the name, even if it needed that vote.
-func (v *View) checkReturn(name string) error {
-	if !slices.Contains(v.Cluster.Removed, name) {
-		return nil
-	}
-	for _, m := range v.Cluster.Roster.Members {
-		if p := v.peer(m.Name); m.Voter != 0 && m.Name != v.Name && (p == nil || !p.Current) {
-			return api.Errorf(api.Rejected, "%s was once removed, and %s is not current, so it would go on ignoring that name: bring it back first, or use a new name", name, m.Name)
-		}
-	}
-	return nil
-}
-
 func (c *command) previews() bool { return c.decoded != nil && c.decoded.PreviewRetention != nil }

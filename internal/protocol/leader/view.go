@@ -29,6 +29,8 @@ type View struct {
 	Reads record.Level
 
 	Votes, Stopping, ShortOfSpace bool
+	// MembersUnsaved is set while a restart would forget the last change of members.
+	MembersUnsaved bool
 	// Backlogged is set if followers commit faster than its disk or index can follow.
 	Backlogged bool
 	// WantsSlack is set if a voter that is behind would gain by a lower rate.

@@ -58,7 +58,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Now: now, Name: n.options.Name, Cluster: n.State.Cluster(), Roster: n.peers.Roster(),
 		Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTrip(),
 		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Base: n.log.Base().Index, Reads: n.options.Reads,
-		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(),
+		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(), MembersUnsaved: n.membersUnsaved(),
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Wanted(),
 		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),
 		IndexFull: n.upkeep.IndexFullFor(now), LogDamaged: max(n.upkeep.LogDamagedFor(now), n.transfers.LackedStartFor(now)),

@@ -171,6 +171,8 @@ func (n *Node) obstacle(now time.Time) string {
 	case state.AwaitsRejoins(n.State.Cluster()):
 		return fmt.Sprintf("after a recovery, it takes no writes until a majority of the voters is one of all validators: "+
 			"wait until %d validators vote, or remove those that are gone", state.VotersNeeded(n.State.Cluster().Roster, nil))
+	case state.Returning(n.State.Cluster(), n.options.Name) && !roster.Member(n.options.Name).Replica && len(n.missingVoters(now)) > 0:
+		return "its name was once removed, so it votes only once every voter has heard that it is back; start or remove: " + strings.Join(n.missingVoters(now), ", ")
 	case n.upkeep.Trouble() != nil:
 		return n.upkeep.Trouble().Error()
 	}

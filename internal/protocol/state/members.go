@@ -87,7 +87,6 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 	}
 	roster.Members = append(roster.Members, &wire.Member{Name: r.Name, Address: r.Address, Replica: replica})
 	slices.SortFunc(roster.Members, byName)
-	noteRemoved(draft, nil)
 	if err := checkBound(draft); err != nil {
 		return api.CommandResult{}, err
 	}
@@ -95,15 +94,23 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 }
 
 // noteRemoved brings the removed names up to date with the roster, which held earlier before it changed.
+// A name that is listed again stays among them until it votes.
 func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 	if draft.Level() < record.Level2 {
 		return
 	}
 	for _, m := range earlier {
-		draft.Removed = append(draft.Removed, m.Name)
+		if draft.Roster.Member(m.Name) == nil {
+			draft.Removed = append(slices.DeleteFunc(draft.Removed, func(name string) bool { return name == m.Name }), m.Name)
+		}
 	}
-	draft.Removed = slices.DeleteFunc(draft.Removed, func(name string) bool { return draft.Roster.Member(name) != nil })
+	draft.Removed = slices.DeleteFunc(draft.Removed, func(name string) bool { return draft.Roster.Member(name).GetVoter() != 0 })
 	draft.Removed = draft.Removed[max(0, len(draft.Removed)-maxRemoved):]
+}
+
+// Returning reports whether a member's name was once removed, and has not voted since.
+func Returning(c *wire.Cluster, name string) bool {
+	return c.GetRoster().Member(name) != nil && slices.Contains(c.Removed, name)
 }
 
 func markLeaving(draft *wire.Cluster, name string) (api.CommandResult, error) {
