@@ -55,7 +55,7 @@ func (p *process) stoppedByRead(err error) bool {
 
 // refusesRightly reports whether these faults explain why a read was sent to another validator.
 func (p *process) refusesRightly(refusal *api.Error) bool {
-	lacks := p.named(p.name).past.lostFile && strings.Contains(refusal.Message, "lost its oldest records")
+	lacks := p.named(p.name).past.lostFile && strings.Contains(refusal.Message, "lacks old records")
 	justFailed := p.readFailedAt != 0 && (p.now-p.readFailedAt < time.Second || strings.Contains(refusal.Message, syscall.EIO.Error()))
 	return refusal.Reason == api.Repairing && (justFailed || lacks)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 func TestFailedReadsAtEveryStartCostNoVote(t *testing.T) {
@@ -139,5 +140,25 @@ func TestWhatTheScrubHasPassedSurvivesARestartOfAll(t *testing.T) {
 		}
 		w.pass(20 * time.Second)
 		w.blackOut(w.now)
+	})
+}
+
+// The validator hears of a trim that it cannot apply yet, and then restarts beside a voter that has not heard of it.
+func TestARestartJustAfterATrimIsNoLossOfTheOldestFile(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		restarts, unaware := followers[0], followers[1]
+		w.write(leader, 100)
+		w.pass(6 * time.Second) // for a checkpoint
+		unaware.kill()
+		w.cut([]*machine{leader}, []*machine{restarts}, never, wire.Bulk)
+		leader.process.trimThrough(80)
+		w.pass(3 * time.Second)
+		if restarts.process.said.GetTrim().GetPosition() == 0 {
+			w.failf("the schedule missed its mark: %s has heard of no trim", restarts)
+		}
+		w.blackOut(never)
+		w.mend([]*machine{restarts, unaware})
+		w.pass(2 * time.Second)
+		w.ledger.read(restarts.process, 1, 1)
 	})
 }

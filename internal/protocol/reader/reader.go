@@ -157,7 +157,7 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 
 func (r *Reader) explain(err error) error {
 	if errors.Is(err, logstore.ErrTrimmed) && r.lacksStart.Load() {
-		err = errors.New("it has lost its oldest records, and will fetch them")
+		err = errors.New("it lacks old records that another voter holds, and will fetch them unless it learns that they were trimmed")
 	}
 	if first := r.First(); errors.Is(err, logstore.ErrTrimmed) {
 		failure := api.Errorf(api.Trimmed, "the log has been trimmed, and now starts at position %d", first)

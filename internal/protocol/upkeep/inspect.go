@@ -86,6 +86,8 @@ func (u *Upkeep) rotateForAge(now time.Time, s *Situation) {
 
 // trimmable returns the index through which the local log may go now, or zero.
 // Segments go only once the IDs in them are sealed and a checkpoint is past them.
+// It must hold the trim too, or a restart could take them for lost. Only a disk that may
+// have no room for the trim's entry acts on a peer's word.
 func (u *Upkeep) trimmable(s *Situation) (through uint64) {
 	limit := min(s.TrimPoint.Index, s.Applied.Index)
 	if u.inspections.wantsTrim = 0; !s.Running || limit <= u.options.Log.Base().Index {
@@ -108,7 +110,7 @@ func (u *Upkeep) trimmable(s *Situation) (through uint64) {
 		past -= segment.Bytes
 		if last.Position > sealed || last.Index > u.Checkpointed() {
 			u.inspections.wantsTrim = last.Index
-		} else if !held {
+		} else if !held && (last.Index <= u.SavedTrim() || s.ShortOfSpace) {
 			through = last.Index
 		}
 	}
