@@ -21,4 +21,4 @@
 - The other members dial the validator, and that is how it is warned today. They cannot while they are cut off.
 - Refusing to grow a cluster of one would remove the case, and with it a documented ability. Clusters that have already grown would still have their old snapshots.
 
-So the argument stands.
+So the argument stands for peers that are cut off. It did not cover peers that are only far away, and [that form is fixed](snapshot-outruns-a-far-peers-warning.md).

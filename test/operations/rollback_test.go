@@ -145,3 +145,19 @@ func TestRightsCanBeTakenAwayBeforeARecoveredClusterWrites(t *testing.T) {
 		t.Errorf("the revoked key got %+v", entry.Result)
 	}
 }
+
+// A paused validator's host still accepts connections, so it looks like one whose handshake is crossing an ocean.
+func TestAStartingMajorityWaitsForALinkThatIsBeingMade(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.awaitVoters(0, 1, 2)
+	s.must(s.Kill(0, 1))
+	s.must(s.Pause(2))
+	began := time.Now()
+	s.must(s.Restart(0, 1))
+	s.must(s.WaitReady(s.context(), 0, 1))
+	if waited := time.Since(began); waited < 2700*time.Millisecond {
+		t.Errorf("they went on after %v, too soon to have heard a voter that is 600 ms away", waited)
+	}
+	s.must(s.Resume(s.context(), 2))
+}

@@ -189,6 +189,27 @@ func TestARolledBackVoterWaitsForTheBestLog(t *testing.T) {
 	})
 }
 
+// The write's other holder is running and linked, but its first pulse is slow to arrive.
+func TestARolledBackVoterWaitsForAFarHolder(t *testing.T) {
+	schedule(t, 3, func(w *world, holder *machine, followers []*machine) {
+		forgetful, missed := followers[0], followers[1]
+		w.separate([]*machine{missed}, never)
+		forgetful.backUp()
+		w.write(holder, 1)
+		w.blackOut(w.now)
+		forgetful.rollBack()
+
+		w.mend(w.machines)
+		w.plan.distant[holder.number], w.plan.farther = true, 800*ms
+		w.pass(700 * ms)
+		w.plan.distant[holder.number] = false
+		w.write(forgetful, 1)
+		if reached := w.report.Reached; reached["rollback with no local trace"] != 1 || reached[leftOut] != 0 {
+			w.failf("the rollback was not caught: %v", reached)
+		}
+	})
+}
+
 // Random runs leave out every second vote that follows a rollback, so they cannot
 // tell whether a peer's term would have prevented it.
 func TestAStartingVoterSpendsItsVoteInItsPeersTerm(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
@@ -66,7 +67,10 @@ type Transport[M proto.Message] struct {
 	tls      *tls.Config
 	listener net.Listener
 	// run tells this process's handshakes from those of an earlier one.
-	run uint64
+	run   uint64
+	began time.Time
+	// greeting counts the inbound connections whose handshake is unfinished.
+	greeting atomic.Int64
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -96,7 +100,7 @@ func Listen[M proto.Message](o Options[M]) (*Transport[M], error) {
 		return nil, fmt.Errorf("listen.peer: %w", err)
 	}
 	t := &Transport[M]{
-		options: o, tls: tlsConfig, listener: listener, run: randomID(),
+		options: o, tls: tlsConfig, listener: listener, run: randomID(), began: time.Now(),
 		ctx: ctx, cancel: cancel,
 		acceptLog: rate.Sometimes{First: 3, Interval: logInterval},
 		peers:     map[string]*peer[M]{},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
@@ -16,6 +17,9 @@ const (
 	// stragglerWait is how long a starting validator waits for the notes of the
 	// peers beyond a majority.
 	stragglerWait = 300 * time.Millisecond
+	// linkWait bounds its wait for links that are being made. With a round trip of 600 ms,
+	// a link brings its first pulse after 2.7 s. A sole voter must be dialled, which takes longer.
+	linkWait, soleLinkWait = 3 * time.Second, 4 * time.Second
 )
 
 // identity is the life of the Raft ID. An ID belongs to one life of one folder:
@@ -191,13 +195,23 @@ func (n *Node) checkNotes(now time.Time) bool {
 		me.majorityAt = time.Time{}
 		return false
 	}
-	if me.majorityAt.IsZero() {
+	if me.majorityAt.IsZero() || n.expectsNotes(now) {
 		me.majorityAt = now
 	}
 	// A sole voter always waits: after a rollback, its roster lacks today's voters.
 	heardAll := intact == roster.Voters() && intact > 1
 	me.checked = me.minted || heardAll || now.Sub(me.majorityAt) >= stragglerWait
 	return me.checked
+}
+
+// expectsNotes reports whether a peer may be running, and be too far away to have been heard yet.
+func (n *Node) expectsNotes(now time.Time) bool {
+	o, sole, waited := &n.options, n.soleVoter(), now.Sub(n.openedAt)
+	if waited > soleLinkWait || waited > linkWait && !sole {
+		return false
+	}
+	unheard := func(p *peers.Peer) bool { return !p.Trusted() && p.Distrust == "" && !n.wasRemoved(p.Name) }
+	return slices.ContainsFunc(n.peers.Linked(), unheard) || o.Linking != nil && (o.Linking() || sole && o.AwaitsCallers())
 }
 
 // intactVoters counts the voters in reach under their own IDs, this one included.

@@ -57,6 +57,8 @@ type Options struct {
 	// Lost fails once the folder is known to lack a file, and never waits for the disk. It may be nil.
 	Lost func() error
 	Host host.Host
+	// Linking and AwaitsCallers are the transport's. Both are nil where links take no time to make.
+	Linking, AwaitsCallers func() bool
 	// Now measures durations, and never jumps. TimeOfDay is the machine's clock, which
 	// may be wrong; nil means Now.
 	Now, TimeOfDay func() time.Time
@@ -132,6 +134,7 @@ type Node struct {
 
 	// loopback holds messages between the leader's own ingress and its sequencer.
 	loopback []*wire.Message
+	openedAt time.Time
 	tickedAt time.Time
 	said     pulseSummary
 	leader   ingress.Leader // as last logged
@@ -164,7 +167,7 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	now := o.Now()
-	n.log, n.outboxes, n.tickedAt = log, outboxes.New(now), now
+	n.log, n.outboxes, n.openedAt, n.tickedAt = log, outboxes.New(now), now, now
 	n.recall.through = found.State.Commit
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
