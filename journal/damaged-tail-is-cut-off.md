@@ -37,7 +37,7 @@ Two older tests of the log store used one flipped bit to stand for a tear. They 
 
 ## What is left
 
-The rules on single bits and the second sync for zeros were later replaced by [a preface](zero-at-a-sectors-end-hides-a-bad-byte.md).
+The rules on single bits and the second sync for zeros were later replaced by [a preface](zero-at-a-sectors-end-hides-a-bad-byte.md). Rubbish on a majority [no longer heals by itself](rubbish-in-every-copy-of-a-write.md).
 
 A disk that returns synced sectors as zeros, or a synced file as shorter, looks just like a power cut. That is a sync that was not honest, which the promise excludes, and only peers' notes can show it.
 

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -27,16 +29,18 @@ func (m *machine) extendLog(with []byte) {
 	}
 }
 
-// blackOutAtCommit cuts all power as a new write is acknowledged. The victim's folder
-// loses the changes to its names that were not synced. It returns where that folder's log ended before.
-func (w *world) blackOutAtCommit(through, victim *machine) (end int64) {
-	end = victim.sizeOf(victim.lastSegment())
+// blackOutAtCommit cuts all power as a new write is acknowledged. The victims' folders
+// lose the changes to their names that were not synced. It returns where the first one's log ended before.
+func (w *world) blackOutAtCommit(through *machine, victims ...*machine) (end int64) {
+	end = victims[0].sizeOf(victims[0].lastSegment())
 	c := w.newWrite(w.load.gateways[0])
 	for w.submit(through.process, c.attempt()); c.position == 0; {
 		w.pass(ms / 10)
 	}
-	victim.kill()
-	victim.drive.disk.ForgetUnsyncedNames()
+	for _, victim := range victims {
+		victim.kill()
+		victim.drive.disk.ForgetUnsyncedNames()
+	}
 	for _, m := range w.machines {
 		m.losePower(never)
 	}
@@ -111,18 +115,56 @@ func TestAVoteInDoubtDoesNotCountBesideAMovedFolder(t *testing.T) {
 	}, oneSegment)
 }
 
-// Some disks leave rubbish in the sectors that a power cut interrupts.
-func TestGarbledTailsEverywhereHealUnaided(t *testing.T) {
-	schedule(t, 5, func(w *world, leader *machine, _ []*machine) {
+// Some disks leave rubbish in the sectors that a power cut interrupts. Here every majority has a sound log in it.
+func TestGarbledTailsHealUnaidedUnlessTheyCouldHideAWrite(t *testing.T) {
+	for validators, garbled := range map[int]int{2: 1, 3: 1, 4: 2, 5: 2} {
+		t.Run(fmt.Sprint(garbled, " of ", validators), func(t *testing.T) {
+			t.Parallel()
+			schedule(t, validators, func(w *world, leader *machine, followers []*machine) {
+				w.blackOutAtCommit(leader, leader)
+				for _, m := range append(followers[:garbled-1:garbled-1], leader) {
+					m.garbleTail()
+				}
+				w.healAll()
+				// The doubt is over, so a bare majority is enough again.
+				w.blackOut(w.now + time.Second)
+				w.pass(time.Second)
+				w.healMajority()
+			}, oneSegment)
+		})
+	}
+}
+
+func TestASoleVoterGoesOnAfterRubbishThatWasNeverAWrite(t *testing.T) {
+	schedule(t, 2, func(w *world, leader *machine, followers []*machine) {
+		w.remove(followers[0])
+		followers[0].losePower(never)
 		w.blackOutAtCommit(leader, leader)
-		for _, m := range w.machines {
-			m.garbleTail()
-		}
-		w.healAll()
-		// The doubt is over, so a bare majority is enough again.
-		w.blackOut(w.now + time.Second)
+		leader.garbleTail()
+		w.mend([]*machine{leader})
+		w.write(leader, 1)
+		// The checks at the end read pulses, which need a peer.
+		followers[0].wipe()
+		w.try(leader.process, w.newCommand(&api.Command{AddValidator: &api.AddValidator{Name: followers[0].name, Address: followers[0].address()}}), nil)
 		w.pass(time.Second)
-		w.healMajority()
+	}, oneSegment)
+}
+
+// The one sound log never had the write, so it would agree to any leader.
+func TestGarbledTailsOnAMajorityStopTheCluster(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		holder, lagging := followers[0], followers[1]
+		w.cut([]*machine{lagging}, without(w.machines, lagging), never, wire.Control, wire.Bulk)
+		w.pass(200 * ms)
+		end := holder.sizeOf(holder.lastSegment())
+		leader.obliterateFrom(w.blackOutAtCommit(leader, leader, holder))
+		holder.obliterateFrom(end)
+		w.mend(w.machines)
+		w.expectNoElection(10 * time.Second)
+		if why := holder.process.node.Status().Waiting; !strings.Contains(why, "weir recover") {
+			w.failf("the status says %q", why)
+		}
+		w.recoverFrom(holder)
 	}, oneSegment)
 }
 

@@ -2,15 +2,17 @@ package consensus
 
 import (
 	"bytes"
+	"slices"
 
+	"go.etcd.io/raft/v3/quorum"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // castInDoubt is the context of a vote from a validator that has cut a garbled tail
 // off its log, and so may have acknowledged an entry that it no longer holds.
 //
-// Such a vote counts only if the election is unanimous. A committed entry is on a majority,
-// and at most a minority have lost anything, so one voter would then have refused a log that
+// Such a vote counts only if the election is unanimous, and no majority is in doubt. A committed
+// entry is on a majority, so one sound voter would then have refused a log that
 // lacks it. A majority of the other votes wins as always. See journal/damaged-tail-is-cut-off.md.
 var castInDoubt = []byte("in doubt")
 
@@ -47,7 +49,7 @@ func (r *Raft) count(m *raftpb.Message) {
 		}
 	}
 	b.granted[m.GetFrom()] = true
-	if len(b.held) > 0 && r.unanimous(b) {
+	if len(b.held) > 0 && r.outweighsDoubt(b) {
 		counted, b.held = append(counted, b.held...), nil
 	}
 	for _, vote := range counted {
@@ -55,11 +57,20 @@ func (r *Raft) count(m *raftpb.Message) {
 	}
 }
 
-// unanimous waits even for a voter that has given up its ID, since its folder may hold the only good copy.
-func (r *Raft) unanimous(b *ballot) bool {
-	awaited := r.node.Status().Config.Voters.IDs()
+// outweighsDoubt waits even for a voter that has given up its ID, since its folder may hold the only good copy.
+// A sole voter proves each write that it acknowledges, so its rubbish was never one.
+func (r *Raft) outweighsDoubt(b *ballot) bool {
+	voters, doubted := r.node.Status().Config.Voters, map[uint64]bool{}
+	awaited := voters.IDs()
+	sole := len(awaited) == 1
 	for id := range b.granted {
 		delete(awaited, id)
 	}
-	return len(awaited) == 0
+	for _, vote := range b.held {
+		doubted[vote.GetFrom()] = true
+	}
+	isMajority := func(half quorum.MajorityConfig) bool {
+		return len(half) > 0 && half.VoteResult(doubted) == quorum.VoteWon
+	}
+	return len(awaited) == 0 && (sole || !slices.ContainsFunc(voters[:], isMajority))
 }

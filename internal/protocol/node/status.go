@@ -149,7 +149,7 @@ func (n *Node) obstacle(now time.Time) string {
 	case n.transfers.AwaitsStart():
 		return "the leader's log starts past the trim point, so it waits for a voter that has the rest; start every voter, or remove those that are gone"
 	case n.transfers.LacksStart():
-		return fmt.Sprintf("it has lost the records before position %d, and fetches its log again once the others can spare its vote", n.log.Base().Position+1)
+		return fmt.Sprintf("it lacks the records before position %d, which no known trim has reached, and fetches its log again once the others can spare its vote", n.log.Base().Position+1)
 	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:
 		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case !n.running() && !n.reachesBase():
@@ -164,6 +164,8 @@ func (n *Node) obstacle(now time.Time) string {
 			earlierIntact, earlier, earlier/2+1)
 	case n.knownLeader().Name == "" && n.identity.doubt && n.intactVoters(now) < roster.Voters():
 		return "its log's last write was damaged, so its vote counts only if all voters agree; missing: " + strings.Join(n.missingVoters(now), ", ")
+	case n.knownLeader().Name == "" && n.identity.doubt:
+		return "its log's last write was damaged, and there is no leader; if that is so on a majority, the write may be lost, and they wait for `weir recover`"
 	case n.congestion.Congested():
 		return "its link to the leader is too slow to answer writes in time, so it refuses them"
 	case n.knownLeader().Name == "":
