@@ -20,4 +20,6 @@
 
 **A second look.** The argument stands, and covers every kind of counter or note: the two were not running while the writes committed, or have forgotten it, so nothing of theirs can record it. To refuse an election until an absent voter is heard would end the loss, and break the promise that any majority serves. To acknowledge only once the absent voter holds a note would break the promise that a minority may be down.
 
+The refusal of reads once began a tick after the status showed the fork, and `TestAValidatorThatHasMetAForkServesNoRecords` met that gap on a loaded machine. Both now begin together.
+
 The argument needs the holder to be out of reach. One that was running, but far away, could be outrun too, and [that form is fixed](snapshot-outruns-a-far-peers-warning.md).

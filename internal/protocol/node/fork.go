@@ -61,7 +61,9 @@ func (f *forks) note(p *peers.Peer, differs bool) {
 		if f.proven == nil {
 			f.proven = map[string]bool{}
 		}
-		f.proven[p.Name] = differs
+		if f.proven[p.Name] = differs; !known {
+			f.stranded.Store(true) // until the next tick shows that it is in a working majority
+		}
 	}
 }
 
