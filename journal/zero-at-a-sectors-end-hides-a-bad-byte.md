@@ -26,5 +26,5 @@ An append is torn if the file ends before it does, or a sector that is not on th
 
 **Older tests that changed.**
 
-- `TestCostOfWriting` allowed 64 bytes of framing for an append, and now allows 96. The difference is the preface, which is this fix's cost.
+- `TestCostOfWriting` allowed 64 bytes of framing for an append, and for a while allowed 96. It again holds all but the preface to 64, and takes 61. The preface, which is this fix's cost, has a limit of its own, of 32.
 - The two schedules that use `trimAlone` need the peers' first file to stay open through the founding. Prefaces filled one of 2 KiB, so the peers trimmed too, and the schedule then destroyed every copy of some IDs. They use 4 KiB, and now fail if a peer has trimmed.

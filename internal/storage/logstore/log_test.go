@@ -106,9 +106,29 @@ func TestCostOfWriting(t *testing.T) {
 	if got := m.writes.Load() - writes; got != appends+2*rotations {
 		t.Errorf("%d writes for %d appends and %d rotations", got, appends, rotations)
 	}
-	if overhead := l.Bytes()/appends - recordBytes - record.RowsHeaderBytes; overhead > 64+32 {
-		t.Errorf("a preface, an entry and a state take %d bytes of framing", overhead)
+	prefaces, prefaceBytes := prefacesIn(t, m.FS, l)
+	if overhead := (l.Bytes()-prefaceBytes)/appends - recordBytes - record.RowsHeaderBytes; overhead > 64 {
+		t.Errorf("an entry and a state take %d bytes of framing", overhead)
 	}
+	if prefaces > appends+rotations+1 || prefaceBytes/appends > 32 {
+		t.Errorf("%d appends have %d prefaces, of %d bytes in all", appends, prefaces, prefaceBytes)
+	}
+}
+
+func prefacesIn(t *testing.T, fs disk.FS, l *Log) (count, total int64) {
+	for _, s := range l.segments {
+		data := make([]byte, s.bytes)
+		check(t, disk.WithFile(fs, segmentName(s.sequence), func(f disk.File, _ int64) error {
+			_, err := f.ReadAt(data, 0)
+			return err
+		}))
+		for f := range goodFrames(data, 0, s.seed) {
+			if _, ok := f.asPreface(); ok {
+				count, total = count+1, total+f.end-f.offset
+			}
+		}
+	}
+	return count, total
 }
 
 func TestManySegmentsNeedFewReadsAndFiles(t *testing.T) {
