@@ -39,8 +39,13 @@ class Volume:
     def extend_pool(self):
         (self.pool / "neighbour").unlink(missing_ok=True)
 
-    def cut_power(self):
-        """Nothing more reaches the disk: the shutdown call of ext4, with no flush."""
+    def cut_power(self, writer, *others):
+        """Nothing more reaches the disk: the shutdown call of ext4, with no flush. The processes that write to it are killed first,
+        since a sync that meets that call can report success for data that is dropped."""
+        for process in writer, *others:
+            process.kill()
+        for process in writer, *others:
+            process.wait()
         assert os.path.ismount(self.path) and os.stat(self.path).st_dev != os.stat(ROOT).st_dev
         folder = os.open(self.path, os.O_RDONLY)
         fcntl.ioctl(folder, 0x8004587D, struct.pack("I", 2))
