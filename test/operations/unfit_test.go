@@ -50,12 +50,12 @@ func (s *site) serve(configPath, shell string, stderr *os.File) *stray {
 	return v
 }
 
-// takeOver runs a validator in place of the cluster's own process.
-func (s *site) takeOver(node int, shell string, stderr *os.File) *stray {
+// takeOver runs the first validator in place of the cluster's own process.
+func (s *site) takeOver(shell string, stderr *os.File) *stray {
 	s.t.Helper()
-	s.must(s.Stop(s.context(), node))
-	v := s.serve(s.ConfigPath(node), shell, stderr)
-	s.must(s.WaitReady(s.context(), node))
+	s.must(s.Stop(s.context(), 0))
+	v := s.serve(s.ConfigPath(0), shell, stderr)
+	s.must(s.WaitReady(s.context(), 0))
 	return v
 }
 
@@ -89,7 +89,7 @@ func randomBytes(n int) []byte {
 func TestAValidatorThatLosesItsFolderAcknowledgesNothingAndStops(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{Validators: 1})
-	v, g := s.takeOver(0, "", nil), s.gateway(s.key)
+	v, g := s.takeOver("", nil), s.gateway(s.key)
 	s.must(s.writeOnce(g))
 	s.must(os.Rename(s.DataDir(0), s.DataDir(0)+".deleted")) // at one stroke, unlike RemoveAll
 	s.must(os.RemoveAll(s.DataDir(0) + ".deleted"))
@@ -107,7 +107,7 @@ func TestAValidatorThatLosesAFileAcknowledgesNoRetry(t *testing.T) {
 	}
 	t.Parallel()
 	s := start(t, cluster.Options{Validators: 1})
-	v, g, id := s.takeOver(0, "", nil), s.gateway(s.key), client.NewID()
+	v, g, id := s.takeOver("", nil), s.gateway(s.key), client.NewID()
 	s.must(g.Write(s.context(), &client.Entry{ID: id}))
 	s.must(os.Remove(filepath.Join(s.DataDir(0), "log-segment-0000000000000001")))
 	if g.TryWrite(s.context(), &client.Entry{ID: id}) == nil {
@@ -128,7 +128,7 @@ func TestAnIdleValidatorThatLosesAFileStopsEvenIfNobodyReadsItsLog(t *testing.T)
 		t.Fatalf("filling the pipe: %v", err)
 	}
 
-	v := s.takeOver(0, "", stderr)
+	v := s.takeOver("", stderr)
 	s.must(s.Kill(1)) // so that every write needs the first, which has that to log
 	for range 2 {     // each fills a segment
 		s.must(s.gateway(s.key, 0).Write(s.context(), &client.Entry{ID: client.NewID(), Payload: randomBytes(64 << 10)}))
@@ -178,7 +178,7 @@ func TestIdleConnectionsLeaveAValidatorItsFiles(t *testing.T) {
 	t.Parallel()
 	const openFiles = 256
 	s := start(t, cluster.Options{Validators: 1})
-	v, g := s.takeOver(0, fmt.Sprint("ulimit -n ", openFiles), nil), s.gateway(s.key)
+	v, g := s.takeOver(fmt.Sprint("ulimit -n ", openFiles), nil), s.gateway(s.key)
 	s.must(s.writeOnce(g))
 	cfg, err := config.Load(s.ConfigPath(0))
 	s.must(err)
