@@ -76,9 +76,7 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 	if c.changed != u.options.State.Changed() {
 		c.changed, c.changedAt = u.options.State.Changed(), now
 	}
-	// A forced recovery must learn of a trim even if the file with its entry is lost.
-	trimmed := u.options.State.Cluster().GetTrim().GetIndex() > u.SavedTrim()
-	return float64(c.unsavedBytes) >= u.replayLimit(now.Sub(c.beganAt), s) || u.trimWaits() || trimmed ||
+	return float64(c.unsavedBytes) >= u.replayLimit(now.Sub(c.beganAt), s) || u.trimWaits() ||
 		commanded && now.Sub(c.changedAt) >= checkpointQuiet+time.Duration(s.Stagger*float64(checkpointSpread))
 }
 
@@ -90,8 +88,11 @@ func (u *Upkeep) replayLimit(age time.Duration, s *Situation) float64 {
 	return float64(u.options.ReplayBytes) / (overdue * overdue)
 }
 
-// trimWaits ends all pacing, since the disk may be filling.
-func (u *Upkeep) trimWaits() bool { return u.Checkpointed() < u.inspections.wantsTrim }
+// trimWaits ends all pacing, since the disk may be filling, or an operator waiting: a trim is
+// confirmed only once it is saved, so that a forced recovery learns of it even if its entry is lost.
+func (u *Upkeep) trimWaits() bool {
+	return u.Checkpointed() < u.inspections.wantsTrim || u.options.State.Cluster().GetTrim().GetIndex() > u.SavedTrim()
+}
 
 func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 	c := &u.checkpoints

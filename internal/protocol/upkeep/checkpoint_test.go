@@ -1,10 +1,19 @@
 package upkeep
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // At this rate the log takes five seconds to reach Options.ReplayBytes.
@@ -54,4 +63,41 @@ func TestValidatorsWithTheSameWritesSaveAtDifferentMoments(t *testing.T) {
 		}
 		savedBy[r.Checkpointed()] = stagger
 	}
+}
+
+// The trim's answer waits for it.
+func TestATrimEndsThePacingOfALargeCheckpoint(t *testing.T) {
+	r := newRig(t, referenceDisk, 0)
+	r.writesPerTick = 1
+	r.run(time.Second)
+	through := r.situation.Applied
+	for part := range 35 {
+		gateways := make([]api.NewGateway, 1000)
+		for i := range gateways {
+			gateways[i] = api.NewGateway{Name: fmt.Sprint("shop-", part, "-", i), PublicKey: fmt.Appendf(nil, "%016d%016d", part, i)}
+		}
+		command, err := state.Encode(&api.Command{AddGateways: gateways})
+		r.must(err)
+		r.command(command)
+	}
+	r.run(1500 * time.Millisecond)
+	if r.checkpoints.saving == nil {
+		t.Fatal("no checkpoint is under way")
+	}
+	r.command(&wire.Command{Trim: wire.MarkOf(through)})
+	if r.run(time.Second); r.SavedTrim() != through.Index {
+		t.Fatalf("a second after a trim through entry %d, the checkpoint has one through %d", through.Index, r.SavedTrim())
+	}
+}
+
+func (r *rig) command(command *wire.Command) {
+	data, err := proto.Marshal(command)
+	r.must(err)
+	at := &r.situation.Applied
+	at.Index++
+	e := &raftpb.Entry{Index: new(at.Index), Term: new(at.Term), Data: record.CommandData(data)}
+	r.must(r.log.Append([]*raftpb.Entry{e}, logstore.State{Term: 1, Commit: at.Index}))
+	applied, err := r.options.State.Apply(e)
+	r.must(err)
+	r.must(applied.Err)
 }
