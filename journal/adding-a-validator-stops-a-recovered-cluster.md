@@ -12,7 +12,7 @@ Writes wait until a majority of the voters is one of all validators, and three v
 
 ## Fix
 
-Once an added validator votes, one may be absent. A recovery marks no replica.
+Once an added validator votes, one may be absent. A recovery marks no replica. The first of those rules went when [answers came to wait in place of writes](restored-cluster-acks-on-a-minority.md), since three voters are enough for four validators then.
 
 ## Test
 
@@ -24,4 +24,4 @@ Holding the promotion back would stall the runbook's step, which waits for that 
 
 ## Cost
 
-Until the absent validator is removed, half of the listed ones can acknowledge a write, as in any cluster with a new member that has no vote yet. That outlasts the loss of any minority.
+None.

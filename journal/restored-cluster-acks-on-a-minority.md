@@ -1,6 +1,6 @@
 # A restored cluster acknowledges writes on a minority
 
-It was found by a black-box test by a model that had not written the code. The first fix was undone, and the second holds.
+It was found by a black-box test by a model that had not written the code. The first fix was undone, the second narrowed a promise, and the third holds.
 
 ## How it shows
 
@@ -24,18 +24,28 @@ Black-box tests then showed four new bugs, which were worse than the old one.
 
 The last three have one root. Raft counted the seats, but `Roster.Majority` and `Roster.Voters` did not, and about a dozen places rely on those, as does the simulation's check of quorums.
 
+## What was tried second
+
+The leader gave no credit until a majority of the voters was also a majority of all validators. That was safe, but writes waited for four of five validators or eight of nine, where the manual had promised a majority.
+
+Holding back Raft's commit was weighed. Every command would wait behind a held write, so two voters could never let in the validator that is to store its third copy.
+
 ## Fix
 
-Raft is left alone. The leader gives no credit until a majority of the voters is also a majority of all validators, and the status says how many must vote. A recovery marks the members that it lists, so that one which is added later holds nothing up. The removal of a voter waits if it would undo that majority.
+Raft is left alone, and only what clients are told waits. A recovery marks the members that it lists, and `state.Held` follows how much of the committed log a majority of all of them hold.
 
-The first form of this stopped writes when a replacement for an absent validator got its vote, since three voters were then too few for four validators. So once an added one votes, one validator may be absent. `TestReplacingAValidatorThatNeverRejoinedStopsNoWrite` failed before that.
+- The leader gives receipts and credit only so far, by its followers' acknowledgements. A new leader takes no write or retry until its first entry is held.
+- Each validator shows readers only so much, by its peers' pulses. A linearizable read waits until all that it has applied is shown.
+- With too few voters in reach, writes are refused at once. The removal of a voter waits if it would bring that about.
 
-Holding back each answer was weighed too. Readers and retries would have to wait likewise, and with them every change of members.
+Commands and changes of members commit as Raft has it.
 
 ## Test
 
-`TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators`, which failed before the fix. It also removes, adds and replaces validators while one is absent.
+`TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold`, which fails without either of the first two parts. `TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators` fails under the second fix. The simulation now counts the disks behind every answer and read after a recovery against a majority of all.
 
 ## Cost
 
-Writes used to resume with a bare majority. They now need four of five validators, or eight of nine, unless the operator removes the absent ones. Three validators need two, as before. A leader of 0.3.0 does not wait, and a recovery by 0.3.0 marks nobody.
+All of it falls on a cluster in which Raft's majority is less than one of all, as with three voters of five. Commits go at the pace of the slowest voter that is needed, and reads wait for a pulse, up to 150 ms. A validator that restarts then, and reaches no majority, shows no record from after the recovery.
+
+A leader of 0.3.0 does not wait, and a recovery by 0.3.0 marks nobody.

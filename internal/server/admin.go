@@ -57,7 +57,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	}
 	var trim *wire.Mark
 	token := s.TokenOf(caller.Token)
-	switch last, _ := v.Applied(); {
+	switch last := v.Committed(); {
 	case token == nil:
 		return nil, state.ErrTokenRemoved
 	case command.ReportBackup != nil && command.ReportBackup.Position > last:

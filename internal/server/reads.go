@@ -17,6 +17,9 @@ const (
 	refreshWait = 500 * time.Millisecond
 )
 
+var errTooFewCopies = hint.Errorf(api.CatchingUp, hint.CatchUp,
+	"this validator cannot confirm that a majority of all validators hold the newest records, since some have not rejoined after a recovery; ask another")
+
 func (l *loop) barrier(ctx context.Context, wait time.Duration) bool {
 	current, _ := ask(ctx, l, func(answer func(bool)) { l.node.Barrier(wait, answer) })
 	return current
@@ -32,10 +35,16 @@ func (v *validator) Await(ctx context.Context, minPosition uint64) error {
 		return err
 	}
 	if minPosition == 0 {
-		if err := v.awaitCurrent(ctx); err != nil || !state.AloneAfterRecovery(v.node.State.Cluster()) {
+		if err := v.awaitCurrent(ctx); err != nil {
 			return err
 		}
-		return errAlone
+		if state.AloneAfterRecovery(v.node.State.Cluster()) {
+			return errAlone
+		}
+		minPosition = v.Committed() // any of that may have been acknowledged
+	}
+	if last, _ := v.Applied(); last >= minPosition {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
@@ -47,6 +56,9 @@ func (v *validator) Await(ctx context.Context, minPosition uint64) error {
 		select {
 		case <-more:
 		case <-ctx.Done():
+			if v.Committed() >= minPosition {
+				return errTooFewCopies
+			}
 			return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has applied only through position %d", last)
 		}
 	}

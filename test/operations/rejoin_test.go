@@ -3,11 +3,14 @@
 package operations
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
@@ -36,21 +39,78 @@ func (s *site) awaitVotes(count int) {
 	})
 }
 
-func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
-	t.Parallel()
+// restoreFive empties five validators, restores their backup, and starts the first so many.
+func restoreFive(t *testing.T, started int) *site {
 	s, dir := start(t, cluster.Options{Validators: 5}), filepath.Join(t.TempDir(), "backup")
 	s.write(batchWrites)
 	s.backUp(dir)
 	s.must(s.Wipe(upTo(5)...))
 	s.weir("restore", dir, "--config", s.ConfigPath(0))
-	s.must(s.Restart(0, 1, 2))
-	s.awaitVotes(3)
-	if s.status(0).Ready {
-		t.Error("it says that it is ready, and takes no writes")
+	s.must(s.Restart(upTo(started)...))
+	s.awaitVotes(started)
+	return s
+}
+
+func (s *site) awaitWaiting(node int, why string) {
+	s.t.Helper()
+	s.await(node, why, func(status api.Status) bool { return !status.Ready && strings.Contains(status.Waiting, why) })
+}
+
+// Raft commits on two of the three voters.
+func TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold(t *testing.T) {
+	t.Parallel()
+	s := restoreFive(t, 3)
+	s.write(batchWrites, 0)
+	s.checkLog(0, 1, 2)
+	last := s.status(0).LastPosition
+
+	s.must(s.SetDisk(s.context(), 2, cluster.Disk{Sync: time.Hour}))
+	cfg, entry := s.config(0), s.newEntries(1)[0]
+	cfg.Epoch = s.status(0).Epoch
+	c := s.connect(cfg)
+	g, err := c.Gateway(s.key)
+	s.must(err)
+	checkUntold := func(when string) {
+		t.Helper()
+		if err := g.TryWrite(s.context(), entry); err == nil || entry.Committed() {
+			t.Fatalf("%s, a write got %+v", when, entry.Result)
+		}
+		if applied := s.status(0).LastPosition; applied != last+1 {
+			t.Fatalf("%s, Raft has committed through position %d, want %d", when, applied, last+1)
+		}
+		for _, minPosition := range []uint64{0, 1} {
+			ctx, cancel := context.WithTimeout(s.context(), time.Second)
+			page, _ := c.Read(ctx, client.Query{From: last + 1, MinPosition: minPosition, Epoch: cfg.Epoch})
+			if cancel(); len(page.Records) > 0 {
+				t.Fatalf("%s, a reader saw position %d", when, page.Records[0].Position)
+			}
+		}
 	}
+	checkUntold("with the third disk hung")
+	s.must(s.Kill(0, 1))
+	s.must(s.Restart(0, 1))
+	s.await(0, "the write", func(status api.Status) bool { return status.Leader != "" && status.LastPosition > last })
+	checkUntold("after a restart")
+
+	// The third disk is lost for good, and the other two can still let a fourth validator in.
+	s.must(s.Wipe(2))
+	s.must(s.Restart(3))
+	s.must(g.Write(s.context(), entry))
+	if entry.Result.Position != last+1 {
+		t.Fatalf("the retry got %+v, want position %d", entry.Result, last+1)
+	}
+}
+
+func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
+	t.Parallel()
+	s := restoreFive(t, 2)
+	s.checkNoWrite(0, "with two of five rejoined")
+	s.awaitWaiting(0, "which is 3 validators")
+	s.must(s.Restart(2))
+	s.write(batchWrites, 0)
 	s.must(s.Kill(2))
+	s.awaitWaiting(0, "writes need 3")
 	s.checkNoWrite(0, "with two of five running")
-	s.await(0, "the reason", func(status api.Status) bool { return strings.Contains(status.Waiting, "until 4 validators vote") })
 
 	// Four voters commit on three.
 	s.must(s.Restart(2, 3))
@@ -59,12 +119,14 @@ func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
 	s.must(s.Kill(3))
 	s.write(batchWrites, 0)
 
-	// The removal of a voter waits for that of the absent validator, and stops no write.
-	s.weir("validator", "remove", "v4")
+	// The removal of a voter waits while the rest would be too few for writes.
+	s.weir("validator", "remove", "v3")
 	s.write(5*batchWrites, 0)
 	if listed := s.status(0).Validators; len(listed) != 5 {
 		t.Fatalf("two of the rest would be no majority, and the validators are now %+v", listed)
 	}
+	s.weir("validator", "add", "v3", s.status(0).Validators[2].Address)
+	s.weir("validator", "remove", "v4")
 	s.weir("validator", "remove", "v5")
 	s.awaitVoters(0, 1, 2)
 

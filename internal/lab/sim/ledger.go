@@ -72,6 +72,8 @@ type ledger struct {
 	lastBatch record.Description
 	// quorum is the smallest majority that the cluster has had.
 	quorum int
+	// copies is the same for a majority of all validators, which is more while some have not rejoined after a recovery.
+	copies int
 
 	at map[uint64]*write
 	// last is the highest position that is known to be committed.
@@ -95,7 +97,7 @@ type config struct {
 
 func newLedger(w *world) ledger {
 	return ledger{
-		w: w, state: &state.State{}, marks: []record.Mark{{}}, quorum: math.MaxInt,
+		w: w, state: &state.State{}, marks: []record.Mark{{}}, quorum: math.MaxInt, copies: math.MaxInt,
 		at: map[uint64]*write{}, leaders: map[uint64]uint64{}, proposed: map[logEnd]time.Duration{},
 		deferred: map[uint64][]func(){},
 	}
@@ -152,10 +154,13 @@ func (l *ledger) place(of *write, position uint64, witness string) {
 	of.position, l.at[position], l.last = position, of, max(l.last, position)
 }
 
+// theLog is the witness of what Raft has committed, which no client may have been told of yet.
+const theLog = "the log"
+
 // commit records that a payload holds a position.
 func (l *ledger) commit(c *content, position uint64, witness string) {
 	l.place(c.write, position, witness)
-	if holders := bits.OnesCount32(c.holders); holders < l.quorum {
+	if holders := bits.OnesCount32(c.holders); holders < l.quorum || holders < l.copies && witness != theLog {
 		l.w.failf("%s shows position %d, which is durable on only %d disks", witness, position, holders)
 	}
 	if c.winner != nil && c.winner != c {
@@ -251,7 +256,7 @@ func (l *ledger) append(e *raftpb.Entry) {
 		if r.KeyVersion <= g.Retired {
 			l.w.failf("position %d is signed with key %d of %s, which was retired earlier in the log", position, r.KeyVersion, g.Name)
 		}
-		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload}, "the log")
+		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload}, theLog)
 		l.checkOrder(l.at[position])
 		l.at[position].signedWith = r.KeyVersion
 		l.checkHidden(l.at[position])
@@ -287,7 +292,7 @@ func (l *ledger) onCluster() {
 		l.w.reach("horizon behind the trim point")
 	}
 	if !state.AwaitsRejoins(cluster) { // no write commits meanwhile
-		l.quorum = min(l.quorum, cluster.Roster.Majority())
+		l.quorum, l.copies = min(l.quorum, cluster.Roster.Majority()), min(l.copies, state.Copies(cluster.Roster, nil))
 	}
 	l.configs = append(l.configs, config{l.state.Index(), cluster.Conf})
 	if n := len(l.bounds); n > 0 { // it was held until now, even if no request came to see that

@@ -265,7 +265,7 @@ func (w *world) readLatest(p *process, done func(served bool)) {
 	p.onLoop(func() {
 		floor := w.ledger.last
 		p.node.Barrier(readWait, func(ok bool) {
-			if !ok {
+			if shown, _ := p.node.Reader.Applied(); !ok || shown < p.node.Reader.Committed() { // a server would wait
 				done(false)
 				return
 			}

@@ -259,6 +259,7 @@ func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end recor
 		}
 	}
 	l.configs, l.bounds, l.quorum = nil, nil, 2 // of the fewest voters that may take writes
+	l.copies = len(l.w.machines)/2 + 1
 	if l.highestApplied = 0; len(l.deferred) > 0 {
 		l.w.failf("checks of the old epoch still wait for the ledger")
 	}

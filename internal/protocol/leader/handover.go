@@ -118,7 +118,7 @@ func (v *View) dueHandover() (to *Peer, why string) {
 func (v *View) canFinishRemoval(successor *Peer) bool {
 	// Its link to this leader stands for its own vote.
 	healthy := int(successor.Links) - v.voters(func(p *Peer) bool { return !v.healthy(p) })
-	return v.healthy(successor) && !v.leaving(successor.Name) && (int(successor.Links) >= v.Links || v.majorityOfTheRest(healthy))
+	return v.healthy(successor) && !v.leaving(successor.Name) && (int(successor.Links) >= v.Links || v.majorityOfTheRest(v.Cluster.Roster.Member(v.Name), healthy))
 }
 
 // diskHoldsUp reports whether a wait for the leader's own disk is too long. While the

@@ -30,6 +30,7 @@ type Raft interface {
 	FirstOfTerm() uint64
 	Established() bool
 	Commit() uint64
+	Matches() map[uint64]uint64
 	Propose(data []byte) (index uint64, ok bool)
 	ProposeConfChange(*raftpb.ConfChangeV2) (index uint64, ok bool)
 	TransferTo(id uint64)
@@ -69,6 +70,7 @@ type Leader struct {
 	// older terms and makes the ID index current. Sessions wait for it.
 	sequencer *sequencer.Sequencer
 	opens     []opener
+	held      state.Held
 
 	decidedAt time.Time
 	stop      api.Reason
@@ -142,6 +144,7 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	if l.sequencer == nil && applied >= raft.FirstOfTerm() {
 		l.sequencer = l.options.NewSequencer(now, l.firstDelay)
 	}
+	held := l.held.Advance(l.options.State.Cluster(), raft.Commit(), l.match)
 	l.answerQuestions(now)
 	l.confirmTrims()
 	if now.Sub(l.decidedAt) >= decideEvery {
@@ -156,7 +159,17 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	}
 	l.opens = nil
 	l.proposeCommands()
-	return l.sequencer.Advance(now, sequencer.Situation{Commit: raft.Commit(), Applied: applied, Stop: l.stop, Slack: l.slack, Timeout: timeout})
+	stop := l.stop
+	if held < raft.FirstOfTerm() { // a retry would be answered from an older term's entry, which too few may hold
+		stop = api.CatchingUp
+	}
+	return l.sequencer.Advance(now, sequencer.Situation{Commit: held, Applied: applied, Stop: stop, Slack: l.slack, Timeout: timeout})
+}
+
+// match is how far a member's disk is known to hold the log.
+func (l *Leader) match(m *wire.Member) uint64 {
+	matches := l.options.Raft.Matches()
+	return max(matches[m.Voter], matches[m.Learner])
 }
 
 func (l *Leader) view(now time.Time) *View {

@@ -63,7 +63,7 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 	case m.Learner != 0 && (joining || returned || m.Leaving):
 		return wire.MemberChange_DROP_LEARNER, m.Learner, true
 	case m.Leaving:
-		return wire.MemberChange_REMOVE, 0, m.Name != v.Name && v.majorityWithout(m, 0) && !v.writesNeed(m)
+		return wire.MemberChange_REMOVE, 0, m.Name != v.Name && v.majorityWithout(m, 0)
 	case joining:
 		return wire.MemberChange_ADD_LEARNER, p.RaftId, true
 	case m.Learner != 0 && !m.Replica && p != nil && p.RaftId == m.Learner:
@@ -75,12 +75,6 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 // mayVote asks no room of a learner after a recovery: no write fills its disk yet, and a lone voter takes no trim.
 func (v *View) mayVote(p *Peer) bool {
 	return v.healthy(p) || state.AwaitsRejoins(v.Cluster) && v.keepsUp(p)
-}
-
-// writesNeed reports whether writes would stop without a voter, since others have not rejoined after a recovery.
-func (v *View) writesNeed(m *wire.Member) bool {
-	roster := v.Cluster.Roster
-	return m.Voter != 0 && !state.AwaitsRejoins(v.Cluster) && roster.Voters()-1 < state.VotersNeeded(roster, m)
 }
 
 // startsInTime is false for a log that has lost its oldest files, and so must be copied again.
@@ -96,8 +90,11 @@ func (v *View) majorityWithout(m *wire.Member, stored uint64) bool {
 	if counts(v.self()) {
 		rest++
 	}
-	return m.Voter == 0 || v.majorityOfTheRest(rest)
+	return m.Voter == 0 || v.majorityOfTheRest(m, rest)
 }
 
-// majorityOfTheRest reports whether so many voters make a majority once one has left.
-func (v *View) majorityOfTheRest(voters int) bool { return voters > (v.Cluster.Roster.Voters()-1)/2 }
+// majorityOfTheRest reports whether so many voters are enough once one has left: for Raft, and for any writes that it takes now.
+func (v *View) majorityOfTheRest(leaving *wire.Member, voters int) bool {
+	roster := v.Cluster.Roster
+	return voters > (roster.Voters()-1)/2 && (state.AwaitsRejoins(v.Cluster) || voters >= state.Copies(roster, leaving))
+}

@@ -102,10 +102,10 @@ func (v *View) stopReason() api.Reason {
 	if v.Votes && !v.ShortOfSpace {
 		withRoom++
 	}
-	switch {
-	case state.AwaitsRejoins(v.Cluster):
+	switch copies := state.Copies(v.Roster, nil); {
+	case state.AwaitsRejoins(v.Cluster), state.CommitsOnTooFew(v.Cluster) && inReach < copies:
 		return api.CatchingUp
-	case withRoom < min(v.Roster.Majority(), inReach):
+	case withRoom < min(copies, inReach):
 		return api.NoSpace
 	case v.Backlogged:
 		return api.OverCapacity

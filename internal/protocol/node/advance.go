@@ -37,7 +37,7 @@ func (n *Node) Advance() (next time.Time) {
 		next = earliest(next, n.Ingress.Advance(now, n.situation()))
 	}
 	next = earliest(next, n.writer.Advance(n.holdEntries))
-	n.Reader.Publish(n.applied)
+	n.publish()
 	n.sendPulses(now)
 	return next
 }

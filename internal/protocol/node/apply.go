@@ -38,7 +38,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 		n.leading.OnApplied(n.applied, applied)
 	}
 	// A reader that this entry releases must find it there.
-	n.Reader.Publish(n.applied)
+	n.publish()
 	return applied.ConfChange
 }
 

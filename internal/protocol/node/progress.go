@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -29,6 +30,8 @@ type progress struct {
 	movedAt time.Time
 
 	slack flow.Slack
+	// held is the positions that readers may see.
+	held state.Held
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
@@ -115,7 +118,7 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 			current++
 		}
 	}
-	p.slack.Observe(now, behind, current > n.peers.Roster().Majority())
+	p.slack.Observe(now, behind, current > state.Copies(n.peers.Roster(), nil))
 }
 
 // describeCatchUp fills in how a validator that is behind is doing.

@@ -171,8 +171,10 @@ func (n *Node) obstacle(now time.Time) string {
 	case n.knownLeader().Name == "":
 		return "there is no leader yet"
 	case state.AwaitsRejoins(n.State.Cluster()):
-		return fmt.Sprintf("after a recovery, it takes no writes until a majority of the voters is one of all validators: "+
-			"wait until %d validators vote, or remove those that are gone", state.VotersNeeded(n.State.Cluster().Roster, nil))
+		return fmt.Sprintf("after a recovery, it takes no writes until a majority, which is %d validators, vote; start the others, or remove those that are gone", roster.Validators()/2+1)
+	case state.CommitsOnTooFew(n.State.Cluster()) && n.intactVoters(now) < state.Copies(roster, nil):
+		return fmt.Sprintf("some validators have not rejoined after a recovery, and only %d voters are in reach; writes need %d, so start the others, or remove those that are gone",
+			n.intactVoters(now), state.Copies(roster, nil))
 	case state.Returning(n.State.Cluster(), n.options.Name) && !roster.Member(n.options.Name).Replica && len(n.missingVoters(now)) > 0:
 		return "its name was once removed, so it votes only once every voter has heard that it is back; start or remove: " + strings.Join(n.missingVoters(now), ", ")
 	case n.upkeep.Trouble() != nil:

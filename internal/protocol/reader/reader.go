@@ -40,7 +40,8 @@ type Reader struct {
 
 type progress struct {
 	record.Mark
-	more chan struct{}
+	shown uint64
+	more  chan struct{}
 }
 
 // New returns a Reader to which nothing is applied yet. It keeps up to cacheBytes
@@ -67,25 +68,31 @@ func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
 func (r *Reader) OpenNext(e *raftpb.Entry) (*record.Batch, error) { return r.batches.OpenNext(e) }
 
 // Publish makes the log readable through a mark, and wakes those who wait.
-func (r *Reader) Publish(applied record.Mark) {
+func (r *Reader) Publish(applied record.Mark) { r.PublishPart(applied, applied.Position) }
+
+// PublishPart is Publish, but clients see no record after the position shown.
+func (r *Reader) PublishPart(applied record.Mark, shown uint64) {
 	old := r.applied.Load()
-	if applied == old.Mark {
+	if applied == old.Mark && shown == old.shown {
 		return
 	}
 	r.batches.SetReadable(applied.Index)
-	if applied.Position == old.Position {
-		r.applied.Store(&progress{applied, old.more})
+	if shown == old.shown {
+		r.applied.Store(&progress{applied, shown, old.more})
 		return
 	}
-	r.applied.Store(&progress{applied, make(chan struct{})})
+	r.applied.Store(&progress{applied, shown, make(chan struct{})})
 	close(old.more)
 }
 
 // Applied is service.Service's.
 func (r *Reader) Applied() (last uint64, more <-chan struct{}) {
 	p := r.applied.Load()
-	return p.Position, p.more
+	return p.shown, p.more
 }
+
+// Committed is the last applied position, whether or not clients may see it yet.
+func (r *Reader) Committed() uint64 { return r.applied.Load().Position }
 
 // First is the oldest position that may be read.
 func (r *Reader) First() uint64 {

@@ -38,7 +38,7 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 	if err := r.checkStart(from); err != nil {
 		return api.Page{}, err
 	}
-	last, first := r.applied.Load().Position, r.First()
+	last, first := r.applied.Load().shown, r.First()
 	if from == 0 {
 		from = first
 	}

@@ -25,7 +25,7 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 	if err := r.checkStart(from); err != nil {
 		return 0, err
 	}
-	last, first := r.applied.Load().Position, r.First()
+	last, first := r.applied.Load().shown, r.First()
 	start = max(from, first)
 	missesNone := max(from, 1) >= first
 	if !filter.Since.IsZero() {

@@ -10,7 +10,7 @@ import (
 // no command that follows that, since a backup through the batch may lack it.
 // It may read the disk.
 func (r *Reader) TrimMark(position uint64) (*wire.Mark, error) {
-	last, _ := r.Applied()
+	last := r.Committed()
 	if position > last {
 		return nil, api.Errorf(api.Rejected, "the log ends at position %d", last)
 	}

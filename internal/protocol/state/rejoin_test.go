@@ -17,7 +17,36 @@ func TestAReplicaThatIsGivenAVoteAfterARecoveryHoldsUpNoWrite(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster := forced.Checkpoint.Cluster
-	if _, err := addMember(cluster, &api.AddValidator{Name: "b", Replica: new(false)}); err != nil || AwaitsRejoins(cluster) {
+	if _, err := addMember(cluster, &api.AddValidator{Name: "b", Replica: new(false)}); err != nil || AwaitsRejoins(cluster) || CommitsOnTooFew(cluster) {
 		t.Fatalf("the members are %v, and the command gave %v", cluster.Roster.Members, err)
+	}
+}
+
+func TestWhatHasItsCopiesAfterARecovery(t *testing.T) {
+	cluster := &wire.Cluster{Roster: &wire.Roster{Members: []*wire.Member{{Name: "replica", Replica: true}, {Name: "added later"}}}}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		cluster.Roster.Members = append(cluster.Roster.Members, &wire.Member{Name: name, Recovered: true})
+	}
+	var held Held
+	for _, step := range []struct {
+		when      string
+		vote      []string
+		committed uint64
+		holds     map[string]uint64
+		want      uint64
+	}{
+		{"two of three voters hold the end", []string{"a", "b", "c"}, 9, map[string]uint64{"a": 9, "b": 9, "c": 5, "replica": 9, "added later": 9}, 5},
+		{"the third has gone", nil, 9, map[string]uint64{"a": 9, "b": 9}, 5},
+		{"a learner holds some", nil, 9, map[string]uint64{"a": 9, "b": 9, "d": 7}, 7},
+		{"it gets its vote, as more commits", []string{"d"}, 12, map[string]uint64{"a": 12, "b": 12, "d": 10}, 10},
+		{"it has all that Raft committed without it", nil, 15, map[string]uint64{"a": 12, "b": 12, "d": 12}, 15},
+		{"Raft's word is enough", nil, 20, nil, 20},
+	} {
+		for _, name := range step.vote {
+			cluster.Roster.Member(name).Voter = uint64(name[0])
+		}
+		if got := held.Advance(cluster, step.committed, func(m *wire.Member) uint64 { return step.holds[m.Name] }); got != step.want {
+			t.Errorf("when %s, %d has its copies, want %d", step.when, got, step.want)
+		}
 	}
 }
