@@ -1,19 +1,27 @@
-# A prune cannot free a backup's full disk
+# A prune could not free a backup's full disk
 
-It was suspected by a model that had not written the code, and then shown on real processes. **It is open.** Nothing is lost, since retention waits for the backup.
+It was suspected by a model that had not written the code, and then shown on real processes.
 
-## How it shows
+## How it showed
 
-The backup's disk has no room for the new records, and the cluster has trimmed the old ones. Every `weir backup --prune` fails for lack of space.
+The backup's disk had no room for the new records, and the cluster had trimmed the old ones. Every `weir backup --prune` failed for lack of space.
 
 ## Cause
 
-A run prunes last, by the trim point in the state that it has just saved. It saves that state only once its log reaches it.
+A run pruned last, by the trim point in the state that it had just saved. It saved that state only once its log reached it.
 
-## What is left to try
+## Fix
 
-No fix was written. A prune that comes first must fetch the trimmed IDs and write the label, so it needs some space too, which the failed run has used up. It would have to drop that run's records first.
+A copy stops before the disk is full. With `--prune` the run then fetches the trimmed IDs, saves the state at its own end with the cluster's present trim, prunes, and copies on. It does not if that trim lies past its end.
 
 ## Test
 
-`test/known/bugs/prune-cannot-free-a-full-backup-disk.py` shows the bug.
+`TestAPruneMakesRoomForTheNewRecords`, which fails without the fix. It cuts the power at each change, and then verifies and restores what is left.
+
+## What was tried
+
+Fetching only the IDs of the files that the validator had deleted, as a usual run does, freed nothing while the trim lay within one of them. Dropping the failed run's records for room was weighed, and would give a file's name to another range.
+
+## Cost
+
+A run fails up to 256 MiB before its disk is full. If something else has filled that room, the operator must free it.

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -120,4 +122,43 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestAPruneMakesRoomForTheNewRecords(t *testing.T) {
+	t.Parallel()
+	for _, remember := range []string{"0", "forever"} {
+		t.Run(remember, func(t *testing.T) {
+			t.Parallel()
+			s, progress := start(t, cluster.Options{Validators: 1}), new(folder.Progress)
+			s.weir("retention", "--remember-ids", remember, "--yes")
+			capacity := int64(1 << 30)
+			backUp := func(d *memdisk.Disk, prune bool) error {
+				d.SetCapacity(capacity) // which a clone does not keep
+				_, err := backup.Run(t.Context(), d, s.config(), backup.Options{Path: "memory", Prune: prune, SegmentBytes: 64 << 10}, progress)
+				return err
+			}
+			restorable := func(last uint64) func(*memdisk.Disk) error {
+				return func(d *memdisk.Disk) error {
+					if verdict, err := folder.Verify(t.Context(), d, progress); err != nil || verdict.ProblemCount > 0 || verdict.Last < last {
+						return errors.Join(err, fmt.Errorf("want position %d, got %+v", last, verdict))
+					}
+					founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
+					_, err := folder.Restore(t.Context(), d, memdisk.New(), folder.RestoreOptions{Founder: founder}, progress)
+					return err
+				}
+			}
+			full := memdisk.New()
+			for range 3 {
+				s.extend(nil, 300, client.NewID)
+				s.must(backUp(full, false))
+			}
+			capacity = full.Used() + 1<<20 + 50<<10
+			s.extend(nil, 400, client.NewID)
+			s.trim(800, 0) // its entry lies beyond all that fits
+			if err := backUp(full, false); err == nil || !strings.Contains(err.Error(), "--prune") {
+				t.Fatalf("with no prune, the backup gave %v", err)
+			}
+			interrupt(t, full, func(d *memdisk.Disk) error { return backUp(d, true) }, restorable(900), restorable(1300))
+		})
+	}
 }

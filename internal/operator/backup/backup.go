@@ -213,7 +213,7 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 		if err := r.checkJoin(ctx, f.Log.Base(), had, end); err != nil {
 			return snapshot, err
 		}
-		err = f.FillLog(ctx, r.cluster, end, r.progress)
+		err = r.fillLog(ctx, snapshot.Checkpoint.Cluster, end)
 		gap, isGap := errors.AsType[*gapError](err)
 		switch {
 		case !isGap:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -148,6 +149,36 @@ func (f *Folder) Finish(now time.Time, prune bool) (err error) {
 		return err
 	}
 	return f.Log.Prune(start.Index)
+}
+
+// PruneEarly prunes a backup that has yet to catch up. It saves the state at its own end, with the cluster's present trim.
+// It does nothing if that trim lies further on, since the IDs that it took could then bar writes that a restore undoes.
+func (f *Folder) PruneEarly(ctx context.Context, source Source, now *wire.Cluster, progress *Progress) error {
+	last := f.Log.Last()
+	if now.Trim.GetIndex() > last.Index || now.Trim.GetIndex() <= f.Log.Base().Index {
+		return nil
+	}
+	f.reader.Publish(last)
+	if err := f.sync(); err != nil {
+		return err
+	}
+	snapshot, err := f.stateAt(ctx, asSource{Folder: f}, last)
+	if err != nil {
+		return err
+	}
+	c := proto.CloneOf(snapshot.Checkpoint.Cluster)
+	c.Trim, c.Horizon, c.Remembered = now.Trim, now.Horizon, now.Remembered
+	snapshot.Checkpoint.Cluster = c
+	if err := f.planIDs(c); err != nil {
+		return err
+	}
+	if err := f.fetchIDs(ctx, source, c.Trim.GetPosition, progress); err != nil {
+		return err
+	}
+	if err := f.SaveSnapshot(snapshot); err != nil {
+		return err
+	}
+	return f.Finish(f.Label.Finished, true)
 }
 
 // mendableEnds lists the last entry of each closed file that holds any after the cluster's trim point.

@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/folder"
+)
+
+// A prune must save IDs and the state before it deletes anything. So a
+// copy leaves a part of the backup's size free, within these bounds.
+const (
+	keptFreePart                = 16
+	leastKeptFree, mostKeptFree = 1 << 20, 256 << 20
+)
+
+var errNoRoom = errors.New("the backup's disk has no space left for the new records; enlarge it, or trim the log and give --prune")
+
+// withinRoom is the cluster as a source that ends before the backup's disk is full.
+type withinRoom struct {
+	folder.Source
+	*run
+}
+
+func (w withinRoom) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
+	entries, err := w.Source.Entries(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	free, err := w.dir.Free()
+	for _, e := range entries {
+		free -= int64(len(e.Data))
+	}
+	if err == nil && free < min(leastKeptFree+w.folder.Log.Bytes()/keptFreePart, mostKeptFree) {
+		return nil, errNoRoom
+	}
+	return entries, nil // some file systems do not say what is free
+}
+
+// fillLog copies the log through end. If that does not fit, the prune comes first.
+func (r *run) fillLog(ctx context.Context, now *wire.Cluster, end *wire.Mark) error {
+	f := r.folder
+	if f.Label.Finished.IsZero() {
+		return f.FillLog(ctx, r.cluster, end, r.progress)
+	}
+	err := f.FillLog(ctx, withinRoom{r.cluster, r}, end, r.progress)
+	if !errors.Is(err, errNoRoom) || !r.Prune {
+		return err
+	}
+	if err := f.PruneEarly(ctx, r.cluster, now, r.progress); err != nil {
+		return err
+	}
+	return f.FillLog(ctx, withinRoom{r.cluster, r}, end, r.progress)
+}
