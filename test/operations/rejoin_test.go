@@ -14,11 +14,11 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
-// checkNoWrite fails if a validator acknowledges a write.
-func (s *site) checkNoWrite(node int, when string) {
+// checkNoWrite fails if the first validator acknowledges a write.
+func (s *site) checkNoWrite(when string) {
 	s.t.Helper()
-	cfg, entry := s.config(node), s.newEntries(1)[0]
-	cfg.Epoch = s.status(node).Epoch
+	cfg, entry := s.config(0), s.newEntries(1)[0]
+	cfg.Epoch = s.status(0).Epoch
 	g, err := s.connect(cfg).Gateway(s.key)
 	s.must(err)
 	if err := g.TryWrite(s.context(), entry); err == nil || entry.Committed() {
@@ -104,13 +104,13 @@ func TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold(t *testing.T) {
 func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
 	t.Parallel()
 	s := restoreFive(t, 2)
-	s.checkNoWrite(0, "with two of five rejoined")
+	s.checkNoWrite("with two of five rejoined")
 	s.awaitWaiting(0, "which is 3 validators")
 	s.must(s.Restart(2))
 	s.write(batchWrites, 0)
 	s.must(s.Kill(2))
 	s.awaitWaiting(0, "writes need 3")
-	s.checkNoWrite(0, "with two of five running")
+	s.checkNoWrite("with two of five running")
 
 	// Four voters commit on three.
 	s.must(s.Restart(2, 3))
@@ -166,7 +166,7 @@ func TestAKeyCanBeRotatedBeforeARecoveredClusterWrites(t *testing.T) {
 	s.must(s.Wipe(1, 2))
 	s.must(s.Restart(1, 2))
 	s.awaitVoters(0, 1, 2)
-	s.checkNoWrite(0, "under the old key")
+	s.checkNoWrite("under the old key")
 }
 
 // recoverAlone stops a cluster of three, and starts the first validator in a new epoch.

@@ -113,7 +113,7 @@ func TestARecoveredValidatorVouchesForNothingWhileItIsAlone(t *testing.T) {
 	} {
 		s.refused("only voter", append(command, "--timeout", "1s")...)
 	}
-	s.checkNoWrite(0, "while it is alone")
+	s.checkNoWrite("while it is alone")
 	if s.readOnce(0, 0) == nil {
 		t.Error("it has served a linearizable read")
 	}
