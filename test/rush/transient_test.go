@@ -80,6 +80,17 @@ func TestARestartInARushSettlesAndTheOutboxesDrainSmoothly(t *testing.T) {
 	figure.AtMost(t, "refusals while the outboxes drain", f[4].refused, 100)
 }
 
+// The fall in the load passes for a lull, though gateways go on draining their outboxes at the pace.
+func TestAHiccupJustAfterARushBringsNoCrowd(t *testing.T) {
+	t.Parallel()
+	f := run(t, scenario{seed: 1, validators: 3, obeysHints: true, phases: []phase{
+		{length: 2 * second, rate: 25_000}, {length: 15 * second, rate: 90_000},
+		{length: 2 * second, rate: 25_000}, {length: 2 * second, rate: 25_000, stall: 40 * time.Millisecond},
+	}})
+	figure.AtMost(t, "attempts a second, at their peak", f[3].peakAttempts(), 1.25*diskLimit)
+	figure.AtMost(t, "refusals", f[3].refused, 1000)
+}
+
 func TestAStallAtNormalLoadIsSoonForgotten(t *testing.T) {
 	t.Parallel()
 	f := run(t, scenario{

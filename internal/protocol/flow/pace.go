@@ -30,7 +30,11 @@ func (p *pace) start(c *capacity, l *load) {
 		waits = 1 // the queue has crept up, so the load nearly fits
 	}
 	rate := min(startAbove*l.rateAt(l.fits(c, waits)), c.usable()/l.weight())
-	*p = pace{rate: max(rate, min(p.rate, p.inUse())), following: p.following}
+	if p.rate > 0 {
+		// Gateways may still be draining their outboxes at the rate that was kept, and would all follow a higher one.
+		rate = min(max(rate, p.inUse()), p.rate)
+	}
+	*p = pace{rate: rate, following: p.following}
 }
 
 // inUse is the highest rate that gateways are near. Beyond it the rate would tell them nothing, and
