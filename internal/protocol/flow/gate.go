@@ -172,8 +172,19 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	return o
 }
 
-// SetWeight takes a gateway's weight, which is 1 until then.
-func (g *Gate) SetWeight(gateway uint32, weight float32) { g.bucket(gateway).weight = weight }
+// SetWeight takes a gateway's weight, which is 1 until then. A raised weight also lightens
+// the earlier writes, or the gateway would be refused until it had paid for them at the old one.
+func (g *Gate) SetWeight(gateway uint32, weight float32) {
+	b := g.bucket(gateway)
+	if b.weight > 0 && weight > b.weight {
+		part := b.weight / weight
+		lighten := func(at float64) float64 { return min(at, g.clock+float64(part)*(at-g.clock)) }
+		g.capDebt(b)
+		b.emptyAt, b.paidAt, b.chargedAt = lighten(b.emptyAt), lighten(b.paidAt), g.clock
+		b.last, b.use = part*b.last, part*b.use
+	}
+	b.weight = weight
+}
 
 // usualWrite is the amount that a gateway is charged for a write of the mean size.
 func (g *Gate) usualWrite(b *bucket) float64 {

@@ -67,6 +67,24 @@ func TestNobodyIsOverItsShareInALull(t *testing.T) {
 	}
 }
 
+func TestARaisedWeightAppliesAtOnce(t *testing.T) {
+	for _, low := range []float32{0.01, 0.001} {
+		g, now := limitingGate()
+		g.SetWeight(idle, low)
+		for range 20 {
+			g.Charge(idle, TypicalWrite/low)
+		}
+		g.SetWeight(idle, 1)
+		if wait := hint(g, idle); wait > 3*second {
+			t.Errorf("after 20 writes at a weight of %v, and at a pace of 10, the hint is %v", low, wait)
+		}
+		g.Advance(now.Add(3 * second))
+		if got := verdict(g, idle, 0); got != Admit {
+			t.Errorf("three seconds after a weight of %v was raised, the verdict is %d", low, got)
+		}
+	}
+}
+
 func TestWritesInFlightCountAgainstAShare(t *testing.T) {
 	g, _ := limitingGate()
 	g.Hold(idle, 20*TypicalWrite)
