@@ -25,6 +25,21 @@ func TestALightLoadIsTakenOnceSyncsHaveBecomeVerySlow(t *testing.T) {
 	}
 }
 
+func TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow(t *testing.T) {
+	for _, sync := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond} {
+		for _, bytes := range []int{4000, 16_000, 64_000} {
+			t.Run(fmt.Sprintf("%v, %d bytes", sync, bytes), func(t *testing.T) {
+				t.Parallel()
+				const rate = 10
+				f := run(t, scenario{seed: 46, validators: 3, merchants: 250, even: true, recordBytes: bytes, phases: []phase{
+					{length: 8 * second, rate: rate}, {length: 22 * second, rate: rate, change: syncsOf(sync)}, {length: 20 * second, rate: rate},
+				}})
+				figure.AtMost(t, "writes refused a second", float64(f[2].refused)/f[2].seconds, 0.02*rate)
+			})
+		}
+	}
+}
+
 func TestARushResumesSoonAfterVerySlowSyncsEnd(t *testing.T) {
 	for _, slowFor := range []time.Duration{20 * second, 60 * second} {
 		t.Run(slowFor.String(), func(t *testing.T) {

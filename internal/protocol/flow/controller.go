@@ -111,6 +111,8 @@ func (c *Controller) Delay() time.Duration {
 // Room is how many more bytes may be proposed now. The rest wait at the leader.
 func (c *Controller) Room() int {
 	switch {
+	case c.dip.timesEmpty():
+		return 0
 	case c.dip.running():
 		return int(c.dip.limit) - c.pipeline.bytes
 	case c.capacity.slack:
@@ -118,6 +120,9 @@ func (c *Controller) Room() int {
 	}
 	return math.MaxInt
 }
+
+// WantsEmptyEntry reports whether the leader should propose an entry with no records, to time a bare sync.
+func (c *Controller) WantsEmptyEntry() bool { return c.dip.timesEmpty() && c.pipeline.entries == 0 }
 
 // Overflowing reports whether the next entry must be refused, though its writes had credit. That
 // is given before anyone knows how well they pack, and is far too much once they no longer do.
@@ -168,6 +173,8 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 		c.capacity.forgetSlowSyncs(now, s.delay())
 	}
 	switch {
+	case s.bytes == 0 && c.dip.timesEmpty():
+		c.dip.conclude(now, c.lastDelay.Seconds()-c.capacity.trip, 0, &c.capacity)
 	case s.bytes == 0 || commits[0].ProposedAt.Before(c.stalledAt):
 	case c.dip.running():
 		c.dip.learn(now, commits[0].ProposedAt, s, &c.capacity)

@@ -12,6 +12,8 @@ type dip struct {
 	before, during sample
 	// drained is set once an entry that was proposed under the limit has committed.
 	drained bool
+	// timing is set while it lets nothing at the disks but an empty entry.
+	timing bool
 
 	// The fixed delay was last known at knownAt, when capacity was knownRate. Nearly
 	// any change in a disk would change that.
@@ -27,6 +29,8 @@ type dip struct {
 }
 
 func (d *dip) running() bool { return d.limit > 0 }
+
+func (d *dip) timesEmpty() bool { return d.running() && d.timing }
 
 func (d *dip) startIfDue(now time.Time, c *capacity) {
 	short := c.recent.delay() < shortWaits*c.wait()
@@ -56,16 +60,19 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		every = dipRarely
 	}
 	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > every {
-		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
+		d.before, d.during, d.began, d.drained, d.timing = c.recent, sample{}, now, false, false
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}
 }
 
 // learn takes commits, of which the first was proposed at a time. Once the dip has
-// seen enough, it ends, and corrects the fixed delay.
+// seen enough, it ends, or goes on to time an empty entry.
 func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 	if !d.drained {
 		d.drained = !proposed.Before(d.began)
+		return
+	}
+	if d.timing {
 		return
 	}
 	d.during = d.during.plus(1, s)
@@ -73,15 +80,27 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 	if d.during.busy < max(dipLength, c.trip+delay) {
 		return
 	}
-	d.limit, d.knownAt, d.knownRate, d.longSince, d.doubted = 0, now, c.rate, now, false
-	tripRose := c.trip > dipChange*d.trip+hostNoise
-	d.trip = c.trip
-	left := d.during.atDisks(c.trip) / d.before.atDisks(c.trip)
-	if !(left < 0.5) {
-		return // one write is much of the queue, so the dip shows little
+	switch left := d.during.atDisks(c.trip) / d.before.atDisks(c.trip); {
+	case delay > c.wait():
+		// Even so short a queue passes for a long one. It is slow syncs or large writes, and only a bare sync can tell which.
+		d.timing = true
+	case left < 0.5:
+		d.conclude(now, (delay-left*d.before.delay())/(1-left), (dipChange-1)*delay, c)
+	default: // one write is much of the queue, so the dip shows little
+		d.end(now, c)
 	}
+}
+
+func (d *dip) end(now time.Time, c *capacity) {
+	d.limit, d.knownAt, d.knownRate, d.longSince, d.doubted, d.trip = 0, now, c.rate, now, false, c.trip
+}
+
+// conclude ends a dip that has found the delay of an empty sync, to within a margin.
+func (d *dip) conclude(now time.Time, empty, margin float64, c *capacity) {
+	tripRose := c.trip > dipChange*d.trip+hostNoise
+	d.end(now, c)
 	// The gap is known, and changes by itself, so it is kept out of what is learnt.
-	found := max((delay-left*d.before.delay())/(1-left)-c.gap/2, 0)
+	found := max(empty-c.gap/2, 0)
 
 	// Each dip can halve the fixed delay, and is then repeated. One that meets other work on
 	// the disks finds too much, so it takes two to raise it, and only beyond their error.
@@ -96,7 +115,7 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 		return
 	}
 	believed := *c
-	believed.fixed = max(c.fixed, found-(dipChange-1)*delay)
+	believed.fixed = max(c.fixed, found-margin)
 	c.fixed = min(believed.fixed, max(d.found, c.fixed))
 	d.found, d.doubted = believed.fixed, believed.wait() > c.wait()
 }

@@ -95,7 +95,7 @@ func (s *script) admit() {
 }
 
 func (s *script) propose() {
-	if bytes := min(s.waiting, s.Room()); bytes > 0 {
+	if bytes := min(s.waiting, s.Room()); bytes > 0 || s.WantsEmptyEntry() {
 		s.waiting -= bytes
 		s.OnPropose(s.now, bytes, bytes)
 		s.uncommitted = append(s.uncommitted, s.now)

@@ -40,6 +40,9 @@ func (s *Sequencer) propose(now time.Time) (next time.Time) {
 		}
 		s.cut(now)
 	}
+	if len(s.packing) == 0 && s.credit.WantsEmptyEntry() {
+		s.append(now, nil, &entry{}) // if Raft drops it, the next call tries again
+	}
 	return time.Time{}
 }
 
