@@ -1,11 +1,17 @@
 # Retries crowd in just after a rush
 
-**Found** while the fixes were being timed. It is open, and no fix has been tried.
+**Found** while the fixes were being timed.
 
 **How it shows.** Run `month-end.yaml` on 32 quiet cores, with its phases cut to 10, 40 and 5 s. In the third second after the rush, the cluster refuses about 200,000 writes, where it had refused under 600 a second. The p99 is 0.7 to 0.9 s, and in the next two seconds only 14,000 to 22,000 writes a second commit, of 44,000. Up to 878 were answered `unknown`. No promise of safety broke.
 
 It showed in 4 of 12 runs of `3f5b9a9`, and in 8 of 12 runs of three builds of 0.4.0. That is too few to say whether the fixes made it likelier. The bench calls those runs not valid, since its generator falls behind as well.
 
-**Cause.** It is not known. The generator's garbage collection is not it: that takes under 25 ms a cycle, and its heap grows only in that second. The runs that pass have a smaller burst of 4,000 to 7,500 refusals at about that time, which suggests that many gateways' hints end together.
+**Cause.** It was the leader's, and the clients and the generator only obeyed. As a rush ends, the demand falls for half a second while the pace catches up, and that passes for a lull. Some 1,500 gateways go on draining their outboxes at the pace, which is still steered, and they keep the disks full. Any hiccup then shows overload, and the rush "resumes".
 
-**Test.** It has none yet, since it has been seen only at full size on a machine that ran nothing else.
+That set the pace as for a new rush: to four times the rate of the gateways at the cut, or to the whole capacity if all the demand seemed to fit. That guess is harmless while nobody follows a pace. Here every gateway with an outbox followed it at once. In the model, a stall of 40 ms took the pace from 24 writes a second to over 1,300, and the attempts from 45,000 a second to 397,000. The smaller bursts of the runs that passed fit the fourfold rise.
+
+**Fix.** A rush that resumes never raises a pace that was kept (`pace.start`).
+
+**Test.** `TestAHiccupJustAfterARushBringsNoCrowd`, in the model. It had 46,118 refusals without the fix, and has 67.
+
+**Cost.** None that the model shows: its scores on 20 unseen seeds are the same.

@@ -26,7 +26,7 @@ At first a dip could begin as soon as the floor was reached. On a leader's thin 
 
 In the model, the whole load is taken again after about 10 s with syncs of 500 ms, and 35 s with syncs of 2 s, since it takes two dips.
 
-One form is still open, as `slow-syncs-refuse-large-writes`. If every write is large, the queue shrinks to one or two of them. Each then has a sync of its own, and no dip can tell the sync from the bytes. Trying a longer queue would show it, but would make writes time out on disks that really are slow.
+Large writes needed [a fix of their own](slow-syncs-refuse-large-writes.md).
 
 ## Cost
 
