@@ -60,7 +60,8 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		every = dipRarely
 	}
 	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > every {
-		d.before, d.during, d.began, d.drained, d.timing = c.recent, sample{}, now, false, false
+		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
+		d.timing = dipDepth*c.recent.delay() > c.wait() // a shorter queue would still be long
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}
 }
