@@ -12,7 +12,7 @@ Slow syncs look like a queue, so the queue was cut to one or two writes. Each th
 
 ## Fix
 
-If commits take longer than the wait even in a dip, the leader lets the disks run dry and proposes an empty entry. Its delay is the fixed delay. As before, it takes two dips to raise that figure. Every release already writes and replays empty entries in mid-term, so no format changes.
+If commits take longer than the wait even in a dip, or plainly would, the leader lets the disks run dry and proposes an empty entry. Its delay is the fixed delay. As before, it takes two dips to raise that figure. Every release already writes and replays empty entries in mid-term, so no format changes.
 
 On real processes, the case that showed it now has all its writes taken.
 
@@ -26,7 +26,11 @@ In the model, with ten writes a second of 16 to 220 kB:
 | Time one whenever the delay stays long, and take off a dip's margin of error | Up to a quarter at 500 ms. |
 | **The same with no margin, since nothing is extrapolated** | Nothing at 200 or 500 ms. |
 
-With syncs of a whole second it takes 30 to 80 s until most is taken, and a few per cent are still refused now and then.
+At first every dip ran its course before the empty entry. With syncs of 2 s that slowed the recovery of small writes, and `TestALightLoadIsTakenOnceSyncsHaveBecomeVerySlow` failed.
+
+## Still open
+
+The script now has syncs of a whole second, and writes of 64 kB. On real processes a write then takes 2 to 4 s, and the two dips took 45 s. The fair rate had fallen to its floor by then, and rose slowly: 70 s after the change, half of the load was still refused.
 
 ## Test
 

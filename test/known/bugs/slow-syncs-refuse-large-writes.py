@@ -1,4 +1,4 @@
-"""Ten writes of 64 kB a second, about 6% of what the disks' 11 MiB/s can carry. After 8 s every sync takes a second and not 2.
+"""Ten writes of 64 kB a second, about 6% of what the disks' 11 MiB/s can carry. After 8 s every sync takes a second and not 2 ms.
 The load still fits many times over, so it must be taken. With --control the syncs take 200 ms."""
 from rush import *
 
