@@ -14,4 +14,13 @@ That set the pace as for a new rush: to four times the rate of the gateways at t
 
 **Test.** `TestAHiccupJustAfterARushBringsNoCrowd`, in the model. It had 46,118 refusals without the fix, and has 67.
 
-**Cost.** None that the model shows: its scores on 20 unseen seeds are the same.
+The case that showed it most often is `month-end.yaml` cut to 10, 40 and 15 s, with `batch: 4096`. These are three alternating runs on 32 quiet cores.
+
+| | `3f5b9a9` | With the fix |
+| --- | --- | --- |
+| Refusals a second after the rush | 47,719, 41,102 and 573 | 70, 72 and 59 |
+| The p99 after the rush, ms | 614, 324 and 85 | 81, 83 and 82 |
+| Goodput in the rush | 44,596, 44,815 and 44,866 | 44,824, 44,842 and 44,864 |
+| Valid runs | 1 | 3 |
+
+**Cost.** None was seen.

@@ -38,4 +38,4 @@ The script now has syncs of a whole second, and writes of 64 kB. On real process
 
 ## Cost
 
-Such a dip holds new writes at the leader for about two more syncs. It does not happen where the dip's short queue commits within the wait, as at month-end.
+Such a dip holds new writes at the leader for about two more syncs. It does not happen where the dip's short queue commits within the wait, as at month-end. Of 20 unseen seeds of the model, 16 are unchanged. One lost 1% of its goodput, and another's p99 rose from 275 to 407 ms.
