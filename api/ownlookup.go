@@ -45,7 +45,8 @@ const (
 )
 
 // OutboxSearch returns the ID with which to ask LaterFrom for the IDs of one outbox's folder, or
-// of any if folder is zero, whose first half is above id's. Older validators give others' too.
+// of any if folder is zero, whose first half is above id's, or was before they were renewed. Older validators
+// give others' too, and no renewed ones.
 func OutboxSearch(id ID, folder [3]byte) ID {
 	copy(id[8:], outboxSearch+string(folder[:]))
 	return id
@@ -54,8 +55,20 @@ func OutboxSearch(id ID, folder [3]byte) ID {
 // IsOutboxSearch reports whether an ID comes from OutboxSearch.
 func IsOutboxSearch(id ID) bool { return string(id[8:13]) == outboxSearch }
 
+// BeforeRenewal returns the UUIDv7 that an outbox's renewed ID replaces, and any other ID as it is.
+// One that would be dated past 2109 is taken for a random ID, as nearly all of those are.
+func BeforeRenewal(id ID) ID {
+	if id.Version() == 4 && string(id[11:13]) == OutboxMark && id[0] < 4 {
+		id[6] |= 0x70
+	}
+	return id
+}
+
 // AnswersLater reports whether an ID that the log holds answers a LaterFrom about another.
 func AnswersLater(asked, id ID) bool {
+	if IsOutboxSearch(asked) {
+		id = BeforeRenewal(id)
+	}
 	if id.Version() != 7 || string(id[:]) <= string(asked[:]) {
 		return false
 	}

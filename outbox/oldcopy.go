@@ -61,9 +61,9 @@ func (t *tx) noteOldCopy(sign *api.Record, lastAtStart api.ID) {
 	t.post(outdated, "%s: by position %d the log took the later transfer %s. The folder may lack any that was accepted after %s.",
 		verdict, sign.Position, sign.ID, l.Unchecked)
 	// A copy from before the original had asked shares some later transfers with it. Those come before all that it lacks.
-	shared := lastAtStart
-	if _, r := t.locate(sign.ID); r == nil && later(shared, sign.ID) {
-		shared = sign.ID
+	shared, id := lastAtStart, rowID(sign.ID)
+	if _, r := t.locate(id); r == nil && later(shared, id) {
+		shared = id
 	}
 	t.doubtThrough(laterOf(l.Unchecked, shared))
 	l.LacksRenewals = true
@@ -153,11 +153,15 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition 
 			return nil, failure
 		}
 		err = s.store.do(func(t *tx) {
-			_, r := t.locate(record.ID)
+			renewed := record.ID != rowID(record.ID)
+			_, r := t.locate(rowID(record.ID))
 			pruned := r == nil && t.Lineage.gave(record.ID) && !later(record.ID, through)
-			switch goOn, from = false, record.Position+1; {
+			switch goOn, from = false, max(from, record.Position)+1; {
 			case r != nil && seemsUnsent(r):
 				t.doubtThrough(through)
+				t.Lineage.LacksRenewals = t.Lineage.LacksRenewals || renewed
+			case renewed: // it hides no other
+				goOn = true
 			case t.unsure() != nil && (pruned || r != nil && record.Trimmed):
 				// A trim leaves only the highest ID, so the original may have sent any below it.
 				t.doubtThrough(record.ID)

@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -213,5 +214,37 @@ func TestAnOldCopyRenewsNothingThatItWouldNotCancel(t *testing.T) {
 			must(t, old.Remove("OUTDATED"))
 			s.await("sale", outbox.TooOld)
 		})
+	}
+}
+
+func TestAnOldCopyPaysNothingTwiceThatWasRenewedInALogThatNoLongerBarsIt(t *testing.T) {
+	for name, copyOf := range copies {
+		for _, has := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", with the transfer: ", has), func(t *testing.T) {
+				disk := memdisk.New()
+				s := newShop(t, outbox.Config{}.On(disk))
+				s.commit("first")
+				if s.log.SetDown(true); has {
+					s.put("sale")
+				}
+				must(t, s.Close())
+				old := copyOf(disk)
+				s.forgetAll()
+				s.log.SetDown(false)
+				s.open()
+				s.commit("sale")
+				must(t, s.Close())
+				s.log.Judge(nil)
+				s.log.RestoreFrom(s.log.Copy())
+				s.log.SetDown(true)
+				s.restartOn(old)
+				s.put("sale")
+				s.log.SetDown(false)
+				waitFor(t, "a verdict", func() bool { return s.Status().Forgot || s.Status().Waiting == 0 })
+				if got := s.log.Payloads(); len(got) != 2 || s.Status().Forgot == has {
+					t.Errorf("the log holds %q, and the status is %+v", got, s.Status())
+				}
+			})
+		}
 	}
 }

@@ -68,6 +68,18 @@ func (s *sender) withRenewals(ctx context.Context, old []row) ([]row, error) {
 	return next, lookups.Wait()
 }
 
+// uncheckedRowsInDoubt returns those that the original of this folder, if it is a copy, may have renewed
+// since they left. That mattered little while the log barred their first IDs, but a recovery may end that.
+func (t *tx) uncheckedRowsInDoubt(after api.ID) []row {
+	if t.unsure() == nil {
+		return nil
+	}
+	return t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 },
+		func(r record) bool {
+			return (r.state() == Waiting || r.state() == Lost) && !t.decode(r).exposure.uncommitted()
+		})
+}
+
 // rowsWithTwoIDs returns those that a recovery may send again, and that have left under both their IDs.
 func (t *tx) rowsWithTwoIDs(after api.ID) []row {
 	return t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 },

@@ -1,10 +1,6 @@
 package ids
 
-import (
-	"math"
-
-	"github.com/weirlog/weir/api"
-)
+import "github.com/weirlog/weir/api"
 
 // folderTops is tops for the IDs of outboxes, by gateway and folder, some of which share a place. It
 // covers the same positions. So an outbox's search need not read what others write under its name.
@@ -17,6 +13,13 @@ func (k sortKey) ofOutbox() bool {
 	return byte(k.low>>32) == api.OutboxMark[0] && byte(k.low>>24) == api.OutboxMark[1]
 }
 
+// renewed reports that an outbox has given this ID in place of one that was too old.
+func (k sortKey) renewed() bool {
+	return k.ofOutbox() && api.BeforeRenewal(k.id()) != k.id()
+}
+
+func (k sortKey) id() api.ID { return limit{k.high, k.low}.id() }
+
 func (f folderTops) of(k sortKey) *uint64 { return topOf(f, k.gateway+uint32(k.low&folderBits)) }
 
 func (f folderTops) add(probes []probe) {
@@ -25,9 +28,7 @@ func (f folderTops) add(probes []probe) {
 		if !k.ofOutbox() {
 			continue
 		}
-		// A renewed ID counts as the one that it replaces. No search finds it, so the
-		// trimmed ID that made it too old must go on showing that the folder may be an old copy.
-		if k.high>>12&0xf == 4 && k.high>>cellShift < math.MaxUint32 {
+		if k.renewed() { // it counts as the one that it replaces
 			k.high |= 7 << 12
 		}
 		if k.high>>12&0xf == 7 {

@@ -27,6 +27,7 @@ func (k sortKey) mayPrecede(top uint64) bool {
 // farMark returns the cell that a cover holds for a gateway's UUIDv7s that are dated past 2109. Their own
 // cells lie among those of random IDs, and no ID has this one. Hashes often read as such a UUIDv7, so
 // those with an outbox's mark have their own, too far from the others' for a cover to join them.
+// An outbox's renewed IDs lie among the random ones too, and share that mark.
 func farMark(gateway uint32, ofOutbox bool) cell {
 	mark := untimed | 1<<39 | cell(gateway)
 	if ofOutbox {
@@ -37,13 +38,13 @@ func farMark(gateway uint32, ofOutbox bool) cell {
 
 // noteFar is for each key that the summary notes.
 func (s *summary) noteFar(k sortKey) {
-	if k.high>>cellShift >= math.MaxUint32 && k.high>>12&0xf == 7 && k.low>>62 == 2 {
+	if k.high>>cellShift >= math.MaxUint32 && k.high>>12&0xf == 7 && k.low>>62 == 2 || k.renewed() {
 		s.cover = s.cover.with(farMark(k.gateway, k.ofOutbox()))
 	}
 }
 
 // LaterFrom returns the first stretch of positions, from one on, in which key's gateway may have
-// a UUIDv7 above key's. It is zero if there is none. LaterFrom belongs to the loop.
+// an ID that answers a search for key. It is zero if there is none. LaterFrom belongs to the loop.
 func (x *Index) LaterFrom(key record.Key, from uint64) (first, last uint64) {
 	first, last = x.anyLaterFrom(key, from)
 	switch since := x.tops.unbroken; {
@@ -119,13 +120,13 @@ type Later struct {
 }
 
 // TrimmedLater searches some of the positions from first through last for a UUIDv7 of key's
-// gateway above key's. It works whether or not the log still has their records.
+// gateway above key's, or else a renewed ID that answers. It works whether or not the log still has their records.
 func (x *Index) TrimmedLater(key record.Key, first, last uint64) (found Later, err error) {
 	k, v := sortKeyOf(key), x.view.Load()
 	if first > v.sealed {
 		found.Position = min(last, first+laterChunk-1)
 		err = x.scanHeads(extent{first, found.Position}, func(position uint64, h *record.Head, _ int64) {
-			if found.ID == (api.ID{}) && k.precedes(sortKeyOf(h.Key)) {
+			if found.ID == (api.ID{}) && (k.precedes(sortKeyOf(h.Key)) || h.Gateway == key.Gateway && api.AnswersLater(key.ID, h.ID)) {
 				found = Later{h.ID, position}
 			}
 		})
@@ -133,12 +134,17 @@ func (x *Index) TrimmedLater(key record.Key, first, last uint64) (found Later, e
 	}
 	c := x.newCursor(v.tiling.within(extent{first, last})[0], loadPages)
 	defer c.release()
-	for ok := c.seek(k); ok && c.entry().gateway == k.gateway; ok = c.next() {
-		if e := c.entry().highest(); c.inPiece() && k.precedes(e) {
-			// A limit may come from any part of its run.
-			return Later{limit{e.high, e.low}.id(), min(c.entry().place, c.piece.run.last)}, nil
+	found.Position = c.piece.last
+	// A renewed ID is below the others of its millisecond.
+	for ok := c.seek(sortKey{high: k.high &^ 0xffff, gateway: k.gateway}); ok && c.entry().gateway == k.gateway; ok = c.next() {
+		switch e, place := c.entry().highest(), c.entry().place; {
+		case !c.inPiece():
+		case k.precedes(e): // a limit may come from any part of its run
+			return Later{e.id(), min(place, c.piece.run.last)}, nil
+		case first <= place && place <= found.Position && api.AnswersLater(key.ID, e.id()):
+			found = Later{e.id(), place}
 		}
 	}
 	x.noteDamage(c.err)
-	return Later{Position: c.piece.last}, c.err
+	return found, c.err
 }

@@ -53,7 +53,7 @@ func (n *node) search(key record.Key, from, trimmed uint64) (found bool) {
 		case first <= trimmed:
 			later, err := n.TrimmedLater(key, first, min(last, trimmed))
 			if must(n.t, err); later.ID != (api.ID{}) {
-				if later.Position < from || !sortKeyOf(key).precedes(sortKeyOf(record.Key{Gateway: key.Gateway, ID: later.ID})) {
+				if later.Position < from || !sortKeyOf(key).precedes(sortKeyOf(record.Key{Gateway: key.Gateway, ID: api.BeforeRenewal(later.ID)})) {
 					n.t.Fatalf("from %d on, %s is followed by %+v", from, key.ID, later)
 				}
 				return true
@@ -62,7 +62,7 @@ func (n *node) search(key record.Key, from, trimmed uint64) (found bool) {
 			continue
 		}
 		for from = first; from <= min(last, n.history.last()); from++ {
-			if sortKeyOf(key).precedes(sortKeyOf(n.history.key(from))) {
+			if held := n.history.key(from); sortKeyOf(key).precedes(sortKeyOf(held)) || held.Gateway == key.Gateway && api.AnswersLater(key.ID, held.ID) {
 				return true
 			}
 		}
@@ -207,4 +207,44 @@ func TestAnotherWritersTrimmedIDCountsOnceAFoldersLaterOneHasBeenRenewed(t *test
 			n.settle(Idle)
 		}
 	}
+}
+
+func TestAnOutboxsSearchFindsARenewedIDWithNoOtherSign(t *testing.T) {
+	const span = 64
+	n, folder := newNode(t, newHistory(), Options{Span: span}), [3]byte{0, 0, 1}
+	first := timedID(epochMillis+1000, 1, 1)
+	copy(first[11:], api.OutboxMark+string(folder[:]))
+	below, renewed := first, record.Key{Gateway: 1, ID: first}
+	below[7]--
+	renewed.ID[6] &^= 0x30
+	check := func(when string, trimmed uint64) {
+		t.Helper()
+		for _, c := range []struct {
+			asked api.ID
+			from  uint64
+			want  bool
+		}{
+			{api.OutboxSearch(below, folder), 1, true}, {api.OutboxSearch(below, [3]byte{}), 1, true},
+			{api.OutboxSearch(below, folder), 9, false}, {api.OutboxSearch(first, folder), 1, false},
+			{api.OutboxSearch(below, [3]byte{0, 0, 2}), 1, false}, {below, 1, false},
+		} {
+			if found := n.search(record.Key{Gateway: 1, ID: c.asked}, c.from, trimmed); found != c.want {
+				t.Errorf("%s, the search for %s from %d gave %t", when, c.asked, c.from, found)
+			}
+		}
+	}
+	for i := range uint64(8 * span) {
+		if i == 7 {
+			n.history.commit(renewed)
+			n.settle(Idle)
+			check("at once", 0)
+		}
+		n.history.commit(record.Key{Gateway: 1, ID: timedID(epochMillis+i, 0, 1)})
+		n.settle(Idle)
+	}
+	n.open()
+	n.settle(Idle)
+	check("after a restart", 0)
+	n.forgetAndTrim(4 * span)
+	check("after a trim", 4*span)
 }

@@ -176,6 +176,9 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 		}
 		l.Searches.Add(1)
 		for _, found = range l.Records() {
+			if found.ID.Version() == 4 && found.Position >= request.LaterFrom && api.AnswersLater(request.ID, found.ID) {
+				return nil
+			}
 			// A tombstone does not say where in it an ID was.
 			if max(found.Position, l.trimmed) >= request.LaterFrom && found.ID.Version() == 7 && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
 				if found.Position > l.trimmed && !api.AnswersLater(request.ID, found.ID) {
