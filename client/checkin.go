@@ -18,10 +18,7 @@ func (g *Gateway) checkInIfDue(ctx context.Context) {
 		return
 	}
 	go func() {
-		request, data := api.CheckIn(report), g.client.data
-		request.Gateway, request.KeyVersion = g.key.Gateway, g.key.Version
-		signature := g.signer.Sign(request.Signed(g.client.logID()))
-		request.Signature = signature[:]
+		request, data := g.signed(api.CheckIn(report)), g.client.data
 		ctx, cancel := context.WithTimeout(data.naming(context.WithoutCancel(ctx)), checkInPatience)
 		defer cancel()
 		_, _, _ = data.at(data.turn.Load()).LookupOwn(ctx, request)

@@ -53,6 +53,28 @@ type Entry struct {
 	// writer and writtenID say whom Result speaks of, since a caller may reuse an Entry.
 	writer    *Gateway
 	writtenID api.ID
+	// leftAfter is a position at or before which no attempt in that epoch has committed.
+	leftAfter mark
+}
+
+// MayHaveCommitted reports whether an entry that is not Committed may be in the log, or may yet be, whatever a
+// proxy has done. Even one that is InDoubt is not, if it is api.TooOld and the log has forgotten
+// only positions from before it left. Give an entry a RenewedID only if this is false.
+func (e *Entry) MayHaveCommitted() bool {
+	if e.Result.Reason == api.TooOld && e.Result.Position <= e.leftAfter.position {
+		return false
+	}
+	return e.InDoubt || e.Relayed
+}
+
+// travel takes the trip of an attempt, before its result is recorded.
+func (e *Entry) travel(way trip) {
+	if !e.InDoubt && !e.Relayed {
+		e.leftAfter = way.after
+	} else if e.leftAfter.epoch != way.after.epoch {
+		e.leftAfter = mark{}
+	}
+	e.Relayed = e.Relayed || way.relayed
 }
 
 // Committed reports whether the entry is in the log, at Result.Position.
@@ -68,7 +90,7 @@ func (e *Entry) adopt(g *Gateway) {
 	}
 	if e.writer != g || e.writtenID != e.ID {
 		e.InDoubt = e.InDoubt || !e.NeverSent
-		e.writer, e.writtenID, e.Result = g, e.ID, api.Result{}
+		e.writer, e.writtenID, e.Result, e.leftAfter = g, e.ID, api.Result{}, mark{}
 	}
 	e.NeverSent = false
 }

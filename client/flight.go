@@ -33,11 +33,10 @@ type outgoing struct {
 func (o outgoing) size() int { return wireSize(o.Payload) }
 
 // take gives the entry the result of an attempt in an epoch.
-func (o *outgoing) take(result api.Result, epoch uint64, relayed bool) {
-	// A copy that had just committed would not be forgotten yet.
-	o.Relayed = (o.Relayed || relayed && result.Reason != api.TooOld) && result.Outcome != api.Committed
+func (o *outgoing) take(result api.Result, epoch uint64, way trip) {
+	o.travel(way)
 	if o.record(result); o.Committed() {
-		if o.Epoch = epoch; o.OnCommit != nil {
+		if o.Epoch, o.Relayed = epoch, false; o.OnCommit != nil {
 			o.OnCommit(o.Entry)
 		}
 	} else if wait, alone := pace.Alone(&result, o.attempts); alone {
@@ -166,11 +165,11 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 		}
 		writes[i] = *o.signed
 	}
-	relayed := false
-	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes, &relayed)
+	var way trip
+	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes, &way)
 	for i := range group {
 		if results[i].Reason != Paused { // one that never left keeps the result of its last attempt
-			group[i].take(results[i], epoch, relayed)
+			group[i].take(results[i], epoch, way)
 		}
 	}
 	if err == nil && ctx.Err() != nil && !allSettled(group) {

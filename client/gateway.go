@@ -22,6 +22,7 @@ type Gateway struct {
 	throttle *throttle
 	calls    calls
 	door     door
+	scout    scout
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 	source   atomic.Uint32                                 // see NameOutbox
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
@@ -128,25 +129,26 @@ func (g *Gateway) conclude(entries []*Entry, epoch uint64, cause error) error {
 	return firstFailure(entries, c.tell(&c.toldOthers, cmp.Or(c.checkEpoch(epoch, 0), cause)))
 }
 
-// send makes the request that a permit is for. It sets relayed as for an Entry.
-func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write, relayed *bool) ([]api.Result, uint64, error) {
-	if !g.door.enter(ctx) {
+// send makes the request that a permit is for, and fills in its trip.
+func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write, way *trip) ([]api.Result, uint64, error) {
+	refusal := g.askFirst(ctx, call, writes[0].ID)
+	if way.after = g.scout.markIn(call); refusal.Outcome != "" || ctx.Err() != nil || !g.door.enter(ctx) {
 		g.throttle.land(p, 0, false)
-		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil
+		return slices.Repeat([]api.Result{cmp.Or(refusal, api.Result{Outcome: api.Refused, Reason: Paused})}, len(writes)), 0, nil
 	}
 	defer g.door.leave()
 	report := g.report()
 	writes[0].Outbox = report
 	began := time.Now()
-	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, relayed), call, order, writes)
-	// The writes behind one that is too old were refused for its sake, and so would an earlier copy's have been.
-	if i := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome != api.Committed }); order != nil && i >= 0 && results[i].Reason == api.TooOld {
-		*relayed = false
+	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, &way.relayed), call, order, writes)
+	if epoch != 0 && epoch != call { // positions of two epochs cannot be compared
+		way.after = mark{}
 	}
+	g.scout.learn(results, epoch, way.relayed)
 	if results[0].Outcome == api.Committed && !results[0].Duplicate {
 		g.throttle.counted(report.Waiting)
 	}
-	g.throttle.land(p, time.Since(began), !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason))
+	g.throttle.land(p, time.Since(began), answered(results))
 	return results, epoch, err
 }
 

@@ -62,7 +62,7 @@ type orderedRequest struct {
 	weight   int
 	answered chan struct{}
 	results  []api.Result
-	relayed  bool
+	trip     trip
 	err      error // one that ends the call
 }
 
@@ -142,13 +142,13 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 		c.launchAll(ctx, sending, sent)
 	}()
 
-	behind, relayed := api.Result{Outcome: api.Unknown, Reason: NoAnswer}, false
+	behind, way := api.Result{Outcome: api.Unknown, Reason: NoAnswer}, trip{}
 	for r := range sent {
 		<-r.answered
 		n := c.collect(ctx, r)
 		c.committed.Add(int64(n))
-		if err = r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
-			behind, relayed = outOfOrder, r.relayed
+		if err, way = r.err, r.trip; n < len(r.group) && r.results[n].Outcome != api.Unknown {
+			behind = outOfOrder
 		}
 		c.blocked = len(r.group) == 1 && r.group[0].SkipIfTooLarge && r.results[0].Reason == ProxyLimit
 		if n < len(r.group) || err != nil {
@@ -158,10 +158,10 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 	// The requests behind a failure share its fate, so nobody waits for their answers.
 	stop()
 	for r := range sent {
-		refuseAll(r.group, behind)
 		for _, o := range r.group {
-			o.Relayed = o.Relayed || relayed
+			o.travel(way)
 		}
+		refuseAll(r.group, behind)
 		c.gateway.throttle.skip(len(r.group))
 	}
 	return err
@@ -224,7 +224,7 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e.ID, e.Payload) })
 			writes[i] = s.write
 		}
-		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes, &r.relayed)
+		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes, &r.trip)
 	})
 	return r
 }
@@ -234,8 +234,10 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed int) {
 	for i := range r.group {
 		o := &r.group[i]
-		if o.take(r.results[i], c.epoch, r.relayed); committed == i && o.Committed() {
+		if o.take(r.results[i], c.epoch, r.trip); committed == i && o.Committed() {
 			committed++
+		} else if o.Result.Reason == api.TooOld && !o.MayHaveCommitted() {
+			r.trip.relayed = false // no copy of the request has got past this entry, or ever will
 		}
 	}
 	// Only the first failure says anything of the cluster, and not if the caller gave up.

@@ -70,12 +70,17 @@ func (g *Gateway) Lookup(ctx context.Context, id api.ID) (api.Record, error) {
 }
 
 func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (api.Record, error) {
-	request.Gateway, request.KeyVersion = g.key.Gateway, g.key.Version
 	return g.client.lookUp(ctx, func(ctx context.Context, t Transport) (api.Record, uint64, error) {
-		signature := g.signer.Sign(request.Signed(g.client.logID()))
-		request.Signature = signature[:]
-		return t.LookupOwn(ctx, request)
+		return t.LookupOwn(ctx, g.signed(request))
 	})
+}
+
+// signed is for a client that knows its log.
+func (g *Gateway) signed(request api.OwnLookup) api.OwnLookup {
+	request.Gateway, request.KeyVersion = g.key.Gateway, g.key.Version
+	signature := g.signer.Sign(request.Signed(g.client.logID()))
+	request.Signature = signature[:]
+	return request
 }
 
 func (c *Client) lookUp(ctx context.Context, request func(context.Context, Transport) (api.Record, uint64, error)) (api.Record, error) {

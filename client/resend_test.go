@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -50,13 +52,60 @@ func TestWritesLeaveAValidatorThatIsAtALimitOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAnswerThatCouldHideACommitMarksAnEntryAsRelayed(t *testing.T) {
-	for result, want := range map[string]bool{`"refused", "reason": "no_leader"`: true, `"invalid", "reason": "too_old", "position": 9`: false} {
-		server := serve(t, reply(200, `{"results": [{"outcome": `+result+`}]}`))
+// The server says nothing of who has called it, as behind a proxy that may hide a resend.
+func TestOnlyTheLogsEndClearsAnEntryThatWasRelayed(t *testing.T) {
+	const refused, tooOld = `"refused", "reason": "no_leader"`, `"invalid", "reason": "too_old", "position": 9`
+	for _, c := range []struct {
+		end     int // before the entry leaves
+		results []string
+		want    bool
+	}{
+		{9, []string{refused}, true},
+		{8, []string{tooOld}, true},
+		{9, []string{tooOld}, false},
+		{9, []string{refused, tooOld}, false},
+		{9, []string{`"unknown", "reason": "timed_out"`, tooOld}, false},
+		{8, []string{refused, tooOld, tooOld}, true},
+	} {
+		var attempts atomic.Int64
+		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.PathOwnLookup {
+				reply(200, fmt.Sprintf(`{"position": %d}`, c.end+int(attempts.Load())))(w, r)
+			} else {
+				reply(200, `{"results": [{"outcome": `+c.results[attempts.Add(1)-1]+`}]}`)(w, r)
+			}
+		})
 		_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
+		gateway.AskBeforeSending()
 		entry := entries(1)[0]
-		if err := gateway.TryWrite(t.Context(), entry); err == nil || entry.Relayed != want {
-			t.Errorf("after %+v, Relayed is %v", entry.Result, entry.Relayed)
+		for int(attempts.Load()) < len(c.results) {
+			time.Sleep(time.Duration(entry.Result.RetryAfterMS) * time.Millisecond)
+			if gateway.TryWrite(t.Context(), entry) == nil {
+				t.Fatal("it has committed")
+			}
+		}
+		if !entry.Relayed || entry.MayHaveCommitted() != c.want {
+			t.Errorf("after %v, from the end %d, the entry is %+v", c.results, c.end, entry)
+		}
+	}
+}
+
+func TestAGatewayThatAsksFirstIsHeldBackOnlyForLackOfALeader(t *testing.T) {
+	for status, body := range map[int]string{503: `{"reason": "no_leader"}`, 429: `{"reason": "lookups_busy"}`, 403: "forbidden", 502: "bad gateway"} {
+		var left atomic.Bool
+		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.PathOwnLookup {
+				reply(status, body)(w, r)
+				return
+			}
+			left.Store(true)
+			reply(200, `{"results": [{"outcome": "committed", "position": 4}]}`)(w, r)
+		})
+		_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
+		gateway.AskBeforeSending()
+		entry := entries(1)[0]
+		if err := gateway.TryWrite(t.Context(), entry); left.Load() == (status == 503) || err != nil && entry.MayHaveCommitted() {
+			t.Errorf("after a %d, the entry is %+v", status, entry)
 		}
 	}
 }

@@ -16,4 +16,4 @@
 
 **Cost:** Behind a proxy that sends no `Weir-Proxy`, or with validators of 0.3.0, the cancellation of a refused transfer waits for a leader, and `weir write` exits with 4 where it gave 3. One more lookup and write come before the first of a row of renewals.
 
-**What stays open:** The first copy may still be on its way when the lookup finds nothing, as at a paused validator. `held-first-copy-commits-after-a-cancellation` shows that. gRPC has no such header. No wait bounds a paused validator, so the only full cure is never to cancel or renew what was refused through a silent proxy. That breaks the promise to cancel what was only refused, for everyone whose proxy keeps the documented rules, as the script of [cancel-spoils-other-cancels](cancel-spoils-other-cancels.md) has it. A record under the transfer's ID would bar it for good, but readers would have to know to ignore that.
+**What this left open:** The first copy could still be on its way when the lookup found nothing. [A later fix](held-first-copy-commits-after-a-cancellation.md) has replaced the withdrawal.

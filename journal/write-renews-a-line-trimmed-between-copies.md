@@ -1,15 +1,13 @@
-# `weir write` renews a line that is trimmed between a proxy's two copies
+# `weir write` renewed a line that was trimmed between a proxy's two copies
 
-Found by a black-box test by a model that had not written the code. It is open, and the script of this name shows it.
+**Found by:** A black-box test by a model that had not written the code.
 
-## How it showed
+**How it showed:** A proxy resent a committed line without saying so. Between the two copies, `weir trim` removed that very record. The second copy got `too_old`, and the command wrote the line again under a new ID.
 
-A proxy resent a committed line without saying so. Between the two copies, `weir trim` removed that very record. The second copy got `too_old`, and the command wrote the line again under a new ID.
+**Cause:** The client believed a first answer of `too_old` through any proxy.
 
-## Cause
+**Fix:** It believes one only if the log had [passed the position that it names](relayed-transfer-is-still-renewed.md) before the line left. Doubting every one would have stopped each long pipe at its first old ID. The outbox goes by the same rule.
 
-The client believes a first answer of `too_old` through any proxy, since a write that has just committed is seldom forgotten within one timeout.
+**Test:** `TestALineThatIsTrimmedBetweenAProxysCopiesGetsNoNewID` failed without it.
 
-## Why it is open
-
-The client sees just what it would for a line that never committed. Doubting that answer too is sound, and was not tried. It would stop every long pipe at its first old ID, behind any proxy that sends no `Weir-Proxy` and with validators of 0.3.0. Ordered requests, which the outbox uses, make the same assumption.
+**Cost:** Behind a silent proxy, a line needs a person if a later ID commits and is forgotten within about a second before it leaves.

@@ -66,5 +66,5 @@ func (t *tx) mayHaveCommitted() bool {
 	case t.Binding.Disowned:
 		return false
 	}
-	return len(t.search(api.ID{}, 1, func(*book) bool { return true }, func(r record) bool { return !t.decode(r).exposure.refused() })) > 0
+	return len(t.search(api.ID{}, 1, func(*book) bool { return true }, func(r record) bool { return t.decode(r).exposure != unsent })) > 0
 }

@@ -18,16 +18,16 @@ func (o *Outbox) Cancel(reference string) (Transfer, error) {
 	}
 	settled, forget := o.watchers.watch(reference)
 	defer forget()
-	transfer, needsPause, err := o.tryCancel(reference, false)
+	transfer, needsPause, err := o.tryCancel(reference)
 	if needsPause {
 		resume := o.sender.pause()
-		transfer, _, err = o.tryCancel(reference, true)
+		transfer, _, err = o.tryCancel(reference)
 		resume()
 	}
 	if client.HasReason(err, Unconfirmed) && !o.sender.health.isHeldBack() {
 		select {
 		case <-settled:
-			transfer, _, err = o.tryCancel(reference, false)
+			transfer, _, err = o.tryCancel(reference)
 		case <-time.After(awaitAnswers):
 		case <-o.Done():
 		}
@@ -35,27 +35,25 @@ func (o *Outbox) Cancel(reference string) (Transfer, error) {
 	return transfer, err
 }
 
-// tryCancel asks for a pause of the sender if that holds the transfer, or could take it. Only
+// tryCancel asks for a pause of the sender if that holds the transfer. Only
 // the sender knows whether one that it holds has left, or is still waiting for its turn.
-func (o *Outbox) tryCancel(reference string, paused bool) (Transfer, bool, error) {
+func (o *Outbox) tryCancel(reference string) (Transfer, bool, error) {
 	needsPause := false
 	transfer, err := o.askOf(reference, func(t *tx, r row) (row, error) {
 		unchecked := t.unsure() != nil && !later(r.ID, o.sender.lastAtStart)
 		switch left := t.mayHaveLeft(&r); {
 		case r.State == Cancelled:
 			return r, nil
-		case !left.refused():
+		case left != unsent:
 			if needsPause = left == claimed; r.exposure.uncommitted() && t.unvouched(&r) {
-				t.settleWithdrawal(r, true) // so that it gets no new ID, even if the notice is deleted
+				t.settleWithdrawal(r) // so that it gets no new ID, even if the notice is deleted
 			}
 			return r, api.Errorf(AlreadySent, "reference %q has been sent and is now %s, so it cannot be cancelled", reference, r.State)
 		case r.withdrawn:
-		case left == unsent && !unchecked:
-			return t.cancel(r), nil
-		case unchecked || paused:
+		case unchecked:
 			t.withdraw(r)
 		default:
-			needsPause = true
+			return t.cancel(r), nil
 		}
 		return r, api.Errorf(Unconfirmed, "reference %q is held back until the log has shown whether it has committed; ask again", reference)
 	})

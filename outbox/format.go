@@ -144,15 +144,10 @@ const (
 	sent
 	// undone has been sent, but a restore has undone that, and it has not left in the present epoch.
 	undone
-	// relayed is unsent, if a proxy that has passed on a refusal of it hides no resend.
-	relayed
 )
 
-// refused reports that every attempt, if there has been any, was refused.
-func (e exposure) refused() bool { return e == unsent || e == relayed }
-
 // uncommitted reports that no attempt is known or suspected to be in the log.
-func (e exposure) uncommitted() bool { return e.refused() || e == undone }
+func (e exposure) uncommitted() bool { return e == unsent || e == undone }
 
 // rowOverhead is what a transfer counts toward the limit, beside its payload and twice its reference.
 const rowOverhead = 128

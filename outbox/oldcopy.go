@@ -112,14 +112,13 @@ func (s *sender) findEnd(ctx context.Context, after api.ID, from uint64) (uint64
 	}
 }
 
-// checkBeforeRenewing is for a proxy that has repeated a request, and passed on the refusal of the repeat.
+// checkBeforeRenewing is for a transport that has repeated a request, and does not tell of proxies as HTTP does.
 func (s *sender) checkBeforeRenewing(ctx context.Context) error {
 	var known uint64
 	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
 		return err
 	}
-	hiding, err := s.checkUnsent(ctx, s.store.summary().LastID, known+1)
-	s.hidden = hiding != nil
+	_, err := s.checkUnsent(ctx, s.store.summary().LastID, known+1)
 	return err
 }
 

@@ -227,14 +227,13 @@ func (p *pass) claim(t *tx, limits window) (claims []*claim) {
 		if p.after, bytes = old.ID, bytes+old.payloadBytes; payload == nil {
 			continue
 		}
-		if p.mayRenew && p.hidden && old.exposure == relayed && !old.renewed {
-			old.exposure = sent
-		}
-		c := &claim{row: old, before: old.exposure, mayRenew: p.mayRenew, Entry: client.Entry{ID: old.logID(), Payload: payload, SkipIfTooLarge: true}}
+		c := &claim{row: old, before: old.exposure, mayRenew: p.mayRenew, Entry: client.Entry{ID: old.logID(), SkipIfTooLarge: true}}
 		c.NeverSent = old.exposure.uncommitted()
 		c.InDoubt = !c.NeverSent
+		p.doubted.recall(t, c)
+		c.Payload = payload
 		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
-		if c.row.exposure = sent; old.exposure.refused() {
+		if c.row.exposure = sent; old.exposure == unsent {
 			c.row.exposure = claimed
 		}
 		t.replace(old, c.row)
@@ -292,20 +291,18 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		p.cfg.Log.Warn("another payload has committed under a transfer's ID, which cancels it",
 			"reference", next.Reference, "id", next.ID, "position", c.Result.Position)
 		next.State, next.payloadBytes = Cancelled, 0
-	case c.tooOld() && c.InDoubt:
+	case c.tooOld() && c.MayHaveCommitted():
 		p.cfg.Log.Error("a transfer may have committed so long ago that the log has forgotten it", "reference", next.Reference, "id", c.ID)
 		if next.State, next.exposure = TooOld, sent; !p.cfg.Unordered {
 			t.doubtOrder(&next)
 		}
-	case c.InDoubt || c.Committed():
+	case c.MayHaveCommitted() || c.Committed():
 		next.exposure = sent
+		p.doubted.remember(t, c)
 	default:
 		// Only an ID that the log has barred is renewed, since an old copy of the folder would send any other.
 		next.exposure, next.renewed = c.before, next.renewed || c.tooOld() && c.mayRenew
-		next.firstLeft = next.firstLeft || next.renewed && !c.row.renewed && !c.before.refused()
-		if c.Relayed && c.before == unsent {
-			next.exposure = relayed
-		}
+		next.firstLeft = next.firstLeft || next.renewed && !c.row.renewed && c.before != unsent
 	}
 	t.replace(c.row, next)
 }

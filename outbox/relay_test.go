@@ -4,6 +4,7 @@ package outbox_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,9 +13,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -40,6 +43,7 @@ func (m *merchant) relayTo(upstream string, before func(r *http.Request, forward
 			reverse.ServeHTTP(w, r)
 		}
 		if r.URL.Path == api.PathWrites {
+			r.Body = io.NopCloser(strings.NewReader(string(body)))
 			before(r, func() { forward(httptest.NewRecorder()) })
 		}
 		forward(w)
@@ -100,65 +104,107 @@ func TestAHiddenResendCancelsNoTransferThatHasCommitted(t *testing.T) {
 	m := newMerchant(t, cluster.Options{Validators: 3})
 	s := m.open(m.resending())
 	s.putRefused("sale")
-	wantRefusal(t, outbox.Unconfirmed)(s.Cancel("sale"))
+	wantRefusal(t, outbox.AlreadySent)(s.Cancel("sale"))
 	m.regainMajority()
 	s.await("sale", outbox.Committed)
 	wantRefusal(t, outbox.AlreadySent)(s.Cancel("sale"))
 }
 
-func TestARefusedTransferIsCancelledAtOnceUnlessAProxySaysNothingOfResends(t *testing.T) {
+func TestAFirstCopyThatIsHeldUpCommitsNoCancelledTransfer(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		endpoint func(*merchant) string
-		held     bool
-	}{
-		"no proxy": {endpoint: func(m *merchant) string { return m.URL(0) }},
-		"one that says so": {endpoint: func(m *merchant) string {
+	m := newMerchant(t, cluster.Options{Validators: 3})
+	var (
+		done atomic.Bool
+		held = make(chan *http.Request, 1)
+	)
+	s := m.open(m.relay(func(r *http.Request, _ func()) {
+		if done.Swap(true) {
+			return
+		}
+		first := r.Clone(t.Context())
+		first.RequestURI, first.URL.Scheme, first.URL.Host = "", "http", m.HTTPAddrs()[0]
+		held <- first
+		if err := m.loseMajority(); err != nil {
+			t.Error(err)
+		}
+	}))
+	s.putRefused("sale")
+	_, _ = s.Cancel("sale") // its end counts
+	m.regainMajority()
+	s.drain()
+	response, err := http.DefaultClient.Do(<-held)
+	must(t, err)
+	must(t, response.Body.Close())
+	m.wantPayloads(1, "sale")
+	s.await("sale", outbox.Committed)
+}
+
+// wantPayloads checks the log from a position on.
+func (m *merchant) wantPayloads(from uint64, want ...string) {
+	m.t.Helper()
+	page, err := m.reader().Read(m.t.Context(), client.Query{From: from})
+	var got []string
+	for _, r := range page.Records {
+		got = append(got, string(r.Payload))
+	}
+	if err != nil || !slices.Equal(got, want) {
+		m.t.Errorf("the log holds %q, %v; want %q", got, err, want)
+	}
+}
+
+func TestATransferThatIsPutInAnOutageIsCancelledAtOnceBehindAnyProxy(t *testing.T) {
+	t.Parallel()
+	silent := func(*http.Request, func()) {}
+	for name, endpoint := range map[string]func(*merchant) string{
+		"no proxy": func(m *merchant) string { return m.URL(0) },
+		"one that says so": func(m *merchant) string {
 			return m.relay(func(r *http.Request, _ func()) { r.Header.Set(api.HeaderProxy, api.ProxyOnce) })
-		}},
-		"nginx":                       {endpoint: func(m *merchant) string { return m.shipped(proxy.Nginx) }},
-		"HAProxy":                     {endpoint: func(m *merchant) string { return m.shipped(proxy.HAProxy) }},
-		"a silent one before nginx":   {func(m *merchant) string { return m.relayTo(m.shipped(proxy.Nginx), func(*http.Request, func()) {}) }, true},
-		"a silent one before HAProxy": {func(m *merchant) string { return m.relayTo(m.shipped(proxy.HAProxy), func(*http.Request, func()) {}) }, true},
-		"a silent one":                {func(m *merchant) string { return m.relay(func(*http.Request, func()) {}) }, true},
+		},
+		"nginx":                       func(m *merchant) string { return m.shipped(proxy.Nginx) },
+		"HAProxy":                     func(m *merchant) string { return m.shipped(proxy.HAProxy) },
+		"a silent one before nginx":   func(m *merchant) string { return m.relayTo(m.shipped(proxy.Nginx), silent) },
+		"a silent one before HAProxy": func(m *merchant) string { return m.relayTo(m.shipped(proxy.HAProxy), silent) },
+		"a silent one":                func(m *merchant) string { return m.relay(silent) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newMerchant(t, cluster.Options{Validators: 3})
-			s := m.open(c.endpoint(m))
+			s := m.open(endpoint(m))
+			s.commit("first")
 			must(t, m.loseMajority())
+			time.Sleep(time.Second) // after which the commit no longer speaks for a leader
 			s.putRefused("sale")
-			if _, err := s.Cancel("sale"); c.held {
-				wantRefusal(t, outbox.Unconfirmed)(outbox.Transfer{}, err)
-				m.regainMajority()
-			} else {
-				must(t, err)
-			}
+			_, err := s.Cancel("sale")
+			must(t, err)
 			s.await("sale", outbox.Cancelled)
 		})
+	}
+}
+
+// writer returns a way to run `weir write`, with notes of its own, and to check its exit code.
+func (m *merchant) writer() func(want int, args ...string) {
+	state := "XDG_STATE_HOME=" + m.t.TempDir()
+	return func(want int, args ...string) {
+		m.t.Helper()
+		cmd := m.weir(append([]string{"write"}, args...)...)
+		cmd.Env = append(cmd.Env, state)
+		output, err := cmd.CombinedOutput()
+		if err != nil && !errors.As(err, new(*exec.ExitError)) || cmd.ProcessState.ExitCode() != want {
+			m.t.Fatalf("weir write %q ended with %v, want %d: %s", args, err, want, output)
+		}
 	}
 }
 
 func TestAHiddenResendDoublesNoLineOfWeirWrite(t *testing.T) {
 	t.Parallel()
 	m := newMerchant(t, cluster.Options{Validators: 3})
-	state := "XDG_STATE_HOME=" + t.TempDir()
-	write := func(want int, args ...string) {
-		t.Helper()
-		cmd := m.weir(append([]string{"write"}, args...)...)
-		cmd.Env = append(cmd.Env, state)
-		output, err := cmd.CombinedOutput()
-		if err != nil && !errors.As(err, new(*exec.ExitError)) || cmd.ProcessState.ExitCode() != want {
-			t.Fatalf("weir write %q ended with %v, want %d: %s", args, err, want, output)
-		}
-	}
+	write := m.writer()
 	write(4, "sale", "--wait", "0", "--endpoint", m.resending())
 	write(3, "other", "--wait", "0", "--endpoint", m.URL(0))
+	write(3, "other", "--wait", "0", "--endpoint", m.relay(func(*http.Request, func()) {}))
 	m.regainMajority()
 	write(0, "sale")
-	if page, err := m.reader().Read(t.Context(), client.Query{From: 1}); err != nil || len(page.Records) != 1 {
-		t.Errorf("the log holds %+v, %v", page.Records, err)
-	}
+	m.wantPayloads(1, "sale")
 }
 
 func TestARelayedRefusalLeavesNoNewIDIfTheLogCannotTell(t *testing.T) {
@@ -166,27 +212,100 @@ func TestARelayedRefusalLeavesNoNewIDIfTheLogCannotTell(t *testing.T) {
 	m := newMerchant(t, cluster.Options{Validators: 3})
 	s := m.open(m.resending())
 	s.putRefused("sale")
-	sale, err := s.Get("sale")
-	must(t, err)
 	release := s.Hold()
 	must(t, s.Close())
 	release()
 	m.regainMajority()
 	m.run("write", "other", "--id", client.NewID().String())
-	m.run("trim", "--through", "2", "--yes")
-	for _, endpoint := range m.URLs() { // each forgets in its own time
-		reader, err := client.New(client.Config{Endpoints: []string{endpoint}, Token: m.Token()})
-		must(t, err)
-		waitFor(t, "the log to forget", func() bool {
-			_, err := reader.Lookup(t.Context(), fakelog.Key.Gateway, sale.ID)
-			return client.HasReason(err, api.TooOld)
-		})
-		must(t, reader.Close())
-	}
+	m.forgetAll()
 	s.open()
 	waitFor(t, "a verdict", func() bool {
 		must(t, os.RemoveAll(filepath.Join(m.dir, "store", "OUTDATED"))) // the folder is the newest
 		return s.Status().Waiting == 0
 	})
 	s.await("sale", outbox.TooOld)
+}
+
+// forgetAll trims the whole log, and returns once each validator has forgotten the last record's ID.
+func (m *merchant) forgetAll() {
+	page, err := m.reader().Read(m.t.Context(), client.Query{})
+	must(m.t, err)
+	last := page.Records[len(page.Records)-1]
+	m.run("trim", "--through", fmt.Sprint(last.Position), "--yes")
+	for _, endpoint := range m.URLs() { // each forgets in its own time
+		reader, err := client.New(client.Config{Endpoints: []string{endpoint}, Token: m.Token()})
+		must(m.t, err)
+		waitFor(m.t, "the log to forget", func() bool {
+			_, err := reader.Lookup(m.t.Context(), fakelog.Key.Gateway, last.ID)
+			return client.HasReason(err, api.TooOld)
+		})
+		must(m.t, reader.Close())
+	}
+}
+
+// trimming lets the first batch commit, and passes on what its repeat gets once the log has forgotten it.
+func (m *merchant) trimming() string {
+	var done atomic.Bool
+	return m.relay(func(_ *http.Request, forward func()) {
+		if !done.Swap(true) {
+			forward()
+			m.forgetAll()
+		}
+	})
+}
+
+func TestALineThatIsTrimmedBetweenAProxysCopiesGetsNoNewID(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	m.writer()(4, "sale", "--timeout", "2m", "--endpoint", m.trimming())
+	m.wantPayloads(2)
+}
+
+// The cancellation ends the pass, and the later transfer's own ID hides the first.
+func TestRelayedTransfersGetNoNewIDsUnderATrimmedIDOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 3})
+	s := m.open(m.resending())
+	release := s.Hold()
+	s.put("sale", "second")
+	s.restartWith(release)
+	waitFor(t, "a refusal", func() bool { return s.Status().Attempts.Refused > 0 })
+	release = s.Hold()
+	_, _ = s.Cancel("second") // its end counts
+	m.regainMajority()
+	m.forgetAll()
+	release()
+	s.drain()
+	m.wantPayloads(3)
+	s.await("sale", outbox.TooOld)
+}
+
+// restartWith ends a hold only once nothing can leave, so that all which waits goes in one request.
+func (s *shop) restartWith(release func()) {
+	must(s.t, s.Close())
+	release()
+	s.open()
+}
+
+func TestWhatWasTooOldBeforeItLeftGetsANewIDBehindASilentProxy(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 3})
+	s := m.open(m.relay(func(*http.Request, func()) {}))
+	must(t, m.loseMajority())
+	references := make([]string, 300) // more than one request has
+	for i := range references {
+		references[i] = fmt.Sprint("sale-", i)
+	}
+	s.putRefused(references[0])
+	s.put(references[1:]...)
+	s.Hold()
+	m.regainMajority()
+	m.run("write", "other", "--id", client.NewID().String())
+	m.forgetAll()
+	s.restart()
+	waitFor(t, "an empty outbox", func() bool {
+		must(t, os.RemoveAll(filepath.Join(m.dir, "store", "OUTDATED"))) // the folder is the newest
+		return s.Status().Waiting == 0
+	})
+	m.wantPayloads(2, references...)
 }

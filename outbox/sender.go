@@ -35,9 +35,8 @@ type sender struct {
 	amidTooOld bool
 	// mayRenew means that since then the log has been asked whether what seems unsent here has committed.
 	mayRenew bool
-	// hidden means that it could not tell, for another writer's trimmed ID.
-	hidden bool
-	search copySearch
+	search   copySearch
+	doubted  doubted
 	// writes is the most that the next call may have.
 	writes int
 	// lastAtStart is the last transfer of earlier starts.
@@ -72,6 +71,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	}
 	s.lastAtStart = store.summary().LastID
 	s.firstAsking, s.asked = context.WithTimeout(context.Background(), firstAskingAtMost)
+	s.gateway.AskBeforeSending()
 	s.gateway.ReportOutbox(s.report)
 	s.gateway.NameOutbox(store.source())
 	return s, nil
@@ -137,7 +137,7 @@ func (s *sender) pass(ctx context.Context) error {
 		err = s.findRenewals(ctx)
 	}
 	if err == nil {
-		err = s.settleWithdrawals(ctx)
+		err = s.settleWithdrawals()
 	}
 	if err == nil {
 		err = s.askAboutOversize(ctx)

@@ -1,17 +1,9 @@
 package outbox
 
-import (
-	"context"
+import "github.com/weirlog/weir/api"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
-)
-
-// Only the log can confirm some cancellations: a snapshot's original may have sent a transfer since,
-// and a proxy may have repeated a request and passed on the refusal of the repeat. Until the log has
-// answered, such a transfer is withdrawn. It still waits, but is not sent.
+// Only the log can confirm some cancellations, since a snapshot's original may have sent a transfer.
+// Until the log has answered, such a transfer is withdrawn. It still waits, but is not sent.
 
 // withdrawals is a stretch of IDs that takes in every withdrawn row. It is zero if there is none.
 type withdrawals struct {
@@ -44,29 +36,17 @@ func (t *tx) withdraw(r row) {
 }
 
 // settleWithdrawals is for a folder that the log has checked. It runs between passes.
-func (s *sender) settleWithdrawals(ctx context.Context) error {
-	for s.store.summary().Withdrawn.Last != (api.ID{}) {
-		var rows []row
-		if err := s.store.do(func(t *tx) { rows = t.nextWithdrawn() }); err != nil {
-			return err
-		}
-		logged, err := s.mayBeLogged(ctx, rows)
-		if err != nil {
-			return err
-		}
-		err = s.store.do(func(t *tx) {
-			for i := range rows {
-				// A caller may have put it again, or pruned it, meanwhile.
-				if now, _ := t.find(rows[i].Reference); now.ID == rows[i].ID && now.withdrawn {
-					t.settleWithdrawal(now, logged[i])
-				}
-			}
-		})
-		if err != nil {
-			return err
-		}
+func (s *sender) settleWithdrawals() error {
+	if s.store.summary().Withdrawn.Last == (api.ID{}) {
+		return nil
 	}
-	return nil
+	return s.store.repeat(func(t *tx) (more bool) {
+		rows := t.nextWithdrawn()
+		for _, r := range rows {
+			t.settleWithdrawal(r)
+		}
+		return len(rows) > 0
+	})
 }
 
 func (t *tx) nextWithdrawn() []row {
@@ -80,32 +60,13 @@ func (t *tx) nextWithdrawn() []row {
 	return rows
 }
 
-func (s *sender) mayBeLogged(ctx context.Context, rows []row) ([]bool, error) {
-	logged := make([]bool, len(rows))
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(lookupsAtOnce)
-	for i := range rows {
-		if rows[i].exposure != relayed {
-			continue
-		}
-		lookups.Go(func() error {
-			_, err := s.gateway.Lookup(ctx, rows[i].logID())
-			if logged[i] = !client.HasReason(err, api.NotFound); !logged[i] || client.HasReason(err, api.TooOld) {
-				return nil
-			}
-			return err
-		})
-	}
-	return logged, lookups.Wait()
-}
-
-func (t *tx) settleWithdrawal(r row, logged bool) {
-	if !logged && t.mayHaveLeft(&r).refused() {
+func (t *tx) settleWithdrawal(r row) {
+	if t.mayHaveLeft(&r) == unsent {
 		t.cancel(r)
 		return
 	}
 	next := r
-	if next.withdrawn = false; logged || t.unvouched(&r) {
+	if next.withdrawn = false; t.unvouched(&r) {
 		next.exposure = sent
 	}
 	t.replace(r, next)

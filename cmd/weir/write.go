@@ -103,10 +103,12 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 		if err != nil {
 			return err
 		}
-		if job.Gateway, err = c.Gateway(key); err != nil {
+		gateway, err := c.Gateway(key)
+		if err != nil {
 			return err
 		}
-		job.GatewayName = key.Gateway
+		gateway.AskBeforeSending()
+		job.Gateway, job.GatewayName = gateway, key.Gateway
 		info, err := job.Identify(cmd.Context(), c)
 		if err != nil && job.MayRepeat() {
 			return cli.InDoubt(err)

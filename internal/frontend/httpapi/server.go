@@ -179,6 +179,9 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		ctx.Response.Header.Set(fasthttp.HeaderCacheControl, "no-store")
 	}
 	r := s.find(ctx.Path())
+	if r != nil && r.path == api.PathWrites {
+		stateSender(ctx)
+	}
 	conn(ctx).single = false
 	surplus := conn(ctx).Surplus()
 	if surplus {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/valyala/fasthttp"
@@ -65,15 +64,9 @@ func (s *Server) writeBatch(ctx *fasthttp.RequestCtx) error {
 	x := s.newExchange()
 	if err := s.submit(ctx, x, true); err != nil {
 		x.release()
-		if api.ReasonOf(err) == api.OverCapacity {
-			stateSender(ctx)
-		}
 		return err
 	}
 	<-x.answered
-	if slices.ContainsFunc(x.batch.Results, func(r api.Result) bool { return r.Outcome != api.Committed }) {
-		stateSender(ctx)
-	}
 	if allTurnedAway(x.batch.Results) {
 		answerResult(ctx, &x.batch.Results[0])
 		x.release()

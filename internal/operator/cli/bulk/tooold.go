@@ -20,11 +20,8 @@ var errTooOld = errors.New("the log has forgotten IDs that old")
 
 func tooOld(e *client.Entry) bool { return e.Result.Reason == api.TooOld }
 
-// mayHaveCommitted also allows for a proxy that has sent a refused line twice.
-func mayHaveCommitted(e *client.Entry) bool { return e.InDoubt || e.Relayed }
-
 // forgotten reports whether an entry may have committed too long ago for the log to say.
-func forgotten(e *client.Entry) bool { return tooOld(e) && mayHaveCommitted(e) }
+func forgotten(e *client.Entry) bool { return tooOld(e) && e.MayHaveCommitted() }
 
 // callPastTooOld is call, but goes on past the lines whose IDs the log may have forgotten. A run's
 // IDs date from its start, so that happens to a late rerun, and to a pipe that lasts for long.
@@ -63,7 +60,7 @@ func (j *Job) renew(ctx context.Context, entries []*client.Entry) error {
 		renewed := client.RenewedID(e.ID)
 		switch {
 		case e.Committed(), e.ID.Version() != 7:
-		case !mayHaveCommitted(e) && (tooOld(e) || j.Ordered && bytes.Equal(e.ID[:runPrefix], covered)):
+		case !e.MayHaveCommitted() && (tooOld(e) || j.Ordered && bytes.Equal(e.ID[:runPrefix], covered)):
 			covered = slices.Clone(e.ID[:runPrefix])
 			*e = client.Entry{ID: renewed, Payload: e.Payload, NeverSent: true}
 		case tooOld(e):

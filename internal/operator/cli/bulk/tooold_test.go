@@ -124,11 +124,11 @@ func (g refusedByAProxy) TryWrite(ctx context.Context, entries ...*client.Entry)
 }
 
 func TestALineThatAProxyMayHaveSentTwiceGetsNoNewID(t *testing.T) {
-	log := &forgetfulLog{downAt: -1, payloads: map[api.ID]string{}}
+	log := &forgetfulLog{forgetAt: 1, log: []string{"a"}, downAt: -1, payloads: map[api.ID]string{}}
 	c, _ := client.New(client.Config{Transports: []client.Transport{log}})
 	gateway, _ := c.Gateway(client.Key{Gateway: "shop"})
 	job := Job{Gateway: refusedByAProxy{gateway}, GatewayName: "shop", Input: strings.NewReader("a\n"), Format: Lines, StateDir: t.TempDir(), Notes: io.Discard}
-	if err := errors.Join(job.Run(t.Context(), io.Discard, false), job.Close()); !errors.Is(err, errTooOld) || len(log.log) > 0 || !job.MayRepeat() {
+	if err := errors.Join(job.Run(t.Context(), io.Discard, false), job.Close()); !errors.Is(err, errTooOld) || len(log.log) > 1 || !job.MayRepeat() {
 		t.Fatalf("it wrote %q, ended in %v, and kept its note: %v", log.log, err, job.MayRepeat())
 	}
 }

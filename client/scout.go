@@ -1,0 +1,180 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// A proxy may send a request twice without saying so, and no answer that comes through it speaks for
+// the other copy. Two things hold all the same: a write that has not left has not committed, and
+// one that leaves can commit only past the position that the log had reached before.
+
+const (
+	// A word from the log is recent for so long. A gateway that is paced has heard of a leader, and must not add to the rush.
+	recentWord, recentWordIfPaced = time.Second, 10 * time.Second
+	// scoutTimeout outlasts a validator's own wait for a leader.
+	scoutTimeout = 4 * time.Second
+)
+
+// AskBeforeSending has the gateway ask where the log ends before a request leaves, if its answers may be
+// [Entry.Relayed] and it has not just heard from the log. While there is no leader, its writes are then
+// refused without leaving. And [Entry.MayHaveCommitted] can clear an ID that was too old before it left.
+func (g *Gateway) AskBeforeSending() {
+	g.scout.mu.Lock()
+	defer g.scout.mu.Unlock()
+	g.scout.asks = true
+}
+
+// mark is a position that the log has reached in an epoch.
+type mark struct{ epoch, position uint64 }
+
+// trip is what is known of a request, beside its results.
+type trip struct {
+	// relayed means that it may have been sent twice unseen.
+	relayed bool
+	// after was reached before it left.
+	after mark
+}
+
+// scout is what a gateway has heard of the log's end, and of the way there.
+type scout struct {
+	mu sync.Mutex
+	// direct means that the latest answer to a write was not relayed.
+	asks, direct bool
+	reached      mark
+	// heardAt is when it last asked for the end, or saw a write commit there.
+	heardAt time.Time
+	asking  *question
+}
+
+// question is shared by the requests that wait for it. Its refusal is set once answered is closed.
+type question struct {
+	answered chan struct{}
+	refusal  api.Result
+}
+
+// reach is for a caller that holds the lock.
+func (s *scout) reach(epoch, position uint64) {
+	if epoch > s.reached.epoch || epoch == s.reached.epoch && position > s.reached.position {
+		s.reached = mark{epoch, position}
+	}
+}
+
+func (s *scout) markIn(epoch uint64) mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reached.epoch != epoch {
+		return mark{epoch: epoch}
+	}
+	return s.reached
+}
+
+// learn takes the results of a request.
+func (s *scout) learn(results []api.Result, epoch uint64, relayed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	atEnd := false
+	for i := range results {
+		s.reach(epoch, results[i].Position)
+		atEnd = atEnd || results[i].Outcome == api.Committed && !results[i].Duplicate
+	}
+	if answered(results) {
+		s.direct = !relayed
+	}
+	if atEnd {
+		s.heardAt = time.Now()
+	} else if !answered(results) || results[0].Reason == api.NoLeader {
+		s.heardAt = time.Time{}
+	}
+}
+
+// answered reports whether a request's results are a validator's.
+func answered(results []api.Result) bool {
+	return !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason)
+}
+
+// askFirst returns a validator's word that it has no leader, or else no result. No other failure keeps a request
+// back, since a proxy may pass writes and no lookups.
+func (g *Gateway) askFirst(ctx context.Context, call uint64, first api.ID) api.Result {
+	s, recent := &g.scout, recentWord
+	s.mu.Lock()
+	if !s.asks || s.direct {
+		s.mu.Unlock()
+		return api.Result{}
+	}
+	if g.Stats().Pace > 0 {
+		recent = recentWordIfPaced
+	}
+	if s.asking == nil && time.Since(s.heardAt) > recent {
+		s.asking = &question{answered: make(chan struct{})}
+		go g.answer(context.WithoutCancel(ctx), s.asking, call, first) // others may wait for longer than this caller
+	}
+	q := s.asking
+	s.mu.Unlock()
+	if q == nil {
+		return api.Result{}
+	}
+	select {
+	case <-q.answered:
+		return q.refusal
+	case <-ctx.Done():
+		return api.Result{}
+	}
+}
+
+func (g *Gateway) answer(ctx context.Context, q *question, call uint64, first api.ID) {
+	ctx, cancel := context.WithTimeout(ctx, scoutTimeout)
+	defer cancel()
+	var (
+		end uint64
+		err error
+	)
+	ring := g.client.data
+	for range ring.endpoints {
+		turn := ring.turn.Load()
+		err = ring.attempt(ctx, turn, func(ctx context.Context, t Transport) (err error) {
+			end, err = g.findEnd(ctx, t, call, first)
+			return err
+		})
+		if !errors.Is(err, ErrUnreachable) && !HasReason(err, api.NoLeader) && ctx.Err() == nil {
+			break
+		}
+		if ring.leave(turn, err); !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
+			break
+		}
+	}
+	s := &g.scout
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.asking = nil; HasReason(err, api.NoLeader) {
+		q.refusal = outcomeOf(err)
+	} else {
+		s.reach(call, end)
+		s.heardAt = time.Now()
+	}
+	close(q.answered)
+}
+
+// findEnd returns the highest position that a validator will tell of in the call's epoch, or zero.
+func (g *Gateway) findEnd(ctx context.Context, t Transport, call uint64, first api.ID) (uint64, error) {
+	before := g.client.newestEpoch()
+	end, epoch, err := t.LookupOwn(ctx, g.signed(api.CheckIn(g.report())))
+	if HasReason(err, api.NotFound) { // a validator of release 0.3.0 tells only how far it has forgotten
+		end, epoch, err = t.LookupOwn(ctx, g.signed(api.OwnLookup{ID: first}))
+		if cause, _ := errors.AsType[*api.Error](err); cause != nil && cause.Reason == api.TooOld {
+			end, err = api.Record{Position: max(cause.FirstPosition, 1) - 1}, nil
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	if epoch, err = g.client.answeredIn(ctx, t, before, epoch); err != nil || epoch != call {
+		return 0, err
+	}
+	return end.Position, nil
+}
