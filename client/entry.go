@@ -55,13 +55,20 @@ type Entry struct {
 	writtenID api.ID
 	// leftAfter is a position at or before which no attempt in that epoch has committed.
 	leftAfter mark
+	// barred means that the call's last attempt was too old for any position past barredAfter.
+	barred      bool
+	barredAfter uint64
 }
 
+// TooOld reports that the last call has found the ID to be api.TooOld. In an ordered
+// call that may hold of many, though Result says so only of the first.
+func (e *Entry) TooOld() bool { return e.barred || e.Result.Reason == api.TooOld }
+
 // MayHaveCommitted reports whether an entry that is not Committed may be in the log, or may yet be, whatever a
-// proxy has done. Even one that is InDoubt is not, if it is api.TooOld and the log has forgotten
+// proxy has done. Even one that is InDoubt is not, if it is TooOld and the log has forgotten
 // only positions from before it left. Give an entry a RenewedID only if this is false.
 func (e *Entry) MayHaveCommitted() bool {
-	if e.Result.Reason == api.TooOld && e.Result.Position <= e.leftAfter.position {
+	if e.barred && e.barredAfter <= e.leftAfter.position {
 		return false
 	}
 	return e.InDoubt || e.Relayed
@@ -92,7 +99,7 @@ func (e *Entry) adopt(g *Gateway) {
 		e.InDoubt = e.InDoubt || !e.NeverSent
 		e.writer, e.writtenID, e.Result, e.leftAfter = g, e.ID, api.Result{}, mark{}
 	}
-	e.NeverSent = false
+	e.NeverSent, e.barred = false, false
 }
 
 func (e *Entry) record(result api.Result) {

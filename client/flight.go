@@ -35,6 +35,7 @@ func (o outgoing) size() int { return wireSize(o.Payload) }
 // take gives the entry the result of an attempt in an epoch.
 func (o *outgoing) take(result api.Result, epoch uint64, way trip) {
 	o.travel(way)
+	o.barred, o.barredAfter = result.Reason == api.TooOld, result.Position
 	if o.record(result); o.Committed() {
 		if o.Epoch, o.Relayed = epoch, false; o.OnCommit != nil {
 			o.OnCommit(o.Entry)

@@ -236,7 +236,7 @@ func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed
 		o := &r.group[i]
 		if o.take(r.results[i], c.epoch, r.trip); committed == i && o.Committed() {
 			committed++
-		} else if o.Result.Reason == api.TooOld && !o.MayHaveCommitted() {
+		} else if o.TooOld() && !o.MayHaveCommitted() {
 			r.trip.relayed = false // no copy of the request has got past this entry, or ever will
 		}
 	}

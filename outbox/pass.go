@@ -95,7 +95,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 		for len(p.ended) > 0 {
 			c := <-p.ended
 			ended = append(ended, c)
-			if slices.ContainsFunc(c.claims, (*claim).tooOld) {
+			if slices.ContainsFunc(c.claims, (*claim).TooOld) {
 				p.amidTooOld, p.ending = true, true
 			}
 			switch {
@@ -202,11 +202,13 @@ func (p *pass) mayClaim(ctx context.Context) bool {
 }
 
 func (p *pass) window() window {
-	if p.health.rejected() || p.amidTooOld { // each of which ends a call
+	if p.health.rejected() {
 		return probeWindow
 	}
 	w := fullWindow
-	w.writes = p.writes
+	if w.writes = p.writes; p.amidTooOld { // which ends a call, with an answer for each write of one request
+		w.calls, w.writes = 1, fewWrites
+	}
 	if pace := p.gateway.Stats().Pace; pace > 0 {
 		w.writes = int(min(pace*claimSeconds/float64(w.calls)+1, float64(w.writes)))
 	}
@@ -291,7 +293,7 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		p.cfg.Log.Warn("another payload has committed under a transfer's ID, which cancels it",
 			"reference", next.Reference, "id", next.ID, "position", c.Result.Position)
 		next.State, next.payloadBytes = Cancelled, 0
-	case c.tooOld() && c.MayHaveCommitted():
+	case c.TooOld() && c.MayHaveCommitted():
 		p.cfg.Log.Error("a transfer may have committed so long ago that the log has forgotten it", "reference", next.Reference, "id", c.ID)
 		if next.State, next.exposure = TooOld, sent; !p.cfg.Unordered {
 			t.doubtOrder(&next)
@@ -301,7 +303,7 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		p.doubted.remember(t, c)
 	default:
 		// Only an ID that the log has barred is renewed, since an old copy of the folder would send any other.
-		next.exposure, next.renewed = c.before, next.renewed || c.tooOld() && c.mayRenew
+		next.exposure, next.renewed = c.before, next.renewed || c.TooOld() && c.mayRenew
 		next.firstLeft = next.firstLeft || next.renewed && !c.row.renewed && c.before != unsent
 	}
 	t.replace(c.row, next)

@@ -280,6 +280,27 @@ func TestRelayedTransfersGetNoNewIDsUnderATrimmedIDOfTheirOwn(t *testing.T) {
 	s.await("sale", outbox.TooOld)
 }
 
+func TestOldIDsAreRenewedManyAtATime(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	var requests atomic.Int64
+	s := m.open(m.relay(func(*http.Request, func()) { requests.Add(1) }))
+	s.commit("first")
+	release := s.Hold()
+	references := make([]string, 640)
+	for i := range references {
+		references[i] = fmt.Sprint("sale-", i)
+	}
+	s.put(references...)
+	m.run("write", "other", "--id", client.NewID().String())
+	m.forgetAll()
+	s.restartWith(release)
+	s.drain()
+	if m.wantPayloads(3, references...); requests.Load() > 160 {
+		t.Errorf("it took %d requests", requests.Load())
+	}
+}
+
 // restartWith ends a hold only once nothing can leave, so that all which waits goes in one request.
 func (s *shop) restartWith(release func()) {
 	must(s.t, s.Close())

@@ -36,8 +36,6 @@ func rowID(id api.ID) api.ID {
 	return id
 }
 
-func (c *claim) tooOld() bool { return c.Result.Reason == api.TooOld }
-
 // findRenewals is for a store that has lost changes. The log would take a transfer's first ID
 // beside its renewed one, so it is asked for that, which it never forgets.
 func (s *sender) findRenewals(ctx context.Context) error {
