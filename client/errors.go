@@ -19,7 +19,7 @@ const (
 	Unreachable api.Reason = "unreachable"
 	// NoAnswer is the unknown outcome of a timeout, a closed connection or a proxy's error.
 	NoAnswer api.Reason = "no_answer"
-	// ProxyLimit is the unknown outcome of a request that a proxy found too large.
+	// ProxyLimit is the unknown outcome of a request that a proxy found too large. See also [Gateway.TrySizesFirst].
 	ProxyLimit = pace.ProxyLimit
 )
 

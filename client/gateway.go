@@ -23,6 +23,7 @@ type Gateway struct {
 	calls    calls
 	door     door
 	scout    scout
+	trials   trials
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 	source   atomic.Uint32                                 // see NameOutbox
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
@@ -38,7 +39,7 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 		return nil, fmt.Errorf("log %s is a restore drill, which takes no writes; use the live cluster's profile", c.logID())
 	}
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
-	g := &Gateway{client: c, key: key, signer: key.signer()}
+	g := &Gateway{client: c, key: key, signer: key.signer(), trials: trials{turn: make(chan struct{}, 1)}}
 	g.throttle = newThrottle(c.timeout, g.checkInIfDue)
 	return g, nil
 }
@@ -131,7 +132,10 @@ func (g *Gateway) conclude(entries []*Entry, epoch uint64, cause error) error {
 
 // send makes the request that a permit is for, and fills in its trip.
 func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write, way *trip) ([]api.Result, uint64, error) {
-	refusal := g.askFirst(ctx, call, writes[0].ID)
+	refusal := g.trySize(ctx, call, order, writes)
+	if refusal.Outcome == "" {
+		refusal = g.askFirst(ctx, call, writes[0].ID)
+	}
 	if way.after = g.scout.markIn(call); refusal.Outcome != "" || ctx.Err() != nil || !g.door.enter(ctx) {
 		g.throttle.land(p, 0, false)
 		return slices.Repeat([]api.Result{cmp.Or(refusal, api.Result{Outcome: api.Refused, Reason: Paused})}, len(writes)), 0, nil
@@ -145,6 +149,7 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 		way.after = mark{}
 	}
 	g.scout.learn(results, epoch, way.relayed)
+	g.trials.learn(results)
 	if results[0].Outcome == api.Committed && !results[0].Duplicate {
 		g.throttle.counted(report.Waiting)
 	}

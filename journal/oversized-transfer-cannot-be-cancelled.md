@@ -1,17 +1,15 @@
-# A transfer that is too large for a proxy cannot be cancelled (open)
+# A transfer that was too large for a proxy could not be cancelled
 
 **Found by:** A black-box test by a model that had not written the code.
 
-**How it showed:** A proxy answered 413 to one transfer, which held up an ordered outbox. `DELETE` answered `already_sent`.
+**How it showed:** A proxy answered 413 to one transfer, which held up an ordered outbox. `DELETE` answered `already_sent`. With `--ordered=false` later transfers passed it, and it ended `too_old` once the log had forgotten one of those.
 
-**Cause:** A proxy's word does not prove that no validator has seen a request, so the transfer is in doubt. The outbox also never heard if another payload had taken its ID, since only a validator says so.
+**Cause:** A proxy's word does not prove that no validator has seen a request, so the transfer was in doubt.
 
-**Fix:** This is mended only in part. The outbox now looks that transfer up before each try, so writing a void payload under its ID cancels it and frees the rest. `problems` says so, and names the ID. `DELETE` still refuses.
+**Fix:** Before a payload that is larger than any that has reached a validator, the outbox's client sends a blank of the same size, with no ID and no signature. If that gets a 413, the transfer has not left. So it can be cancelled, or get a new ID. A transfer that is in doubt all the same, as when a limit has just been lowered, is looked up before each try, so that a void payload under its ID cancels it.
 
-**Also considered:** Believing a 413 after a lookup would trade this stall for a wrong `cancelled`, behind a proxy that has forwarded the request. Sending a harmless request of the same size first would keep the transfer unsent, and is sound. It needs a new call in the client and doubles the upload of each largest payload, and we have not built it.
+**Also considered:** Believing a 413 after a lookup would trade this stall for a wrong `cancelled`, behind a proxy that has forwarded the request.
 
-**Test:** `TestAnotherPayloadUnderItsIDCancelsATransferThatIsTooLargeForAProxy` failed without it.
+**Test:** `TestATransferThatIsTooLargeForAProxyCanBeCancelled` and `TestATransferThatOthersHavePassedAtAProxyGetsANewID` failed without the blank, and `TestAnotherPayloadUnderItsIDCancelsATransferThatIsTooLargeForAProxy` without the lookup.
 
-**Cost:** One lookup for each try of such a transfer.
-
-With `--ordered=false` later transfers pass it. Since it is in doubt, it then ends `too_old` if the log forgets one of those before the limit is raised. That is known from the code.
+**Cost:** Each payload of over 4 KiB that is the largest since the start is uploaded twice, and validators count one invalid write for it.

@@ -114,7 +114,7 @@ func (h *health) problem(held *summary, attempts client.Stats) error {
 		return fmt.Errorf("cannot reach the log: %w", h.heldBack)
 	case held.Waiting > 0 && !later(held.Oldest, h.oversize.ID):
 		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size, "+
-			"or cancel the transfer by writing a payload that readers ignore under its ID, %s", h.oversize.Reference, h.oversize.payloadBytes, h.oversize.logID())
+			"or cancel the transfer; if that answers already_sent, write a payload that readers ignore under its ID, %s", h.oversize.Reference, h.oversize.payloadBytes, h.oversize.logID())
 	case stalled > stalledAfter:
 		return fmt.Errorf("nothing has committed for %s; the last setback was %q %s", stalled.Round(time.Second), attempts.LastSetback.Reason, attempts.LastSetback.Message)
 	}

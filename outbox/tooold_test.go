@@ -125,6 +125,43 @@ func TestATransferThatIsTooLargeForAProxyIsNamedWhileItHoldsUpTheRest(t *testing
 	}
 }
 
+// putOversized returns once the outbox has named it.
+func (s *shop) putOversized(reference string) {
+	s.log.ProxyLimit.Store(10_000)
+	_, err := s.Put(reference, make([]byte, 20_000))
+	must(s.t, err)
+	waitFor(s.t, "its name", func() bool { return strings.Contains(fmt.Sprint(s.Status().Problems), reference) })
+}
+
+func TestATransferThatIsTooLargeForAProxyCanBeCancelled(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	s.log.ProxyLimit.Store(10_000)
+	s.log.SetDown(true) // so that it shares a request
+	s.put("before")
+	_, err := s.Put("large", make([]byte, 20_000))
+	must(t, err)
+	s.put("after")
+	s.log.SetDown(false)
+	s.putOversized("large")
+	_, err = s.Cancel("large")
+	must(t, err)
+	s.drain()
+	s.wantLog("after", "before")
+}
+
+func TestATransferThatOthersHavePassedAtAProxyGetsANewID(t *testing.T) {
+	s := newShop(t, outbox.Config{Unordered: true, CheckEvery: 20 * time.Millisecond})
+	s.putOversized("large")
+	s.commit("after")
+	s.log.HideLater()
+	s.forgetAll()
+	s.log.ProxyLimit.Store(0)
+	s.drain()
+	if status := s.Status(); status.Committed != 2 || len(s.log.Payloads()) != 2 {
+		t.Errorf("the status is %+v", status)
+	}
+}
+
 func TestTheStatusSaysBeforeWhenNothingWaits(t *testing.T) {
 	s := newShop(t, outbox.Config{})
 	s.commit("january")

@@ -224,6 +224,10 @@ func (k link) WriteOrdered(_ context.Context, order api.Order, writes []api.Writ
 		if l.tooLarge(writes) {
 			return endpoint.ErrProxyLimit
 		}
+		if writes[0].ID == (api.ID{}) {
+			results = []api.Result{{Outcome: api.Invalid, Reason: api.Malformed}}
+			return nil
+		}
 		results = slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: 1}}, len(writes))
 		for i := range writes {
 			if order.Epoch == l.info.Epoch && l.reached[order.Sequence] == order.Offset+uint32(i) {
