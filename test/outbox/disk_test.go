@@ -226,8 +226,15 @@ func (s *site) oldCopy(kind string) {
 	s.commitOne()
 	s.readLog()
 	paid := s.paidAround(known)
-	pick(s, func() {}, s.trim, s.killValidators, func() { s.trim(); s.killValidators() })()
+	other := pick(s, "nothing", "a trim", "validators", "a trim and validators")
+	if strings.Contains(other, "a trim") {
+		s.trim()
+	}
+	if strings.Contains(other, "validators") {
+		s.killValidators()
+	}
 	outage := s.coin()
+	s.t.Log("  with", other, "and an outage:", outage)
 	s.whileDown(s.coin(), func() {
 		s.onCopy.Store(true)
 		if must(s.t, errors.Join(os.Rename(s.folder(), right), os.Rename(old, s.folder()))); outage {

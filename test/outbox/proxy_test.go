@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/api"
 )
 
 // mischief is what the proxy does wrong.
@@ -22,7 +24,17 @@ type mischief struct {
 	stall     bool // holds requests or answers until the outbox has given up
 	bare      bool // drops the Weir-* headers, both ways
 	bodyLimit int
+	habit     habit
 }
+
+// habit is what the proxy says of resends, and what it does.
+type habit string
+
+const (
+	silent    habit = ""
+	resending habit = "resending" // sends some writes twice without saying so, and may hold the first copy up
+	vouching  habit = "vouching"  // says that it never does
+)
 
 type proxy struct {
 	t          *testing.T
@@ -72,15 +84,18 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return h
 	}
 	dally()
-	ctx, cancel := context.WithTimeout(p.t.Context(), patience) // a request goes on though its sender has left
-	defer cancel()
-	out := r.Clone(ctx)
-	out.URL.Scheme, out.URL.Host, out.RequestURI = "http", p.validators[rand.N(len(p.validators))], ""
-	out.Header, out.Body, out.ContentLength = filter(out.Header), io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	answer, err := p.transport.RoundTrip(out)
-	if err == nil {
-		defer answer.Body.Close()
-		body, err = io.ReadAll(answer.Body)
+	out := r.Clone(p.t.Context()) // a request goes on though its sender has left
+	out.Header = filter(out.Header)
+	if m.habit == resending && r.URL.Path == api.PathWrites && rand.N(2) == 0 {
+		if first := func() { _, _ = p.forward(out, body) }; rand.N(2) == 0 {
+			first()
+		} else {
+			time.AfterFunc(rand.N(4*time.Second), first)
+		}
+	}
+	answer, err := p.forward(out, body)
+	if err == nil && m.habit == vouching {
+		answer.header.Set(api.HeaderFrom, api.FromProxy)
 	}
 	dally()
 	switch {
@@ -89,8 +104,29 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case lie:
 		http.Error(w, "<h1>Forwarded</h1>", m.status)
 	default:
-		maps.Copy(w.Header(), filter(answer.Header))
-		w.WriteHeader(answer.StatusCode)
-		_, _ = w.Write(body) // the outbox may have left
+		maps.Copy(w.Header(), filter(answer.header))
+		w.WriteHeader(answer.status)
+		_, _ = w.Write(answer.body) // the outbox may have left
 	}
+}
+
+type reply struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+func (p *proxy) forward(r *http.Request, body []byte) (reply, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	out := r.Clone(ctx)
+	out.URL.Scheme, out.URL.Host, out.RequestURI = "http", p.validators[rand.N(len(p.validators))], ""
+	out.Body, out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	answer, err := p.transport.RoundTrip(out)
+	if err != nil {
+		return reply{}, err
+	}
+	defer answer.Body.Close()
+	text, err := io.ReadAll(answer.Body)
+	return reply{answer.StatusCode, answer.Header, text}, err
 }

@@ -27,7 +27,7 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// play strikes once with each fault, in an order that the seed picks. The seed's low bits pick the outbox's flags.
+// play strikes once with each fault, in an order that the seed picks. The seed's low bits pick the outbox's flags, and the proxy's habit.
 func play(t *testing.T, weir string, seed int) {
 	ordered, keepsPayloads, side := seed&1 == 1, seed&2 == 0, []string{".b", ".a"}[seed>>2&1]
 	s := newSite(t, weir, seed, fmt.Sprint("--ordered=", ordered), "--keep", map[bool]string{true: "7d", false: "1s"}[keepsPayloads],
@@ -61,14 +61,14 @@ func play(t *testing.T, weir string, seed int) {
 	for _, i := range s.random.Perm(len(faults)) {
 		m := pick(s, mischief{}, mischief{stall: true}, mischief{bodyLimit: 64 << 10}, mischief{status: pick(s, 403, 413, 502)},
 			mischief{status: pick(s, 200, 400, 401, 404, 409, 410, 429, 503)})
-		m.bare = s.coin()
+		m.bare, m.habit = s.coin(), []habit{silent, resending, vouching}[seed>>3%3]
 		skew := pick(s, 0, 0, 0, year, -year, time.Hour, -5*time.Second)
 		t.Logf("%s %s, with the clock out by %v and a proxy of %+v", time.Now().Format("15:04:05.000"), faults[i].name, skew, m)
 		s.proxy.mischief.Store(&m)
 		s.setClock(skew)
 		s.linger()
 		// Completion is owed only once the proxy behaves, though it may go on dropping headers.
-		calm := time.AfterFunc(2*time.Second, func() { s.proxy.mischief.Store(&mischief{bare: m.bare}) })
+		calm := time.AfterFunc(2*time.Second, func() { s.proxy.mischief.Store(&mischief{bare: m.bare, habit: m.habit}) })
 		faults[i].strike()
 		calm.Stop()
 	}
