@@ -243,6 +243,23 @@ func (m *merchant) forgetAll() {
 	}
 }
 
+// barAllSoFar has the log forget another writer's ID. Its repeat makes the limit final, where a filter might still know lower IDs to be new.
+func (m *merchant) barAllSoFar() {
+	id := client.NewID().String()
+	m.run("write", "other", "--id", id)
+	m.forgetAll()
+	m.writer()(4, "other", "--id", id)
+}
+
+func (s *shop) wantRenewed(references []string) {
+	s.t.Helper()
+	for _, reference := range references {
+		if id := s.await(reference, outbox.Committed).ID; id.Version() != 4 {
+			s.t.Fatalf("%s has kept its ID, %s", reference, id)
+		}
+	}
+}
+
 // trimming lets the first batch commit, and passes on what its repeat gets once the log has forgotten it.
 func (m *merchant) trimming() string {
 	var done atomic.Bool
@@ -292,10 +309,10 @@ func TestOldIDsAreRenewedManyAtATime(t *testing.T) {
 		references[i] = fmt.Sprint("sale-", i)
 	}
 	s.put(references...)
-	m.run("write", "other", "--id", client.NewID().String())
-	m.forgetAll()
+	m.barAllSoFar()
 	s.restartWith(release)
 	s.drain()
+	s.wantRenewed(references)
 	if m.wantPayloads(3, references...); requests.Load() > 160 {
 		t.Errorf("it took %d requests", requests.Load())
 	}
@@ -321,12 +338,12 @@ func TestWhatWasTooOldBeforeItLeftGetsANewIDBehindASilentProxy(t *testing.T) {
 	s.put(references[1:]...)
 	s.Hold()
 	m.regainMajority()
-	m.run("write", "other", "--id", client.NewID().String())
-	m.forgetAll()
+	m.barAllSoFar()
 	s.restart()
 	waitFor(t, "an empty outbox", func() bool {
 		must(t, os.RemoveAll(filepath.Join(m.dir, "store", "OUTDATED"))) // the folder is the newest
 		return s.Status().Waiting == 0
 	})
+	s.wantRenewed(references)
 	m.wantPayloads(2, references...)
 }
