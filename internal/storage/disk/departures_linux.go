@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +15,9 @@ import (
 type departures struct {
 	fd     int // negative if the system gave no watch, and once closed
 	buffer [4096]byte
+	// path led to folder when the watch began.
+	path   string
+	folder os.FileInfo
 }
 
 func watchDepartures(path string) *departures {
@@ -21,14 +25,38 @@ func watchDepartures(path string) *departures {
 	if err != nil {
 		return &departures{fd: -1}
 	}
-	d := &departures{fd: fd}
+	d := &departures{fd: fd, path: path}
+	d.folder, _ = os.Stat(path) // the watch fails too
 	if _, err := unix.InotifyAddWatch(fd, path, unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_MOVE_SELF); err != nil {
 		d.close()
 	}
-	for above := filepath.Dir(path); above != filepath.Dir(above); above = filepath.Dir(above) {
-		_, _ = unix.InotifyAddWatch(d.fd, above, unix.IN_MOVE_SELF|unix.IN_MASK_ADD) // it may be closed to us
-	}
+	d.watchWay(path, maxLinks)
 	return d
+}
+
+// maxLinks is how many symbolic links Linux follows in one path.
+const maxLinks = 40
+
+// watchWay watches each folder and link that a path leads through. Some may be closed to us.
+func (d *departures) watchWay(path string, links int) (left int) {
+	for ; path != filepath.Dir(path) && links > 0; path = filepath.Dir(path) {
+		events := uint32(unix.IN_MOVE_SELF | unix.IN_MASK_ADD | unix.IN_DONT_FOLLOW)
+		if target, err := os.Readlink(path); err == nil {
+			if within, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil && !filepath.IsAbs(target) {
+				target = filepath.Join(within, target)
+			}
+			events, links = events|unix.IN_DELETE_SELF, d.watchWay(filepath.Clean(target), links-1)
+		}
+		_, _ = unix.InotifyAddWatch(d.fd, path, events)
+	}
+	return links
+}
+
+// relinked reports whether the path still leads to the folder, after a link in it has gone. Tools replace links by equal ones.
+func (d *departures) relinked() bool {
+	d.watchWay(d.path, maxLinks)
+	now, err := os.Stat(d.path)
+	return err == nil && os.SameFile(now, d.folder)
 }
 
 // take returns the names since the last call, and whether those are sure to be all.
@@ -42,7 +70,7 @@ func (d *departures) take() (names []string, all bool) {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
 			all = all && mask&unix.IN_Q_OVERFLOW == 0
 			name := string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00"))
-			if mask&unix.IN_MOVE_SELF != 0 {
+			if mask&unix.IN_MOVE_SELF != 0 || mask&unix.IN_DELETE_SELF != 0 && !d.relinked() {
 				name = wholeFolder
 			}
 			names, events = append(names, name), events[end:]

@@ -37,3 +37,36 @@ func TestALossIsKnownAtOnceWithNoSync(t *testing.T) {
 		})
 	}
 }
+
+func TestALossBehindALinkIsKnownAtOnce(t *testing.T) {
+	relink := func(target string) error { return errors.Join(os.Symlink(target, "new"), os.Rename("new", "data")) }
+	for name, harm := range map[string]func() error{
+		"the target's parent is moved": func() error { return os.Rename("volume", "other") },
+		"the link is deleted":          func() error { return os.Remove("data") },
+		"the link is moved":            func() error { return os.Rename("data", "other") },
+		"the link leads elsewhere":     func() error { return relink("volume") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			top := t.TempDir()
+			t.Chdir(top)
+			if err := errors.Join(os.MkdirAll("volume/weir", 0o700), relink("volume/weir")); err != nil {
+				t.Fatal(err)
+			}
+			dir, err := disk.OpenDir(filepath.Join(top, "data"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			w, err := disk.Watch(dir, func(string) bool { return true })
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer w.Close()
+			if err := errors.Join(relink("volume/weir"), w.Lost(), harm()); err != nil {
+				t.Fatal(err)
+			}
+			if err := w.Lost(); !errors.Is(err, disk.ErrVanished) {
+				t.Errorf("Lost gave %v", err)
+			}
+		})
+	}
+}

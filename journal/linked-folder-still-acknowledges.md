@@ -1,0 +1,27 @@
+# A data folder behind a symbolic link still acknowledged after a move
+
+It was found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+The folder above the link's target was moved, and the validator acknowledged retries for up to half a second.
+
+## Cause
+
+It watched the parents of the path as it was written, and neither the link nor those of its target.
+
+## Fix
+
+It watches every folder and link on the way. When a link goes, it looks whether the path still leads to its folder.
+
+## Test
+
+`TestALossBehindALinkIsKnownAtOnce`, which fails without the fix.
+
+## What was tried
+
+Taking any loss of a link for that of the folder would stop a validator whose link a tool replaces by an equal one.
+
+## Cost
+
+A few more watches.
