@@ -109,7 +109,7 @@ type StorageStatus struct {
 	IndexBytes        int64   `json:"index_bytes"`
 	IndexBytesWritten int64   `json:"index_bytes_written"`
 	IndexBytesOwed    int64   `json:"index_bytes_owed"`
-	Damaged           int     `json:"damaged"` // entries that await repair
+	Damaged           int     `json:"damaged"` // entries that await repair, and one each for the IDs and the saved state
 	Repairs           uint64  `json:"repairs"`
 	// ScrubAgeSeconds is the time since it last finished checking its whole log, or else since it started.
 	ScrubAgeSeconds float64 `json:"scrub_age_seconds"`

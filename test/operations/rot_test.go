@@ -91,6 +91,7 @@ func TestDamagedSealedIDsAreRepairedBeforeAnyoneAsks(t *testing.T) {
 		now, _ := os.ReadFile(oldest)
 		return !bytes.Equal(now, damaged) && !slices.ContainsFunc(s.files(s.DataDir(2), "ids-*"), func(name string) bool { return strings.Contains(name, "incoming") })
 	})
+	s.await(2, "the count of it", func(status api.Status) bool { return status.Storage.Repairs > 0 && status.Storage.Damaged == 0 })
 	s.checkRetries(s.last())
 	s.must(s.Stop(s.context(), 2))
 	s.weir("verify", s.DataDir(2))

@@ -93,9 +93,9 @@ func (s sink) storage(d *api.StorageStatus) {
 	s.gauge("index_bytes", "The size of the ID index on disk.", float64(d.IndexBytes))
 	s.counter("index_written_bytes_total", "Bytes written to the ID index.", uint64(d.IndexBytesWritten))
 	s.gauge("index_owed_bytes", "Bytes that the ID index has yet to write.", float64(d.IndexBytesOwed))
-	s.gauge("damaged_entries", "Entries that await repair.", float64(d.Damaged))
+	s.gauge("damaged_entries", "Entries that await repair, and one each for damaged IDs and saved state.", float64(d.Damaged))
 	s.gauge("scrub_age_seconds", "Time since the scrub last finished a pass over the log, or else since the start.", d.ScrubAgeSeconds)
-	s.counter("repairs_total", "Repairs from peers.", d.Repairs)
+	s.counter("repairs_total", "Repairs of entries, IDs and saved state.", d.Repairs)
 	s.counter("transfers_total", "Checkpoints fetched from peers.", d.Transfers)
 }
 

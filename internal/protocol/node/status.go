@@ -66,10 +66,11 @@ func (n *Node) listed() []*wire.Member {
 }
 
 func (n *Node) storageStatus() api.StorageStatus {
+	damaged, repairs := n.upkeep.Damage()
 	status := api.StorageStatus{
 		LogBytes: n.log.Bytes(), FreeBytes: n.upkeep.FreeBytes(), Syncs: n.writer.Syncs(), SyncDelayMS: millis(n.writer.Delay()),
 		ScrubAgeSeconds: n.upkeep.ScrubAge(n.options.Now()).Seconds(),
-		Damaged:         len(n.log.Damaged()), Repairs: n.transfers.Repairs, Transfers: n.transfers.Resets,
+		Damaged:         len(n.log.Damaged()) + damaged, Repairs: n.transfers.Repairs + repairs, Transfers: n.transfers.Resets,
 	}
 	if n.running() {
 		status.UncommittedWrites = n.raft.UncommittedWrites()

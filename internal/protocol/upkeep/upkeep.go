@@ -118,6 +118,7 @@ type Upkeep struct {
 	scrub       scrub
 	stateFiles  stateFiles
 	space       space
+	damage      damage
 
 	// trouble is the failure of the job named troubledJob, until that succeeds.
 	trouble     error
@@ -157,6 +158,7 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 		u.applied, u.appliedAt = s.Applied.Index, now
 	}
 	if u.index != nil {
+		u.watchDamage()
 		u.planSealing(now, &s)
 		u.dropIdleSavings(now, &s)
 		u.dropPausedLead(now, &s)

@@ -1,0 +1,27 @@
+# The alert for damage missed the IDs and the saved state
+
+It was found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+A flipped bit in sealed IDs or in the checkpoint was logged, and `WeirDiskDamage` stayed silent, even when nothing could mend it.
+
+## Cause
+
+The two figures behind the alert counted only entries of the log.
+
+## Fix
+
+The sealed IDs and the saved state now count as one each, while they await repair and when they are repaired.
+
+## Test
+
+`TestDamagedSealedIDsAreRepairedBeforeAnyoneAsks` now waits for the count, and fails without the fix.
+
+## What was tried
+
+Nothing else.
+
+## Cost
+
+None.
