@@ -12,3 +12,5 @@
 - A lower bound beside each limit would spare hashes dated before the gateway's first forgotten ID. That makes the error rarer and leaves it possible. It needs a new level of the log, and cannot be known for limits that are already stored.
 
 The answer is safe: the write has not committed, and `RenewedID` gets it in.
+
+**A second look.** The argument stands for a hash that is dated between the gateway's first and last forgotten IDs. It does not cover one dated before the first, which a lower bound would spare, and which is the script's. That bound would have to be in every tombstone and in the log's own entries, and so needs a new level. An earlier release would drop it in a merge. It was not built, in a release that adds no level.
