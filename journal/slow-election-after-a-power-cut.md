@@ -1,9 +1,17 @@
 # After a power cut, a bare majority was slow to elect a leader
 
-**Found** by the project's fault tests, and shown by a black-box test by a model that had not written the code. It is open.
+**Found** by the project's fault tests, and shown by a black-box test by a model that had not written the code.
 
-**How it shows.** One of the two validators that come back had been catching up, on a disk of 4 MiB/s. They have no leader for 7 s, where 5 s are promised.
+**How it showed.** One of the two validators that came back had been catching up, on a disk of 4 MiB/s. They had no leader for up to 8 s, where 5 s are promised.
 
-**Cause.** By the logs, the election is not where most of it goes. That validator took 4.2 s to open its folder, against 1.1 s for the other, and the leader came 3.4 s later. A start reads the log from its last waypoint, which is up to 16 MiB, writes again what is not known to be synced, and replays before it votes.
+**Cause.** That validator took over 6 s to open its folder. A start reads the log from its last waypoint, which was up to 16 MiB back, and writes again what is not known to be synced.
 
-**What was weighed.** Closer waypoints would shorten the read. To vote before the replay ends would let a validator act on members that it has yet to apply. Neither was tried.
+**Fix.** A waypoint is now written after each 4 MiB, if it takes at most 32 KiB. Those at the quarters of a segment are written as before, so a log of small entries loses none. The format is the same, and each release reads the other's files.
+
+**Measured.** The first script, with the cut between 27 and 40 s into the rush, on a busy machine. Before, 4 runs of 10 took over 5 s, and the longest 8 s. After, none of 17 did, and the longest took 5 s.
+
+**What was not done.** A validator that is catching up can have 8 MiB that no frame proves synced, and must still read and write those. So a slower disk takes longer. Smaller syncs would shorten that, and would slow every catch-up on a disk with slow syncs.
+
+**Cost.** Up to 0.6% more bytes in the log, and by calculation about 0.1% in a rush. An append waits for the sync before it once in 4 MiB, in place of once in 16.
+
+**Test.** `TestAStartReadsLittleOfAFullSizedSegment` fails without the closer waypoints.

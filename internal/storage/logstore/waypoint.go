@@ -16,14 +16,29 @@ import (
 // untrue. Damage before it is found as in a closed segment, by reads and by the
 // scrub. Release 0.1.0 takes it for an ordinary state frame.
 const (
-	// A segment is this many strides long, and each after the first starts with a waypoint.
-	strides = 4
-	// A waypoint that would be more than this part of a stride is left out. Only a
-	// log of very small entries has so many.
-	largestWaypointPart = 32
+	// A stride is a quarter of a segment, or this if that is less. Each after the first
+	// starts with a waypoint, so a start reads little even from a slow disk.
+	longestStride = 4 << 20
+	// A waypoint grows with the entries before it, and is left out if it would be more than
+	// a part of a stride. The first of each quarter may take a part of that quarter.
+	stridePart, quarterPart = 128, 32
 )
 
-func (o *Options) strideBytes() int64 { return max(o.SegmentBytes/strides, 1) }
+func (o *Options) quarterBytes() int64 { return max(o.SegmentBytes/4, 1) }
+func (o *Options) strideBytes() int64  { return min(o.quarterBytes(), longestStride) }
+
+// waypointRoom is the most that the waypoint of a stride may take.
+func (l *Log) waypointRoom(current stride) int64 {
+	o, last := &l.options, l.writer.waypointed
+	if last.sequence != current.sequence {
+		last.number = 0
+	}
+	quarterOf := func(s stride) int64 { return s.number * o.strideBytes() / o.quarterBytes() }
+	if quarterOf(current) != quarterOf(last) {
+		return o.quarterBytes() / quarterPart
+	}
+	return o.strideBytes() / stridePart
+}
 
 // stride is one stride of one segment.
 type stride struct {
@@ -43,7 +58,7 @@ func (l *Log) waypointDue() bool {
 // dueWaypoint returns the encoded frame that the next append should start with, if
 // any, and the stride that then needs no other.
 func (l *Log) dueWaypoint() (encoded []byte, served stride) {
-	w, strideBytes := &l.writer, l.options.strideBytes()
+	w := &l.writer
 	if !l.waypointDue() || w.synced != w.end {
 		return nil, w.waypointed
 	}
@@ -61,7 +76,7 @@ func (l *Log) dueWaypoint() (encoded []byte, served stride) {
 	} else {
 		data = append(appendNumbers(data, uint64(len(local))+1), local...)
 	}
-	if data = appendIndex(data, &c); int64(len(data)) > strideBytes/largestWaypointPart {
+	if data = appendIndex(data, &c); int64(len(data)) > l.waypointRoom(current) {
 		return nil, current
 	}
 	f := frame{kind: kindState, synced: w.synced, state: w.state, data: data}

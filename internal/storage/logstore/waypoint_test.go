@@ -77,6 +77,29 @@ func appendAtRandom(t *testing.T, l *Log, state State, random *rand.Rand) {
 	}
 }
 
+// A log of small entries has a large index, and so fewer waypoints.
+func TestAStartReadsLittleOfAFullSizedSegment(t *testing.T) {
+	for _, c := range []struct{ entryBytes, mostRead, mostFraming int64 }{{32 << 10, 5 << 20, 1 << 18}, {512, 17 << 20, 2 << 20}} {
+		folder := &meter{FS: memdisk.New()}
+		open := func() (*Log, Recovery, error) { return Open(folder, Options{}) }
+		l, _ := openOrFail(t, open)
+		for l.Bytes() < 30<<20 {
+			var entries []*raftpb.Entry
+			for i := range uint64(256 << 10 / c.entryBytes) {
+				entries = append(entries, &raftpb.Entry{Index: new(l.Last().Index + 1 + i), Term: new(uint64(1)), Data: record.CommandData(bytes.Repeat([]byte{1}, int(c.entryBytes)))})
+			}
+			check(t, errors.Join(l.Append(entries, State{Term: 1}), l.Sync()))
+		}
+		last, framing := l.Last(), l.Bytes()-int64(l.Last().Index)*c.entryBytes
+		check(t, l.Close())
+		folder.bytesRead.Store(0)
+		l, _ = openOrFail(t, open)
+		if read := folder.bytesRead.Load(); l.Last() != last || read > c.mostRead || framing > c.mostFraming {
+			t.Errorf("%+v: a start read %d bytes, and found %v of %v; the framing takes %d", c, read, l.Last(), last, framing)
+		}
+	}
+}
+
 func TestDamageBeforeAWaypointIsFoundByAReadAndMended(t *testing.T) {
 	const entries, size, damaged = 60, 8 << 10, 5
 	options, folder := Options{SegmentBytes: waypointSegmentBytes}, memdisk.New()
