@@ -24,7 +24,7 @@ Demanding that no log start past the trim point would stop clusters that were re
 
 ## What is left
 
-If `log-first-N` is gone too, and no voter that holds the records is in reach, nothing shows the loss. The validator then votes, and says `trimmed`, until one is. In a cluster of two neither can be spared, so the validator keeps its vote and the status says what it lacks.
+If `log-first-N` is gone too, and no voter that holds the records is in reach, nothing shows the loss. The validator then votes until one is, but [does not say `trimmed`](lost-oldest-file-reads-as-trimmed.md). In a cluster of two neither can be spared, so the validator keeps its vote and the status says what it lacks.
 
 ## Cost
 

@@ -8,7 +8,7 @@
 
 **Fix.** A file is deleted only once the validator's checkpoint holds a trim that reaches past it (`upkeep/inspect.go`).
 
-**The exception.** A disk that is short of space may have no room for the trim's entry, so it still acts on a peer's word. So does a validator that drops its log for the leader's. If it then restarts where no peer knows of that trim, it cannot tell a trim from a loss, and refuses reads of those records until it hears. The refusal and the status now say only what it knows: that it lacks records which another voter holds.
+**The exception.** A disk that is short of space may have no room for the trim's entry, so it still acts on a peer's word. So does a validator that drops its log for the leader's. If it then restarts where no peer knows of that trim, it cannot tell a trim from a loss, and refuses reads of those records until it hears. The refusal and the status now say only what it knows: that it lacks records which no known trim has reached.
 
 **Cost.** Trimmed files stay until the next checkpoint, which a trim starts at once.
 

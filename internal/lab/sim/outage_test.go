@@ -76,6 +76,31 @@ func TestTwoVotersThatLackTheStartFetchItInTurn(t *testing.T) {
 	})
 }
 
+func TestALostOldestFileIsNoTrimWhileNoPeerIsHeard(t *testing.T) {
+	for _, also := range [][]string{nil, {"log-first-"}} {
+		t.Run(fmt.Sprint(also), func(t *testing.T) {
+			schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+				w.write(leader, 100)
+				w.pass(6 * time.Second) // for a checkpoint
+				w.blackOut(never)
+				leader.loseOldest(also...)
+				for range 2 { // the second start finds no sign of the loss
+					w.mend([]*machine{leader})
+					for range 1000 {
+						for from := range uint64(2) {
+							if _, err := leader.process.node.Reader.Scan(from, 1, api.Filter{}, func(*api.Record) {}); api.ReasonOf(err) != api.Repairing {
+								w.failf("a read from %d gives %v", from, err)
+							}
+						}
+						w.pass(ms)
+					}
+					leader.kill()
+				}
+			})
+		})
+	}
+}
+
 func TestAJoinerDoesNotCopyALateStartWhileAVoterIsAway(t *testing.T) {
 	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
 		w.insist(&api.Command{SetRetention: &api.RetentionChange{MaxSeconds: new(int64(1e6)), RememberIDSeconds: new(int64(api.Forever))}})

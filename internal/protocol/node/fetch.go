@@ -42,7 +42,7 @@ func (n *Node) fetch(now time.Time) {
 				n.recovery.blockedAt != 0 && now.Sub(n.recovery.blockedSince) > repairPatience
 		},
 	})
-	n.Reader.SetLacksStart(n.transfers.LacksStart())
+	n.Reader.SetLacksStart(n.transfers.MayLackStart())
 }
 
 // spared reports whether the cluster can do without this validator's vote, with no change of members under way.

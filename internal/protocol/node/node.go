@@ -192,6 +192,7 @@ func Open(o Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.Reader.SetLacksStart(n.transfers.MayLackStart()) // a read may come before the first tick
 	return n, nil
 }
 

@@ -34,7 +34,7 @@ type Reader struct {
 	reached atomic.Pointer[reachedDate]
 	// archive is set for a backup, which still holds records that the cluster has trimmed.
 	archive bool
-	// lacksStart is set while the log is known to have lost untrimmed records at its start.
+	// lacksStart is set while the log may have lost untrimmed records at its start.
 	lacksStart atomic.Bool
 }
 
@@ -164,7 +164,7 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 
 func (r *Reader) explain(err error) error {
 	if errors.Is(err, logstore.ErrTrimmed) && r.lacksStart.Load() {
-		err = errors.New("it lacks old records that another voter holds, and will fetch them unless it learns that they were trimmed")
+		err = errors.New("it lacks old records that no known trim has reached, and will fetch them if another voter holds them")
 	}
 	if first := r.First(); errors.Is(err, logstore.ErrTrimmed) {
 		failure := api.Errorf(api.Trimmed, "the log has been trimmed, and now starts at position %d", first)

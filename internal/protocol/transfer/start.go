@@ -20,12 +20,19 @@ type start struct {
 	// lackingSince is zero unless a voter holds what this log lacks.
 	lackingSince time.Time
 	awaited      bool
+	// shared is the index of a start before which a majority of the voters has been seen to hold nothing.
+	shared uint64
 }
 
 // LacksStart reports whether a voter holds untrimmed records from before the start of this log.
 func (p *Planner) LacksStart() bool { return !p.start.lackingSince.IsZero() }
 
-// LackedStartFor is how long that has been so.
+// MayLackStart also holds while neither a trim nor the other voters' logs explain where this one starts.
+func (p *Planner) MayLackStart() bool {
+	return p.LacksStart() || p.Log.Base().Index > max(p.start.trimmed, p.start.shared, p.State.Cluster().GetTrim().GetIndex())
+}
+
+// LackedStartFor is how long LacksStart has held.
 func (p *Planner) LackedStartFor(now time.Time) time.Duration {
 	return now.Sub(cmp.Or(p.start.lackingSince, now))
 }
@@ -35,6 +42,25 @@ func (p *Planner) watchStart(now time.Time, s Situation) {
 	if p.start.lackingSince = cmp.Or(p.start.lackingSince, now); !p.heldElsewhere(now, p.Log.Base().Index) {
 		p.start.lackingSince = time.Time{}
 	}
+	if base := p.Log.Base().Index; !p.LacksStart() && p.MayLackStart() && p.Peers.Roster() != nil {
+		lacking := p.votersWithout(now, base)
+		if s.Votes {
+			lacking++
+		}
+		if lacking >= p.Peers.Roster().Majority() {
+			p.start.shared = base
+		}
+	}
+}
+
+// votersWithout counts the other voters in reach whose logs start at an index or later.
+func (p *Planner) votersWithout(now time.Time, index uint64) (count int) {
+	for _, peer := range p.Peers.Voters(now) {
+		if !p.startsBefore(peer, index) {
+			count++
+		}
+	}
+	return count
 }
 
 // startsBefore reports whether a peer's log starts before an entry that no trim is known to have reached.
@@ -55,17 +81,12 @@ func (p *Planner) mayStartAfter(now time.Time, index uint64) bool {
 	if index <= p.start.trimmed {
 		return true
 	}
-	roster, heardAll, lacking := p.Peers.Roster(), true, 0
+	roster, heardAll := p.Peers.Roster(), true
 	for _, m := range roster.Members {
 		heardAll = heardAll && (m.Voter == 0 || m.Name == p.Peers.Self.Name || p.Peers.Reachable(now, p.Peers.Named(m.Name)))
 	}
-	for _, peer := range p.Peers.Voters(now) {
-		if !p.startsBefore(peer, index) {
-			lacking++
-		}
-	}
 	restored := p.State.Cluster().GetEpoch() > 1
-	may := (heardAll || restored && lacking >= roster.Majority()) && !p.heldElsewhere(now, index)
+	may := (heardAll || restored && p.votersWithout(now, index) >= roster.Majority()) && !p.heldElsewhere(now, index)
 	p.start.awaited = !may
 	return may
 }
