@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +28,28 @@ func TestAMinorityOnThinLinksNeitherKeepsNorWinsTheLead(t *testing.T) {
 		}
 		w.expectNoElection(until - w.now)
 	}, heavyLoad)
+}
+
+// No queue grows long enough for the followers to shun the leader. If all links are as slow, one handover shows that.
+func TestALeaderWhoseLinkSlowsByDegreesHandsOverOnce(t *testing.T) {
+	for _, slowed := range []int{1, 3} {
+		t.Run(fmt.Sprint(slowed, " of 3"), func(t *testing.T) {
+			t.Parallel()
+			scheduleSeeds(t, 1, (*world).found, 3, func(w *world, leader *machine, followers []*machine) {
+				until := w.now + 45*time.Second
+				w.startLoad(until)
+				for _, rate := range []int{64, 16, 8, 4} {
+					w.expectNoElection(3 * time.Second)
+					w.thin(append([]*machine{leader}, followers...)[:slowed], rate*thinRate, until)
+				}
+				w.pass(15 * time.Second)
+				if w.leader() == leader || w.report.Reached["handing over: its own link or cores have halved the rate"] != 1 {
+					w.failf("%s leads, after %v", w.leader(), w.report.Reached)
+				}
+				w.expectNoElection(until - w.now)
+			}, heavyLoad)
+		})
+	}
 }
 
 func TestAThinFollowerUnseatsNoLeader(t *testing.T) {

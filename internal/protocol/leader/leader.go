@@ -77,6 +77,7 @@ type Leader struct {
 	slack     bool
 
 	handover     handover
+	slowdown     slowdown
 	commands     []command
 	unsaved      []unsavedTrim
 	questions    []*question
@@ -177,6 +178,7 @@ func (l *Leader) view(now time.Time) *View {
 	v.Tenure = Tenure{Length: now.Sub(l.began), Established: l.options.Raft.Established(), Drained: true}
 	if s := l.sequencer; s != nil {
 		v.Sequencing, v.Drained, v.CommitsStalled, v.LookupsFailing = true, s.Drained(), s.Stalled(now), s.LookupsFailing(now)
+		v.SlowedDown = l.slowdown.lasts(&v, s.Output())
 	}
 	return &v
 }
