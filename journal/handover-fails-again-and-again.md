@@ -25,3 +25,7 @@ A lower limit, of twice the median and a second, was tried and undone. It took t
 ## Cost
 
 No writes are taken while the successor catches up.
+
+## A second look
+
+Four more runs took 8.5 to 11.3 s, and a fifth 5.6. In the four, the leader blamed its disk after 4.3 to 7.3 s, and the handover then took 3.6 to 4.0 s, for the successor's backlog and the syncs of its election. Before the hang, the healthy leader's own delay reached 2.7 s, beside a median of 1.3 to 2 s. To meet 5 s it would have to give up after 1 s, and so would every healthy leader on such disks. A fix needs a shorter queue at slow disks, which costs their rate.
