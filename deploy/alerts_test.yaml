@@ -321,6 +321,32 @@ tests:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
 
+  - name: a backup that has stopped stays in alert a day after a gap in the metrics
+    interval: 1m
+    input_series:
+      - {series: 'weir_last_position{job="weir", instance="v1"}', values: 0+1x599 _x180 600+1x1800}
+      - {series: 'weir_backed_up_position{job="weir", instance="v1"}', values: 1x599 _x180 1x1800}
+    alert_rule_test:
+      - eval_time: 38h
+        alertname: WeirBackupStopped
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
+
+  - name: a restore gives up many positions, and only one backup follows it
+    interval: 1m
+    input_series:
+      - {series: 'weir_last_position{job="weir", instance="v1"}', values: 0+1x2639 1440+1x1700}
+      - {series: 'weir_backed_up_position{job="weir", instance="v1"}', values: 1x1439 1440x1199 0x4 1445x1695}
+      - {series: 'weir_epoch{job="weir", instance="v1"}', values: 1x2639 2x1700}
+    alert_rule_test:
+      - {eval_time: 52h, alertname: WeirBackupStopped, exp_alerts: []}
+      - eval_time: 71h
+        alertname: WeirBackupStopped
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
+
   - name: a cut-off validator hears no clocks, and later the rest disagree
     interval: 1m
     input_series:
