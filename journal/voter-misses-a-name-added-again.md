@@ -6,10 +6,12 @@
 
 **Cause.** v2 still took v3's certificate for void. The leader had checked that every voter was current, but only when it gave the ticket.
 
-**Fix.** A name that is listed again stays among the removed names until it votes. The leader promotes it only once every voter has said that it has applied and saved the addition (`leader/returns.go`). So no majority needs a name that one of its voters ignores.
+**Fix.** A name that is listed again stays among the removed names until it has joined. The leader makes it a learner only once every voter has said that it has applied and saved the addition (`leader/returns.go`). So no majority needs a name that one of its voters ignores.
 
-**Mixed versions.** Every release ignores a removed name only while its roster lacks it, so an earlier one reads such a checkpoint rightly. A leader of 0.3.0 promotes as before. A replay of an old log differs in that list alone, and only while such a name has no vote.
+**Mixed versions.** Every release ignores a removed name only while its roster lacks it, so an earlier one reads such a checkpoint rightly. A leader of 0.3.0 lets it in as before. A replay of an old log differs in that list alone, and only while such a name has yet to join.
 
-**Cost.** While that voter is away, the name stays a learner. The operator starts the voter or removes it.
+**The first version** held back the promotion instead. A black-box test by a model that had not written it found that a replica then stayed among the removed names for ever, and got no vote after the leader died. `TestAReplicaUnderANameThatIsBackCanReplaceADeadLeader` fails on that version.
 
-**Tests.** `TestANameThatIsBackVotesOnlyOnceEveryVoterHasStoredThat` fails without the wait. In the first script v3 now stays a learner while v2 is down, v4's removal waits, and the voters that are left when v1 dies commit.
+**Cost.** While that voter is away, the name does not join. The same holds if the leader dies before it has joined, since its successor has not heard the dead one. The operator starts that voter or removes it.
+
+**Tests.** `TestANameThatIsBackVotesOnlyOnceEveryVoterHasStoredThat` fails without the wait. In the first script v3 now gets no vote while v2 is down, v4's removal waits, and the voters that are left when v1 dies commit.

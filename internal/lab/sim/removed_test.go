@@ -118,6 +118,28 @@ func TestANameThatIsBackVotesOnlyOnceEveryVoterHasStoredThat(t *testing.T) {
 	}
 }
 
+// Only the dead leader had seen every voter store the name's return.
+func TestAReplicaUnderANameThatIsBackCanReplaceADeadLeader(t *testing.T) {
+	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+		back := followers[0]
+		add := func(through *machine, replica bool) {
+			w.try(through.process, w.newCommand(&api.Command{AddValidator: &api.AddValidator{Name: back.name, Address: back.address(), Replica: &replica}}), nil)
+			w.pass(5 * time.Second)
+		}
+		w.remove(back)
+		back.wipe()
+		back.start()
+		w.pass(time.Second)
+		add(leader, true)
+		leader.kill() // which closes its links, so that no pulse of it lingers
+		w.write(followers[1], 1)
+		add(followers[1], false)
+		if m := w.ledger.roster().Member(back.name); m.GetVoter() == 0 {
+			w.failf("%s is listed as %v", back, m)
+		}
+	})
+}
+
 // The member was down during the removal, and hears the removed validator first.
 func TestAStartingMemberHearsItsOwnEpochBeforeItYields(t *testing.T) {
 	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {

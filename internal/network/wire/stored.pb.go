@@ -578,7 +578,7 @@ type Cluster struct {
 	// not know the field carries it along unread.
 	Recoveries []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	Backup     *Backup     `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
-	// The names of validators that have been removed and have not voted since, oldest
+	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
 	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
 	DateSteps     []*DateStep `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"` // the latest, oldest first; from level 3 on

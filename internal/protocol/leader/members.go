@@ -23,7 +23,7 @@ func (l *Leader) changeMembers(v *View) {
 	l.trial = 0 // unless a removal still waits for it
 	for _, m := range v.Cluster.Roster.Members {
 		step, learner, due := v.nextStep(m)
-		if !due || step == wire.MemberChange_PROMOTE && l.returns.mayBeIgnored(v, m.Name) {
+		if !due || step == wire.MemberChange_ADD_LEARNER && l.returns.mayBeIgnored(v, m.Name) {
 			continue
 		}
 		if step == wire.MemberChange_REMOVE && (trial == 0 || !v.majorityWithout(m, trial)) {

@@ -23,7 +23,7 @@ func (v *View) checkReturn(name string) error {
 }
 
 // returns holds, for each removed name that is listed again, the members that have been seen to store that.
-// A voter can die between checkReturn and the commit, so the name gets no vote until every voter has.
+// A voter can die between checkReturn and the commit, so the name does not join until every voter has.
 type returns map[string]map[string]bool
 
 func (r returns) note(v *View) {

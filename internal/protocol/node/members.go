@@ -1,8 +1,16 @@
 package node
 
+import "slices"
+
 // membersUnsaved reports whether a restart would forget the last change of members.
 func (n *Node) membersUnsaved() bool {
 	return max(n.writer.Durable().Commit, n.log.Base().Index) < n.State.Cluster().GetRoster().GetIndex()
+}
+
+// returning reports whether this validator is listed again under a name that was removed, and has yet to join.
+func (n *Node) returning() bool {
+	m := n.peers.Roster().Member(n.options.Name)
+	return m != nil && m.Voter == 0 && m.Learner == 0 && slices.Contains(n.State.Cluster().GetRemoved(), m.Name)
 }
 
 // learnMembers takes a peer's word that a change of members has committed. Raft

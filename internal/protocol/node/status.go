@@ -169,6 +169,8 @@ func (n *Node) obstacle(now time.Time) string {
 		return "its log's last write was damaged, and there is no leader; if that is so on a majority, the write may be lost, and they wait for `weir recover`"
 	case n.congestion.Congested():
 		return "its link to the leader is too slow to answer writes in time, so it refuses them"
+	case n.returning() && len(n.missingVoters(now)) > 0:
+		return "its name was once removed, so it joins only once every voter has heard that it is back; start or remove: " + strings.Join(n.missingVoters(now), ", ")
 	case n.knownLeader().Name == "":
 		return "there is no leader yet"
 	case state.AwaitsRejoins(n.State.Cluster()):
@@ -176,8 +178,6 @@ func (n *Node) obstacle(now time.Time) string {
 	case state.CommitsOnTooFew(n.State.Cluster()) && n.intactVoters(now) < state.Copies(roster, nil):
 		return fmt.Sprintf("some validators have not rejoined after a recovery, and only %d voters are in reach; writes need %d, so start the others, or remove those that are gone",
 			n.intactVoters(now), state.Copies(roster, nil))
-	case state.Returning(n.State.Cluster(), n.options.Name) && !roster.Member(n.options.Name).Replica && len(n.missingVoters(now)) > 0:
-		return "its name was once removed, so it votes only once every voter has heard that it is back; start or remove: " + strings.Join(n.missingVoters(now), ", ")
 	case n.upkeep.Trouble() != nil:
 		return n.upkeep.Trouble().Error()
 	}

@@ -94,7 +94,7 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 }
 
 // noteRemoved brings the removed names up to date with the roster, which held earlier before it changed.
-// A name that is listed again stays among them until it votes.
+// A name that is listed again stays among them until it has joined.
 func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 	if draft.Level() < record.Level2 {
 		return
@@ -104,11 +104,14 @@ func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 			draft.Removed = append(slices.DeleteFunc(draft.Removed, func(name string) bool { return name == m.Name }), m.Name)
 		}
 	}
-	draft.Removed = slices.DeleteFunc(draft.Removed, func(name string) bool { return draft.Roster.Member(name).GetVoter() != 0 })
+	draft.Removed = slices.DeleteFunc(draft.Removed, func(name string) bool {
+		m := draft.Roster.Member(name)
+		return m.GetVoter() != 0 || m.GetLearner() != 0
+	})
 	draft.Removed = draft.Removed[max(0, len(draft.Removed)-maxRemoved):]
 }
 
-// Returning reports whether a member's name was once removed, and has not voted since.
+// Returning reports whether a member's name was once removed, and has not joined since.
 func Returning(c *wire.Cluster, name string) bool {
 	return c.GetRoster().Member(name) != nil && slices.Contains(c.Removed, name)
 }
