@@ -96,14 +96,16 @@ func TestFollowerKeepsForwardingThroughFiveLeaderChanges(t *testing.T) {
 			r.moveLeader(0)
 		}
 		r.awaitAcks(capacity)
+		sessions := r.awaitWhole()[entrance].Ingress.Sessions
 		before := r.traffic.tally().Unknown
 		deposed := r.failOver(3*time.Second, strike)
 		r.must(r.Restart(deposed))
 		r.must(r.Resume(r.ctx, deposed))
 		r.must(r.Heal(r.ctx))
-		inFlight := r.awaitWhole()[entrance].Ingress.BacklogPeak
-		if dropped := r.traffic.tally().Unknown - before; dropped > inFlight {
-			t.Errorf("one change of leader left %d writes in doubt, and at most %d were in flight", dropped, inFlight)
+		ingress := r.awaitWhole()[entrance].Ingress
+		if dropped := r.traffic.tally().Unknown - before; dropped > ingress.BacklogPeak {
+			t.Errorf("one change of leader left %d writes in doubt, and at most %d were in flight; %d sessions ended, and the reasons so far are %v",
+				dropped, ingress.BacklogPeak, ingress.Sessions-sessions, r.traffic.tally().Reasons)
 		}
 	}
 	r.wantNoResends()
