@@ -14,6 +14,8 @@ So the validator cannot tell, and has three things that it could say.
 - An error is true, but finds nothing either. An outbox of 0.3.0 retries any such error for ever, so one that shares its name would stop sending after a trim.
 - A record marked `trimmed` names an ID that the gateway has really committed, and that is really later. Only its place is in doubt. This is what it says, and the outbox reads it so.
 
+The position can also be too low, which was seen once. A validator that rejoins copies a peer's tombstone only as far as its own log begins, and gets the highest ID of the whole. Giving the horizon in its place would be true, but callers go on from the position, and would pass over the tombstones between.
+
 A search that begins in the part that the log holds is exact.
 
 **Test:** `test/known/bugs/later-from-names-an-earlier-write.py` shows it. With `--control` the order is the other, and the answer is the same.

@@ -70,10 +70,11 @@ type transport struct {
 	token  string
 	writes streamHolder
 
-	// These are for thin lines. The spare connects only if it is used.
+	// These are for thin lines. The last two connect only if they are used.
 	arrivals arrivals
 	uploads  atomic.Int32
 	spare    *grpc.ClientConn
+	tails    *grpc.ClientConn // so that no answer waits behind the records that a tail has yet to receive
 }
 
 func newTransport(address string, security credentials.TransportCredentials, token string) (t *transport, err error) {
@@ -91,11 +92,16 @@ func newTransport(address string, security credentials.TransportCredentials, tok
 	if t.spare, err = grpc.NewClient(address, append(options, grpc.WithConnectParams(besideAnUpload), grpc.WithIdleTimeout(time.Minute))...); err != nil {
 		return nil, errors.Join(err, t.conn.Close())
 	}
+	if t.tails, err = grpc.NewClient(address, append(options, grpc.WithIdleTimeout(time.Minute))...); err != nil {
+		return nil, errors.Join(err, t.conn.Close(), t.spare.Close())
+	}
 	t.weir = weirpb.NewWeirClient(t.conn)
 	return t, nil
 }
 
-func (t *transport) Close() error { return errors.Join(t.conn.Close(), t.spare.Close()) }
+func (t *transport) Close() error {
+	return errors.Join(t.conn.Close(), t.spare.Close(), t.tails.Close())
+}
 
 // connect waits for a connection, so that its absence is told apart from a
 // request that was sent and lost.
@@ -225,7 +231,7 @@ func (t *transport) lookUp(ctx context.Context, method string, request any) (api
 func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pages, err := t.weir.TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{From: from, Filter: weirpb.FromFilter(filter)})
+	pages, err := weirpb.NewWeirClient(t.tails).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{From: from, Filter: weirpb.FromFilter(filter)})
 	if err != nil {
 		return weirpb.APIError(err)
 	}

@@ -1,12 +1,17 @@
 package grpctransport
 
 import (
+	"context"
 	"errors"
 	"net"
+	"regexp"
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
 )
 
@@ -33,5 +38,44 @@ func TestOnlyDialPlainSpeaksPlainText(t *testing.T) {
 	}
 	if !reaches(DialPlain(addresses, "secret")) {
 		t.Error("DialPlain did not connect")
+	}
+}
+
+// caller answers with the address from which it was called.
+type caller struct{ weirpb.UnimplementedWeirServer }
+
+func callersAddress(ctx context.Context) error {
+	from, _ := peer.FromContext(ctx)
+	return errors.New(from.Addr.String())
+}
+
+func (caller) WriteOrdered(ctx context.Context, _ *weirpb.OrderedWriteRequest) (*weirpb.WriteResponse, error) {
+	return nil, callersAddress(ctx)
+}
+
+func (caller) TailFiltered(_ *weirpb.FilteredTailRequest, pages weirpb.Weir_TailFilteredServer) error {
+	return callersAddress(pages.Context())
+}
+
+// On a thin line, the answers would wait behind a tail that is catching up.
+func TestWritesShareNoConnectionWithATail(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	weirpb.RegisterWeirServer(server, caller{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	transports, err := DialPlain([]string{listener.Addr().String()}, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer transports[0].Close()
+	_, _, write := transports[0].WriteOrdered(t.Context(), api.Order{}, nil)
+	tail := transports[0].Tail(t.Context(), 1, api.Filter{}, nil)
+	address := regexp.MustCompile(`127\.0\.0\.1:\d+$`)
+	if a, b := address.FindString(write.Error()), address.FindString(tail.Error()); a == "" || b == "" || a == b {
+		t.Errorf("the write got %q, and the tail %q", write, tail)
 	}
 }
