@@ -8,7 +8,7 @@ type Status struct {
 	Phase Phase `json:"phase"`
 	// Waiting says in words what keeps the validator from serving, if anything.
 	Waiting string `json:"waiting,omitempty"`
-	// Ready is true while it has a session with the leader.
+	// Ready is true while it has a session with the leader, and writes wait for no validator to rejoin after a recovery.
 	Ready  bool   `json:"ready"`
 	RaftID string `json:"raft_id"`
 	Term   uint64 `json:"term"`

@@ -29,3 +29,7 @@ A guess at the borders gives an old name to another range, and the next upload t
 About ten bytes of label for each file.
 
 A backup that loses two files in a row before this release has run on it is still refused, since their border is recorded nowhere (`test/known/bugs/old-backup-cannot-mend-two-files.py`). If the two newest are lost and together hold less than one file, as after a move, they are taken for one. That file then holds all that both did, and a bucket that has both fails `weir verify` until the backup has begun its next file.
+
+## What else was weighed for two files
+
+The first could take the whole gap, and the second be left empty. An upload that is cut after the second then replaces good records in the bucket by none, so a refusal would become a loss. A marker under a new name would be safe, but needs a new format, and a log that reads files which overlap. The old border cannot be worked out again, since it depends on when each run ended.

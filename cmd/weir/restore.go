@@ -1,12 +1,16 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -73,7 +77,9 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 		return nil, err
 	}
 	defer dir.Close()
-	options.Founder = founder
+	if options.Founder = founder; founder.Rights != nil {
+		founder.Rights.InUse = laterToken(cfg)
+	}
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 		return folder.Restore(cmd.Context(), backup, dir, options, progress)
 	})
@@ -86,4 +92,14 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 		return nil, err
 	}
 	return recovery, errors.Join(recovery.Before.Print(cmd.OutOrStdout()), cli.PrintLosses(cmd.OutOrStdout(), recovery))
+}
+
+// laterToken returns the hash of the operator's token, if there is one at hand and it is not the founding one.
+func laterToken(cfg *config.Validator) []byte {
+	token := cli.TokenAtHand()
+	hash := sha256.Sum256([]byte(token))
+	if token == "" || strings.EqualFold(hex.EncodeToString(hash[:]), cfg.FoundingTokenSHA256) {
+		return nil
+	}
+	return hash[:]
 }

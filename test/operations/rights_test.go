@@ -4,6 +4,9 @@ package operations
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +15,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
 func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
@@ -56,5 +60,34 @@ func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
 				t.Errorf("the revoked key got %v", err)
 			}
 		})
+	}
+}
+
+func TestARestoreAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	s.backUp(dir)
+	const later = "the secret of a token that was made after the backup"
+	restore := func(flags ...string) (string, error) {
+		cmd := exec.CommandContext(s.context(), clustertest.Binary(t), append([]string{"restore", dir, "--config", s.wiped()}, flags...)...)
+		cmd.Env = append(os.Environ(), "WEIR_TOKEN="+later)
+		output, err := cmd.CombinedOutput()
+		return string(output), err
+	}
+	if output, err := restore(); err == nil || !strings.Contains(output, "give --keep-tokens founder") {
+		t.Fatalf("the restore gave %v:\n%s", err, output)
+	}
+	if output, err := restore("--keep-tokens", "founder"); err != nil {
+		t.Fatalf("the restore gave %v:\n%s", err, output)
+	}
+
+	// The other advice shuts the old token out.
+	text, err := os.ReadFile(s.ConfigPath(0))
+	s.must(err)
+	hashOf := func(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
+	s.must(os.WriteFile(s.ConfigPath(0), []byte(strings.Replace(string(text), hashOf(s.Token()), hashOf(later), 1)), 0o600))
+	if output, err := restore("--admit-token"); err != nil || !strings.Contains(output, "recovery (admin)") || strings.Contains(output, "founder (admin)") {
+		t.Fatalf("the restore gave %v:\n%s", err, output)
 	}
 }

@@ -32,7 +32,7 @@ func (s sink) validator(v *api.Status) {
 		s.gauge("format_level", "The log's level, which says which stored formats it may hold.", float64(v.Format.Level))
 		s.flag("upgrade_complete", "1 while the log is at the highest level that any validator in reach reads.", v.Format.UpgradeComplete)
 	}
-	s.flag("ready", "1 while this validator has a session with the leader.", v.Ready)
+	s.flag("ready", "1 while this validator has a session with the leader, and awaits no rejoins.", v.Ready)
 	for _, phase := range phases {
 		s.flag("phase", "1 for the phase that this validator is in.", v.Phase == phase, "phase", string(phase))
 	}

@@ -17,6 +17,8 @@ type Rights struct {
 	KeepTokens []string
 	// Revoke names the gateways that are to have no live key.
 	Revoke []string
+	// InUse, unless empty, is the hash of a token that the operator holds, and that was made after the founding.
+	InUse []byte
 }
 
 // ErrTokensUnnamed refuses a new epoch that might bring back a removed token.
@@ -32,6 +34,13 @@ func (r *Recovery) keepTokens(rights *Rights) error {
 	if len(keep) == 0 && len(known) > 1 {
 		r.unnamed = fmt.Errorf("%w, and the folder cannot know of one. Give --keep-tokens with those that are still valid, of %s, "+
 			"but with none that was made anew under its name. Give --revoke with each gateway that has been revoked or given a new key", ErrTokensUnnamed, strings.Join(known, ","))
+		return nil
+	}
+	isInUse := func(t *wire.Token) bool { return bytes.Equal(t.Sha256, rights.InUse) }
+	if len(keep)+len(r.founder.TokenSHA256) == 0 && len(rights.InUse) > 0 && !slices.ContainsFunc(r.old.Tokens, isInUse) {
+		r.unnamed = fmt.Errorf("%w, and tokens seem to have changed, since the folder does not know the one in your profile or $WEIR_TOKEN. "+
+			"If %s is still valid, give --keep-tokens %[2]s. If not, put the SHA-256 of your token in the configuration's founding_token_sha256, and give --admit-token",
+			ErrTokensUnnamed, strings.Join(known, ","))
 		return nil
 	}
 	c := r.Cluster

@@ -1,6 +1,6 @@
 """A token that was removed after the backup must not work after a restore (S4).
 
-The backup knows only `founder`, which is then replaced by `ops`. The restore asks nothing.
+The backup knows only `founder`, which is then replaced by `ops`. The restore runs with no token at hand, and asks nothing.
     --same-name   `ledger` leaks, and is removed and made again under its name. The operator keeps it, since it is still in use
     --control     with either: the backup is made after the change
 """
@@ -24,6 +24,7 @@ need(cluster[0].call("/v1/records")[0] == 401, "the removal did not take effect"
 for v in cluster:
     v.stop()
     shutil.rmtree(v.data)
+cluster.env["WEIR_TOKEN"] = ""
 cluster.must("restore", ROOT / "backup", "--config", cluster[0].config, *["--keep-tokens", "founder,ledger"] * same)
 for v in cluster:
     v.start()
