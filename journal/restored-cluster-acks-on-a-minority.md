@@ -42,7 +42,7 @@ Commands and changes of members commit as Raft has it.
 
 ## Test
 
-`TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold`, which fails without either of the first two parts. `TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators` fails under the second fix. The simulation now counts the disks behind every answer and read after a recovery against a majority of all.
+`TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold`, which fails without either of the first two parts. `TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators` fails under the second fix. `TestABareMajorityServesAfterARecovery` puts such a cluster through simulated storms, and counts the disks behind every answer and read.
 
 ## Cost
 

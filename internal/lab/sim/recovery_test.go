@@ -150,6 +150,23 @@ func TestAForcedRecoveryKeepsWhatItsFolderHeld(t *testing.T) {
 	}, lostWrites, keptTail)
 }
 
+// Raft's majority is then less than one of all, and the ledger counts the disks behind each answer and read.
+func TestABareMajorityServesAfterARecovery(t *testing.T) {
+	const tooFew = "a storm while Raft commits on too few"
+	eachSeed(t, []string{"key change", "add validator", "remove validator"}, func(w *world) {
+		founder, commit := w.forceRecovery(w.stopForWork(w.machines))
+		w.ledger.beginEpoch(founder, commit)
+		back := append([]*machine{founder}, without(w.machines, founder)[:len(w.machines)/2]...)
+		w.mend(back)
+		w.awaitService(func() []*machine { return back })
+		if state.CommitsOnTooFew(w.ledger.state.Cluster()) {
+			w.reach(tooFew)
+		}
+		w.storm()
+		w.healAll()
+	}, tooFew)
+}
+
 // A founder was once the only voter, so after a rollback it needs nobody to be elected.
 // Peers that are far away, but in reach, must still get the time to warn it.
 func TestARolledBackFounderWaitsForItsPeers(t *testing.T) {
