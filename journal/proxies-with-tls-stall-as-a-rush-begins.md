@@ -44,6 +44,7 @@ HAProxy decodes a session for each connection, which is about a second of one co
 ## What else was tried
 
 - `multi_accept` made nginx worse, with or without the zone.
+- Pools of 256 make the script pass on a busy machine, at 1.0 s for nginx and 1.3 s for HAProxy, where the shipped files took 2.4 and 2.2 s. But nginx then left 1,559 writes of the first second with no verdict. HAProxy held the excess in its own queue, so that no gateway got a refusal, and answers stayed above a second. Pools of 128 were worse in both ways.
 - Quick checks that end no requests still opened the fallback's pool, and took 3.2 s.
 - Patient checks that end no requests left the writes at a paused validator waiting for 6 s, against 2.6 s.
 
