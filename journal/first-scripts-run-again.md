@@ -13,7 +13,7 @@ Models that had not written the code reproduced 135 bugs on `3f5b9a9`, in 145 sc
 | `restore-beside-a-live-cluster` | It expects the restored validator to win. The live majority goes on, and the restored one serves nothing. | That is the fix. |
 | `damage-passes-verify-and-vouch` | It compares bytes, and a footer is mended by a new one after it. | It passed with `weir verify` as the judge. |
 | `in-flight-becomes-too-old` | It waits for a transfer to be overtaken, and none is. | It passed with the kill in mid-backlog. |
-| `storage-blip-makes-transfers-lost` | The outbox did not drain. The script restarts it only if it has exited within 0.2 s. | It passed with a supervisor that waits. |
+| `storage-blip-makes-transfers-lost` | The outbox did not drain. The script restarts it only if it has exited within 0.2 s, and on crowded cores it exited later in 8 runs of 9. | With a supervisor that waits, all of those passed, and 7 more. |
 
 Their 31 further forms were run on `24d97d0`, and 28 passed. One stopped at the empty folder as above. The other two, `sole-voter-snapshot-forks --far` and `removed-token-still-works --founder`, were known issues.
 
