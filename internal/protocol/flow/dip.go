@@ -61,7 +61,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 	}
 	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > every {
 		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
-		d.timing = dipDepth*c.recent.delay() > c.wait() // a shorter queue would still be long
+		d.timing = dipDepth*c.recent.delay() > c.wait()+c.gap // a shorter queue would still be long
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}
 }
@@ -82,7 +82,7 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 		return
 	}
 	switch left := d.during.atDisks(c.trip) / d.before.atDisks(c.trip); {
-	case delay > c.wait():
+	case delay > c.wait()+c.gap:
 		// Even so short a queue passes for a long one. It is slow syncs or large writes, and only a bare sync can tell which.
 		d.timing = true
 	case left < 0.5:
