@@ -12,18 +12,18 @@ That release exits when it meets any higher epoch, so the others lost their lead
 
 ## Fix
 
-A validator whose epoch takes no writes yet sends no pulse to a peer of 0.3.0 that may be in a lower one. It keeps the link up with beats, and listens for 3 s. If a lower epoch takes writes, it stays silent until it has yielded. A beat says that its sender is of a later release. A pulse of 0.3.0 does not say whether it takes writes, so a leader with links to a majority is taken to.
+A validator whose epoch takes no writes yet first lets a peer of 0.3.0 speak, and keeps the link up with beats. A beat says that its sender is of a later release. A pulse of 0.3.0 does not say whether it takes writes, so one with lasting links to a majority is taken to. While a lower epoch takes writes, the validator stays silent until it has yielded. Any other peer hears at once.
 
 The comparison of epochs had grown a case for each of five bugs. It is now one pure function, `weighEpochs`, with a table of those cases.
 
 ## Test
 
-`TestAStrayRestoreStopsNoValidatorOfTheLastRelease`, which fails without the fix, and `TestWeighEpochs`.
+`TestAStrayRestoreStopsNoValidatorOfTheLastRelease`, which fails without the fix, `TestAMajorityOfOldFoldersOnTheLastReleaseUndoesNoRecovery`, and `TestWeighEpochs`.
 
 ## What was tried
 
-Silence alone did not spare a majority that ran only 0.3.0, since nobody said that it took writes.
+The first form was silent for 3 s, and believed only a leader. Black-box tests broke it both ways. After a proper restore, old folders elected a leader in that time, and the restored validator yielded to them. And a follower whose leader it could not hear was told, and exited.
 
 ## Cost
 
-One field in the beat. An old folder under 0.3.0 exits 3 s later after a proper restore. A majority that has no leader for all of those 3 s still yields, since old folders look just so.
+One field in the beat. A majority of 0.3.0 whose links are under 2 s old still yields, since old folders look just so.

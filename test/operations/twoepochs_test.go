@@ -54,6 +54,7 @@ func TestAStrayRestoreStopsNoValidatorOfTheLastRelease(t *testing.T) {
 			s.weir("restore", dir, "--config", s.wiped())
 			old, other := s.serve(s.ConfigPath(1), asOld, nil), s.serve(s.ConfigPath(2), third, nil)
 			s.write(batchWrites, 1, 2)
+			time.Sleep(5 * time.Second) // their link must have lasted
 
 			restored := s.serve(s.ConfigPath(0), "", nil)
 			select {
@@ -83,6 +84,23 @@ func TestAStrayRestoreStopsNoValidatorOfTheLastRelease(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMajorityOfOldFoldersOnTheLastReleaseUndoesNoRecovery(t *testing.T) {
+	t.Parallel()
+	s, asOld := start(t, cluster.Options{}), fmt.Sprintf(`exec %q serve --config "$1"`, release030.build(t))
+	s.write(batchWrites)
+	s.recoverAlone()
+	for _, old := range []*stray{s.serve(s.ConfigPath(1), asOld, nil), s.serve(s.ConfigPath(2), asOld, nil)} {
+		select {
+		case <-old.exited:
+		case <-s.context().Done():
+		}
+		if !old.said("recovered by force") {
+			t.Fatal("an old folder still runs")
+		}
+	}
+	s.status(0)
 }
 
 // A leader that wakes from a freeze believes for a moment that it still has its majority.

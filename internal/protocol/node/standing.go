@@ -67,26 +67,30 @@ func (n *Node) epochView() epochView {
 			v.works = v.works || p.Trusted() && pulse.TakesWrites
 		case pulse.Epoch > self.Epoch:
 			v.higher, v.higherWorks = p.Name, v.higherWorks || pulse.TakesWrites
-		case pulse.TakesWrites, !p.WeighsEpochs() && leadsMost(p, v.roster):
+		case pulse.TakesWrites, !p.WeighsEpochs() && runsWithMost(p, v.roster):
 			v.lower = append(v.lower, p.Name)
 		}
 	}
 	return v
 }
 
-// leadsMost is the sign that release 0.3.0 takes writes, since its pulse does not say.
-func leadsMost(p *peers.Peer, roster *wire.Roster) bool {
-	return p.In(api.PhaseLeader) && int(p.Pulse.Links)+1 > roster.Validators()/2
+// runsWithMost is the sign that release 0.3.0 takes writes, since its pulse does not say.
+// Links count only once they have lasted, so folders that have just been started do not show it.
+func runsWithMost(p *peers.Peer, roster *wire.Roster) bool {
+	return (p.In(api.PhaseLeader) || p.In(api.PhaseFollower)) && int(p.Pulse.Links)+1 > roster.Validators()/2
 }
 
-// hidesEpochFrom spares a validator of release 0.3.0, which exits at the first word of a higher epoch.
-// One that takes no writes yet says nothing to it, until it is clear that the lower takes none either.
+// hidesEpochFrom spares a validator of release 0.3.0, which exits at the first word of a higher epoch. One that
+// takes no writes yet says nothing to it while the lower works. Any other must hear at once, before old folders elect a leader.
 func (n *Node) hidesEpochFrom(now time.Time, p *peers.Peer) bool {
-	if p.WeighsEpochs() || !state.AwaitsRejoins(n.State.Cluster()) {
+	switch {
+	case p.WeighsEpochs() || !state.AwaitsRejoins(n.State.Cluster()):
 		return false
+	case p.Pulse == nil:
+		return now.Sub(p.LinkedAt) <= listenFor
 	}
-	mayBeLower := p.Pulse == nil || len(p.Pulse.LogId) > 0 && p.Pulse.Epoch < n.peers.Self.Epoch
-	return mayBeLower && (now.Sub(p.LinkedAt) <= listenFor || n.epochTimes.lowerWorks(now))
+	lower := len(p.Pulse.LogId) > 0 && p.Pulse.Epoch < n.peers.Self.Epoch
+	return lower && (runsWithMost(p, n.peers.Roster()) || n.epochTimes.lowerWorks(now))
 }
 
 // yieldForGood notes that in the folder first. Started again while the others had no leader, it would stop them.
