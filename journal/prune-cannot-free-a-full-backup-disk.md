@@ -12,11 +12,13 @@ A run pruned last, by the trim point in the state that it had just saved. It sav
 
 ## Fix
 
-A copy stops before the disk is full. With `--prune` the run then fetches the trimmed IDs, saves the state at its own end with the cluster's present trim, prunes, and copies on. It does not if that trim lies past its end.
+A copy stops before the disk is full. With `--prune` the run then fetches the trimmed IDs, saves the state at its own end with the cluster's present trim, prunes, and copies on. It takes no trim that lies past its end.
+
+A black-box test found two ways in which that still stuck. The trimmed IDs of small records did not fit at once, so they are now fetched a file at a time, between deletions. And retention waited for a report that a failed run never made, so a run that stops short now checks and reports what it has.
 
 ## Test
 
-`TestAPruneMakesRoomForTheNewRecords`, which fails without the fix. It cuts the power at each change, and then verifies and restores what is left.
+`TestAPruneMakesRoomForTheNewRecords`, which fails without the fix. It cuts the power at each change, and then verifies and restores what is left. `TestAPruneNeedsNoRoomForAllTheTrimmedIDsAtOnce` and `TestAPruneCatchesUpByTurnsWithTrims` fail under the first form.
 
 ## What was tried
 

@@ -162,3 +162,49 @@ func TestAPruneMakesRoomForTheNewRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestAPruneCatchesUpByTurnsWithTrims(t *testing.T) {
+	t.Parallel()
+	s, d := start(t, cluster.Options{Validators: 1}), memdisk.New()
+	s.weir("retention", "--remember-ids", "forever", "--yes")
+	backUp := func() (backup.Result, error) {
+		return backup.Run(t.Context(), d, s.config(), backup.Options{Path: "memory", Prune: true, SegmentBytes: 64 << 10}, new(folder.Progress))
+	}
+	s.extend(nil, 600, client.NewID)
+	_, err := backUp()
+	s.must(err)
+	d.SetCapacity(d.Used() + 1<<20 + 200<<10)
+	s.extend(nil, 2000, client.NewID)
+	for run, reached := 1, uint64(600); ; run++ {
+		s.trim(reached, 0)
+		result, err := backUp()
+		if err == nil && run > 1 && result.Last == 2600 {
+			break
+		}
+		if err == nil || s.status(0).BackedUp <= reached {
+			t.Fatalf("run %d gave %v, and the log counts as backed up through position %d, as before", run, err, s.status(0).BackedUp)
+		}
+		reached = s.status(0).BackedUp
+	}
+	if verdict, err := folder.Verify(t.Context(), d, new(folder.Progress)); err != nil || verdict.ProblemCount > 0 {
+		t.Fatal(verdict, err)
+	}
+}
+
+func TestAPruneNeedsNoRoomForAllTheTrimmedIDsAtOnce(t *testing.T) {
+	t.Parallel()
+	s, d := start(t, cluster.Options{Validators: 1}), memdisk.New()
+	s.weir("retention", "--remember-ids", "forever", "--yes")
+	backUp := func() {
+		_, err := backup.Run(t.Context(), d, s.config(), backup.Options{Path: "memory", Prune: true, SegmentBytes: 64 << 10}, new(folder.Progress))
+		s.must(err)
+	}
+	for range 12 {
+		s.extend(nil, 500, client.NewID)
+		backUp()
+	}
+	d.SetCapacity(d.Used() + 60<<10) // a third of what the IDs take
+	s.trim(6000, 0)
+	s.extend(nil, 100, client.NewID)
+	backUp()
+}

@@ -109,7 +109,7 @@ func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, p
 	if err := r.report(ctx); err != nil {
 		return r.result, fmt.Errorf("the backup is whole through position %d, but the cluster has not been told so: %w", r.result.Last, err)
 	}
-	return r.result, nil
+	return r.result, r.short
 }
 
 // prepare readies the folder for writing, once the cluster has shown that it can fill it.
@@ -152,6 +152,8 @@ type run struct {
 	cluster  *cluster
 	progress *folder.Progress
 	result   Result
+	// short is errStoppedShort or nil.
+	short error
 }
 
 func (r *run) catchUp(ctx context.Context) error {
@@ -161,7 +163,10 @@ func (r *run) catchUp(ctx context.Context) error {
 	}
 	before := f.Log.Bytes()
 	snapshot, err := r.copyLog(ctx)
-	if err != nil {
+	finished := r.cluster.Now()
+	if errors.Is(err, errStoppedShort) {
+		snapshot, finished, r.short = f.Snapshot, f.Label.Finished, err
+	} else if err != nil {
 		return err
 	}
 	budget := max(checkFactor*(f.Log.Bytes()-before), cmp.Or(r.LeastCheckBytes, leastCheckBytes))
@@ -180,7 +185,7 @@ func (r *run) catchUp(ctx context.Context) error {
 	if err := f.SaveSnapshot(snapshot); err != nil {
 		return err
 	}
-	if err := f.Finish(r.cluster.Now(), r.Prune); err != nil {
+	if err := f.Finish(finished, r.Prune); err != nil {
 		return err
 	}
 	if r.result.Summary, err = f.Summary(); err != nil {

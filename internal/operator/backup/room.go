@@ -19,6 +19,9 @@ const (
 
 var errNoRoom = errors.New("the backup's disk has no space left for the new records; enlarge it, or trim the log and give --prune")
 
+// errStoppedShort leaves a backup that is whole as far as it goes. The cluster is told, so that retention can make room.
+var errStoppedShort = errors.New("the backup's disk has no space left for the rest of the new records; run this again once the log has been trimmed further, or enlarge the disk")
+
 // withinRoom is the cluster as a source that ends before the backup's disk is full.
 type withinRoom struct {
 	folder.Source
@@ -30,14 +33,19 @@ func (w withinRoom) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, 
 	if err != nil {
 		return nil, err
 	}
-	free, err := w.dir.Free()
-	for _, e := range entries {
-		free -= int64(len(e.Data))
+	room, err := w.dir.Free()
+	if err != nil {
+		return entries, nil //nolint:nilerr // some file systems do not say what is free
 	}
-	if err == nil && free < min(leastKeptFree+w.folder.Log.Bytes()/keptFreePart, mostKeptFree) {
-		return nil, errNoRoom
+	room -= min(leastKeptFree+w.folder.Log.Bytes()/keptFreePart, mostKeptFree)
+	for fit, e := range entries {
+		if room -= int64(len(e.Data)); room < 0 && fit == 0 {
+			return nil, errNoRoom
+		} else if room < 0 {
+			return entries[:fit], nil
+		}
 	}
-	return entries, nil // some file systems do not say what is free
+	return entries, nil
 }
 
 // fillLog copies the log through end. If that does not fit, the prune comes first.
@@ -46,12 +54,17 @@ func (r *run) fillLog(ctx context.Context, now *wire.Cluster, end *wire.Mark) er
 	if f.Label.Finished.IsZero() {
 		return f.FillLog(ctx, r.cluster, end, r.progress)
 	}
-	err := f.FillLog(ctx, withinRoom{r.cluster, r}, end, r.progress)
-	if !errors.Is(err, errNoRoom) || !r.Prune {
-		return err
+	for {
+		before := f.Log.Base()
+		err := f.FillLog(ctx, withinRoom{r.cluster, r}, end, r.progress)
+		if !errors.Is(err, errNoRoom) || !r.Prune {
+			return err
+		}
+		if err := f.PruneEarly(ctx, r.cluster, now, r.progress); err != nil {
+			return err
+		}
+		if f.Log.Base() == before {
+			return errStoppedShort
+		}
 	}
-	if err := f.PruneEarly(ctx, r.cluster, now, r.progress); err != nil {
-		return err
-	}
-	return f.FillLog(ctx, withinRoom{r.cluster, r}, end, r.progress)
 }

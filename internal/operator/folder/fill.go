@@ -151,13 +151,10 @@ func (f *Folder) Finish(now time.Time, prune bool) (err error) {
 	return f.Log.Prune(start.Index)
 }
 
-// PruneEarly prunes a backup that has yet to catch up. It saves the state at its own end, with the cluster's present trim.
-// It does nothing if that trim lies further on, since the IDs that it took could then bar writes that a restore undoes.
+// PruneEarly ends a backup where it is, and prunes it. It saves the state at that end, with the cluster's present trim,
+// unless that lies further on: the IDs that it took could then bar writes that a restore undoes.
 func (f *Folder) PruneEarly(ctx context.Context, source Source, now *wire.Cluster, progress *Progress) error {
 	last := f.Log.Last()
-	if now.Trim.GetIndex() > last.Index || now.Trim.GetIndex() <= f.Log.Base().Index {
-		return nil
-	}
 	f.reader.Publish(last)
 	if err := f.sync(); err != nil {
 		return err
@@ -167,18 +164,26 @@ func (f *Folder) PruneEarly(ctx context.Context, source Source, now *wire.Cluste
 		return err
 	}
 	c := proto.CloneOf(snapshot.Checkpoint.Cluster)
-	c.Trim, c.Horizon, c.Remembered = now.Trim, now.Horizon, now.Remembered
-	snapshot.Checkpoint.Cluster = c
-	if err := f.planIDs(c); err != nil {
-		return err
-	}
-	if err := f.fetchIDs(ctx, source, c.Trim.GetPosition, progress); err != nil {
-		return err
+	if snapshot.Checkpoint.Cluster = c; now.Trim.GetIndex() <= last.Index {
+		c.Trim, c.Horizon, c.Remembered = now.Trim, now.Horizon, now.Remembered
 	}
 	if err := f.SaveSnapshot(snapshot); err != nil {
 		return err
 	}
-	return f.Finish(f.Label.Finished, true)
+	// Each file makes room for the IDs of the next.
+	for _, segment := range f.Log.Segments() {
+		through := min(segment.Last.Position, c.Trim.GetPosition())
+		if err := f.planIDs(c); err != nil {
+			return err
+		}
+		if err := f.fetchIDs(ctx, source, func() uint64 { return through }, progress); err != nil {
+			return err
+		}
+		if err := f.Finish(f.Label.Finished, true); err != nil || through == c.Trim.GetPosition() {
+			return err
+		}
+	}
+	return nil
 }
 
 // mendableEnds lists the last entry of each closed file that holds any after the cluster's trim point.
