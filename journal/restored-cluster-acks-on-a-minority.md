@@ -38,14 +38,20 @@ Raft is left alone, and only what clients are told waits. A recovery marks the m
 - Each validator shows readers only so much, by its peers' pulses. A linearizable read waits until all that it has applied is shown.
 - With too few voters in reach, writes are refused at once. The removal of a voter waits if it would bring that about.
 
-Commands and changes of members commit as Raft has it.
+A black-box test then found three ways past it.
+
+- A revocation was confirmed on two of five. The answers to commands now wait too, but for trims and changes of members, which are the way out.
+- A lookup gave the position of a held write that had been trimmed. It now looks at no later position than a read does.
+- A promotion made Raft's word enough, and a validator that restarted showed all before it. So new writes pause while a promotion waits until all before it is held.
+
+**A log that 0.3.0 restored is still exposed** until enough have rejoined, as `test/known/bugs/log-restored-by-0.3.0-acks-on-two.py` shows. It marks nobody, and so its absent validators look like ones that were just added. Counting those would stop writes whenever a dead voter is being replaced.
 
 ## Test
 
-`TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold`, which fails without either of the first two parts. `TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators` fails under the second fix. `TestABareMajorityServesAfterARecovery` puts such a cluster through simulated storms, and counts the disks behind every answer and read.
+`TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold`, which fails without either of the first two parts. It also tries a command and a trim. `TestAPromotionWaitsUntilAllBeforeItIsHeld` covers the pause, and `TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators` the bare majority. `TestABareMajorityServesAfterARecovery` puts such a cluster through simulated storms, and counts the disks behind every answer and read.
 
 ## Cost
 
 All of it falls on a cluster in which Raft's majority is less than one of all, as with three voters of five. Commits go at the pace of the slowest voter that is needed, and reads wait for a pulse, up to 150 ms. A validator that restarts then, and reaches no majority, shows no record from after the recovery.
 
-A leader of 0.3.0 does not wait, and a recovery by 0.3.0 marks nobody.
+Each promotion then pauses writes for two commits. A validator of 0.3.0 does not wait.

@@ -4,6 +4,8 @@ package operations
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -60,6 +62,7 @@ func (s *site) awaitWaiting(node int, why string) {
 func TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold(t *testing.T) {
 	t.Parallel()
 	s := restoreFive(t, 3)
+	s.weir("retention", "--only-backed-up=false", "--remember-ids", "forever", "--yes")
 	s.write(batchWrites, 0)
 	s.checkLog(0, 1, 2)
 	last := s.status(0).LastPosition
@@ -87,10 +90,24 @@ func TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold(t *testing.T) {
 		}
 	}
 	checkUntold("with the third disk hung")
+	ctx, cancel := context.WithTimeout(s.context(), 2*time.Second)
+	defer cancel()
+	if _, err := c.Admin(ctx, api.Command{AddGateways: []api.NewGateway{{Name: "other", PublicKey: seededKey("other", 1).PublicKey()}}}); err == nil {
+		t.Fatal("a command that two of five hold was confirmed")
+	}
 	s.must(s.Kill(0, 1))
 	s.must(s.Restart(0, 1))
 	s.await(0, "the write", func(status api.Status) bool { return status.Leader != "" && status.LastPosition > last })
 	checkUntold("after a restart")
+	s.weir("trim", "--through", fmt.Sprint(last+1), "--yes", "--endpoint", s.URL(0))
+	lookup, err := http.NewRequestWithContext(s.context(), http.MethodGet, fmt.Sprintf("%s/v1/lookup?gateway=shop&id=%s&min_position=1", s.URL(0), entry.ID), nil)
+	s.must(err)
+	lookup.Header.Set("Authorization", "Bearer "+s.Token())
+	answer, err := http.DefaultClient.Do(lookup)
+	s.must(err)
+	if s.must(answer.Body.Close()); answer.StatusCode != http.StatusServiceUnavailable {
+		t.Fatalf("after a trim, a lookup got %s", answer.Status)
+	}
 
 	// The third disk is lost for good, and the other two can still let a fourth validator in.
 	s.must(s.Wipe(2))

@@ -265,22 +265,38 @@ func (w *world) readLatest(p *process, done func(served bool)) {
 	p.onLoop(func() {
 		floor := w.ledger.last
 		p.node.Barrier(readWait, func(ok bool) {
-			if shown, _ := p.node.Reader.Applied(); !ok || shown < p.node.Reader.Committed() { // a server would wait
+			if !ok {
 				done(false)
 				return
 			}
-			w.reach("linearizable read")
-			if applied, _ := p.node.Reader.Applied(); applied < floor {
-				w.failf("a read through %s ends at position %d, and %d was committed before it began", p, applied, floor)
-			}
-			served := true
-			for _, position := range []uint64{floor, 1 + w.random.Uint64N(floor+1)} {
-				if known := w.ledger.at[position]; known != nil && position <= floor {
-					served = w.ledger.lookUp(p, known) && served
-					w.ledger.read(p, position, 8)
-				}
-			}
-			done(served)
+			w.readOnceShown(p, floor, p.node.Reader.Committed(), w.now+readWait, done)
 		})
 	})
+}
+
+// readOnceShown waits, as a server does, for records that too few validators may hold.
+func (w *world) readOnceShown(p *process, floor, committed uint64, deadline time.Duration, done func(served bool)) {
+	if shown, _ := p.node.Reader.Applied(); shown < committed {
+		if len(p.node.State.Recoveries()) == 0 {
+			w.failf("%s shows only position %d of %d, and its log was never recovered", p, shown, committed)
+		}
+		if w.now >= deadline {
+			done(false)
+		} else {
+			p.after(10*ms, func() { p.do(func() { w.readOnceShown(p, floor, committed, deadline, done) }) })
+		}
+		return
+	}
+	w.reach("linearizable read")
+	if applied, _ := p.node.Reader.Applied(); applied < floor {
+		w.failf("a read through %s ends at position %d, and %d was committed before it began", p, applied, floor)
+	}
+	served := true
+	for _, position := range []uint64{floor, 1 + w.random.Uint64N(floor+1)} {
+		if known := w.ledger.at[position]; known != nil && position <= floor {
+			served = w.ledger.lookUp(p, known) && served
+			w.ledger.read(p, position, 8)
+		}
+	}
+	done(served)
 }

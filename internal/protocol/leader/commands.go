@@ -2,6 +2,7 @@ package leader
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,12 +26,17 @@ type command struct {
 	index   uint64       // zero until it is proposed
 }
 
-// unsavedTrim is an operator's trim that has been applied. Its answer waits for a checkpoint,
-// so that no forced recovery undoes a confirmed trim for the loss of the file with its entry.
-type unsavedTrim struct {
+// changesMembers commands are answered on Raft's word, since they are the way out when too few validators run.
+func (c *command) changesMembers() bool {
+	return c.decoded != nil && (c.decoded.AddValidator != nil || c.decoded.RemoveValidator != nil)
+}
+
+// withheld is a command that has been applied. Its answer waits until a majority of all validators hold it. That of
+// an operator's trim waits for a checkpoint instead, so that no forced recovery undoes it for the loss of the file with its entry.
+type withheld struct {
 	command
-	result    api.CommandResult
-	trimIndex uint64
+	result               api.CommandResult
+	heldIndex, trimIndex uint64
 }
 
 func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
@@ -52,7 +58,7 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
 	case c.decoded != nil && c.decoded.MoveLeader != nil && l.issued(guard.Ticket):
 		l.ask(now, c)
-	case len(l.commands)+len(l.unsaved) >= maxCommands:
+	case len(l.commands) >= maxCommands, len(l.commands)+len(l.withheld) >= maxCommands && !c.changesMembers():
 		l.refuse(c, errTooMany)
 	default:
 		if l.issued(guard.Ticket) {
@@ -114,19 +120,25 @@ func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 	if errors.Is(applied.Err, state.ErrTicketExpired) {
 		applied.Err = l.issueTicket()
 	}
-	if c := l.commands[0]; c.stored.Trim != nil && c.stored.Guard != nil && applied.Err == nil {
-		l.unsaved = append(l.unsaved, unsavedTrim{c, applied.Result, l.options.State.Cluster().Trim.GetIndex()})
-	} else {
+	switch c := l.commands[0]; {
+	case applied.Err != nil || c.changesMembers() || c.stored.Trim != nil && c.stored.Guard == nil:
 		l.answer(c, applied.Result, applied.Err)
+	case c.stored.Trim != nil:
+		l.withheld = append(l.withheld, withheld{command: c, result: applied.Result, trimIndex: l.options.State.Cluster().Trim.GetIndex()})
+	default:
+		l.withheld = append(l.withheld, withheld{command: c, result: applied.Result, heldIndex: c.index})
 	}
 	l.commands = l.commands[1:]
 }
 
-func (l *Leader) confirmTrims() {
-	for len(l.unsaved) > 0 && l.unsaved[0].trimIndex <= l.options.SavedTrim() {
-		l.answer(l.unsaved[0].command, l.unsaved[0].result, nil)
-		l.unsaved = l.unsaved[1:]
-	}
+func (l *Leader) answerWithheld() {
+	l.withheld = slices.DeleteFunc(l.withheld, func(w withheld) bool {
+		due := w.heldIndex <= l.heldThrough && (w.trimIndex == 0 || w.trimIndex <= l.options.SavedTrim())
+		if due {
+			l.answer(w.command, w.result, nil)
+		}
+		return due
+	})
 }
 
 // End answers the commands under way, once the term is over.
@@ -135,8 +147,8 @@ func (l *Leader) End() {
 		l.refuse(q.command, errUnconfirmed)
 	}
 	lost := hint.Errorf(api.LeaderLost, hint.Election, "the leader changed, so the command may or may not take effect; it is safe to repeat")
-	for _, trim := range l.unsaved {
-		l.refuse(trim.command, lost)
+	for _, w := range l.withheld {
+		l.refuse(w.command, lost)
 	}
 	for _, c := range l.commands {
 		l.refuse(c, lost)

@@ -71,6 +71,10 @@ type Leader struct {
 	sequencer *sequencer.Sequencer
 	opens     []opener
 	held      state.Held
+	// heldThrough is the last entry that a majority of all validators hold.
+	heldThrough uint64
+	// promoting keeps new writes out of the log, from when a promotion waits for those before it until it is applied.
+	promoting bool
 
 	decidedAt time.Time
 	stop      api.Reason
@@ -79,7 +83,7 @@ type Leader struct {
 	handover     handover
 	slowdown     slowdown
 	commands     []command
-	unsaved      []unsavedTrim
+	withheld     []withheld
 	questions    []*question
 	tickets      uint64 // how many it has issued
 	latestTaken  uint64 // the highest of them that came back on a command for the log
@@ -145,9 +149,9 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	if l.sequencer == nil && applied >= raft.FirstOfTerm() {
 		l.sequencer = l.options.NewSequencer(now, l.firstDelay)
 	}
-	held := l.held.Advance(l.options.State.Cluster(), raft.Commit(), l.match)
+	l.heldThrough = l.held.Advance(l.options.State.Cluster(), raft.Commit(), l.match)
 	l.answerQuestions(now)
-	l.confirmTrims()
+	l.answerWithheld()
 	if now.Sub(l.decidedAt) >= decideEvery {
 		l.decidedAt = now
 		l.decide(l.view(now))
@@ -161,10 +165,10 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	l.opens = nil
 	l.proposeCommands()
 	stop := l.stop
-	if held < raft.FirstOfTerm() { // a retry would be answered from an older term's entry, which too few may hold
+	if l.heldThrough < raft.FirstOfTerm() { // a retry would be answered from an older term's entry, which too few may hold
 		stop = api.CatchingUp
 	}
-	return l.sequencer.Advance(now, sequencer.Situation{Commit: held, Applied: applied, Stop: stop, Slack: l.slack, Timeout: timeout})
+	return l.sequencer.Advance(now, sequencer.Situation{Commit: l.heldThrough, Applied: applied, Stop: stop, Pause: l.promoting, Slack: l.slack, Timeout: timeout})
 }
 
 // match is how far a member's disk is known to hold the log.
@@ -187,7 +191,7 @@ func (l *Leader) decide(v *View) {
 	l.watch(v)
 	l.stop, l.slack = v.stopReason(), v.WantsSlack
 	if l.handover.active() {
-		l.stop = api.NoLeader
+		l.stop, l.promoting = api.NoLeader, false
 	} else if v.Sequencing {
 		l.changeMembers(v)
 		l.raiseLevel(v)

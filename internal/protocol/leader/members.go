@@ -11,6 +11,7 @@ func (l *Leader) changeMembers(v *View) {
 	if v.Applied < l.memberChange {
 		return
 	}
+	l.promoting = false
 	l.returns.note(v)
 	if len(v.Cluster.Conf.VotersOutgoing) > 0 {
 		// Raft leaves a joint configuration when it next applies an entry.
@@ -33,6 +34,12 @@ func (l *Leader) changeMembers(v *View) {
 			}
 			l.trial = trial
 			continue
+		}
+		// Once Raft's word is enough, a validator that restarts takes all that it has applied for held.
+		if step == wire.MemberChange_PROMOTE && m.Voter == 0 && state.CommitsOnTooFew(v.Cluster) {
+			if l.promoting = true; l.heldThrough < v.Last {
+				continue
+			}
 		}
 		change, err := state.ConfChange(step, m, learner)
 		if err != nil {

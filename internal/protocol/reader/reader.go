@@ -152,7 +152,7 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 		failure.FirstPosition = match.Forgotten + 1
 		return api.Record{}, false, failure
 	}
-	if match.Position == 0 {
+	if match.Position == 0 || match.Position > r.applied.Load().shown {
 		return api.Record{}, false, nil
 	}
 	_, err = r.Scan(match.Position, 1, api.Filter{}, func(stored *api.Record) { found, ok = *stored, true })

@@ -106,6 +106,8 @@ type Situation struct {
 	Commit, Applied uint64
 	// Stop, if set, is why no credit may be given.
 	Stop api.Reason
+	// Pause lets writes gather, and proposes none.
+	Pause bool
 	// Slack asks for room in which a lagging validator can catch up.
 	Slack bool
 	// Timeout is the election timeout.
@@ -123,7 +125,9 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	s.advanceTooOld(situation.Applied)
 	s.advanceChains(now)
 	s.advanceReturning(now)
-	next = s.propose(now)
+	if !situation.Pause {
+		next = s.propose(now)
+	}
 	s.grant(now, situation)
 	return next
 }
