@@ -26,4 +26,4 @@ The first form was silent for 3 s, and believed only a leader. Black-box tests b
 
 ## Cost
 
-One field in the beat. A majority of 0.3.0 whose links are under 2 s old still yields, since old folders look just so.
+One field in the beat. **A majority of 0.3.0 whose links are under 2 s old still yields,** since old folders look just so. `test/known/bugs/stray-restore-stops-a-young-majority.py` shows that.
