@@ -53,9 +53,17 @@ func (r record) hasPayloadIn(journal uint32) bool {
 	return r.payloadBytes() > 0 && r.journal() == journal
 }
 
-// movable is false for a row that the sender may hold, and for one whose payload may not be readable.
-func (r record) movable() bool {
-	return r.state() != Lost && (r.state() != Waiting || r.exposure().uncommitted())
+// movable is false for a row whose payload may not be readable.
+func (r record) movable() bool { return r.state() != Lost }
+
+// followPayload brings a copy of a row up to date with any move.
+func (t *tx) followPayload(r *row) {
+	if !t.store.hasMoved {
+		return
+	}
+	if _, stored := t.locate(r.ID); stored != nil {
+		r.payloadAt = stored.row().payloadAt
+	}
 }
 
 // sparse reports that all of a journal's payloads can move, and would then take under half of its room.
@@ -93,6 +101,7 @@ func (t *tx) movePayloads(journal uint32) (more bool) {
 		_, stored := t.locate(r.ID) // with its exposure as it is stored
 		next := stored.row()
 		t.keep(&next, payload)
+		t.store.hasMoved = true
 		if t.replace(r, next); len(t.payloads) >= groupBytes {
 			break
 		}

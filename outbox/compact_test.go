@@ -58,3 +58,47 @@ func TestSparseJournalsNeitherFillTheOutboxEarlyNorLosePayloads(t *testing.T) {
 		})
 	}
 }
+
+func TestPayloadsThatTheSenderHoldsAreMovedToo(t *testing.T) {
+	const limit = 400_000
+	for name, crash := range map[string]bool{"while it waits for an answer": false, "after a crash": true} {
+		t.Run(name, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				disk := memdisk.New()
+				s.cfg.Dir, s.cfg.Keep, s.cfg.MaxBytes = s.t.TempDir(), day, limit
+				s.cfg = s.cfg.Sized(256, 30_000)
+				must(s.t, s.cfg.On(disk).Create())
+				s.log.SetDown(true)
+				s.restartOn(disk)
+				for i := range 15 { // each of which leaves a sparse journal
+					s.put(fmt.Sprint("sale-", i))
+					_, err := s.Put(fmt.Sprint("large-", i), make([]byte, 30_000))
+					must(s.t, err)
+					_, err = s.Cancel(fmt.Sprint("large-", i))
+					must(s.t, err)
+					time.Sleep(time.Second)
+				}
+				release := s.Hold()
+				s.log.SetDown(false)
+				time.Sleep(time.Minute) // by which the sender has taken them all
+				if crash {
+					must(s.t, s.Still(func() { disk = disk.Clone() }))
+					s.log.SetDown(true)
+					s.restartOn(disk)
+				}
+				for i := range 18 { // whose journals are full, and so crowd the files
+					_, err := s.Put(fmt.Sprint("kept-", i), make([]byte, 20_000))
+					must(s.t, err)
+					time.Sleep(5 * time.Second)
+				}
+				release()
+				s.log.SetDown(false)
+				s.drain()
+				s.restoreFrom(fakelog.New().Copy())
+				if status := s.Status(); status.Lost > 0 || len(s.log.Payloads()) != 33 {
+					s.t.Errorf("the log holds %d, and the status is %+v", len(s.log.Payloads()), status)
+				}
+			})
+		})
+	}
+}

@@ -35,7 +35,7 @@ const (
 	widening  = 8
 )
 
-// claim is a transfer that the sender has taken. Nobody else changes its row meanwhile.
+// claim is a transfer that the sender has taken. Nobody else changes its row meanwhile, but its payload may move.
 type claim struct {
 	client.Entry
 	row row
@@ -277,6 +277,7 @@ func (t *tx) recordCommit(c *claim) {
 	if c.Epoch > t.Epoch {
 		return
 	}
+	t.followPayload(&c.row)
 	old := c.row
 	c.row.State, c.row.exposure = Committed, sent
 	c.row.Position, c.row.Epoch, c.row.CommittedAt = c.Result.Position, t.Epoch, t.now
@@ -285,6 +286,7 @@ func (t *tx) recordCommit(c *claim) {
 
 // giveBack ends a claim whose call has returned.
 func (p *pass) giveBack(t *tx, c *claim) {
+	t.followPayload(&c.row)
 	next := c.row
 	switch {
 	case next.State != Waiting:

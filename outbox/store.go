@@ -59,6 +59,8 @@ type store struct {
 	// checkpointing is nil unless a checkpoint is being written.
 	checkpointing    chan *checkpoint
 	checkpointWanted bool
+	// hasMoved means that a payload has been moved since the start.
+	hasMoved bool
 	// unscrubbed lists books of which a copy may be damaged.
 	unscrubbed []uint32
 
