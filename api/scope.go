@@ -31,5 +31,9 @@ const (
 // A proxy that sends HeaderProxy gives its own client's port in this header, so that it vouches for no proxy in front of it.
 const HeaderFrom = "Weir-From"
 
+// ConnectionHop goes in the Connection header of a proxy that sends HeaderFrom. HTTP has
+// any further proxy drop that header, so the first vouches for none behind it either.
+const ConnectionHop = "weir-hop"
+
 // FromProxy says that the request had a HeaderProxy and no port, and so came from a proxy that hides no resend.
 const FromProxy = "proxy"

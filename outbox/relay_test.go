@@ -52,8 +52,10 @@ func (m *merchant) relayTo(upstream string, before func(r *http.Request, forward
 	return server.URL
 }
 
-func (m *merchant) shipped(kind proxy.Kind) string {
-	p, err := proxy.Start(m.t.Context(), proxy.Options{Kind: kind, Dir: m.t.TempDir(), Upstreams: m.HTTPAddrs()[:1], Threads: 1})
+func (m *merchant) shipped(kind proxy.Kind) string { return m.shippedTo(m.URL(0), kind) }
+
+func (m *merchant) shippedTo(upstream string, kind proxy.Kind) string {
+	p, err := proxy.Start(m.t.Context(), proxy.Options{Kind: kind, Dir: m.t.TempDir(), Upstreams: []string{strings.TrimPrefix(upstream, "http://")}, Threads: 1})
 	must(m.t, err)
 	m.t.Cleanup(p.Close)
 	return "http://" + p.Addr()
@@ -178,6 +180,28 @@ func TestATransferThatIsPutInAnOutageIsCancelledAtOnceBehindAnyProxy(t *testing.
 			must(t, err)
 			s.await("sale", outbox.Cancelled)
 		})
+	}
+}
+
+func TestAShippedProxyVouchesForNoOtherOnEitherSide(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	silent := func(*http.Request, func()) {}
+	for _, kind := range []proxy.Kind{proxy.Nginx, proxy.HAProxy} {
+		alone := m.shipped(kind)
+		for other, endpoint := range map[string]string{"": alone, "in front": m.relayTo(alone, silent), "behind": m.shippedTo(m.relay(silent), kind)} {
+			c, err := client.New(client.Config{Endpoints: []string{endpoint}})
+			must(t, err)
+			stranger := fakelog.Key
+			stranger.Gateway = "nobody"
+			gateway, err := c.Gateway(stranger)
+			must(t, err)
+			entry := &client.Entry{Payload: []byte("pay")}
+			if err := gateway.Write(t.Context(), entry); !client.HasReason(err, api.UnknownGateway) || entry.Relayed != (other != "") {
+				t.Errorf("through %s and another %q, Relayed is %t after %v", kind, other, entry.Relayed, err)
+			}
+			must(t, c.Close())
+		}
 	}
 }
 

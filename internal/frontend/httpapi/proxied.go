@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"net"
 	"strconv"
 
@@ -21,10 +22,11 @@ func proxyOf(h *fasthttp.RequestHeader) proxy {
 
 // stateSender sets api.HeaderFrom.
 func stateSender(ctx *fasthttp.RequestCtx) {
-	from := api.FromProxy
-	if len(ctx.Request.Header.Peek(api.HeaderProxy)) == 0 {
+	h, from := &ctx.Request.Header, api.FromProxy
+	passedOn := len(h.Peek(api.HeaderFrom)) > 0 && !bytes.Contains(h.Peek(fasthttp.HeaderConnection), []byte(api.ConnectionHop))
+	if passedOn || len(h.Peek(api.HeaderProxy)) == 0 {
 		_, from, _ = net.SplitHostPort(ctx.RemoteAddr().String()) // with none, the client assumes a proxy
-	} else if port, err := strconv.ParseUint(string(ctx.Request.Header.Peek(api.HeaderFrom)), 10, 16); err == nil {
+	} else if port, err := strconv.ParseUint(string(h.Peek(api.HeaderFrom)), 10, 16); err == nil {
 		from = strconv.FormatUint(port, 10)
 	}
 	ctx.Response.Header.Set(api.HeaderFrom, from)
