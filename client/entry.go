@@ -68,7 +68,7 @@ func (e *Entry) TooOld() bool { return e.barred || e.Result.Reason == api.TooOld
 // proxy has done. Even one that is InDoubt is not, if it is TooOld and the log has forgotten
 // only positions from before it left. Give an entry a RenewedID only if this is false.
 func (e *Entry) MayHaveCommitted() bool {
-	if e.barred && e.barredAfter <= e.leftAfter.position {
+	if e.barred && e.barredAfter <= e.leftAfter.position || e.Result.Reason == api.Conflict {
 		return false
 	}
 	return e.InDoubt || e.Relayed

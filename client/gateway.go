@@ -136,11 +136,15 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 	if refusal.Outcome == "" {
 		refusal = g.askFirst(ctx, call, writes[0].ID)
 	}
-	if way.after = g.scout.markIn(call); refusal.Outcome != "" || ctx.Err() != nil || !g.door.enter(ctx) {
+	way.after = g.scout.markIn(call)
+	entered := refusal.Outcome == "" && ctx.Err() == nil && g.door.enter(ctx)
+	if entered {
+		defer g.door.leave()
+	}
+	if !entered || !way.decide() {
 		g.throttle.land(p, 0, false)
 		return slices.Repeat([]api.Result{cmp.Or(refusal, api.Result{Outcome: api.Refused, Reason: Paused})}, len(writes)), 0, nil
 	}
-	defer g.door.leave()
 	report := g.report()
 	writes[0].Outbox = report
 	began := time.Now()

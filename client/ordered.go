@@ -158,11 +158,15 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 	// The requests behind a failure share its fate, so nobody waits for their answers.
 	stop()
 	for r := range sent {
+		c.gateway.throttle.skip(len(r.group))
+		if r.trip.decide() { // it has not left, and now never will
+			refuseAll(r.group, outOfOrder)
+			continue
+		}
 		for _, o := range r.group {
 			o.travel(way)
 		}
 		refuseAll(r.group, behind)
-		c.gateway.throttle.skip(len(r.group))
 	}
 	return err
 }
@@ -215,7 +219,7 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 
 func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, group []outgoing, signatures []signature) *orderedRequest {
 	g := c.gateway
-	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{})}
+	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{}), trip: trip{decided: new(atomic.Bool)}}
 	c.requests.Go(func() {
 		defer close(r.answered)
 		writes := make([]api.Write, len(group))

@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,22 +91,58 @@ func TestOnlyTheLogsEndClearsAnEntryThatWasRelayed(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatAsksFirstIsHeldBackOnlyForLackOfALeader(t *testing.T) {
-	for status, body := range map[int]string{503: `{"reason": "no_leader"}`, 429: `{"reason": "lookups_busy"}`, 403: "forbidden", 502: "bad gateway"} {
-		var left atomic.Bool
-		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == api.PathOwnLookup {
-				reply(status, body)(w, r)
-				return
+func TestAGatewayThatAsksFirstIsHeldBackForGoodOnlyForLackOfALeader(t *testing.T) {
+	const never = 8
+	for _, c := range []struct {
+		status   int
+		body     string
+		heldBack int
+	}{{503, `{"reason": "no_leader"}`, never}, {429, `{"reason": "lookups_busy"}`, 5}, {502, "bad gateway", 5}, {403, "forbidden", 0}} {
+		t.Run(c.body, func(t *testing.T) {
+			t.Parallel()
+			var (
+				left  atomic.Bool
+				asked atomic.Int64
+			)
+			server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == api.PathOwnLookup {
+					asked.Add(1)
+					reply(c.status, c.body)(w, r)
+					return
+				}
+				left.Store(true)
+				reply(200, `{"results": [{"outcome": "committed", "position": 4}]}`)(w, r)
+			})
+			_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
+			gateway.AskBeforeSending()
+			entry := entries(1)[0]
+			for asked.Load() < never && gateway.TryWrite(t.Context(), entry) != nil && !entry.MayHaveCommitted() {
+				time.Sleep(time.Duration(entry.Result.RetryAfterMS) * time.Millisecond)
 			}
-			left.Store(true)
-			reply(200, `{"results": [{"outcome": "committed", "position": 4}]}`)(w, r)
+			if left.Load() != (c.heldBack < never) || int(asked.Load()) != min(c.heldBack+1, never) {
+				t.Errorf("after %d questions, the entry is %+v", asked.Load(), entry)
+			}
 		})
-		_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
-		gateway.AskBeforeSending()
-		entry := entries(1)[0]
-		if err := gateway.TryWrite(t.Context(), entry); left.Load() == (status == 503) || err != nil && entry.MayHaveCommitted() {
-			t.Errorf("after a %d, the entry is %+v", status, entry)
+	}
+}
+
+func TestAnOrderedRequestThatNeverLeftIsNotDoubtedForOneAheadOfIt(t *testing.T) {
+	tried := make(chan struct{})
+	turnDown := sync.OnceFunc(func() { close(tried) })
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > 100_000 {
+			turnDown()
+			reply(413, "too large")(w, r)
+			return
 		}
+		<-tried
+		reply(502, "bad gateway")(w, r)
+	})
+	_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
+	gateway.TrySizesFirst()
+	all := entries(65) // one more than a request has
+	all[64].Payload = make([]byte, 100_000)
+	if err := gateway.TryWriteOrdered(t.Context(), all...); err == nil || !all[0].InDoubt || all[64].MayHaveCommitted() {
+		t.Errorf("after %v, the first is %+v, and the last %+v", err, all[0].Result, all[64].Result)
 	}
 }

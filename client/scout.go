@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -19,6 +20,8 @@ const (
 	recentWord, recentWordIfPaced = time.Second, 10 * time.Second
 	// scoutTimeout outlasts a validator's own wait for a leader.
 	scoutTimeout = 4 * time.Second
+	// scoutTries is how many failures in a row hold writes back. It has an end, since a proxy may pass writes and no lookups.
+	scoutTries = 5
 )
 
 // AskBeforeSending has the gateway ask where the log ends before a request leaves, if its answers may be
@@ -39,7 +42,12 @@ type trip struct {
 	relayed bool
 	// after was reached before it left.
 	after mark
+	// decided, if there is one, is set by whoever first sends the request or calls it off.
+	decided *atomic.Bool
 }
+
+// decide reports whether the caller is the first.
+func (t *trip) decide() bool { return t.decided == nil || !t.decided.Swap(true) }
 
 // scout is what a gateway has heard of the log's end, and of the way there.
 type scout struct {
@@ -50,6 +58,8 @@ type scout struct {
 	// heardAt is when it last asked for the end, or saw a write commit there.
 	heardAt time.Time
 	asking  *question
+	// failures counts the questions since one was answered.
+	failures int
 }
 
 // question is shared by the requests that wait for it. Its refusal is set once answered is closed.
@@ -98,8 +108,7 @@ func answered(results []api.Result) bool {
 	return !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason)
 }
 
-// askFirst returns a validator's word that it has no leader, or else no result. No other failure keeps a request
-// back, since a proxy may pass writes and no lookups.
+// askFirst returns the refusal of a request that should not leave yet, or else no result.
 func (g *Gateway) askFirst(ctx context.Context, call uint64, first api.ID) api.Result {
 	s, recent := &g.scout, recentWord
 	s.mu.Lock()
@@ -141,7 +150,7 @@ func (g *Gateway) answer(ctx context.Context, q *question, call uint64, first ap
 			end, err = g.findEnd(ctx, t, call, first)
 			return err
 		})
-		if !errors.Is(err, ErrUnreachable) && !HasReason(err, api.NoLeader) && ctx.Err() == nil {
+		if err == nil || permanent(err) {
 			break
 		}
 		if ring.leave(turn, err); !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
@@ -151,13 +160,19 @@ func (g *Gateway) answer(ctx context.Context, q *question, call uint64, first ap
 	s := &g.scout
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.asking = nil; HasReason(err, api.NoLeader) {
-		q.refusal = outcomeOf(err)
-	} else {
+	defer close(q.answered)
+	switch s.asking = nil; {
+	case err == nil:
 		s.reach(call, end)
+		s.heardAt, s.failures = time.Now(), 0
+	case HasReason(err, api.NoLeader):
+		q.refusal = outcomeOf(err)
+	case s.failures < scoutTries && !permanent(err) && !errors.Is(err, ErrUnreachable):
+		s.failures++
+		q.refusal = api.Result{Outcome: api.Refused, Reason: Unreachable, Message: err.Error()}
+	default:
 		s.heardAt = time.Now()
 	}
-	close(q.answered)
 }
 
 // findEnd returns the highest position that a validator will tell of in the call's epoch, or zero.
@@ -170,7 +185,9 @@ func (g *Gateway) findEnd(ctx context.Context, t Transport, call uint64, first a
 			end, err = api.Record{Position: max(cause.FirstPosition, 1) - 1}, nil
 		}
 	}
-	if err != nil {
+	if HasReason(err, api.NotFound) {
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
 	if epoch, err = g.client.answeredIn(ctx, t, before, epoch); err != nil || epoch != call {

@@ -58,7 +58,7 @@ func (r *recovery) run(ctx context.Context) error {
 	if err := r.store.do(func(t *tx) { t.noteResent(kept) }); err != nil {
 		return err
 	}
-	if err := r.revise(ctx, (*tx).uncheckedRowsInDoubt, r.withRenewals); err != nil {
+	if err := r.findRenewalsInDoubt(ctx); err != nil {
 		return err
 	}
 	if err := r.revise(ctx, (*tx).undoneRows, asSent); err != nil { // this log may be from another backup

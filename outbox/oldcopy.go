@@ -112,8 +112,12 @@ func (s *sender) findEnd(ctx context.Context, after api.ID, from uint64) (uint64
 	}
 }
 
-// checkBeforeRenewing is for a transport that has repeated a request, and does not tell of proxies as HTTP does.
+// checkBeforeRenewing is for a snapshot's original that has renewed what is in doubt here, and
+// for a transport that has repeated a request and does not tell of proxies as HTTP does.
 func (s *sender) checkBeforeRenewing(ctx context.Context) error {
+	if err := s.findRenewalsInDoubt(ctx); err != nil {
+		return err
+	}
 	var known uint64
 	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
 		return err

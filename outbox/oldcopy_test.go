@@ -248,3 +248,21 @@ func TestAnOldCopyPaysNothingTwiceThatWasRenewedInALogThatNoLongerBarsIt(t *test
 		}
 	}
 }
+
+func TestASnapshotFindsTheRenewalOfATransferThatItHadClaimed(t *testing.T) {
+	disk, old := memdisk.New(), memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("first")
+	s.log.SetDown(true)
+	s.put("sale")
+	waitFor(t, "an attempt", func() bool { return s.Status().Attempts.Refused > 0 })
+	must(t, s.Still(func() { old = disk.Clone() }))
+	s.forgetAll()
+	s.log.SetDown(false)
+	s.await("sale", outbox.Committed)
+	s.restartOn(old)
+	if s.drain(); s.Status().TooOld > 0 {
+		t.Fatal("the transfer is too old under its first ID")
+	}
+	s.wantLog("first", "sale")
+}

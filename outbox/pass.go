@@ -68,6 +68,8 @@ type pass struct {
 	skipped bool
 	// skipping is such a transfer, behind which the pass goes on once its calls have ended.
 	skipping api.ID
+	// gotPast means that a call has succeeded since one was last skipped.
+	gotPast bool
 
 	mu      sync.Mutex
 	commits []*claim // not yet stored
@@ -100,7 +102,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 			}
 			switch {
 			case c.err == nil:
-				p.writes = min(widening*p.writes, fullWindow.writes)
+				p.writes, p.gotPast = min(widening*p.writes, fullWindow.writes), true
 			case ctx.Err() != nil:
 			case client.HasReason(c.err, api.TooOld): // stopping would put the other calls' transfers in doubt
 			case client.HasReason(c.err, client.ProxyLimit):
@@ -110,6 +112,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 						p.health.noteOversize(c.claims[i].row)
 					}
 					p.skipped, p.skipping, p.writes = true, c.claims[i].row.ID, fewWrites
+					p.gotPast, retry = false, nil // or a long row of them would keep the pass from its end
 				}
 				if !p.cfg.Unordered { // nothing may pass it
 					stop()
@@ -143,7 +146,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 		if (done == nil || p.ending) && p.calls == 0 {
 			return failure
 		}
-		if p.skipped && retry == nil && !later(p.store.summary().LastID, p.after) {
+		if p.skipped && retry == nil && (p.calls == 0 || p.gotPast) && !later(p.store.summary().LastID, p.after) {
 			retry = time.After(p.cfg.CheckEvery)
 		}
 		select {
@@ -295,7 +298,7 @@ func (p *pass) giveBack(t *tx, c *claim) {
 		p.cfg.Log.Warn("another payload has committed under a transfer's ID, which cancels it",
 			"reference", next.Reference, "id", next.ID, "position", c.Result.Position)
 		next.State, next.payloadBytes = Cancelled, 0
-	case c.TooOld() && c.MayHaveCommitted():
+	case c.TooOld() && c.MayHaveCommitted() && (c.mayRenew || later(next.ID, p.lastAtStart)):
 		p.cfg.Log.Error("a transfer may have committed so long ago that the log has forgotten it", "reference", next.Reference, "id", c.ID)
 		if next.State, next.exposure = TooOld, sent; !p.cfg.Unordered {
 			t.doubtOrder(&next)

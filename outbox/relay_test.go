@@ -231,6 +231,22 @@ func TestAHiddenResendDoublesNoLineOfWeirWrite(t *testing.T) {
 	m.wantPayloads(1, "sale")
 }
 
+func TestARelayedRejectionLeavesWeirWriteItsNote(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	write, held := m.writer(), make(chan *http.Request, 1)
+	write(5, "sale", "--gateway", "later", "--endpoint", m.relay(func(r *http.Request, _ func()) { held <- r.Clone(t.Context()) }))
+	must(t, m.AddGateways(t.Context(), []api.NewGateway{{Name: "later", PublicKey: fakelog.Key.PublicKey()}}))
+	first := <-held
+	first.RequestURI, first.URL.Scheme, first.URL.Host = "", "http", m.HTTPAddrs()[0]
+	response, err := http.DefaultClient.Do(first)
+	must(t, err)
+	must(t, response.Body.Close())
+	m.wantPayloads(1, "sale")
+	write(0, "sale", "--gateway", "later")
+	m.wantPayloads(1, "sale")
+}
+
 func TestARelayedRefusalLeavesNoNewIDIfTheLogCannotTell(t *testing.T) {
 	t.Parallel()
 	m := newMerchant(t, cluster.Options{Validators: 3})

@@ -66,16 +66,14 @@ func (s *sender) withRenewals(ctx context.Context, old []row) ([]row, error) {
 	return next, lookups.Wait()
 }
 
-// uncheckedRowsInDoubt returns those that the original of this folder, if it is a copy, may have renewed
-// since they left. That mattered little while the log barred their first IDs, but a recovery may end that.
-func (t *tx) uncheckedRowsInDoubt(after api.ID) []row {
-	if t.unsure() == nil {
-		return nil
-	}
-	return t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 },
-		func(r record) bool {
-			return (r.state() == Waiting || r.state() == Lost) && !t.decode(r).exposure.uncommitted()
+// findRenewalsInDoubt is for the rows of earlier starts that have left. If this folder is a copy, its original may
+// have renewed them since. That matters once the log bars their first IDs, or a recovery may have ended that.
+func (s *sender) findRenewalsInDoubt(ctx context.Context) error {
+	return s.revise(ctx, func(t *tx, after api.ID) []row {
+		return t.search(after, stepRows, func(b *book) bool { return b.Waiting+b.Lost > 0 && !later(b.First, s.lastAtStart) }, func(r record) bool {
+			return (r.state() == Waiting || r.state() == Lost) && !later(r.id(), s.lastAtStart) && !t.decode(r).exposure.uncommitted()
 		})
+	}, s.withRenewals)
 }
 
 // rowsWithTwoIDs returns those that a recovery may send again, and that have left under both their IDs.

@@ -111,6 +111,19 @@ func TestTransfersThatAreTooLargeForAProxyHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+func TestARowOfOversizedTransfersThatOutlastsTheirRetryHoldsUpNoOthers(t *testing.T) {
+	s := newShop(t, outbox.Config{Unordered: true, CheckEvery: 50 * time.Microsecond})
+	s.log.ProxyLimit.Store(1000)
+	s.log.SetDown(true)
+	for i := range 20 {
+		_, err := s.Put(fmt.Sprint("large-", i), make([]byte, 2000))
+		must(t, err)
+	}
+	s.put("small")
+	s.log.SetDown(false)
+	s.await("small", outbox.Committed)
+}
+
 func TestATransferThatIsTooLargeForAProxyIsNamedWhileItHoldsUpTheRest(t *testing.T) {
 	s := newShop(t, outbox.Config{})
 	s.log.ProxyLimit.Store(1000)

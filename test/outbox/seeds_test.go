@@ -27,6 +27,11 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestAProxyThatHidesResends(t *testing.T) {
+	t.Parallel()
+	play(t, build(t), 9)
+}
+
 // play strikes once with each fault, in an order that the seed picks. The seed's low bits pick the outbox's flags, and the proxy's habit.
 func play(t *testing.T, weir string, seed int) {
 	ordered, keepsPayloads, side := seed&1 == 1, seed&2 == 0, []string{".b", ".a"}[seed>>2&1]

@@ -11,7 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/cli"
@@ -76,7 +75,7 @@ func (s *Summary) add(line int, e *client.Entry) {
 	if tooLarge(e) {
 		s.TooLarge, s.firstTooLarge = s.TooLarge+1, cmp.Or(s.firstTooLarge, line)
 	}
-	if e.InDoubt || forgotten(e) || e.Relayed && e.Result.Outcome == api.Refused { // the proxy may have sent it twice
+	if e.MayHaveCommitted() {
 		s.InDoubt++
 	}
 	if !e.Committed() {
