@@ -16,7 +16,7 @@ The spare has 30 s. It outlives the attempt that dialled it, so it serves the ne
 
 ## Test
 
-`TestAQuestionGetsThroughTheQueueThatAnUploadFills`. On the shaped line, all the writes committed in 37 s, in both of two runs.
+`TestAQuestionAndATailGetThroughAFullQueue`. On the shaped line, all the writes committed in 37 s, in both of two runs.
 
 ## What else was weighed
 

@@ -34,8 +34,9 @@ var reconnect = grpc.ConnectParams{
 	MinConnectTimeout: 3 * time.Second,
 }
 
-// besideAnUpload is for the spare connection, whose handshake waits in a thin line's full queue at each round trip.
-var besideAnUpload = grpc.ConnectParams{Backoff: reconnect.Backoff, MinConnectTimeout: 30 * time.Second}
+// throughAQueue is for the connections beside the first, whose handshakes may wait in a thin line's
+// full queue at each round trip. They are dialled only once the first has reached the validator.
+var throughAQueue = grpc.ConnectParams{Backoff: reconnect.Backoff, MinConnectTimeout: 30 * time.Second}
 
 // Dial returns one transport for each host:port. They connect on first use, over
 // TLS; a nil tlsConfig trusts the system's authorities. The token is needed only
@@ -89,10 +90,11 @@ func newTransport(address string, security credentials.TransportCredentials, tok
 	if t.conn, err = grpc.NewClient(address, options...); err != nil {
 		return nil, err
 	}
-	if t.spare, err = grpc.NewClient(address, append(options, grpc.WithConnectParams(besideAnUpload), grpc.WithIdleTimeout(time.Minute))...); err != nil {
+	options = append(options, grpc.WithConnectParams(throughAQueue), grpc.WithIdleTimeout(time.Minute))
+	if t.spare, err = grpc.NewClient(address, options...); err != nil {
 		return nil, errors.Join(err, t.conn.Close())
 	}
-	if t.tails, err = grpc.NewClient(address, append(options, grpc.WithIdleTimeout(time.Minute))...); err != nil {
+	if t.tails, err = grpc.NewClient(address, options...); err != nil {
 		return nil, errors.Join(err, t.conn.Close(), t.spare.Close())
 	}
 	t.weir = weirpb.NewWeirClient(t.conn)

@@ -2,8 +2,11 @@ package grpctransport
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,7 +98,11 @@ func (q *queued) Accept() (net.Conn, error) {
 	return conn, err
 }
 
-func TestAQuestionGetsThroughTheQueueThatAnUploadFills(t *testing.T) {
+func (validator) TailFiltered(*weirpb.FilteredTailRequest, weirpb.Weir_TailFilteredServer) error {
+	return errors.New("reached")
+}
+
+func TestAQuestionAndATailGetThroughAFullQueue(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -113,5 +120,8 @@ func TestAQuestionGetsThroughTheQueueThatAnUploadFills(t *testing.T) {
 	defer line.uploading([]api.Write{{Payload: make([]byte, api.MaxPayloadBytes)}})()
 	if _, err := line.Info(t.Context()); err != nil {
 		t.Error(err)
+	}
+	if err := line.Tail(t.Context(), 1, api.Filter{}, nil); !strings.HasSuffix(fmt.Sprint(err), "reached") {
+		t.Errorf("the tail got %v", err)
 	}
 }
