@@ -333,6 +333,19 @@ tests:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
 
+  - name: a backup that has stopped stays in alert a day after no validator had its log open
+    interval: 1m
+    input_series:
+      - {series: 'weir_last_position{job="weir", instance="v1"}', values: 0+1x119 0x59 120+1x1600}
+      - {series: 'weir_backed_up_position{job="weir", instance="v1"}', values: 1x119 0x59 1x1600}
+      - {series: 'weir_epoch{job="weir", instance="v1"}', values: 1x119 0x59 1x1600}
+    alert_rule_test:
+      - eval_time: 28h45m
+        alertname: WeirBackupStopped
+        exp_alerts:
+          - exp_labels: {job: weir, severity: warning}
+            exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
+
   - name: a restore gives up many positions, and only one backup follows it
     interval: 1m
     input_series:

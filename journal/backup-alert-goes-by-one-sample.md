@@ -6,8 +6,8 @@
 
 **Cause.** The rule compared the backup's end with the log's end of exactly 26 hours before. That sample may be missing, or from an epoch whose positions were given up.
 
-**Fix.** It takes the last sample that is at least so old, from up to two weeks. A backup of an epoch that is under 26 hours old counts as new enough.
+**Fix.** It takes the last sample that is at least so old, from up to two weeks. A second reader found that zeros, from validators that had no log open, did the same as a gap, so those are left out. A backup of an epoch that is under 26 hours old counts as new enough.
 
-**Test.** Two new cases in `deploy/alerts_test.yaml` fail with the old rule.
+**Test.** Three new cases in `deploy/alerts_test.yaml` each failed before their part of the fix.
 
 **Cost.** The rule looks back in steps of 15 minutes, so it can fire that much later. Steps of five minutes made the rules' test half again as slow.
