@@ -29,3 +29,12 @@ In a rush, replays that a sixteenth of the cores cannot keep at twice the log's 
 ## A month-end with sixteen readers
 
 Three validators with 128 MiB of retention were offered 90,000 JSON writes a second over gRPC for two minutes, on a machine that had other work. They committed 62,666 a second, so the run is not valid for speed. Its sixteen readers checked all 7,651,103 records, and `unchecked_records` was 0. It was not run on nine machines.
+
+`month-end-json.yaml` was then run with its nine validators, sixteen readers, 128 MiB of retention and a rush of two minutes, in alternating runs on one 32-core machine.
+
+| Build | Goodput in the rush | Its p99, ms | The host kept the cores waiting, s |
+| --- | --- | --- | --- |
+| `3f5b9a9` | 78,792, 82,810, 87,235 | 211, 182, 106 | 342, 149, 6 |
+| `8656d5e` | 81,234, 82,040, 84,839 | 188, 152, 133 | 260, 148, 2 |
+
+In each of the six, the checker went through every acknowledged write, 10 to 11 million, and every promise held. The first run of `3f5b9a9` was not valid. In the pair that the host left alone, the new build committed 3% less.
