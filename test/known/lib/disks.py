@@ -1,5 +1,5 @@
-"""Real file systems that a check can fill, fail and cut the power to."""
-import fcntl, shutil, struct, tempfile
+"""Real file systems that a check can fill, and snapshots of folders."""
+import shutil, tempfile
 
 from check import *
 
@@ -14,46 +14,6 @@ def small_disk(folder, mib):
 def tool(*words):
     done = subprocess.run([str(word) for word in words], capture_output=True, text=True)
     need(done.returncode == 0, f"{words[0]} failed: {done.stderr.strip()[-200:]}")
-
-
-class Volume:
-    """Real ext4 with default options, on a thinly provisioned disk: a sparse file in a pool of its own."""
-
-    def __init__(self, name, mib=512):
-        self.pool, self.path = small_disk(ROOT / f"{name}-pool", mib + 16), ROOT / name
-        self.image = self.pool / "image"
-        self.path.mkdir()
-        tool("truncate", "-s", f"{mib}M", self.image)
-        tool("mkfs.ext4", "-q", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0", self.image)
-        tool("fallocate", "-l", f"{mib}M", self.image)
-        tool("mount", "-o", "loop", self.image, self.path)
-        mounts.insert(0, self.path)
-
-    def exhaust_pool(self):
-        """From now on the disk fails writes to blocks that it has never stored."""
-        tool("sync", "-f", self.path)
-        tool("fstrim", self.path)
-        free = os.statvfs(self.pool)
-        tool("fallocate", "-l", free.f_bavail * free.f_frsize, self.pool / "neighbour")
-
-    def extend_pool(self):
-        (self.pool / "neighbour").unlink(missing_ok=True)
-
-    def cut_power(self, writer, *others):
-        """Nothing more reaches the disk: the shutdown call of ext4, with no flush. The processes that write to it are killed first,
-        since a sync that meets that call can report success for data that is dropped."""
-        for process in writer, *others:
-            process.kill()
-        for process in writer, *others:
-            process.wait()
-        assert os.path.ismount(self.path) and os.stat(self.path).st_dev != os.stat(ROOT).st_dev
-        folder = os.open(self.path, os.O_RDONLY)
-        fcntl.ioctl(folder, 0x8004587D, struct.pack("I", 2))
-        os.close(folder)
-
-    def boot(self):
-        tool("umount", self.path)
-        tool("mount", "-o", "loop", self.image, self.path)
 
 
 class Snapshot:
