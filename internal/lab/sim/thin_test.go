@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -30,26 +29,17 @@ func TestAMinorityOnThinLinksNeitherKeepsNorWinsTheLead(t *testing.T) {
 	}, heavyLoad)
 }
 
-// No queue grows long enough for the followers to shun the leader. If all links are as slow, one handover shows that.
-func TestALeaderWhoseLinkSlowsByDegreesHandsOverOnce(t *testing.T) {
-	for _, slowed := range []int{1, 3} {
-		t.Run(fmt.Sprint(slowed, " of 3"), func(t *testing.T) {
-			t.Parallel()
-			scheduleSeeds(t, 1, (*world).found, 3, func(w *world, leader *machine, followers []*machine) {
-				until := w.now + 45*time.Second
-				w.startLoad(until)
-				for _, rate := range []int{64, 16, 8, 4} {
-					w.expectNoElection(3 * time.Second)
-					w.thin(append([]*machine{leader}, followers...)[:slowed], rate*thinRate, until)
-				}
-				w.pass(15 * time.Second)
-				if w.leader() == leader || w.report.Reached["handing over: its own link or cores have halved the rate"] != 1 {
-					w.failf("%s leads, after %v", w.leader(), w.report.Reached)
-				}
-				w.expectNoElection(until - w.now)
-			}, heavyLoad)
-		})
-	}
+// Any successor would have to send two copies over its slow link.
+func TestAHealthyLeaderStaysWhenItsFollowersLinksSlow(t *testing.T) {
+	scheduleSeeds(t, 1, (*world).found, 3, func(w *world, _ *machine, followers []*machine) {
+		until := w.now + 35*time.Second
+		w.startLoad(until)
+		for _, rate := range []int{64, 16, 8, 4} {
+			w.expectNoElection(3 * time.Second)
+			w.thin(followers, rate*thinRate, until)
+		}
+		w.expectNoElection(until - w.now)
+	}, heavyLoad)
 }
 
 func TestAThinFollowerUnseatsNoLeader(t *testing.T) {

@@ -102,7 +102,6 @@ func (v *View) dueHandover() (to *Peer, why string) {
 		{v.LogDamaged > repairDue, "its log is damaged, and no peer has mended it", anyone},
 		// A full or hung disk keeps it from rebuilding a damaged run, and no entry waits to show that.
 		{v.LookupsFailing > sessionsDue, "it cannot look up IDs", anyone},
-		{v.SlowedDown, "its own link or cores have halved the rate", v.healthy},
 	} {
 		if fault.present {
 			if to := v.successor(fault.fit); to != nil {

@@ -81,7 +81,6 @@ type Leader struct {
 	slack     bool
 
 	handover     handover
-	slowdown     slowdown
 	commands     []command
 	withheld     []withheld
 	questions    []*question
@@ -182,7 +181,6 @@ func (l *Leader) view(now time.Time) *View {
 	v.Tenure = Tenure{Length: now.Sub(l.began), Established: l.options.Raft.Established(), Drained: true}
 	if s := l.sequencer; s != nil {
 		v.Sequencing, v.Drained, v.CommitsStalled, v.LookupsFailing = true, s.Drained(), s.Stalled(now), s.LookupsFailing(now)
-		v.SlowedDown = l.slowdown.lasts(&v, s.Output())
 	}
 	return &v
 }

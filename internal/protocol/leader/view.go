@@ -59,8 +59,6 @@ type Tenure struct {
 	Drained bool
 	// How long writes have waited with no commit, and IDs could not be looked up.
 	CommitsStalled, LookupsFailing time.Duration
-	// SlowedDown is set while the leader's own link or cores have long halved a rush's rate.
-	SlowedDown bool
 }
 
 // Peer is a validator in reach.

@@ -22,8 +22,6 @@ type credit struct {
 	claims  []*flow.Claim
 	commits []flow.Commit
 	stop    string
-	// committed is all that has in this term.
-	committed record.Amount
 	// weights is the sum of the gateways' weights, as it was at weighedAt.
 	weights   float64
 	weighedAt time.Time
@@ -44,7 +42,6 @@ func (c *credit) onCommit(now time.Time, entries []*entry) {
 	c.commits = c.commits[:0]
 	for _, e := range entries {
 		commit := flow.Commit{Writes: len(e.writes), Bytes: e.recordBytes, Stored: e.storedBytes, ProposedAt: e.proposedAt}
-		c.committed = c.committed.Plus(record.Amount{Writes: int64(commit.Writes), Bytes: int64(commit.Stored)})
 		for _, w := range e.writes {
 			size := float64(len(w.encoded))
 			commit.SquaredBytes += size * size
@@ -100,19 +97,6 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 			s.Send(a.name, wire.Control, &wire.Message{Grant: s.nextGrant(now, session)})
 		}
 	}
-}
-
-// Output is how the term's commits are going.
-type Output struct {
-	// Committed counts from the term's start, in stored bytes.
-	Committed    record.Amount
-	Delay        time.Duration
-	OverCapacity bool
-}
-
-// Output returns that.
-func (s *Sequencer) Output() Output {
-	return Output{s.credit.committed, s.credit.Delay(), s.credit.Figures().OverCapacity()}
 }
 
 func (s *Sequencer) backlog() (total record.Amount) {
