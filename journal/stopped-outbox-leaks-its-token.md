@@ -6,7 +6,7 @@
 
 **Cause:** A bearer token proves the caller, and nothing proves the listener. Any user may bind a free port on loopback.
 
-**Fix:** The manual gives the folder's own token to the outbox's user alone. So on Linux the outbox asks the kernel who holds the other end of each loopback connection, and takes that token only from its own user and root. A socket that has been closed counts as nobody's.
+**Fix:** The manual gives the folder's own token to the outbox's user alone. So on Linux the outbox asks the kernel who holds the other end of each loopback connection, and takes that token only from its own user and root. A socket that has been closed counts as nobody's. A black-box test then showed that one which was bound to the loopback device did too, so the question names that device.
 
 **What stays open:** The outbox cannot apply that to a `--token-file`: a socket names its user but not that process's groups, and containers share a file through groups that no user database lists. Nor can a process that is down keep an impostor from answering 202. That takes a change to every caller, such as `--listen unix:PATH`. A new token at each start would break callers that read it once.
 

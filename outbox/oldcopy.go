@@ -5,6 +5,8 @@ import (
 	"context"
 	"math"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
@@ -26,7 +28,7 @@ func (s *sender) checkLineage(ctx context.Context) error {
 	if s.search.epoch != held.Epoch {
 		s.search = copySearch{epoch: held.Epoch, from: l.From}
 	}
-	hiding, err := s.checkUnsent(ctx, l.Unchecked, l.From)
+	hiding, err := s.checkUnsent(ctx, api.ID{}, l.Unchecked, l.From)
 	if err != nil {
 		return err
 	}
@@ -122,7 +124,7 @@ func (s *sender) checkBeforeRenewing(ctx context.Context) error {
 	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
 		return err
 	}
-	_, err := s.checkUnsent(ctx, s.store.summary().LastID, known+1)
+	_, err := s.checkUnsent(ctx, api.ID{}, s.store.summary().LastID, known+1)
 	return err
 }
 
@@ -130,15 +132,12 @@ func seemsUnsent(r record) bool {
 	return (r.state() == Waiting || r.state() == Lost) && r.exposure().uncommitted()
 }
 
-// checkUnsent doubts the transfers through an ID if the log has taken one that seems unsent here, as from
+// checkUnsent doubts the transfers through an ID if the log has taken one above another that seems unsent here, as from
 // a snapshot's original. It returns another writer's trimmed ID if such a transfer may lie hidden under that.
-func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition uint64) (hiding *api.Record, err error) {
+func (s *sender) checkUnsent(ctx context.Context, above, through api.ID, firstPosition uint64) (hiding *api.Record, err error) {
 	var first []row
-	err = s.store.do(func(t *tx) {
-		first = t.search(api.ID{}, 1, func(b *book) bool { return b.Waiting+b.Lost > 0 },
-			func(r record) bool { return seemsUnsent(r) && t.decode(r).exposure != sent })
-	})
-	if err != nil || len(first) == 0 || later(first[0].ID, through) {
+	err = s.store.do(func(t *tx) { first = t.unsentRows(above, through, 1) })
+	if err != nil || len(first) == 0 {
 		return nil, err
 	}
 	search := below(first[0].ID) // as it is for an ID of release 0.2.0
@@ -147,7 +146,7 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition 
 	} else if fromAnOutbox(first[0].ID) { // the folder has had more than one tag since
 		search = api.OutboxSearch(search, [3]byte{})
 	}
-	from, covered := firstPosition, false
+	from, covered, passed := firstPosition, false, api.ID{}
 	for goOn := true; goOn && err == nil; {
 		record, failure := s.gateway.FindLater(ctx, search, from)
 		if client.HasReason(failure, api.NotFound) {
@@ -163,6 +162,8 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition 
 			case r != nil && seemsUnsent(r):
 				t.doubtThrough(through)
 				t.Lineage.LacksRenewals = t.Lineage.LacksRenewals || renewed
+			case r != nil && !record.Trimmed:
+				passed = r.id()
 			case renewed: // it hides no other
 				goOn = true
 			case t.unsure() != nil && (pruned || r != nil && record.Trimmed):
@@ -179,7 +180,43 @@ func (s *sender) checkUnsent(ctx context.Context, through api.ID, firstPosition 
 	if err != nil {
 		return nil, err
 	} else if covered {
-		return s.checkUnsent(ctx, through, firstPosition) // for the transfers above that ID
+		return s.checkUnsent(ctx, above, through, firstPosition) // for the transfers above that ID
+	} else if passed == (api.ID{}) {
+		return hiding, nil
 	}
-	return hiding, nil
+	// A search would stop at each of the records that have passed those transfers, which may be thousands.
+	err = s.revise(ctx, func(t *tx, after api.ID) []row { return t.unsentRows(laterOf(above, after), passed, stepRows) },
+		func(ctx context.Context, rows []row) ([]row, error) { return rows, s.doubtIfLogged(ctx, rows, through) })
+	if err != nil {
+		return nil, err
+	}
+	return s.checkUnsent(ctx, passed, through, from)
+}
+
+func (t *tx) unsentRows(above, through api.ID, limit int) []row {
+	return t.search(above, limit, func(b *book) bool { return b.Waiting+b.Lost > 0 && !later(b.First, through) },
+		func(r record) bool { return seemsUnsent(r) && !later(r.id(), through) && t.decode(r).exposure != sent })
+}
+
+// doubtIfLogged doubts the transfers through an ID if the log holds one of these rows, under either of its IDs.
+func (s *sender) doubtIfLogged(ctx context.Context, rows []row, through api.ID) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for _, r := range rows {
+		for _, id := range []api.ID{r.ID, client.RenewedID(r.ID)} {
+			lookups.Go(func() error {
+				// The search has already been through the trimmed part.
+				if _, err := s.gateway.Lookup(ctx, id); client.HasReason(err, api.NotFound) || client.HasReason(err, api.TooOld) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+				return s.store.do(func(t *tx) {
+					t.doubtThrough(through)
+					t.Lineage.LacksRenewals = t.Lineage.LacksRenewals || id != r.ID
+				})
+			})
+		}
+	}
+	return lookups.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/twin"
@@ -265,4 +266,35 @@ func TestASnapshotFindsTheRenewalOfATransferThatItHadClaimed(t *testing.T) {
 		t.Fatal("the transfer is too old under its first ID")
 	}
 	s.wantLog("first", "sale")
+}
+
+func TestAStartDoesNotSearchPastEachRecordThatHasOvertakenAnUnsentTransfer(t *testing.T) {
+	for _, paid := range []bool{false, true} {
+		t.Run(fmt.Sprint("paid since: ", paid), func(t *testing.T) {
+			disk := memdisk.New()
+			s := newShop(t, outbox.Config{Unordered: true}.On(disk))
+			s.putOversized("large")
+			s.putMany(300)
+			waitFor(t, "the rest", func() bool { return s.Status().Waiting == 1 })
+			must(t, s.Close())
+			old := disk.Clone()
+			if paid {
+				s.log.ProxyLimit.Store(0)
+				s.open()
+				s.drain()
+				must(t, s.Close())
+				s.log.ProxyLimit.Store(10_000)
+			}
+			s.log.RestoreFrom(s.log.Copy(), 1) // after which all that follows must be searched
+			searches := s.log.Searches.Load()
+			s.restartOn(old)
+			s.awaitCheck()
+			if searches = s.log.Searches.Load() - searches; searches > 10 {
+				t.Errorf("it took %d searches", searches)
+			}
+			if _, err := s.Cancel("large"); client.HasReason(err, outbox.AlreadySent) != paid {
+				t.Errorf("the cancellation ended in %v", err)
+			}
+		})
+	}
 }

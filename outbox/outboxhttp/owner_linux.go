@@ -32,9 +32,12 @@ type (
 	}
 )
 
+// loopback is the index of that device in any namespace. A query that names it also finds a socket that is bound to none.
+const loopback = 1
+
 // socketOwner returns the user who made the TCP socket that is at one address, and is connected to another.
 func socketOwner(at, peer netip.AddrPort) (int, error) {
-	query := socketQuery{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: math.MaxUint32, ID: socketID{Cookie: math.MaxUint64}}
+	query := socketQuery{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: math.MaxUint32, ID: socketID{Interface: loopback, Cookie: math.MaxUint64}}
 	query.Header = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if at.Addr().Unmap().Is4() {
 		query.Family = unix.AF_INET

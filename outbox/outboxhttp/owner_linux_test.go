@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"syscall"
 	"testing"
 )
 
@@ -32,5 +33,25 @@ func TestOnlyASocketThatIsOpenHasAnOwner(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestASocketThatIsBoundToTheLoopbackDeviceHasAnOwner(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		failure := raw.Control(func(socket uintptr) { err = syscall.BindToDevice(int(socket), "lo") })
+		return errors.Join(failure, err)
+	}}
+	conn, err := dialer.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if user, err := socketOwner(conn.LocalAddr().(*net.TCPAddr).AddrPort(), listener.Addr().(*net.TCPAddr).AddrPort()); err != nil || user != os.Geteuid() {
+		t.Errorf("it is user %d's: %v", user, err)
 	}
 }
