@@ -78,7 +78,7 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	}
 	defer dir.Close()
 	if options.Founder = founder; founder.Rights != nil {
-		founder.Rights.InUse = laterToken(cfg)
+		founder.Rights.InUse, founder.Rights.InUseFounds = tokenInUse(cfg)
 	}
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 		return folder.Restore(cmd.Context(), backup, dir, options, progress)
@@ -94,12 +94,12 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	return recovery, errors.Join(recovery.Before.Print(cmd.OutOrStdout()), cli.PrintLosses(cmd.OutOrStdout(), recovery))
 }
 
-// laterToken returns the hash of the operator's token, if there is one at hand and it is not the founding one.
-func laterToken(cfg *config.Validator) []byte {
+// tokenInUse returns the hash of the operator's token, if there is one at hand, and whether it is the configuration's founding one.
+func tokenInUse(cfg *config.Validator) (sum []byte, founds bool) {
 	token := cli.TokenAtHand()
-	hash := sha256.Sum256([]byte(token))
-	if token == "" || strings.EqualFold(hex.EncodeToString(hash[:]), cfg.FoundingTokenSHA256) {
-		return nil
+	if token == "" {
+		return nil, false
 	}
-	return hash[:]
+	hash := sha256.Sum256([]byte(token))
+	return hash[:], strings.EqualFold(hex.EncodeToString(hash[:]), cfg.FoundingTokenSHA256)
 }

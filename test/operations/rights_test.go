@@ -87,6 +87,9 @@ func TestARestoreAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) 
 	s.must(err)
 	hashOf := func(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
 	s.must(os.WriteFile(s.ConfigPath(0), []byte(strings.Replace(string(text), hashOf(s.Token()), hashOf(later), 1)), 0o600))
+	if output, err := restore(); err == nil || !strings.Contains(output, "give --keep-tokens founder") {
+		t.Fatalf("with the new configuration, the restore gave %v:\n%s", err, output)
+	}
 	if output, err := restore("--admit-token"); err != nil || !strings.Contains(output, "recovery (admin)") || strings.Contains(output, "founder (admin)") {
 		t.Fatalf("the restore gave %v:\n%s", err, output)
 	}
