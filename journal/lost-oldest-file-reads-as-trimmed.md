@@ -8,6 +8,6 @@
 
 **Fix.** The proof is now owed the other way. A start past every known trim refuses reads from before it, until a majority of the voters are seen to hold no more (`MayLackStart` in `transfer/start.go`). That needs nothing stored, so it outlasts a restart.
 
-**Cost.** A log that was restored with `--all-history` from a pruned backup rightly starts late. After a restart, such a validator refuses a read from the oldest record until it has heard a majority. Reads from a position that it holds are served as before.
+**Cost.** A log that was restored with `--all-history` from a pruned backup rightly starts late. After a restart, such a validator refuses a read from the oldest record until it has heard a majority. Reads from a position that it holds are served as before. A black-box test by a model that had not written the code objected to that, so such a restore now puts the trim point at the log's start. `TestALogThatIsRestoredWithALateStartIsReadWithNoLeader` fails without it. The cost stays for a log that an earlier release restored, until its next trim.
 
 **Test.** `TestALostOldestFileIsNoTrimWhileNoPeerIsHeard` fails without the fix. The first script passes, with and without `--peers-up`.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
@@ -35,5 +36,25 @@ func TestASalvageUndoesNothingBeforeARestoredLogsStart(t *testing.T) {
 	}
 	if barred := s.checkEpoch(h[:trimmed], trimmed); barred > 0 {
 		t.Fatalf("%d writes are barred", barred)
+	}
+}
+
+func TestALogThatIsRestoredWithALateStartIsReadWithNoLeader(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	s.write(1000)
+	s.trim(900, 0, 1, 2)
+	s.backUp(dir)
+	s.must(s.Wipe(0, 1, 2))
+	s.weir("restore", dir, "--config", s.ConfigPath(0), "--all-history")
+	s.must(s.Restart(0, 1, 2))
+	s.awaitVoters(0, 1, 2)
+	status := s.status(0)
+	s.must(s.Stop(s.context(), 0, 1, 2))
+	s.must(s.Restart(0))
+	s.await(0, "the replay", func(now api.Status) bool { return now.LastPosition == status.LastPosition && now.Voters == 3 })
+	page, err := s.client(0).Read(s.context(), client.Query{MinPosition: 1, Epoch: status.Epoch})
+	if s.must(err); status.FirstPosition == 1 || page.Records[0].Position != status.FirstPosition {
+		t.Fatalf("the log starts at position %d, and a read at %d", status.FirstPosition, page.Records[0].Position)
 	}
 }

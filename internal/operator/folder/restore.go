@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -104,7 +105,11 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 	}
 	if c := r.Cluster; o.AllHistory {
 		c.RetainBytes, c.RetainSeconds = 0, 0
-		state.MoveTrimBack(c, nil, what.start.Position)
+		var trim *wire.Mark
+		if base := what.base(); base.Index > 0 && base.Position <= r.KeptThrough {
+			trim = wire.MarkOf(base) // or a validator could not tell that start from a loss of files
+		}
+		state.MoveTrimBack(c, trim, what.start.Position)
 	}
 	return r, what, cmp.Or(o.checkListed(r.old.Roster), r.CheckTokens())
 }
