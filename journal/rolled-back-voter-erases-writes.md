@@ -10,7 +10,6 @@
 
 **What is left.**
 
-- Logs are compared by term. If both sides elected a leader in the same term, and wrote as many entries, the fork does not show. The first version of the test met that by chance. A random leap of the term at each start of a bare majority would close it, and was not tried.
 - A holder that was killed before it stored the commit index cannot know that its last entries were acknowledged, and they are replaced.
 - A validator forgets a fork when it restarts, and serves reads with a `min_position` until it meets the other side again.
 
@@ -23,3 +22,5 @@
 The refusal of reads once began a tick after the status showed the fork, and `TestAValidatorThatHasMetAForkServesNoRecords` met that gap on a loaded machine. Both now begin together.
 
 The argument needs the holder to be out of reach. One that was running, but far away, could be outrun too, and [that form is fixed](snapshot-outruns-a-far-peers-warning.md).
+
+A fork in which both sides held the same term [now shows too](fork-in-one-term-goes-unseen.md).

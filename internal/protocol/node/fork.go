@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
@@ -14,7 +15,7 @@ import (
 // the same ID and epoch. Its counter may pass every peer's note before it meets one, but the
 // terms of the two logs differ for good.
 
-// termLeap bounds the random number of terms that a sole voter skips when it starts again,
+// termLeap bounds the random number of terms that a voter skips when it may begin a fork,
 // so that two starts from one snapshot do not lead in the same term.
 const termLeap = 1 << 20
 
@@ -25,6 +26,17 @@ var ErrForked = errors.New("this folder has gone back to a time when it held the
 func (n *Node) soleVoter() bool {
 	conf := n.State.Cluster().GetConf()
 	return len(conf.GetVotersOutgoing()) == 0 && slices.Equal(conf.GetVoters(), []uint64{n.peers.Self.RaftID})
+}
+
+// mayFork reports whether a starting voter is about to elect a leader, though it could have made
+// a majority with those that are out of reach, and forgotten that.
+func (n *Node) mayFork(now time.Time) bool {
+	roster := n.peers.Roster()
+	// A leap would unseat a leader, and a follower of release 0.3.0 does not say whether it has one.
+	led := slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool {
+		return p.Pulse.TakesWrites || p.In(api.PhaseLeader) || !p.WeighsEpochs()
+	})
+	return n.soleVoter() || n.votes() && !led && roster.Voters()-n.intactVoters(now)+1 >= roster.Majority()
 }
 
 // checkFork distrusts a peer that has committed what this log has not, and never will.

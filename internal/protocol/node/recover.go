@@ -267,7 +267,7 @@ func (n *Node) resumeAtHighestTerm(now time.Time) {
 	for _, p := range n.peers.Members(now) {
 		term = max(term, p.Pulse.Term)
 	}
-	if term > 0 && n.soleVoter() {
+	if term > 0 && n.mayFork(now) {
 		term += n.options.Random.Uint64N(termLeap)
 	}
 	if term != hard.Term || hard.Vote == 0 {

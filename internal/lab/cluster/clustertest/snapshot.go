@@ -46,29 +46,17 @@ func Snapshot(t testing.TB, dir string) (rollBack func()) {
 func Fork(t testing.TB, c *cluster.Cluster, commit func()) {
 	ctx := t.Context()
 	must(t, c.Kill(2))
+	must(t, c.Kill(1))
 	must(t, c.Stop(ctx, 0))
 	rollBack := Snapshot(t, c.DataDir(0))
-	must(t, c.Restart(0))
+	// Each side holds one election from the same term, so only a leap tells their logs apart.
+	must(t, c.Restart(0, 1))
 	must(t, c.WaitReady(ctx, 0, 1))
 	commit()
-	term := func() uint64 {
-		status, err := c.Status(ctx, 0)
-		must(t, err)
-		return status.Term
-	}
-	must(t, c.Stop(ctx, 1))
-	lastTerm := term()
-	must(t, c.Stop(ctx, 0))
+	must(t, c.Stop(ctx, 1, 0))
 	rollBack()
-	// Only its terms tell one log from the other.
-	for {
-		must(t, c.Restart(0, 2))
-		must(t, c.WaitReady(ctx, 0, 2))
-		if term() > lastTerm {
-			break
-		}
-		must(t, c.Kill(0, 2))
-	}
+	must(t, c.Restart(0, 2))
+	must(t, c.WaitReady(ctx, 0, 2))
 	commit()
 	must(t, c.Restart(1))
 }
