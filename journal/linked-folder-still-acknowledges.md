@@ -14,9 +14,11 @@ It watched the parents of the path as it was written, and neither the link nor t
 
 It watches every folder and link on the way. When a link goes, it looks whether the path still leads to its folder.
 
+At first it kept the watches of the old way after a link was switched. Another such test moved a folder there, and the validator exited for nothing. Those watches are now dropped.
+
 ## Test
 
-`TestALossBehindALinkIsKnownAtOnce`, which fails without the fix.
+`TestALossBehindALinkIsKnownAtOnce` and `TestOnlyThePresentWayToTheFolderIsWatched`. Each fails without its part of the fix.
 
 ## What was tried
 

@@ -18,6 +18,9 @@ type departures struct {
 	// path led to folder when the watch began.
 	path   string
 	folder os.FileInfo
+	// own is the folder's watch, and way has those of what path now leads through.
+	own int
+	way map[int]bool
 }
 
 func watchDepartures(path string) *departures {
@@ -25,9 +28,9 @@ func watchDepartures(path string) *departures {
 	if err != nil {
 		return &departures{fd: -1}
 	}
-	d := &departures{fd: fd, path: path}
+	d := &departures{fd: fd, path: path, way: map[int]bool{}}
 	d.folder, _ = os.Stat(path) // the watch fails too
-	if _, err := unix.InotifyAddWatch(fd, path, unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_MOVE_SELF); err != nil {
+	if d.own, err = unix.InotifyAddWatch(fd, path, unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_MOVE_SELF); err != nil {
 		d.close()
 	}
 	d.watchWay(path, maxLinks)
@@ -47,14 +50,23 @@ func (d *departures) watchWay(path string, links int) (left int) {
 			}
 			events, links = events|unix.IN_DELETE_SELF, d.watchWay(filepath.Clean(target), links-1)
 		}
-		_, _ = unix.InotifyAddWatch(d.fd, path, events)
+		if watch, err := unix.InotifyAddWatch(d.fd, path, events); err == nil {
+			d.way[watch] = true
+		}
 	}
 	return links
 }
 
 // relinked reports whether the path still leads to the folder, after a link in it has gone. Tools replace links by equal ones.
 func (d *departures) relinked() bool {
+	old := d.way
+	d.way = map[int]bool{}
 	d.watchWay(d.path, maxLinks)
+	for watch := range old {
+		if watch != d.own && !d.way[watch] {
+			_, _ = unix.InotifyRmWatch(d.fd, uint32(watch)) // a deleted link has taken its own along
+		}
+	}
 	now, err := os.Stat(d.path)
 	return err == nil && os.SameFile(now, d.folder)
 }
@@ -70,7 +82,9 @@ func (d *departures) take() (names []string, all bool) {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
 			all = all && mask&unix.IN_Q_OVERFLOW == 0
 			name := string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00"))
-			if mask&unix.IN_MOVE_SELF != 0 || mask&unix.IN_DELETE_SELF != 0 && !d.relinked() {
+			watch := int(binary.NativeEndian.Uint32(events))
+			moved := mask&unix.IN_MOVE_SELF != 0 && (watch == d.own || d.way[watch]) // a dropped watch may have left events
+			if moved || mask&unix.IN_DELETE_SELF != 0 && !d.relinked() {
 				name = wholeFolder
 			}
 			names, events = append(names, name), events[end:]

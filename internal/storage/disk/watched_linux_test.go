@@ -70,3 +70,33 @@ func TestALossBehindALinkIsKnownAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyThePresentWayToTheFolderIsWatched(t *testing.T) {
+	for name, heardBetween := range map[string]bool{"one step at a time": true, "both steps at once": false} {
+		t.Run(name, func(t *testing.T) {
+			top := t.TempDir()
+			t.Chdir(top)
+			must := func(errs ...error) {
+				t.Helper()
+				if err := errors.Join(errs...); err != nil {
+					t.Fatal(err)
+				}
+			}
+			must(os.Mkdir("weir", 0o700), os.Mkdir("old", 0o700), os.Mkdir("new", 0o700),
+				os.Symlink("../weir", "old/data"), os.Symlink("../weir", "new/data"), os.Symlink("old", "current"))
+			dir, err := disk.OpenDir(filepath.Join(top, "current/data"))
+			must(err)
+			w, err := disk.Watch(dir, func(string) bool { return true })
+			must(err)
+			defer w.Close()
+			must(os.Symlink("new", "next"), os.Rename("next", "current"))
+			if heardBetween {
+				must(w.Lost())
+			}
+			must(os.Rename("old", "older"), w.Lost(), os.Rename("new", "newer"))
+			if err := w.Lost(); !errors.Is(err, disk.ErrVanished) {
+				t.Errorf("after a move on the present way, Lost gave %v", err)
+			}
+		})
+	}
+}
