@@ -14,9 +14,11 @@ The two figures behind the alert counted only entries of the log.
 
 The sealed IDs and the saved state now count as one each, while they await repair and when they are repaired.
 
+A second such test showed that this missed derived ID files, and a checkpoint that a start finds damaged. Those count now, as does a run that a start cannot read at all.
+
 ## Test
 
-`TestDamagedSealedIDsAreRepairedBeforeAnyoneAsks` now waits for the count, and fails without the fix.
+`TestDamagedSealedIDsAreRepairedBeforeAnyoneAsks` now waits for the count, and fails without the fix. `TestDamageThatAStartFindsIsCounted` does the same for the later three.
 
 ## What was tried
 

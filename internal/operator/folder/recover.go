@@ -89,7 +89,7 @@ type Recovery struct {
 	term     uint64
 	// ageClock is read first, since the recovery may close a segment, and dates it by this machine's clock.
 	ageClock int64
-	// staleIDs is set if the ID index knows records after End.
+	// staleIDs is set if a run of the ID index holds records after End.
 	staleIDs bool
 	// closeFile is set if the newest file may have a bad frame, which a footer makes harmless.
 	closeFile bool
@@ -153,12 +153,15 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	// The rest of the log stays too, but a later leader may have given its positions to other records.
 	r.KeptThrough = min(max(r.Before.Committed, trimmed), r.End.Position)
 	r.label = Label{Kind: Recovering, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Committed: r.KeptThrough}
-	r.staleIDs = f.index.Covered() > r.End.Position
-	if r.staleIDs && (f.index.Forgotten() > r.End.Position || f.index.Damaged()) {
+	if r.staleIDs, err = f.index.ReachesPast(r.End.Position); err != nil {
+		return nil, err
+	}
+	indexAhead := f.index.Covered() > r.End.Position
+	if indexAhead && (f.index.Forgotten() > r.End.Position || f.index.Damaged()) {
 		return nil, fmt.Errorf("the log ends at position %d, but its IDs cannot be parted from later ones; "+
 			"use another validator's folder, or a backup", r.End.Position)
 	}
-	if r.staleIDs || cutOff != nil {
+	if indexAhead || cutOff != nil {
 		if err := f.checkNoTrimCutOff(ctx, current, r.End); err != nil {
 			return nil, err
 		}
@@ -295,6 +298,9 @@ func (r *Recovery) Carry(ctx context.Context) error {
 		return err
 	}
 	if err := r.label.Write(r.dir); err != nil {
+		return err
+	}
+	if err := ids.RemoveTops(r.dir); err != nil {
 		return err
 	}
 	if r.staleIDs {

@@ -62,6 +62,7 @@ func (n *Node) lookForRemains() error {
 	checkpoint, err := state.HoldsCheckpoint(n.options.Disk)
 	if n.recovery.remains = aside || checkpoint || n.log.Last().Index > 0; n.recovery.remains {
 		n.options.Log.Warn("the data folder has no usable checkpoint; it will fetch one from a peer")
+		n.upkeep.OnStateLost()
 	}
 	return err
 }

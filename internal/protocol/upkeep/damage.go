@@ -9,9 +9,12 @@ type damage struct {
 // Damage is how many of those await repair, and how often one has been repaired.
 func (u *Upkeep) Damage() (waiting int, repairs uint64) { return u.damage.waiting, u.damage.repairs }
 
+// OnStateLost notes that a start found no usable checkpoint. Install is the repair.
+func (u *Upkeep) OnStateLost() { u.damage.waiting = 1 }
+
 func (u *Upkeep) watchDamage() {
 	waiting := 0
-	for _, damaged := range []bool{u.index.Damaged(), u.checkpoints.damaged} {
+	for _, damaged := range []bool{u.index.AwaitsRepair(), u.checkpoints.damaged} {
 		if damaged {
 			waiting++
 		}

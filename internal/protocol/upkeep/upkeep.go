@@ -132,6 +132,9 @@ func New(o Options) *Upkeep {
 
 // Install takes the snapshot that the folder now holds, and the index.
 func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
+	if index != u.index && index.PassedOverDamage() {
+		u.damage.repairs++
+	}
 	u.checkpoints.saved, u.index = saved, index
 }
 

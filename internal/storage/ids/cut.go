@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 // LastSealedFrom is the first position of the last primary run, or zero. Unless it was sealed ahead, a trim has reached it.
@@ -12,6 +13,26 @@ func (x *Index) LastSealedFrom() uint64 {
 	for _, p := range slices.Backward(x.view.Load().tiling) {
 		if p.run.kind.primary() {
 			return p.first
+		}
+	}
+	return 0
+}
+
+// ReachesPast reports whether any run holds a later position, even one that Open has passed over.
+// Covered does not tell, since it stops at the first derived run that is missing or damaged.
+func (x *Index) ReachesPast(last uint64) (bool, error) {
+	names, err := x.fs.List()
+	return slices.ContainsFunc(names, func(name string) bool { return endOfFile(name) > last }), err
+}
+
+// endOfFile is the last position of a run, whether it is whole, staged or incoming. It is zero for any other file.
+func endOfFile(name string) uint64 {
+	if s, ok := parseRunName(name); ok {
+		return s.last
+	}
+	for _, prefix := range []string{stagedPrefix, incomingPrefix} {
+		if s, ok := parseName(name, prefix, tombstone); ok {
+			return s.last
 		}
 	}
 	return 0
@@ -35,7 +56,7 @@ func (x *Index) Cut(last uint64) error {
 	}
 	// The last goes first, so that a crash leaves no gap, which would pass for damage.
 	for _, name := range slices.Backward(names) {
-		if s, ok := parseRunName(name); ok && s.kind.primary() && s.last > last {
+		if endOfFile(name) > last && !strings.HasPrefix(name, coarsePrefix) {
 			if err := errors.Join(x.fs.Remove(name), x.fs.SyncDir()); err != nil {
 				return err
 			}

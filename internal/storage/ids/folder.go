@@ -52,6 +52,9 @@ func parseName(name, prefix string, k kind) (s shape, ok bool) {
 // RemoveDerived durably deletes the runs that the log can rebuild. No Index may be at work.
 func RemoveDerived(fs disk.FS) error { return removeFiles(fs, coarsePrefix) }
 
+// RemoveTops durably deletes the saved tops, which only speed up a start. No Index may be at work.
+func RemoveTops(fs disk.FS) error { return removeFiles(fs, topsName) }
+
 // RemoveAll durably deletes the whole index. No Index may be at work.
 func RemoveAll(fs disk.FS) error { return removeFiles(fs, filePrefix) }
 
@@ -87,7 +90,7 @@ func (x *Index) readFolder() (*view, error) {
 			return nil, err
 		}
 	}
-	v.tiling = tilingOf(runs)
+	v.tiling, x.passedOver = tilingOf(runs), len(unreadable) > 0
 	for _, r := range runs {
 		if !v.tiling.hasFile(r.name) {
 			v.garbage = append(v.garbage, r.name)

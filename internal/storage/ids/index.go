@@ -81,6 +81,7 @@ type Index struct {
 	log         Source
 	span        uint64
 	saved       savedTops // as Open found them
+	passedOver  bool      // Open found a run unreadable
 	shift       uint64    // a span ends where position+shift is a multiple of span, and a table likewise
 	tableWrites uint64
 
@@ -247,6 +248,12 @@ func (x *Index) Damaged() bool {
 	v := x.view.Load()
 	return v.intact < v.sealed
 }
+
+// AwaitsRepair reports that some run is damaged or missing, be it one that the log can rebuild.
+func (x *Index) AwaitsRepair() bool { return x.view.Load().damaged }
+
+// PassedOverDamage reports that Open found a run unreadable, and left it out.
+func (x *Index) PassedOverDamage() bool { return x.passedOver }
 
 // Stats describes the index's use of the disk.
 func (x *Index) Stats() Stats {

@@ -9,8 +9,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
-// topsName is removed with the derived runs, since it too may speak of writes
-// that a forced recovery has lost. Its data is
+// topsName is removed by every forced recovery. It may speak for positions that the new
+// epoch gives to other writes, whose IDs would then pass for new. Its data is
 //
 //	owner (8) | uvarint(through) | for each place: varint(step from the last top that was set), or 0
 const topsName = coarsePrefix + "-tops"

@@ -113,6 +113,7 @@ type view struct {
 	// The rest follows from the above.
 	sealed       uint64 // the end of the primary pieces
 	intact       uint64 // the end of the primary pieces before any damage
+	damaged      bool   // any piece is, primary or derived
 	oldestSealed piece  // of those that are intact, if run is set
 	broken       piece  // a damaged or wanted piece to rebuild from the log, if run is set
 	toLoad       *group
@@ -129,7 +130,7 @@ func (x *Index) update(change func(*view)) {
 	v := *x.view.Load()
 	change(&v)
 	v.sealed, v.intact, v.oldestSealed, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, piece{}, nil, nil
-	v.toWrite, v.toRebuild, v.memory = nil, piece{}, 0
+	v.toWrite, v.toRebuild, v.memory, v.damaged = nil, piece{}, 0, v.tiling.damaged()
 	var wanted piece
 	for _, p := range v.tiling {
 		if v.memory += int64(len(p.run.memory)); p.run.lacksEntries() {
