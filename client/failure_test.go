@@ -13,6 +13,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 func TestNoCommandIsSentWhileTheEndpointsAreEvenlySplit(t *testing.T) {
@@ -64,6 +65,69 @@ func (p pausedFirst) Info(ctx context.Context) (api.Info, error) {
 		return api.Info{}, ctx.Err()
 	}
 	return p.Transport.Info(ctx)
+}
+
+// slowInfo takes a while to say who it is, as over a new connection on a bad line.
+type slowInfo struct {
+	client.Transport
+	takes time.Duration
+}
+
+func (s slowInfo) Info(ctx context.Context) (api.Info, error) {
+	if !pause.For(ctx, s.takes) {
+		return api.Info{}, ctx.Err()
+	}
+	return s.Transport.Info(ctx)
+}
+
+func TestAFirstCallThatFitsItsDeadlineIsNotCutShort(t *testing.T) {
+	for _, takes := range []time.Duration{1800 * time.Millisecond, 2900 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			slow := slowInfo{newFake(), takes}
+			_, gateway := connect(t, client.Config{LogID: testLog, Transports: []client.Transport{slow, slow, slow}})
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			if err := gateway.Write(ctx, entries(1)...); err != nil {
+				t.Errorf("with a first answer that takes %v: %v", takes, err)
+			}
+		})
+	}
+}
+
+// mayBePaused answers nothing if it is among the first few to be asked.
+type mayBePaused struct {
+	client.Transport
+	left   *atomic.Int64
+	paused atomic.Bool
+}
+
+func (m *mayBePaused) Info(ctx context.Context) (api.Info, error) {
+	if m.left.Add(-1) >= 0 || m.paused.Load() {
+		m.paused.Store(true)
+		<-ctx.Done()
+		return api.Info{}, ctx.Err()
+	}
+	return m.Transport.Info(ctx)
+}
+
+func TestTheValidatorThatAnsweredAFirstCallIsInUseAfterwards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, left := newFake(), new(atomic.Int64)
+		left.Store(2)
+		var five []client.Transport
+		for range 5 {
+			five = append(five, &mayBePaused{Transport: log, left: left})
+		}
+		c, _ := connect(t, client.Config{LogID: testLog, Transports: five})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := c.Identity(ctx); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Info(ctx); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAFirstCallWithLittleTimeGetsPastAPausedValidator(t *testing.T) {

@@ -55,15 +55,7 @@ func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
 	if info := c.learned(); info.LogID != (api.LogID{}) {
 		return info, c.checkEpoch(epoch, 0)
 	}
-	deadline, hurried := ctx.Deadline()
-	err := c.data.ask(ctx, func(ctx context.Context, t Transport) error {
-		if hurried && len(c.data.endpoints) > 1 { // a paused validator must leave time for another
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, max(time.Until(deadline)/2, pollWait))
-			defer cancel()
-		}
-		return c.identify(ctx, t, epoch)
-	})
+	err := c.data.askInTime(ctx, func(ctx context.Context, t Transport) error { return c.identify(ctx, t, epoch) })
 	return c.learned(), err
 }
 

@@ -18,6 +18,8 @@ import (
 const (
 	// roundPause is the mean wait after every endpoint has failed once.
 	roundPause = 200 * time.Millisecond
+	// leastPatience is how long an endpoint has to itself, however soon the caller's deadline is.
+	leastPatience = time.Second
 	// strangerRounds is how often an endpoint must answer for another log before
 	// that is believed of it. It may be a proxy with one stranger behind it.
 	strangerRounds = 5
@@ -129,6 +131,44 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 			return fmt.Errorf("%w (%w)", cmp.Or(answer, failure), err)
 		}
 	}
+}
+
+// askInTime is ask for a request that may be under way at several endpoints at once. A paused endpoint must not use
+// up the caller's deadline, and a slow one may be all there is. So each time that half of what is left has
+// passed, it asks one more, and keeps the others waiting. The first that settles the request is in use afterwards.
+func (r *ring[T]) askInTime(ctx context.Context, request func(context.Context, T) error) error {
+	deadline, hurried := ctx.Deadline()
+	if !hurried {
+		return r.ask(ctx, request)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type verdict struct {
+		turn uint64
+		err  error
+	}
+	settled := make(chan verdict, len(r.endpoints))
+	askToo := func(turn uint64) {
+		if err := asStranger(request(r.naming(ctx), r.at(turn))); err == nil || permanent(err) {
+			settled <- verdict{turn, err}
+			cancel()
+		}
+	}
+	go func() {
+		for turn, left := uint64(0), len(r.endpoints)-1; left > 0 && pause.For(ctx, max(time.Until(deadline)/2, leastPatience)); left-- {
+			turn = max(turn, r.turn.Load()) + 1
+			go askToo(turn)
+		}
+	}()
+	err := r.ask(ctx, request)
+	if err == nil || len(settled) == 0 {
+		return err
+	}
+	other := <-settled
+	for turn := r.turn.Load(); turn < other.turn; turn++ {
+		r.leave(turn, nil)
+	}
+	return other.err
 }
 
 func (r *ring[T]) attempt(ctx context.Context, turn uint64, request func(context.Context, T) error) error {

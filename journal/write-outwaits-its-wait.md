@@ -20,4 +20,4 @@ Its first question, for the log's identity, had the whole of `--timeout`.
 
 ## Cost
 
-A first call fails if every endpoint needs over half its deadline, and over a second, to say who it is.
+A first call fails if every endpoint needs over half its deadline, and over a second, to say who it is. That was [mended later](first-question-is-cut-short.md).
