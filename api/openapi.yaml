@@ -476,7 +476,7 @@ components:
         id: {$ref: "#/components/schemas/UUID"}
         signature: {type: string, format: byte, description: "64 bytes, over the bytes that docs/api.md gives for a lookup."}
         key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
-        later_from: {type: integer, format: int64, minimum: 0, description: "If set, asks for the gateway's first write from this position on with a later ID."}
+        later_from: {type: integer, format: int64, minimum: 0, description: "If set, asks for the gateway's first write from this position on with a later ID. If the log has trimmed what would tell, the answer is 410 trimmed."}
     GatewayMatch:
       type: object
       additionalProperties: false

@@ -13,9 +13,8 @@ type OwnLookup struct {
 	KeyVersion uint32 `json:"key_version,omitempty"`
 	// LaterFrom, if set, asks instead for the position and ID of the gateway's first write
 	// from that position on whose ID is a UUIDv7 above this one. A long search ends in
-	// NotFound with a FirstPosition, from which to ask again. An answer that is Trimmed says that
-	// the trimmed positions may hold one. It names some later ID of theirs, which may also lie
-	// before LaterFrom, and the last position that it may have had.
+	// NotFound with a FirstPosition, from which to ask again. The error is Trimmed if the
+	// trimmed positions may hold such a write and the log cannot tell, except as in TakesAnyTrimmed.
 	LaterFrom uint64 `json:"later_from,omitempty"`
 }
 
@@ -42,6 +41,8 @@ const (
 	OutboxMark = "\x0b\x0c"
 	// outboxSearch begins the second half of no UUIDv7, and is above that of all.
 	outboxSearch = "\xff\xff\xff" + OutboxMark
+	// unmarkedSearch is the same in that.
+	unmarkedSearch = "\xff\xff\xfe" + OutboxMark
 )
 
 // OutboxSearch returns the ID with which to ask LaterFrom for the IDs of one outbox's folder, or
@@ -54,6 +55,17 @@ func OutboxSearch(id ID, folder [3]byte) ID {
 
 // IsOutboxSearch reports whether an ID comes from OutboxSearch.
 func IsOutboxSearch(id ID) bool { return string(id[8:13]) == outboxSearch }
+
+// UnmarkedSearch is OutboxSearch for an outbox of release 0.2.0, whose IDs have no mark. All UUIDv7s count.
+func UnmarkedSearch(id ID) ID {
+	copy(id[8:], unmarkedSearch+"\x00\x00\x00")
+	return id
+}
+
+// TakesAnyTrimmed reports whether an ID comes from OutboxSearch or UnmarkedSearch. Among trimmed positions,
+// these ask only for a sign that a later ID has committed. A Trimmed record then names any such ID of the gateway,
+// which may lie before LaterFrom, and its position is only the one after which to go on.
+func TakesAnyTrimmed(id ID) bool { return IsOutboxSearch(id) || string(id[8:13]) == unmarkedSearch }
 
 // BeforeRenewal returns the UUIDv7 that an outbox's renewed ID replaces, and any other ID as it is.
 // One that would be dated past 2109 is taken for a random ID, as nearly all of those are.

@@ -11,7 +11,8 @@ import (
 
 // FindLater returns the position and ID of the gateway's first write, from a position on, whose
 // ID is a UUIDv7 above id. That shows a program that its own records are out of date. If the log
-// holds none, the error is api.NotFound. Validators of release 0.2.0 give api.UpgradeNeeded.
+// holds none, the error is api.NotFound. If it has trimmed what would tell, the error is api.Trimmed.
+// Validators of release 0.2.0 give api.UpgradeNeeded.
 func (g *Gateway) FindLater(ctx context.Context, id api.ID, from uint64) (api.Record, error) {
 	var end uint64 // of the log, without which a long search might never catch up with another writer
 	for request := (api.OwnLookup{ID: id, LaterFrom: max(from, 1)}); ; {

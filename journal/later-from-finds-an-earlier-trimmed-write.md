@@ -1,21 +1,17 @@
-# After a trim, `later_from` can name a write from before the position asked
+# After a trim, `later_from` could name a write from before the position asked
 
-**Found by:** A black-box test by a model that had not written the code. **It is open.**
+**Found by:** A black-box test by a model that had not written the code.
 
-**How it shows:** A gateway commits a higher ID and then a lower one. Once both are forgotten, a search from the second position names the first, marked `trimmed`. Release 0.3.0 said `not_found`, as it did for every trimmed write, and so missed those that it should have found.
+**How it showed:** A gateway committed a higher ID and then a lower one. Once both were forgotten, a search from the second position named the first, marked `trimmed`. Once, after a rejoin, the position that it gave was too low.
 
-**Cause:** A tombstone keeps a gateway's highest ID with no position, so the log is the same whichever came first.
+**Cause:** A tombstone keeps a gateway's highest ID with no position, and the search passed that off as the first later ID, at the tombstone's end. A validator that rejoins copies a tombstone only as far as its own log begins, so even that end could be too low. Among remembered IDs, the search took the lowest later one for the first.
 
-**Why no fix exists:** To name the first later ID from any position, a validator must be able to give the position of each ID of a gateway whose IDs rise: ask about its forerunner. That is a record for every write, for ever, where a retention promises that nothing grows with age. The position of the highest alone would settle the script's case, but not one in which a third ID lies between the two.
+**What cannot be done:** To name the first later ID from any position takes a record of every write for ever, where a retention promises that nothing grows with age. `not_found` would be false, and [an old copy would pay twice](old-copy-after-trim-pays-twice.md).
 
-So the validator cannot tell, and has three things that it could say.
+**Fix:** A search about a UUIDv7 is now exact, or answers 410 `trimmed` with the start of the log. It compares the remembered IDs by position, and gives no ID or position for a forgotten one.
 
-- `not_found` is false whenever the higher ID came second, which is the usual order. [An old copy then pays twice](old-copy-after-trim-pays-twice.md).
-- An error is true, but finds nothing either. An outbox of 0.3.0 retries any such error for ever, so one that shares its name would stop sending after a trim.
-- A record marked `trimmed` names an ID that the gateway has really committed, and that is really later. Only its place is in doubt. This is what it says, and the outbox reads it so.
+An outbox needs less: any later ID shows that it may be an old copy, and the ID's tag shows whose it is. It already asked with an ID that is no UUIDv7, except about the IDs of release 0.2.0, which now have such a form too. Those forms keep the former answer. Its position is only where to go on, so a notice no longer quotes it.
 
-The position can also be too low, which was seen once. A validator that rejoins copies a peer's tombstone only as far as its own log begins, and gets the highest ID of the whole. Giving the horizon in its place would be true, but callers go on from the position, and would pass over the tombstones between.
+**Test:** `TestASearchAmongForgottenIDsSaysThatItCannotTell`, on real processes, and `TestASearchOfTrimmedPositionsGivesTheFirstLaterIDOrSaysThatItCannotTell` failed without it. The first case now gets 410. We did not reproduce the rejoin.
 
-A search that begins in the part that the log holds is exact.
-
-**Test:** `test/known/bugs/later-from-names-an-earlier-write.py` shows it. With `--control` the order is the other, and the answer is the same.
+**Cost:** A search among remembered IDs reads up to a million of them, and past that says that it cannot tell. An outbox of 0.3.0 that gets the 410 at its start takes transfers, and sends none until it is upgraded. We saw that with a new folder and with a shared name, and not with a gateway's only outbox. Before, it went on, though the other writer's ID might have hidden its own.

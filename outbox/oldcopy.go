@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 
 	"golang.org/x/sync/errgroup"
@@ -42,9 +43,9 @@ func (s *sender) checkLineage(ctx context.Context) error {
 		case l.Converted || l.gave(sign.ID):
 			t.noteOldCopy(sign, s.lastAtStart)
 		case sign.Trimmed:
-			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has trimmed another writer's later ID %s, by position %d, and "+
+			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has trimmed another writer's later ID %s, and "+
 				"perhaps some of this folder's with it. If you know that this is the newest folder, only delete this notice. Otherwise first cancel "+
-				"each waiting transfer that may be a repeat: that answers already_sent, but keeps it from being paid under a new ID.", sign.ID, sign.Position)
+				"each waiting transfer that may be a repeat: that answers already_sent, but keeps it from being paid under a new ID.", sign.ID)
 			t.Lineage.Unvouched = s.lastAtStart
 		default:
 			t.post(outdated, "This folder had never taken a transfer, and another outbox of its gateway has since sent %s, at position %d. "+
@@ -60,8 +61,12 @@ func (t *tx) noteOldCopy(sign *api.Record, lastAtStart api.ID) {
 	if l.Converted {
 		verdict += ", unless others write as its gateway"
 	}
-	t.post(outdated, "%s: by position %d the log took the later transfer %s. The folder may lack any that was accepted after %s.",
-		verdict, sign.Position, sign.ID, l.Unchecked)
+	where := fmt.Sprint("at position ", sign.Position)
+	if sign.Trimmed {
+		where = "in its trimmed part"
+	}
+	t.post(outdated, "%s: %s the log took the later transfer %s. The folder may lack any that was accepted after %s.",
+		verdict, where, sign.ID, l.Unchecked)
 	// A copy from before the original had asked shares some later transfers with it. Those come before all that it lacks.
 	shared, id := lastAtStart, rowID(sign.ID)
 	if _, r := t.locate(id); r == nil && later(shared, id) {
@@ -76,7 +81,7 @@ func (t *tx) noteOldCopy(sign *api.Record, lastAtStart api.ID) {
 func (s *sender) findLater(ctx context.Context, l *lineage) (*api.Record, error) {
 	search, after := &s.search, api.OutboxSearch(l.Unchecked, l.folderBytes())
 	if l.Converted {
-		after = l.Unchecked
+		after = api.UnmarkedSearch(l.Unchecked)
 	} else if l.Unused { // it may lie beneath the mount point of the real one
 		after = api.OutboxSearch(l.Unchecked, [3]byte{})
 	}
@@ -140,7 +145,7 @@ func (s *sender) checkUnsent(ctx context.Context, above, through api.ID, firstPo
 	if err != nil || len(first) == 0 {
 		return nil, err
 	}
-	search := below(first[0].ID) // as it is for an ID of release 0.2.0
+	search := api.UnmarkedSearch(below(first[0].ID))
 	if l := &s.store.summary().Lineage; l.gave(first[0].ID) {
 		search = api.OutboxSearch(search, l.folderBytes())
 	} else if fromAnOutbox(first[0].ID) { // the folder has had more than one tag since

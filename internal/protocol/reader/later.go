@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -38,6 +39,10 @@ func (r *Reader) trimmedLater(g *state.Gateway, id api.ID, first, last uint64) (
 	}
 	later, err := index.TrimmedLater(record.Key{Gateway: g.Number, ID: id}, first, last)
 	switch {
+	case errors.Is(err, ids.ErrFirstUnknown):
+		failure := api.Errorf(api.Trimmed, "the trimmed records may hold a later ID of this gateway, and the log cannot tell which or where")
+		failure.FirstPosition = r.First()
+		return found, 0, failure
 	case err != nil:
 		return found, 0, r.explain(errors.New(err.Error())) // a trim under way is no answer either
 	case later.ID == api.ID{}:

@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"errors"
 	"math"
 
 	"github.com/weirlog/weir/api"
@@ -12,7 +13,12 @@ const (
 	highestLow = 0xbfff_ffff_ffff_ffff
 	// laterChunk bounds the records that one call of TrimmedLater reads.
 	laterChunk = 4096
+	// laterKeys bounds the later keys that it compares. A run is in the order of its keys, so any of them may have come first.
+	laterKeys = 1 << 20
 )
+
+// ErrFirstUnknown means that trimmed positions may hold a later ID, and that the index cannot tell which was the first.
+var ErrFirstUnknown = errors.New("the first later ID is not known")
 
 // precedes reports that another key is a later UUIDv7 of the same gateway.
 func (k sortKey) precedes(other sortKey) bool {
@@ -112,10 +118,9 @@ func (x *Index) datedLaterFrom(v *view, k sortKey, from uint64) (first, last uin
 
 // Later is what a search of trimmed positions has found.
 type Later struct {
-	// ID is zero if there is no later one through Position. Otherwise it is not always the
-	// first, and if it has been forgotten it may lie before the positions that were asked about.
+	// ID is zero if there is no later one through Position. Otherwise it is the first, except as in api.TakesAnyTrimmed.
 	ID api.ID
-	// Position is the ID's, or the last that it may have had if it has been forgotten.
+	// Position is the ID's, or the end of the tombstone that has forgotten it.
 	Position uint64
 }
 
@@ -134,6 +139,11 @@ func (x *Index) TrimmedLater(key record.Key, first, last uint64) (found Later, e
 	}
 	c := x.newCursor(v.tiling.within(extent{first, last})[0], loadPages)
 	defer c.release()
+	if !api.TakesAnyTrimmed(key.ID) {
+		found, err = c.firstLater(k, laterKeys)
+		x.noteDamage(c.err)
+		return found, err
+	}
 	found.Position = c.piece.last
 	// A renewed ID is below the others of its millisecond.
 	for ok := c.seek(sortKey{high: k.high &^ 0xffff, gateway: k.gateway}); ok && c.entry().gateway == k.gateway; ok = c.next() {
@@ -146,5 +156,27 @@ func (x *Index) TrimmedLater(key record.Key, first, last uint64) (found Later, e
 		}
 	}
 	x.noteDamage(c.err)
+	return found, c.err
+}
+
+// firstLater returns the first ID in the cursor's piece that k precedes, unless that takes comparing more than so many.
+func (c *cursor) firstLater(k sortKey, most int) (Later, error) {
+	found := Later{Position: c.piece.last}
+	for ok := c.seek(k); ok && c.entry().gateway == k.gateway; ok = c.next() {
+		switch e := c.entry(); {
+		case !k.precedes(e.highest()) || !c.inPiece():
+		case e.isLimit():
+			return Later{}, ErrFirstUnknown
+		case e.place <= found.Position:
+			if found = (Later{e.id(), e.place}); e.place == c.piece.first {
+				return found, nil
+			}
+		}
+		if found.ID != (api.ID{}) {
+			if most--; most < 0 {
+				return Later{}, ErrFirstUnknown
+			}
+		}
+	}
 	return found, c.err
 }

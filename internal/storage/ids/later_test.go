@@ -3,6 +3,7 @@ package ids
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -52,6 +53,9 @@ func (n *node) search(key record.Key, from, trimmed uint64) (found bool) {
 			return false
 		case first <= trimmed:
 			later, err := n.TrimmedLater(key, first, min(last, trimmed))
+			if errors.Is(err, ErrFirstUnknown) && !api.TakesAnyTrimmed(key.ID) {
+				return true
+			}
 			if must(n.t, err); later.ID != (api.ID{}) {
 				if later.Position < from || !sortKeyOf(key).precedes(sortKeyOf(record.Key{Gateway: key.Gateway, ID: api.BeforeRenewal(later.ID)})) {
 					n.t.Fatalf("from %d on, %s is followed by %+v", from, key.ID, later)
@@ -148,7 +152,8 @@ func TestAForgottenLaterIDLiesAtOrBeforeItsStatedPosition(t *testing.T) {
 		n.settle(Idle)
 	}
 	n.forgetAndTrim(2 * span)
-	later, err := n.TrimmedLater(n.history.key(1), 2, 3) // as when a group ends inside the tombstone
+	asked := record.Key{Gateway: 1, ID: api.UnmarkedSearch(n.history.key(1).ID)}
+	later, err := n.TrimmedLater(asked, 2, 3) // as when a group ends inside the tombstone
 	if must(t, err); later.Position == 0 || bytes.Compare(later.ID[:], new(n.history.key(later.Position)).ID[:]) > 0 {
 		t.Fatalf("it gives %+v, and that position holds %s", later, n.history.key(later.Position).ID)
 	}
@@ -247,4 +252,43 @@ func TestAnOutboxsSearchFindsARenewedIDWithNoOtherSign(t *testing.T) {
 	check("after a restart", 0)
 	n.forgetAndTrim(4 * span)
 	check("after a trim", 4*span)
+}
+
+func TestASearchOfTrimmedPositionsGivesTheFirstLaterIDOrSaysThatItCannotTell(t *testing.T) {
+	const span, forgotten, trimmed = 64, 64, 192
+	rng, n := seeded(1), newNode(t, newHistory(), Options{Span: span})
+	for range trimmed + 10 { // IDs that commit in no order
+		n.history.commit(record.Key{Gateway: 1 + uint32(rng.IntN(3)), ID: timedID(epochMillis+rng.Uint64N(5000), 0, rng.Uint64())})
+		n.settle(Idle)
+	}
+	n.forgetAndTrim(forgotten)
+	n.sealAndTrim(trimmed)
+	for asked := uint64(1); asked <= trimmed; asked++ {
+		key := n.history.key(asked)
+		for from := uint64(1); from <= trimmed; from += 7 {
+			var want, got Later
+			for position := uint64(trimmed); position >= from; position-- {
+				if other := n.history.key(position); other.Gateway == key.Gateway && api.AnswersLater(key.ID, other.ID) {
+					want = Later{other.ID, position}
+				}
+			}
+			var err error
+			for next := from; next <= trimmed && got.ID == (api.ID{}) && err == nil; next = got.Position + 1 {
+				got, err = n.TrimmedLater(key, next, trimmed)
+			}
+			if errors.Is(err, ErrFirstUnknown) && from <= forgotten {
+				continue
+			}
+			if must(t, err); got.ID != want.ID || want.Position != 0 && got.Position != want.Position {
+				t.Fatalf("from %d on, the first ID above %s is %+v, and the search gives %+v", from, key.ID, want, got)
+			}
+		}
+	}
+	for most, want := range map[int]error{5: ErrFirstUnknown, span: nil} {
+		c := n.newCursor(n.view.Load().tiling.within(extent{forgotten + 1, trimmed})[0], loadPages)
+		if _, err := c.firstLater(sortKey{gateway: 1}, most); !errors.Is(err, want) {
+			t.Errorf("a search that may compare %d keys ends in %v", most, err)
+		}
+		c.release()
+	}
 }

@@ -185,6 +185,10 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 					continue
 				}
 				if found.Position <= l.trimmed { // only the highest is left
+					if !api.TakesAnyTrimmed(request.ID) {
+						found = api.Record{}
+						return &api.Error{Reason: api.Trimmed, FirstPosition: l.trimmed + 1}
+					}
 					highest := slices.MaxFunc(l.Records()[:l.trimmed], func(a, b api.Record) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 					found = api.Record{Position: l.trimmed, ID: highest.ID, Trimmed: true}
 				}
