@@ -3,9 +3,11 @@
 package outbox_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -21,6 +23,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/proxy"
 	"github.com/weirlog/weir/outbox"
@@ -202,6 +205,53 @@ func TestAShippedProxyVouchesForNoOtherOnEitherSide(t *testing.T) {
 			}
 			must(t, c.Close())
 		}
+	}
+}
+
+// forward returns an address whose connections are copied to another.
+func (m *merchant) forward(address string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(m.t, err)
+	m.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", address)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go func() { _, _ = io.Copy(far, near); far.Close() }()
+			go func() { _, _ = io.Copy(near, far); near.Close() }()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAFailureThatCameThroughAProxyOfGRPCMayHideACommit(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1, GRPC: true})
+	for address, proxied := range map[string]bool{m.GRPCAddrs()[0]: false, m.forward(m.GRPCAddrs()[0]): true} {
+		transports, err := grpctransport.DialPlain([]string{address}, "")
+		must(t, err)
+		c, err := client.New(client.Config{Transports: transports})
+		must(t, err)
+		stranger := fakelog.Key
+		stranger.Gateway = "nobody"
+		gateway, err := c.Gateway(stranger)
+		must(t, err)
+		for call, write := range map[string]func(context.Context, ...*client.Entry) error{"Write": gateway.Write, "WriteOrdered": gateway.WriteOrdered} {
+			for range 2 { // a stream has only one header
+				entry := &client.Entry{Payload: []byte("pay")}
+				if err := write(t.Context(), entry); !client.HasReason(err, api.UnknownGateway) || entry.MayHaveCommitted() != proxied {
+					t.Errorf("%s, proxied: %t. MayHaveCommitted is %t after %v", call, proxied, entry.MayHaveCommitted(), err)
+				}
+			}
+		}
+		must(t, c.Close())
 	}
 }
 

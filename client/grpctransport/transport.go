@@ -176,11 +176,15 @@ func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []
 		return nil, 0, err
 	}
 	defer t.uploading(writes)()
+	var way route
 	answer, err := t.weir.WriteOrdered(naming(ctx, client.LogOf(ctx)), &weirpb.OrderedWriteRequest{
 		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
-	})
+	}, grpc.Header(&way.header), grpc.Peer(&way.ends))
+	if err = weirpb.APIError(err); err == nil || api.ReasonOf(err) != "" {
+		way.note(ctx)
+	}
 	if err != nil {
-		return nil, 0, weirpb.APIError(err)
+		return nil, 0, err
 	}
 	return answer.APIResults(), answer.GetEpoch(), nil
 }

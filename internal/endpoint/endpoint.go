@@ -170,7 +170,7 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 		return nil, 0, fmt.Errorf("%s: %w", e.URL, err)
 	}
 	if target == api.PathWrites {
-		noteRelay(ctx, response, (*connection.Load()).LocalAddr())
+		NoteRelay(ctx, response.Header.Get(api.HeaderFrom), (*connection.Load()).LocalAddr())
 	}
 	epoch, _ = strconv.ParseUint(response.Header.Get(api.HeaderEpoch), 10, 64)
 	if response.StatusCode == http.StatusOK {

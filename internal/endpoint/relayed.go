@@ -3,7 +3,6 @@ package endpoint
 import (
 	"context"
 	"net"
-	"net/http"
 	"strings"
 
 	"github.com/weirlog/weir/api"
@@ -17,10 +16,10 @@ func WatchRelays(ctx context.Context, relayed *bool) context.Context {
 	return context.WithValue(ctx, relayedKey{}, relayed)
 }
 
-func noteRelay(ctx context.Context, response *http.Response, local net.Addr) {
+// NoteRelay takes the api.HeaderFrom of an answer, and this end of the connection on which it came.
+func NoteRelay(ctx context.Context, from string, local net.Addr) {
 	relayed, watched := ctx.Value(relayedKey{}).(*bool)
-	from := response.Header.Get(api.HeaderFrom)
-	if watched && from != api.FromProxy && !strings.HasSuffix(local.String(), ":"+from) {
+	if watched && from != api.FromProxy && (local == nil || !strings.HasSuffix(local.String(), ":"+from)) {
 		*relayed = true
 	}
 }
