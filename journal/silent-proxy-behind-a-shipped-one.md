@@ -8,8 +8,10 @@
 
 **Fix:** The shipped proxies send `Connection: weir-hop`. HTTP has each proxy drop that header, so a validator that gets `Weir-From` without it answers with its own peer's port, and the client doubts the refusal.
 
-**What stays open:** A proxy that passes that header on, as the first case's does. It differs from none only in the port from which it connects, and nginx has no variable for the port of its own connection to compare that with.
+A proxy that passes that header on, as the first case's does, differs from none only in the port from which it connects. So HAProxy sends no such header, and compares the port that the validator names with that of its own connection. Only if they agree does the client get its own.
 
-**Test:** `TestAShippedProxyVouchesForNoOtherOnEitherSide` failed without it. `test/known/bugs/silent-proxy-behind-a-shipped-one.py` shows what stays, and passes with `--conforming`.
+**What stays open:** Such a proxy behind nginx, which has no variable for the port of its own connection. We tried having nginx vouch for nothing. The case then passes, but every refusal through the shipped file is in doubt, so that no transfer which a rush has refused can be cancelled. That breaks a promise for all who use the file, to guard against a proxy that breaks HTTP, so we undid it. A lookup before each cancellation would not help: the case's validator has no leader, and a first copy may still be on its way.
 
-**Cost:** One more header from the proxy, which a validator reads for each batch.
+**Test:** `TestAShippedProxyVouchesForNoOtherOnEitherSide` failed without either part. `test/known/bugs/silent-proxy-behind-a-shipped-one.py` shows what stays, and passes with `--conforming` or `--haproxy`.
+
+**Cost:** One more header from nginx, which a validator reads for each batch, and two rules for each of HAProxy's answers. If ports are translated between HAProxy and the validators, its refusals are in doubt, as a silent proxy's are.

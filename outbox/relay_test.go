@@ -192,7 +192,11 @@ func TestAShippedProxyVouchesForNoOtherOnEitherSide(t *testing.T) {
 	silent := func(*http.Request, func()) {}
 	for _, kind := range []proxy.Kind{proxy.Nginx, proxy.HAProxy} {
 		alone := m.shipped(kind)
-		for other, endpoint := range map[string]string{"": alone, "in front": m.relayTo(alone, silent), "behind": m.shippedTo(m.relay(silent), kind)} {
+		ways := map[string]string{"": alone, "in front": m.relayTo(alone, silent), "behind": m.shippedTo(m.relay(silent), kind)}
+		if kind == proxy.HAProxy { // nginx cannot see this one
+			ways["behind, which changes no byte"] = m.shippedTo(m.forward(m.HTTPAddrs()[0]), kind)
+		}
+		for other, endpoint := range ways {
 			c, err := client.New(client.Config{Endpoints: []string{endpoint}})
 			must(t, err)
 			stranger := fakelog.Key

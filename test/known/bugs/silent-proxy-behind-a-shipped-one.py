@@ -1,7 +1,7 @@
-"""A proxy that hides resends stands BEHIND a shipped one, and passes on even its Connection header. The first copy commits, and the
+"""A proxy that hides resends stands BEHIND the shipped nginx, and passes on even its Connection header. The first copy commits, and the
 repeat is refused. The outbox must not cancel the transfer.
 
-With --control the same proxy stands in front. With --haproxy that is the shipped one. With --conforming it drops that header, as HTTP demands."""
+With --control the same proxy stands in front. With --haproxy that takes nginx's place, and sees the other. With --conforming it drops that header, as HTTP demands."""
 from lab import *
 import types
 
