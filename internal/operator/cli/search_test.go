@@ -117,6 +117,7 @@ func TestATailByTimeEndsWhenItsRangeIsComplete(t *testing.T) {
 
 func TestATrimmedRangeIsRefusedAndABackupStillHasIt(t *testing.T) {
 	u := newShops(t)
+	u.ok("retention", "--remember-ids", "forever") // or the lookup below would race with the forgetting
 	u.ok("write", "--id", someID, "shop 1")
 	early := u.writeInTurn("cafe 2")[0]
 	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--ordered")
