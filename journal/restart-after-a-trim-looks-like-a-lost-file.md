@@ -8,7 +8,7 @@
 
 **Fix.** A file is deleted only once the validator's checkpoint holds a trim that reaches past it (`upkeep/inspect.go`).
 
-**The exception.** A disk that is short of space may have no room for the trim's entry, so it still acts on a peer's word. So does a validator that drops its log for the leader's. If it then restarts where no peer knows of that trim, it cannot tell a trim from a loss, and refuses reads of those records until it hears. The refusal and the status now say only what it knows: that it lacks records which no known trim has reached. A black-box test by a model that had not written the fix showed that in 3 runs of 8, and `full-disk-doubts-a-trim` keeps it as an open bug. To end it, the peer's word would have to be stored on a disk that takes no more of the log, in a new kind of file. That was not built.
+**The exception.** A disk that is short of space may have no room for the trim's entry, so it still acts on a peer's word, and [keeps a note of that](full-disk-doubts-a-trim.md).
 
 **Cost.** Trimmed files stay until the next checkpoint, which a trim starts at once.
 

@@ -25,6 +25,7 @@ func TestWriteSamples(t *testing.T) {
 	writeGatewayFiles(t, c, set)
 	writeWaypoints(t, set)
 	writePrefaces(t, set)
+	writeNotedTrim(t, set)
 	writeRetiredPage(t, set)
 	writeLeaps(t, set)
 	writeHorizon(t, set)

@@ -187,3 +187,26 @@ func TestARestartJustAfterATrimIsNoLossOfTheOldestFile(t *testing.T) {
 		w.ledger.read(restarts.process, 1, 1)
 	})
 }
+
+// Its disk takes no entry, so it deletes its files on a peer's word, and restarts where nobody knows of the trim.
+func TestAFullDiskRemembersATrimThatItCouldNotApply(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		full, unaware := followers[0], followers[1]
+		w.write(leader, 100)
+		w.pass(6 * time.Second) // for a checkpoint
+		unaware.kill()
+		disk := full.drive.disk
+		disk.SetCapacity(disk.Used() + spareBytes/4)
+		w.pass(time.Second)
+		w.cut([]*machine{leader}, []*machine{full}, never, wire.Bulk)
+		leader.process.trimThrough(80)
+		w.pass(3 * time.Second)
+		if full.process.said.GetBase().GetPosition() == 0 || full.process.node.State.Cluster().GetTrim().GetPosition() != 0 {
+			w.failf("the schedule missed its mark: %s has deleted nothing, or has applied the trim", full)
+		}
+		w.blackOut(never)
+		w.mend([]*machine{full, unaware})
+		w.pass(2 * time.Second)
+		w.ledger.read(full.process, 1, 1)
+	})
+}

@@ -15,7 +15,7 @@ import (
 
 // start is what the validator knows of where logs should start.
 type start struct {
-	// trimmed is the index of the highest trim point of which this run has heard.
+	// trimmed is the index of the highest trim point of which this run has heard, or found a note.
 	trimmed uint64
 	// lackingSince is zero unless a voter holds what this log lacks.
 	lackingSince time.Time
@@ -23,6 +23,9 @@ type start struct {
 	// shared is the index of a start before which a majority of the voters has been seen to hold nothing.
 	shared uint64
 }
+
+// KnowTrim takes in that the entries through an index are trimmed.
+func (p *Planner) KnowTrim(index uint64) { p.start.trimmed = max(p.start.trimmed, index) }
 
 // LacksStart reports whether a voter holds untrimmed records from before the start of this log.
 func (p *Planner) LacksStart() bool { return !p.start.lackingSince.IsZero() }
@@ -38,7 +41,7 @@ func (p *Planner) LackedStartFor(now time.Time) time.Duration {
 }
 
 func (p *Planner) watchStart(now time.Time, s Situation) {
-	p.start.trimmed = max(p.start.trimmed, s.Trimmed)
+	p.KnowTrim(s.Trimmed)
 	if p.start.lackingSince = cmp.Or(p.start.lackingSince, now); !p.heldElsewhere(now, p.Log.Base().Index) {
 		p.start.lackingSince = time.Time{}
 	}

@@ -46,14 +46,18 @@ func (u *Upkeep) inspect(now time.Time, s *Situation) {
 	i, log := &u.inspections, u.options.Log
 	dropAside := s.MayDropAside && !i.asideDropped
 	trimThrough := u.trimmable(s)
+	onPeersWord := trimThrough != 0 && trimThrough > u.SavedTrim()
 	if u.index != nil {
 		stats := u.index.Stats()
 		u.indexing.payoff, u.indexing.runs = float64(stats.BytesOwed)/float64(u.index.Span()), stats.Runs
 	}
 	u.run("inspecting the log", func() (err error) {
-		if trimThrough != 0 {
+		switch {
+		case onPeersWord:
+			err = log.TrimAndNote(trimThrough)
+		case trimThrough != 0:
 			err = log.TrimThrough(trimThrough)
-		} else {
+		default:
 			err = log.FinishTrim()
 		}
 		if err == nil && dropAside {
@@ -87,7 +91,7 @@ func (u *Upkeep) rotateForAge(now time.Time, s *Situation) {
 // trimmable returns the index through which the local log may go now, or zero.
 // Segments go only once the IDs in them are sealed and a checkpoint is past them.
 // It must hold the trim too, or a restart could take them for lost. Only a disk that may
-// have no room for the trim's entry acts on a peer's word.
+// have no room for the trim's entry acts on a peer's word, and keeps a note of that.
 func (u *Upkeep) trimmable(s *Situation) (through uint64) {
 	limit := min(s.TrimPoint.Index, s.Applied.Index)
 	if u.inspections.wantsTrim = 0; !s.Running || limit <= u.options.Log.Base().Index {

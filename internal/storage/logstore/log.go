@@ -143,9 +143,10 @@ type Log struct {
 	announcing sync.Mutex
 	counter    numberFile
 
-	// trimming is held while segments are removed, and guards first and leftovers.
+	// trimming is held while segments are removed, and guards first, trimmed and leftovers.
 	trimming sync.Mutex
 	first    numberFile
+	trimmed  numberFile
 	// leftovers are the segments that have left the log, but whose files could not be removed yet.
 	leftovers []uint64
 

@@ -16,6 +16,7 @@ const (
 	unpublishedName = "log-next"
 	counterPrefix   = "log-counter-"
 	firstPrefix     = "log-first-"
+	trimmedPrefix   = "log-trimmed-"
 	suspectName     = "log-suspect"
 	doubtName       = "log-doubt"
 	asidePrefix     = "log-aside-"

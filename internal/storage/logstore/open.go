@@ -26,6 +26,8 @@ type Recovery struct {
 	// Doubt means that the log ended in rubbish, which may have been a synced
 	// append. It is cut off. Every Open says so until ClearDoubt.
 	Doubt bool
+	// Trimmed is the highest index that TrimAndNote has noted, or zero.
+	Trimmed uint64
 	// LostStart, unless empty, says why an Archive starts later than it once did.
 	LostStart string
 	// UnknownStart means that an Archive has been trimmed, and no file says how far.
@@ -96,6 +98,7 @@ func inspect(folder disk.FS, o Options, wholeTail bool) (*Log, *survey, error) {
 		writer:    writer{state: found.state},
 		counter:   numberFile{prefix: counterPrefix},
 		first:     numberFile{prefix: firstPrefix},
+		trimmed:   numberFile{prefix: trimmedPrefix},
 		segments:  found.chain,
 		trimBelow: math.MaxUint64,
 		damaged:   found.tail.damaged,
@@ -121,6 +124,7 @@ func (s *survey) recovery() Recovery {
 		Suspect:      suspicion.String(),
 		OnlyMoved:    suspicion.Moved && suspicion.Cause == "",
 		Doubt:        s.garbled || slices.Contains(s.names, doubtName),
+		Trimmed:      slices.Max(append(numbersIn(s.names, trimmedPrefix), 0)),
 		LostStart:    s.lostStart,
 		UnknownStart: s.archive && len(s.firsts) == 0 && len(s.chain) > 0 && !s.chain[0].restarts,
 	}
@@ -145,7 +149,8 @@ func (l *Log) mend(found *survey) error {
 	if l.options.Archive {
 		slices.Reverse(found.firsts) // so that the earliest start is the one to stay
 	}
-	if err := errors.Join(l.counter.adopt(l.fs, found.counters), l.first.adopt(l.fs, found.firsts)); err != nil {
+	if err := errors.Join(l.counter.adopt(l.fs, found.counters), l.first.adopt(l.fs, found.firsts),
+		l.trimmed.adopt(l.fs, numbersIn(found.names, trimmedPrefix))); err != nil {
 		return err
 	}
 	if len(found.chain) == 0 {

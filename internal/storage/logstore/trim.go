@@ -33,6 +33,30 @@ func (l *Log) TrimThrough(index uint64) error {
 	return errors.Join(releaseAll(files), l.removeBefore(first.sequence, sequencesOf(trimmed)))
 }
 
+// TrimAndNote is TrimThrough for a trim that is stored nowhere else. It leaves a note of the
+// index, which Open reports, so that the late start does not pass for the loss of a file.
+func (l *Log) TrimAndNote(index uint64) error {
+	if err := l.noteTrim(index); err != nil {
+		return err
+	}
+	if err := l.TrimThrough(index); err != nil {
+		return err
+	}
+	return l.noteTrim(index) // if there was no room even for a name, there is now
+}
+
+func (l *Log) noteTrim(index uint64) error {
+	l.trimming.Lock()
+	defer l.trimming.Unlock()
+	if err := l.writable(); err != nil || index <= l.trimmed.value {
+		return err
+	}
+	if err := unlessFull(l.trimmed.set(l.fs, index)); err != nil {
+		return fmt.Errorf("note a trim: %w", err)
+	}
+	return l.mustHold(l.fs.SyncDir())
+}
+
 // FinishTrim tries again to remove the files that a failed trim has left, if there are any.
 func (l *Log) FinishTrim() error {
 	l.trimming.Lock()
