@@ -29,3 +29,7 @@ No writes are taken while the successor catches up.
 ## A second look
 
 Four more runs took 8.5 to 11.3 s, and a fifth 5.6. In the four, the leader blamed its disk after 4.3 to 7.3 s, and the handover then took 3.6 to 4.0 s, for the successor's backlog and the syncs of its election. Before the hang, the healthy leader's own delay reached 2.7 s, beside a median of 1.3 to 2 s. To meet 5 s it would have to give up after 1 s, and so would every healthy leader on such disks. A fix needs a shorter queue at slow disks, which costs their rate.
+
+## A second attempt
+
+A trial build blamed the leader's disk once it had waited 1.5 s, and half as long again as the median. In four runs of six, `weir found` then gave up, with the lead changing hands on healthy disks. In a fifth, leaders began five handovers before any disk hung, and the real handover took 9.6 s. The sixth took 6.8 s. So even a limit that unseats healthy leaders does not reach 5 s, and it was not kept. Without it, four runs were all set up, and took 6.7 to 9.9 s.
