@@ -24,7 +24,7 @@ Refusing everything while the queue is stale left 0 genuine writes a second of 1
 
 ## resends-wait-after-a-power-cut
 
-In a rush the index of the newest records is held in memory, and after a power cut it must be read from the log again, on a disk that the rush still fills. We tried writing it at once, which [costs 6% of a JSON rush](a-horizon-for-ids.md). Then 387 attempts a second got `lookups_busy`, against 962, and 99 resends were answered, against 4, at a p99 of 13.5 s. Each lookup still reads cold pages behind the log's syncs. That mends too little for its price, and was undone.
+In a rush the index of the newest records is held in memory, and after a power cut it must be read from the log again, on a disk that the rush still fills. We tried writing it at once, which [costs 6% of a JSON rush](a-horizon-for-ids.md). Then 387 attempts a second got `lookups_busy`, against 962, and 99 resends were answered, against 4, at a p99 of 13.5 s. Each lookup still reads cold pages behind the log's syncs. That mends too little for its price, and was undone. Reading faster cannot meet the script either: what was held covers about 80 MB of log, which is 20 s of the whole disk.
 
 ## random-ids-are-refused-after-a-power-cut
 
@@ -32,16 +32,29 @@ To show that a random ID is new, the leader needs a filter of every earlier ID, 
 
 ## flooder-gains-after-an-outage
 
-After every validator has restarted, nobody remembers the rush, and nobody is limited until a queue shows overload. In that moment each flooder got about 290 writes in, which is 145 s of its share. After that it got no more than the others. Limiting gateways before any sign of overload would refuse writes that fit after every restart, so no fix was tried.
+After every validator has restarted, nobody remembers the rush, and nobody is limited until a queue shows overload. In that moment each flooder got about 290 writes in, which is 145 s of its share. After that it got no more than the others. Limiting gateways before any sign of overload would refuse writes that fit after every restart, so that was not tried. Holding those writes against it afterwards cannot help either, since its whole share of the script's 20 s is 40 writes. With the rule for sudden gateways below, a flooder got 25 and 43 writes a second, against 51. A cure needs the rush's fair rate on disk.
 
 ## light-gateways-are-refused-after-a-lull
 
 Once a lull has outlasted the held pace, the rush's return is a new onset. It first passes for a burst, which is taken whole, and fills the queue to its hard limit before any cut applies. We tried cutting to a quarter of capacity once the queue is within one wait of that limit. In the model, light gateways then got 93% in, against 94%.
 
+There are two causes. The queue fills before the leader can set a cut. And the returning gateways have written nothing lately, so their first writes rank as low as any light gateway's. For a rush's first two seconds, we had the gate take a gateway with over a tenth of its use in flight for a sudden one. It ranked seven writes higher, and did not get the last wait of the credit.
+
+| Attempt | Light first tries in the script |
+| --- | --- |
+| As it was | 87% |
+| The last wait alone | 87% and 88% |
+| The higher rank alone | 83% to 93% |
+| Both, for any gateway with a write in flight | 98% to 100% in nine runs. But far from the leader, light gateways always have one, and in the model fell from 99.9% to 94%. |
+| Both, from a quarter of its use | 82% to 100% in eight runs |
+| Both, from a tenth | 97% to 100% in ten runs, and 91% and 94% in two |
+
+That made the bug smaller, and did not end it: the first write of each returning gateway at each validator still looks light, and together those can fill the queue. It also changed every rush. Over 80 unseen seeds of the model, mean goodput and p99 stayed within 1%, but in seed 7080 light first tries fell from 95% to 47%, in 7005 the p99 rose from 112 to 304 ms, and in 7065 an onset that fitted had 34 writes refused. So it was dropped.
+
 ## slower-syncs-go-unnoticed
 
-A slower sync on a faster disk gives the same commits as before, so only a dip can tell them apart. Following within three seconds would need a dip that often, and each delays the writes of its second to about 160 ms. No fix was tried.
+A slower sync on a faster disk gives the same commits as before, so only a dip can tell them apart. Following within three seconds would need a dip that often, and each delays the writes of its second to about 160 ms. We tried one every 3 s. The script's commits then used 70% of the disks' rate, against 55%, where it asks for 72%, since it takes two dips. In the model, month-end's p99 rose from 80 to 92 ms, and its goodput fell by 0.7%. That was undone.
 
 ## refusals-under-capacity-on-rationed-syncs
 
-It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried.
+It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried. On four idle cores it did not show in six runs.
