@@ -156,3 +156,30 @@ func TestListenerAdmitsThenTellsThenCloses(t *testing.T) {
 		}
 	})
 }
+
+func TestASilentSurplusConnectionMakesWayForANewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipes := &pipeListener{most: 4, failed: true}
+		listener := New(config.Limits{Connections: 1}).Listen(pipes, 2)
+		var accepted []net.Conn
+		for range pipes.most {
+			c, err := listener.Accept()
+			if err != nil {
+				t.Fatalf("after %d connections: %v", len(accepted), err)
+			}
+			accepted = append(accepted, c)
+			time.Sleep(surplusTurn)
+		}
+		start := time.Now()
+		if _, err := io.ReadAll(pipes.clients[1]); err != nil || time.Since(start) != 0 {
+			t.Errorf("the oldest was closed after %v: %v", time.Since(start), err)
+		}
+		accepted[1].Close()
+		if used := listener.surplus.Used(); used != 2 {
+			t.Errorf("%d surplus connections are counted", used)
+		}
+		for _, c := range accepted {
+			c.Close()
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,7 +28,9 @@ const (
 )
 
 const (
-	surplusLife   = 2 * time.Second
+	surplusLife = 2 * time.Second
+	// surplusTurn is how long a surplus connection is safe from newer ones. Without it, a flood would leave none the time to be answered.
+	surplusTurn   = 100 * time.Millisecond
 	lingerTime    = time.Second
 	acceptBackoff = 50 * time.Millisecond
 	// unsentBytes is how much the kernel queues for a client that has stopped
@@ -40,12 +43,14 @@ type Listener struct {
 	net.Listener
 	admitted *Quota
 	surplus  Quota
-	close    func() error
+	// latest has the surplus connections, oldest first, among some that have closed. Only Accept uses it.
+	latest []*Conn
+	close  func() error
 }
 
 // Listen wraps l. Past the limit it still accepts up to surplus connections,
 // for a moment each, so that the server can tell them why it is turning them
-// away. Any more are closed at once.
+// away. Any more take the place of the oldest, or are closed at once if that has just come.
 func (b *Budget) Listen(l net.Listener, surplus int) *Listener {
 	return &Listener{
 		Listener: l, admitted: &b.Connections,
@@ -56,7 +61,7 @@ func (b *Budget) Listen(l net.Listener, surplus int) *Listener {
 // Close may be called more than once.
 func (l *Listener) Close() error { return l.close() }
 
-// Accept returns a *Conn.
+// Accept returns a *Conn. It is for one goroutine at a time.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		c, err := l.Listener.Accept()
@@ -69,12 +74,27 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case l.admitted.Take(1):
 			limitUnsent(c)
 			return &Conn{Conn: c, quota: l.admitted}, nil
-		case l.surplus.Take(1):
-			return &Conn{Conn: c, quota: &l.surplus, expiry: time.AfterFunc(surplusLife, func() { c.Close() })}, nil
+		case l.takeSurplus():
+			conn := &Conn{Conn: c, quota: &l.surplus, came: time.Now(), expiry: time.AfterFunc(surplusLife, func() { c.Close() })}
+			l.latest = append(l.latest, conn)
+			return conn, nil
 		default:
 			c.Close()
 		}
 	}
+}
+
+// takeSurplus keeps clients that say nothing from holding every place, which the probes need too.
+func (l *Listener) takeSurplus() bool {
+	l.latest = slices.DeleteFunc(l.latest, func(c *Conn) bool { return c.freed.Load() })
+	if l.surplus.Take(1) {
+		return true
+	}
+	if len(l.latest) > 0 && time.Since(l.latest[0].came) >= surplusTurn {
+		l.latest[0].Socket().Close() // closing its TLS could wait for the client
+		l.latest[0].free()
+	}
+	return l.surplus.Take(1)
 }
 
 // limitUnsent is an economy, so a socket that lacks the option is left alone.
@@ -104,10 +124,11 @@ func withSocket(c net.Conn, use func(fd int)) {
 // Conn is a client's connection. Closing it frees its place.
 type Conn struct {
 	net.Conn
-	quota          *Quota
-	expiry         *time.Timer // nil unless it is surplus
-	heard          bool
-	linger, closed atomic.Bool
+	quota                 *Quota
+	expiry                *time.Timer // nil unless it is surplus
+	came                  time.Time   // zero unless it is surplus
+	heard                 bool
+	linger, closed, freed atomic.Bool
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -135,7 +156,7 @@ func (c *Conn) Close() error {
 	if c.closed.Swap(true) {
 		return net.ErrClosed
 	}
-	defer c.quota.Give(1)
+	defer c.free()
 	if c.linger.Load() && c.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
 		_, _ = io.Copy(io.Discard, c.Conn) // ends when the client closes, or at the deadline
 	}
@@ -143,4 +164,10 @@ func (c *Conn) Close() error {
 		c.expiry.Stop()
 	}
 	return c.Conn.Close()
+}
+
+func (c *Conn) free() {
+	if !c.freed.Swap(true) {
+		c.quota.Give(1)
+	}
 }
