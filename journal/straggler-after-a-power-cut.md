@@ -21,4 +21,4 @@ With a start five seconds late, three whole runs of the case took 45, 52 and 61 
 
 **Tests.** `TestTheLogPausesForAFullIndexButNotForEver` and `TestAStragglerKeepsItsSlackThroughALongSync` fail without the fixes. The fault test is unchanged.
 
-**Another failure of the five leader changes.** In 18 runs on four shared cores, beside other work, that test failed once in a new way. One change left 2,106 writes `unknown`, where 947 had been in flight. The logs showed one election, and a restart that took 2 s to open a small folder. A session ends whenever either end is silent for 400 ms, and each end leaves its writes `unknown`, so a starved host is the likely cause. That was not confirmed. The test's limit is unchanged, and its message now counts the sessions and the reasons.
+Another failure of the five leader changes was [the test's own](five-leader-changes-counted-unsent-writes.md).

@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/figure"
+	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
@@ -97,15 +98,20 @@ func TestFollowerKeepsForwardingThroughFiveLeaderChanges(t *testing.T) {
 		}
 		r.awaitAcks(capacity)
 		sessions := r.awaitWhole()[entrance].Ingress.Sessions
-		before := r.traffic.tally().Unknown
+		tally := r.traffic.tally()
+		unknownBefore, unsentBefore := tally.Unknown, tally.Reasons[load.ReasonNeverSent]
 		deposed := r.failOver(3*time.Second, strike)
 		r.must(r.Restart(deposed))
 		r.must(r.Resume(r.ctx, deposed))
 		r.must(r.Heal(r.ctx))
 		ingress := r.awaitWhole()[entrance].Ingress
-		if dropped := r.traffic.tally().Unknown - before; dropped > ingress.BacklogPeak {
+		tally = r.traffic.tally()
+		unknown := tally.Unknown - unknownBefore
+		figure.RealAtMost(t, "writes in doubt or never sent", unknown, ingress.BacklogPeak)
+		// On a starved host the generator falls behind, and gives up writes that it has not sent.
+		if dropped := unknown - (tally.Reasons[load.ReasonNeverSent] - unsentBefore); dropped > ingress.BacklogPeak {
 			t.Errorf("one change of leader left %d writes in doubt, and at most %d were in flight; %d sessions ended, and the reasons so far are %v",
-				dropped, ingress.BacklogPeak, ingress.Sessions-sessions, r.traffic.tally().Reasons)
+				dropped, ingress.BacklogPeak, ingress.Sessions-sessions, tally.Reasons)
 		}
 	}
 	r.wantNoResends()

@@ -16,7 +16,11 @@ const batchLinger = 10 * time.Millisecond
 // streamLinger is the same for a message on a stream, which fills sooner.
 const streamLinger = 2 * time.Millisecond
 
-// Reasons that the generator gives for outcomes that no validator reported.
+// ReasonNeverSent is for a write that the generator gave up before sending it. Its gateway
+// counts that as a timeout, but no validator ever had it.
+const ReasonNeverSent api.Reason = "never_sent"
+
+// Other reasons that the generator gives for outcomes that no validator reported.
 const (
 	reasonUnreachable api.Reason = "unreachable"
 	reasonTimeout     api.Reason = "gateway_timeout"
@@ -27,6 +31,7 @@ const (
 var (
 	unreachable = api.Result{Outcome: api.Refused, Reason: reasonUnreachable}
 	timedOut    = api.Result{Outcome: api.Unknown, Reason: reasonTimeout}
+	neverSent   = api.Result{Outcome: api.Unknown, Reason: ReasonNeverSent}
 	closed      = api.Result{Outcome: api.Unknown, Reason: reasonClosed}
 	proxyError  = api.Result{Outcome: api.Unknown, Reason: reasonProxy}
 )

@@ -130,7 +130,7 @@ func (s *shard) handOver(r *request) bool {
 	endpoint, up := s.endpoints.pick(r.group.Via, s.turn)
 	switch {
 	case r.stale():
-		r.finishAll(timedOut)
+		r.finishAll(neverSent)
 	case !up:
 		r.finishAll(unreachable)
 	default:
