@@ -44,14 +44,16 @@ A black-box test then found three ways past it.
 - A lookup gave the position of a held write that had been trimmed. It now looks at no later position than a read does.
 - A promotion made Raft's word enough, and a validator that restarted showed all before it. So new writes pause while a promotion waits until all before it is held.
 
-**A log that 0.3.0 restored is still exposed** until enough have rejoined, as `test/known/bugs/log-restored-by-0.3.0-acks-on-two.py` shows. It marks nobody, and so its absent validators look like ones that were just added. Counting those would stop writes whenever a dead voter is being replaced.
+A log that 0.3.0 restored marks nobody, and was left exposed at first. Counting all its absent members would have stopped writes whenever a dead voter was being replaced. But the state remembers the last 256 commands with their answers, and those tell which names were added in this epoch. So in a recovered log with no marks, every other member counts. Nothing new is stored, and old logs replay to the same state.
 
 ## Test
 
-`TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold`, which fails without either of the first two parts. It also tries a command and a trim. `TestAPromotionWaitsUntilAllBeforeItIsHeld` covers the pause, and `TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators` the bare majority. `TestABareMajorityServesAfterARecovery` puts such a cluster through simulated storms, and counts the disks behind every answer and read.
+`TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold`, which fails without either of the first two parts. It also tries a command and a trim. `TestAPromotionWaitsUntilAllBeforeItIsHeld` covers the pause, and `TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators` the bare majority. `TestABareMajorityServesAfterARecovery` puts such a cluster through simulated storms, and counts the disks behind every answer and read. `TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority` fails without the last part, and `TestWhoCountsAfterARecoveryThatMarkedNobody` has its cases.
 
 ## Cost
 
 All of it falls on a cluster in which Raft's majority is less than one of all, as with three voters of five. Commits go at the pace of the slowest voter that is needed, and reads wait for a pulse, up to 150 ms. A validator that restarts then, and reaches no majority, shows no record from after the recovery.
 
 Each promotion then pauses writes for two commits. A validator of 0.3.0 does not wait.
+
+In a log that an earlier release restored, two more kinds of member count before they vote: a replica that is being given a vote, and a validator that was added over 256 commands ago. If a voter is down too, writes can wait until that member has joined or is removed.

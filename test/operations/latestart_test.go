@@ -3,7 +3,6 @@
 package operations
 
 import (
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -20,10 +19,7 @@ func TestARestoredLogThatStartsLateTakesAJoinerWhileAVoterIsDown(t *testing.T) {
 	for _, i := range all {
 		s.must(s.Wipe(i))
 	}
-	// That release leaves no trim point at the log's start.
-	if output, err := exec.CommandContext(t.Context(), release030.build(t), "restore", backup, "--config", s.ConfigPath(0), "--all-history").CombinedOutput(); err != nil {
-		t.Fatalf("%v:\n%s", err, output)
-	}
+	s.restoreBy030(backup, "--all-history") // which leaves no trim point at the log's start
 	s.must(s.Restart(all...))
 	s.awaitVoters(all...)
 	if first := s.status(0).FirstPosition; first == 1 {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -193,4 +194,36 @@ func (s *site) recoverAlone(flags ...string) {
 	s.weir(append([]string{"recover", "--config", s.ConfigPath(0), "--yes"}, flags...)...)
 	s.must(s.Restart(0))
 	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
+}
+
+// restoreBy030 has the weir of release 0.3.0 restore a backup into the first validator's folder.
+func (s *site) restoreBy030(backup string, flags ...string) {
+	s.t.Helper()
+	args := append([]string{"restore", backup, "--config", s.ConfigPath(0)}, flags...)
+	if output, err := exec.CommandContext(s.t.Context(), release030.build(s.t), args...).CombinedOutput(); err != nil {
+		s.t.Fatalf("%v:\n%s", err, output)
+	}
+}
+
+// That release marks nobody as having been listed at the recovery.
+func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 5}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	s.backUp(dir)
+	s.must(s.Wipe(upTo(5)...))
+	s.restoreBy030(dir)
+	s.must(s.Restart(0, 1, 2))
+	s.awaitVotes(3)
+	s.write(batchWrites, 0)
+	s.must(s.Kill(2))
+	s.checkNoWrite("with two of five running")
+	s.awaitWaiting(0, "writes need 3")
+
+	// Two of three are a majority, also while a replacement is listed and has yet to run.
+	s.must(s.RemoveValidator(s.context(), 3))
+	s.must(s.RemoveValidator(s.context(), 4))
+	s.weir("validator", "add", "v9", "127.0.0.1:1", "--endpoint", s.URL(0))
+	s.write(batchWrites, 0)
+	s.checkLog(0, 1)
 }

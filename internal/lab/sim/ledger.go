@@ -292,7 +292,7 @@ func (l *ledger) onCluster() {
 		l.w.reach("horizon behind the trim point")
 	}
 	if !state.AwaitsRejoins(cluster) { // no write commits meanwhile
-		l.quorum, l.copies = min(l.quorum, cluster.Roster.Majority()), min(l.copies, state.Copies(cluster.Roster, nil))
+		l.quorum, l.copies = min(l.quorum, cluster.Roster.Majority()), min(l.copies, state.Copies(cluster, cluster.Roster, nil))
 	}
 	l.configs = append(l.configs, config{l.state.Index(), cluster.Conf})
 	if n := len(l.bounds); n > 0 { // it was held until now, even if no request came to see that

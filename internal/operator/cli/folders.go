@@ -159,7 +159,7 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {
 		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until %d validators vote, or those that are gone have been removed.\n",
-			strings.Join(others, ", "), state.Copies(r.Cluster.Roster, nil))
+			strings.Join(others, ", "), state.Copies(r.Cluster, r.Cluster.Roster, nil))
 	}
 	text.WriteString("Clients stop at the new epoch until they accept it. Backups need a new folder.\n")
 	_, err := io.WriteString(w, printableLines(text.String()))

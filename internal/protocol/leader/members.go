@@ -103,5 +103,5 @@ func (v *View) majorityWithout(m *wire.Member, stored uint64) bool {
 // majorityOfTheRest reports whether so many voters are enough once one has left: for Raft, and for any writes that it takes now.
 func (v *View) majorityOfTheRest(leaving *wire.Member, voters int) bool {
 	roster := v.Cluster.Roster
-	return voters > (roster.Voters()-1)/2 && (state.AwaitsRejoins(v.Cluster) || voters >= state.Copies(roster, leaving))
+	return voters > (roster.Voters()-1)/2 && (state.AwaitsRejoins(v.Cluster) || voters >= state.Copies(v.Cluster, roster, leaving))
 }

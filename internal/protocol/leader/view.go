@@ -102,7 +102,7 @@ func (v *View) stopReason() api.Reason {
 	if v.Votes && !v.ShortOfSpace {
 		withRoom++
 	}
-	switch copies := state.Copies(v.Roster, nil); {
+	switch copies := state.Copies(v.Cluster, v.Roster, nil); {
 	case state.AwaitsRejoins(v.Cluster), state.CommitsOnTooFew(v.Cluster) && inReach < copies:
 		return api.CatchingUp
 	case withRoom < min(copies, inReach):

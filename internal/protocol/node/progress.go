@@ -118,7 +118,7 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 			current++
 		}
 	}
-	p.slack.Observe(now, behind, current > state.Copies(n.peers.Roster(), nil))
+	p.slack.Observe(now, behind, current > state.Copies(n.State.Cluster(), n.peers.Roster(), nil))
 }
 
 // describeCatchUp fills in how a validator that is behind is doing.

@@ -175,9 +175,9 @@ func (n *Node) obstacle(now time.Time) string {
 		return "there is no leader yet"
 	case state.AwaitsRejoins(n.State.Cluster()):
 		return fmt.Sprintf("after a recovery, it takes no writes until a majority, which is %d validators, vote; start the others, or remove those that are gone", roster.Validators()/2+1)
-	case state.CommitsOnTooFew(n.State.Cluster()) && n.intactVoters(now) < state.Copies(roster, nil):
+	case state.CommitsOnTooFew(n.State.Cluster()) && n.intactVoters(now) < state.Copies(n.State.Cluster(), roster, nil):
 		return fmt.Sprintf("some validators have not rejoined after a recovery, and only %d voters are in reach; writes need %d, so start the others, or remove those that are gone",
-			n.intactVoters(now), state.Copies(roster, nil))
+			n.intactVoters(now), state.Copies(n.State.Cluster(), roster, nil))
 	case n.upkeep.Trouble() != nil:
 		return n.upkeep.Trouble().Error()
 	}

@@ -42,7 +42,7 @@ func (n *Node) keepUp(now time.Time) {
 	s.MayDropAside = s.Running && (inPlace && n.raft.CaughtUp() || s.ShortOfSpace && n.othersAreAMajority(now))
 	if cluster := n.State.Cluster(); cluster != nil {
 		s.Stagger = n.stagger(cluster)
-		s.Turn = upkeep.TurnAt(n.options.TimeOfDay(), s.Stagger, len(cluster.Roster.Members), n.intactVoters(now)-state.Copies(cluster.Roster, nil))
+		s.Turn = upkeep.TurnAt(n.options.TimeOfDay(), s.Stagger, len(cluster.Roster.Members), n.intactVoters(now)-state.Copies(cluster, cluster.Roster, nil))
 	}
 	// Keeping the log for a peer behind the trim point lets it catch up in one transfer.
 	for _, p := range n.peers.Members(now) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/weirlog/weir/internal/network/wire"
 )
@@ -17,14 +18,30 @@ func AwaitsRejoins(c *wire.Cluster) bool { return c.GetRegrowing() }
 
 // counts is true of voters, and of validators that have yet to rejoin after a recovery.
 // One that was added later counts only once it votes, as in any cluster.
-func counts(m *wire.Member) bool { return m.Voter != 0 || m.Recovered && !m.Replica }
+func counts(c *wire.Cluster, m *wire.Member) bool {
+	return m.Voter != 0 || !m.Replica && (m.Recovered || recoveredUnmarked(c) && !addedInThisEpoch(c, m.Name))
+}
+
+// recoveredUnmarked reports whether the epoch may have been begun by release 0.3.0 or earlier, which marks no member.
+func recoveredUnmarked(c *wire.Cluster) bool {
+	return len(c.GetRecoveries()) > 0 && !slices.ContainsFunc(c.Roster.Members, (*wire.Member).GetRecovered)
+}
+
+// addedInThisEpoch goes by the remembered commands. A validator whose addition has been
+// forgotten counts although it has never voted, which can hold writes up but loses none.
+func addedInThisEpoch(c *wire.Cluster, name string) bool {
+	return slices.ContainsFunc(c.PastCommands, func(p *wire.PastCommand) bool {
+		return p.Ticket.GetEpoch() == c.Epoch && strings.HasSuffix(p.Message, newlyListed) && p.Subject == validatorSubject(name)
+	})
+}
 
 // Copies is a majority of all validators, but for one that may be leaving. So many must
 // hold a write before anyone is told of it. While some have not rejoined, Raft commits on fewer.
-func Copies(roster *wire.Roster, leaving *wire.Member) int {
+// The roster may be newer than the cluster's.
+func Copies(c *wire.Cluster, roster *wire.Roster, leaving *wire.Member) int {
 	validators := 0
 	for _, m := range roster.GetMembers() {
-		if m != leaving && counts(m) {
+		if m != leaving && counts(c, m) {
 			validators++
 		}
 	}
@@ -33,7 +50,7 @@ func Copies(roster *wire.Roster, leaving *wire.Member) int {
 
 // CommitsOnTooFew reports whether a cluster takes writes, and Raft commits them with fewer than Copies.
 func CommitsOnTooFew(c *wire.Cluster) bool {
-	return !AwaitsRejoins(c) && c.GetRoster().Majority() < Copies(c.GetRoster(), nil)
+	return !AwaitsRejoins(c) && c.GetRoster().Majority() < Copies(c, c.GetRoster(), nil)
 }
 
 // Held follows how much of the committed log has its Copies, in indexes or in positions.
@@ -53,12 +70,12 @@ func (h *Held) Advance(c *wire.Cluster, committed uint64, holds func(*wire.Membe
 	if h.tooFew = tooFew; h.through < h.awaited {
 		var all []uint64
 		for _, m := range c.Roster.Members {
-			if counts(m) {
+			if counts(c, m) {
 				all = append(all, holds(m))
 			}
 		}
 		slices.Sort(all)
-		h.through = max(h.through, min(committed, all[len(all)-Copies(c.Roster, nil)]))
+		h.through = max(h.through, min(committed, all[len(all)-Copies(c, c.Roster, nil)]))
 	}
 	if h.through >= h.awaited {
 		h.through = committed

@@ -119,9 +119,9 @@ func subject(c *api.Command) string {
 	case c.RemoveToken != nil:
 		return "token " + c.RemoveToken.Name
 	case c.AddValidator != nil:
-		return "validator " + c.AddValidator.Name
+		return validatorSubject(c.AddValidator.Name)
 	case c.RemoveValidator != nil:
-		return "validator " + c.RemoveValidator.Name
+		return validatorSubject(c.RemoveValidator.Name)
 	case c.MoveLeader != nil:
 		return "the leader"
 	case c.SetBound != nil:
@@ -133,6 +133,8 @@ func subject(c *api.Command) string {
 	}
 	return ""
 }
+
+func validatorSubject(name string) string { return "validator " + name }
 
 func changed(commands []*wire.PastCommand, subject string) bool {
 	return subject != "" && slices.ContainsFunc(commands, func(p *wire.PastCommand) bool { return p.Subject == subject })
