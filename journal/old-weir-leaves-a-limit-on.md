@@ -14,7 +14,7 @@ That command leaves a zero out, and since 0.3.0 a limit that is left out stays.
 
 It first previews what it would leave, which is the other limit unchanged. A preview that repeats one limit and leaves out another that is set is now rejected, so the old command stops with the reason. The present one names both in its preview. `set_retention` itself is as before.
 
-**It is still open if the old command also changes the other limit,** or removes the only limit while it gives `--only-backed-up`. Its requests are then byte for byte, headers included, those with which 0.3.0 changes one setting and keeps the rest. Nothing can honour both, and the manual promises the second.
+**It is still open if the old command also changes the other limit,** or removes the only limit while it gives `--only-backed-up`. Its requests are then byte for byte, headers included, those with which 0.3.0 changes one setting and keeps the rest. A recording proxy confirmed that: `--max-bytes 3TB --max-age 0` of 0.2.0 and `--max-bytes 3TB` of 0.3.0 each sent the same 1,330 bytes, once the ticket and the token were masked. Nothing can honour both, and the manual promises the second.
 
 ## Test
 
@@ -22,7 +22,7 @@ It first previews what it would leave, which is the other limit unchanged. A pre
 
 ## What was tried
 
-Refusing every command that leaves out a limit would break each program that follows the manual of 0.3.0.
+Refusing every command that leaves out a limit would break each program that follows the manual of 0.3.0. Refusing only such previews would break its `weir`, and its programs that count first.
 
 ## Cost
 

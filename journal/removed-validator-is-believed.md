@@ -20,7 +20,9 @@ A member that was down still exited if it heard the removed validator first. It 
 
 ## What is left
 
-An empty validator that can reach only the removed one joins its log, and exits once it hears the others. Until then it has heard just what it would after a proper recovery from that folder, with the others gone for good, and there it must join. A wait would cover a short hang and not a cut, and would delay every recovery, so none was added. The same holds for a member that missed the removal, and reaches nobody else for 3 s.
+An empty validator that can reach only the removed one joins its log, and exits once it hears the others. Until then it has heard just what it would after a proper recovery from that folder, with the others gone for good, and there it must join. The same holds for a member that missed the removal, and reaches nobody else for 3 s.
+
+A wait was tried. An empty validator copied no recovered log until it had heard all its peers or 3 s had passed, and none while a lower epoch took writes. On real processes that passed the script twice, with its hang of 1.5 s, and failed twice as before with a hang of 5 s. Any finite wait fails so, and an endless one stops every recovery that has lost a host. It would also hold up each such recovery, so it was not kept.
 
 ## Test
 
