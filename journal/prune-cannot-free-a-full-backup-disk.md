@@ -16,9 +16,14 @@ A copy stops before the disk is full. With `--prune` the run then fetches the tr
 
 A black-box test found two ways in which that still stuck. The trimmed IDs of small records did not fit at once, so they are now fetched a file at a time, between deletions. And retention waited for a report that a failed run never made, so a run that stops short now checks and reports what it has.
 
+Another such test found two more.
+
+- The manual's recipe for a bucket stopped at its first command for good. An operator who then ran `--prune` again and again, as the message said, deleted records that the archive never got. The recipe now goes on if the backup verifies, so it catches up by itself, with an upload before each prune. Weir cannot see the bucket, so a prune by hand still needs an upload first, and both messages say so.
+- In a backup of under 300 MiB with tiny records, one file's IDs took more than the sixteenth that was kept free. A run now keeps room for those too.
+
 ## Test
 
-`TestAPruneMakesRoomForTheNewRecords`, which fails without the fix. It cuts the power at each change, and then verifies and restores what is left. `TestAPruneNeedsNoRoomForAllTheTrimmedIDsAtOnce` and `TestAPruneCatchesUpByTurnsWithTrims` fail under the first form.
+`TestAPruneMakesRoomForTheNewRecords`, which fails without the fix. It cuts the power at each change, and then verifies and restores what is left. `TestAPruneNeedsNoRoomForAllTheTrimmedIDsAtOnce` and `TestAPruneCatchesUpByTurnsWithTrims` fail under the first form. `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` fails with the old recipe, and `TestARunLeavesRoomForTheIDsOfOneFile` with the old room.
 
 ## What was tried
 

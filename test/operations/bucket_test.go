@@ -77,6 +77,9 @@ func (s *site) recipe() (setUp, upload, fetch string) {
 	return scripts[0][1], scripts[1][1], scripts[2][1]
 }
 
+// failsUnlessItPrunes has `weir backup` end as it does on a full disk.
+const failsUnlessItPrunes = `weir() { command weir "$@" && case "$*" in *--prune*) ;; backup*) false ;; esac; }; `
+
 func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
 	t.Parallel()
 	s, here := start(t, cluster.Options{Validators: 1}), t.TempDir()
@@ -106,10 +109,15 @@ func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
 
 	for round := range 6 {
 		s.write(400)
-		if round != 2 && round != 3 {
+		switch round {
+		case 2, 3:
+			if try("export RCLONE_S3_SECRET_ACCESS_KEY=wrong; "+upload) == nil {
+				t.Fatal("an upload with a wrong secret passed")
+			}
+		case 4:
+			s.must(try(failsUnlessItPrunes + upload))
+		default:
 			s.must(try(upload))
-		} else if try("export RCLONE_S3_SECRET_ACCESS_KEY=wrong; "+upload) == nil {
-			t.Fatal("an upload with a wrong secret passed")
 		}
 		s.trim(s.last()-100, 0)
 	}
