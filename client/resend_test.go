@@ -77,7 +77,7 @@ func TestOnlyTheLogsEndClearsAnEntryThatWasRelayed(t *testing.T) {
 			}
 		})
 		_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
-		gateway.AskBeforeSending()
+		gateway.AskBeforeSending(true)
 		entry := entries(1)[0]
 		for int(attempts.Load()) < len(c.results) {
 			time.Sleep(time.Duration(entry.Result.RetryAfterMS) * time.Millisecond)
@@ -114,7 +114,7 @@ func TestAGatewayThatAsksFirstIsHeldBackForGoodOnlyForLackOfALeader(t *testing.T
 				reply(200, `{"results": [{"outcome": "committed", "position": 4}]}`)(w, r)
 			})
 			_, gateway := connect(t, client.Config{Endpoints: []string{server.URL}})
-			gateway.AskBeforeSending()
+			gateway.AskBeforeSending(true)
 			entry := entries(1)[0]
 			for asked.Load() < never && gateway.TryWrite(t.Context(), entry) != nil && !entry.MayHaveCommitted() {
 				time.Sleep(time.Duration(entry.Result.RetryAfterMS) * time.Millisecond)

@@ -27,10 +27,11 @@ const (
 // AskBeforeSending has the gateway ask where the log ends before a request leaves, if its answers may be
 // [Entry.Relayed] and it has not just heard from the log. While there is no leader, its writes are then
 // refused without leaving. And [Entry.MayHaveCommitted] can clear an ID that was too old before it left.
-func (g *Gateway) AskBeforeSending() {
+// With insist, a few failed questions in a row hold writes back too, which suits IDs that may be old.
+func (g *Gateway) AskBeforeSending(insist bool) {
 	g.scout.mu.Lock()
 	defer g.scout.mu.Unlock()
-	g.scout.asks = true
+	g.scout.asks, g.scout.insists = true, insist
 }
 
 // mark is a position that the log has reached in an epoch.
@@ -53,8 +54,8 @@ func (t *trip) decide() bool { return t.decided == nil || !t.decided.Swap(true) 
 type scout struct {
 	mu sync.Mutex
 	// direct means that the latest answer to a write was not relayed.
-	asks, direct bool
-	reached      mark
+	asks, insists, direct bool
+	reached               mark
 	// heardAt is when it last asked for the end, or saw a write commit there.
 	heardAt time.Time
 	asking  *question
@@ -167,7 +168,7 @@ func (g *Gateway) answer(ctx context.Context, q *question, call uint64, first ap
 		s.heardAt, s.failures = time.Now(), 0
 	case HasReason(err, api.NoLeader):
 		q.refusal = outcomeOf(err)
-	case s.failures < scoutTries && !permanent(err) && !errors.Is(err, ErrUnreachable):
+	case s.insists && s.failures < scoutTries && !permanent(err) && !errors.Is(err, ErrUnreachable):
 		s.failures++
 		q.refusal = api.Result{Outcome: api.Refused, Reason: Unreachable, Message: err.Error()}
 	default:

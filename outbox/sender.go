@@ -71,7 +71,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	}
 	s.lastAtStart = store.summary().LastID
 	s.firstAsking, s.asked = context.WithTimeout(context.Background(), firstAskingAtMost)
-	s.gateway.AskBeforeSending()
+	s.gateway.AskBeforeSending(true)
 	s.gateway.TrySizesFirst()
 	s.gateway.ReportOutbox(s.report)
 	s.gateway.NameOutbox(store.source())

@@ -107,8 +107,8 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 		if err != nil {
 			return err
 		}
-		gateway.AskBeforeSending()
 		job.Gateway, job.GatewayName = gateway, key.Gateway
+		gateway.AskBeforeSending(job.Patience > 0 && job.MayRepeat()) // a new run's IDs are not old
 		info, err := job.Identify(cmd.Context(), c)
 		if err != nil && job.MayRepeat() {
 			return cli.InDoubt(err)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
@@ -23,6 +24,25 @@ func TestAProxyWithNoValidatorBehindItMeansTryLater(t *testing.T) {
 	u.expect(cli.ExitTryLater, "", append(way, "read")...)
 	u.expect(cli.ExitTryLater, "", append(way, "write", "pay")...)
 	u.expect(cli.ExitUnknown, "", append(way, "write", "pay", "--id", someID)...)
+}
+
+func TestAWriteThatIsTriedOnceGetsThroughAProxyThatFailsLookups(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	target, err := url.Parse(u.cluster.URL(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathOwnLookup {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	u.ok("write", "first") // which shows that the validator takes writes
+	u.ok("write", "pay", "--endpoint", proxy.URL, "--wait", "0")
+	u.ok("write", "refund", "--endpoint", proxy.URL, "--wait", "0", "--id", someID)
 }
 
 func TestWriteWaitsOutAFirstQuestionThatGoesToAPausedValidator(t *testing.T) {
