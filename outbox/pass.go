@@ -70,6 +70,8 @@ type pass struct {
 	skipping api.ID
 	// gotPast means that a call has succeeded since one was last skipped.
 	gotPast bool
+	// owed is the newest transfer at the moment when the pass had first claimed all. It gets that far before it goes back.
+	owed api.ID
 
 	mu      sync.Mutex
 	commits []*claim // not yet stored
@@ -112,7 +114,9 @@ func (p *pass) run(ctx context.Context) (failure error) {
 						p.health.noteOversize(c.claims[i].row)
 					}
 					p.skipped, p.skipping, p.writes = true, c.claims[i].row.ID, fewWrites
-					p.gotPast, retry = false, nil // or a long row of them would keep the pass from its end
+					if p.gotPast = false; !later(p.skipping, p.owed) { // or a long row of them would keep the pass from its end
+						retry = nil
+					}
 				}
 				if !p.cfg.Unordered { // nothing may pass it
 					stop()
@@ -147,7 +151,7 @@ func (p *pass) run(ctx context.Context) (failure error) {
 			return failure
 		}
 		if p.skipped && retry == nil && (p.calls == 0 || p.gotPast) && !later(p.store.summary().LastID, p.after) {
-			retry = time.After(p.cfg.CheckEvery)
+			retry, p.owed = time.After(p.cfg.CheckEvery), cmp.Or(p.owed, p.after)
 		}
 		select {
 		case <-retry:

@@ -124,6 +124,21 @@ func TestARowOfOversizedTransfersThatOutlastsTheirRetryHoldsUpNoOthers(t *testin
 	s.await("small", outbox.Committed)
 }
 
+func TestASkippedTransferIsTriedAgainThoughOversizedOnesKeepComing(t *testing.T) {
+	s := newShop(t, outbox.Config{Unordered: true, CheckEvery: time.Second})
+	s.putOversized("sale")
+	s.log.ProxyLimit.Store(30_000)
+	next, count := time.Now(), 0
+	waitFor(t, "the transfer that now fits", func() bool {
+		if time.Now().After(next) {
+			next, count = time.Now().Add(200*time.Millisecond), count+1
+			_, err := s.Put(fmt.Sprint("large-", count), make([]byte, 40_000))
+			must(t, err)
+		}
+		return s.Status().Committed == 1
+	})
+}
+
 func TestATransferThatIsTooLargeForAProxyIsNamedWhileItHoldsUpTheRest(t *testing.T) {
 	s := newShop(t, outbox.Config{})
 	s.log.ProxyLimit.Store(1000)
