@@ -29,61 +29,72 @@ The manual gave each limit, and no total. It now gives 2.5 GiB for one flood, wh
 
 In the names, `large` is the largest body, `many` 4,096 writes, `free` a body under the free 32 KiB, and `few` 48 callers with large bodies. gRPC's callers share 16 connections, unless they are `apart`.
 
-| Flood | Before | After |
-| --- | --- | --- |
-| `http,write,large` | 1,143 | 695 |
-| `http,write,free` | 751 | 619 |
-| `http,writes,large` | 1,223 | 1,060 |
-| `http,writes,many` | 1,020 | 964 |
-| `http,writes,empty` | 794 | 937 |
-| `http,writes,ordered` | 631 | 601 |
-| `http,records` | 1,098 | 673 |
-| `http,records,filtered` | 1,232 | 808 |
-| `http,tail` | 1,395 | 930 |
-| `http,lookup` | 2,162 | 794 |
-| `http,lookup-own` | 551 | 536 |
-| `http,lookup-own,large` | 1,138 | 846 |
-| `http,lookup-own,few` | 369 | 381 |
-| `http,lookup-own,free` | 367 | 259 |
-| `http,status` | 499 | 504 |
-| `http,status-outbox` | 381 | 416 |
-| `http,info` | 369 | 402 |
-| `http,healthz` | 331 | 400 |
-| `http,readyz` | 328 | 418 |
-| `http,metrics` | 533 | 516 |
-| `http,ui` | 341 | 425 |
-| `http,admin` | 500 | 501 |
-| `http,admin,large` | 1,021 | 796 |
-| `http,admin,few` | over 2,560 | 366 |
-| `http,admin,free` | 451 | 605 |
-| `http,gateways` | 1,339 | 898 |
-| `http,match,large` | 964 | 848 |
-| `http,match,few` | 2,144 | 382 |
-| `http,match,free` | 531 | 359 |
-| `http,fetch` | 973 | 981 |
-| `http,lab,few` | 1,704 | 372 |
-| `http,pprof-heap` | 344 | 478 |
-| `http,pprof-goroutine` | 230 | 349 |
-| `http,no-route` | 381 | 272 |
-| `grpc,Info` | 185 | 192 |
-| `grpc,Info,large` | 561 | 578 |
-| `grpc,Info,apart` | 760 | 718 |
-| `grpc,Write,large` | 568 | 596 |
-| `grpc,Write,large,apart` | 1,866 | 1,392 |
-| `grpc,Write,many,few` | 163 | 179 |
-| `grpc,Write,many` | 566 | 606 |
-| `grpc,Write,free,apart` | 1,727 | 1,722 |
-| `grpc,WriteStream,large` | 630 | 636 |
-| `grpc,WriteStream,many` | 646 | 630 |
-| `grpc,WriteStream,free,apart` | 1,932 | 1,462 |
-| `grpc,WriteOrdered` | 540 | 533 |
-| `grpc,Read` | 671 | 751 |
-| `grpc,ReadFiltered` | 778 | 741 |
-| `grpc,Tail` | 793 | 779 |
-| `grpc,TailFiltered` | 753 | 771 |
-| `grpc,Lookup` | 2,257 | 840 |
-| `grpc,Lookup,apart` | 2,426 | 1,602 |
-| `grpc,LookupOwn` | 334 | 299 |
-| `grpc,Check` | 186 | 188 |
-| `grpc,Watch` | 385 | 376 |
-| `grpc,Reflection` | 209 | 183 |
+The last column is a third run, shortly before release 0.4.0, with the validator and its callers on the same four cores of a busy machine. It added the forms that have no earlier figure. The most that any flood took was 1,744 MiB.
+
+| Flood | Before | After | Before the release |
+| --- | --- | --- | --- |
+| `http,write,large` | 1,143 | 695 | 960 |
+| `http,write,free` | 751 | 619 | 728 |
+| `http,writes,large` | 1,223 | 1,060 | 1,210 |
+| `http,writes,many` | 1,020 | 964 | 1,060 |
+| `http,writes,empty` | 794 | 937 | 744 |
+| `http,writes,ordered` | 631 | 601 | 606 |
+| `http,records` | 1,098 | 673 | 1,012 |
+| `http,records,filtered` | 1,232 | 808 | 1,087 |
+| `http,records,by-time` | | | 885 |
+| `http,tail` | 1,395 | 930 | 1,173 |
+| `http,tail,filtered` | | | 1,744 |
+| `http,lookup` | 2,162 | 794 | 1,035 |
+| `http,lookup-own` | 551 | 536 | 544 |
+| `http,lookup-own,later` | | | 542 |
+| `http,lookup-own,check-in` | | | 530 |
+| `http,lookup-own,large` | 1,138 | 846 | 1,199 |
+| `http,lookup-own,few` | 369 | 381 | 347 |
+| `http,lookup-own,free` | 367 | 259 | 331 |
+| `http,status` | 499 | 504 | 510 |
+| `http,status-outbox` | 381 | 416 | 425 |
+| `http,info` | 369 | 402 | 427 |
+| `http,healthz` | 331 | 400 | 418 |
+| `http,readyz` | 328 | 418 | 417 |
+| `http,metrics` | 533 | 516 | 531 |
+| `http,ui` | 341 | 425 | 431 |
+| `http,ui,redirect` | | | 419 |
+| `http,admin` | 500 | 501 | 506 |
+| `http,admin,large` | 1,021 | 796 | 1,078 |
+| `http,admin,few` | over 2,560 | 366 | 360 |
+| `http,admin,free` | 451 | 605 | 269 |
+| `http,gateways` | 1,339 | 898 | 1,015 |
+| `http,match,large` | 964 | 848 | 973 |
+| `http,match,few` | 2,144 | 382 | 344 |
+| `http,match,free` | 531 | 359 | 288 |
+| `http,fetch` | 973 | 981 | 956 |
+| `http,lab,few` | 1,704 | 372 | 330 |
+| `http,pprof-heap` | 344 | 478 | 535 |
+| `http,pprof-goroutine` | 230 | 349 | 346 |
+| `http,pprof-profile` | | | 530 |
+| `http,pprof-trace` | | | 527 |
+| `http,no-route` | 381 | 272 | 375 |
+| `grpc,Info` | 185 | 192 | 190 |
+| `grpc,Info,large` | 561 | 578 | 575 |
+| `grpc,Info,apart` | 760 | 718 | 793 |
+| `grpc,Write,large` | 568 | 596 | 593 |
+| `grpc,Write,large,apart` | 1,866 | 1,392 | 1,735 |
+| `grpc,Write,many,few` | 163 | 179 | 172 |
+| `grpc,Write,many` | 566 | 606 | 572 |
+| `grpc,Write,free,apart` | 1,727 | 1,722 | 1,442 |
+| `grpc,WriteStream,large` | 630 | 636 | 653 |
+| `grpc,WriteStream,many` | 646 | 630 | 622 |
+| `grpc,WriteStream,free,apart` | 1,932 | 1,462 | 1,320 |
+| `grpc,WriteOrdered` | 540 | 533 | 469 |
+| `grpc,Read` | 671 | 751 | 774 |
+| `grpc,ReadFiltered` | 778 | 741 | 751 |
+| `grpc,Tail` | 793 | 779 | 731 |
+| `grpc,TailFiltered` | 753 | 771 | 761 |
+| `grpc,Lookup` | 2,257 | 840 | 774 |
+| `grpc,Lookup,apart` | 2,426 | 1,602 | 1,093 |
+| `grpc,LookupOwn` | 334 | 299 | 309 |
+| `grpc,Check` | 186 | 188 | 176 |
+| `grpc,List` | | | 192 |
+| `grpc,Watch` | 385 | 376 | 387 |
+| `grpc,Reflection` | 209 | 183 | 190 |
+| `grpc,Reflection,alpha` | | | 186 |

@@ -34,8 +34,11 @@ func (s *site) grpcFloods() (floods []flood) {
 	const shared = callers / 1000 // connections, each nearly at its limit on calls
 	weir, health := "/"+weirpb.Weir_ServiceDesc.ServiceName+"/", "/"+grpc_health_v1.Health_ServiceDesc.ServiceName+"/"
 	large, many := weirpb.FromWrites(1, s.writes(15, api.MaxPayloadBytes)), weirpb.FromWrites(1, s.writes(api.MaxRequestWrites, 1))
-	small, own, filter := weirpb.FromWrites(1, s.writes(1, 24<<10)), s.ownLookup(), &weirpb.Filter{Gateway: gateway}
+	small, own, filter := weirpb.FromWrites(1, s.writes(1, 24<<10)), s.ownLookup(api.OwnLookup{ID: s.large}), &weirpb.Filter{Gateway: gateway}
 	lookup := &weirpb.LookupRequest{Gateway: gateway, Id: s.large[:]}
+	describe := &grpc_reflection_v1.ServerReflectionRequest{
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: weirpb.Weir_ServiceDesc.ServiceName},
+	}
 	for _, r := range []struct {
 		name, method string
 		request      proto.Message
@@ -61,10 +64,10 @@ func (s *site) grpcFloods() (floods []flood) {
 		{"Lookup,apart", weir + "Lookup", lookup, callers},
 		{"LookupOwn", weir + "LookupOwn", &weirpb.OwnLookupRequest{Gateway: gateway, Id: own.ID[:], Signature: own.Signature}, shared},
 		{"Check", health + "Check", &grpc_health_v1.HealthCheckRequest{}, shared},
+		{"List", health + "List", &grpc_health_v1.HealthListRequest{}, shared},
 		{"Watch", health + "Watch", &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("a", 4000)}, shared},
-		{"Reflection", grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName, &grpc_reflection_v1.ServerReflectionRequest{
-			MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: weirpb.Weir_ServiceDesc.ServiceName},
-		}, shared},
+		{"Reflection", grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName, describe, shared},
+		{"Reflection,alpha", "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", describe, shared},
 	} {
 		request, _ := proto.Marshal(r.request) // of generated messages
 		floods = append(floods, flood{"grpc," + r.name, func(ctx context.Context, s *site) func(int) string {

@@ -61,8 +61,8 @@ func (s *site) writes(count, size int) (writes []api.Write) {
 	return writes
 }
 
-func (s *site) ownLookup() api.OwnLookup {
-	request := api.OwnLookup{Gateway: gateway, ID: s.large}
+func (s *site) ownLookup(request api.OwnLookup) api.OwnLookup {
+	request.Gateway = gateway
 	signature := s.signer.Sign(request.Signed(s.LogID()))
 	request.Signature = signature[:]
 	return request
