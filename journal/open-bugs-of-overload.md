@@ -28,7 +28,9 @@ In a rush the index of the newest records is held in memory, and after a power c
 
 ## random-ids-are-refused-after-a-power-cut
 
-To show that a random ID is new, the leader needs a filter of every earlier ID, or a read of each index file. After a power cut it has neither in memory. The script's index is about 12 MB on a disk of 1 MiB/s. Saved filters would be a few times smaller, but are a new stored format, and would still take seconds to read. No fix was tried.
+To show that a random ID is new, the leader needs a filter of every earlier ID, or a read of each index file. After a power cut it has neither in memory. The script's index is about 12 MB on a disk of 1 MiB/s. Saved filters would be a few times smaller, but are a new stored format, and would still take seconds to read.
+
+We tried loading the filters before any other work of the index, with no pacing and in reads ten times as large. Writes were then refused for 7 and 6 s, against 10 and 9, where the script allows 2. What is left grows with the log, and unpaced reads would take the disk from a rush, so it was dropped.
 
 ## flooder-gains-after-an-outage
 
