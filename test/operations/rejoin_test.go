@@ -17,8 +17,8 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
-// checkNoWrite fails if the first validator acknowledges a write.
-func (s *site) checkNoWrite(when string) {
+// checkNoWrite fails if the first validator acknowledges a write. It returns that write, which may commit later.
+func (s *site) checkNoWrite(when string) *client.Entry {
 	s.t.Helper()
 	cfg, entry := s.config(0), s.newEntries(1)[0]
 	cfg.Epoch = s.status(0).Epoch
@@ -27,6 +27,7 @@ func (s *site) checkNoWrite(when string) {
 	if err := g.TryWrite(s.context(), entry); err == nil || entry.Committed() {
 		s.t.Fatalf("%s, a write got %+v", when, entry.Result)
 	}
+	return entry
 }
 
 func (s *site) awaitVotes(count int) {
@@ -217,13 +218,18 @@ func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
 	s.awaitVotes(3)
 	s.write(batchWrites, 0)
 	s.must(s.Kill(2))
-	s.checkNoWrite("with two of five running")
+	entry := s.checkNoWrite("with two of five running")
+	refused := entry.Result.Outcome == api.Refused
 	s.awaitWaiting(0, "writes need 3")
 
 	// Two of three are a majority, also while a replacement is listed and has yet to run.
 	s.must(s.RemoveValidator(s.context(), 3))
 	s.must(s.RemoveValidator(s.context(), 4))
 	s.weir("validator", "add", "v9", "127.0.0.1:1", "--endpoint", s.URL(0))
+	if s.must(s.gateway(s.key, 0).Write(s.context(), entry)); refused && entry.Result.Duplicate {
+		t.Fatalf("a refused write committed at position %d", entry.Result.Position)
+	}
+	s.must(s.enter(entry))
 	s.write(batchWrites, 0)
 	s.checkLog(0, 1)
 }
