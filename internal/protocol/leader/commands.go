@@ -87,7 +87,10 @@ func (l *Leader) issued(ticket *wire.Ticket) bool {
 	return ticket.GetTerm() == l.term && ticket.GetEpoch() == l.options.State.Cluster().Epoch
 }
 
-func (l *Leader) proposeCommands() {
+func (l *Leader) proposeCommands(now time.Time) {
+	if l.promoting && now.Before(l.commandsPauseEnds) {
+		return
+	}
 	for i := range l.commands {
 		c := &l.commands[i]
 		if c.index != 0 {

@@ -75,6 +75,8 @@ type Leader struct {
 	heldThrough uint64
 	// promoting keeps new writes out of the log, from when a promotion waits for those before it until it is applied.
 	promoting bool
+	// commandsPauseEnds is when commands pass again, although it is still promoting.
+	commandsPauseEnds time.Time
 
 	decidedAt time.Time
 	stop      api.Reason
@@ -162,7 +164,7 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 		l.sequencer.OnOpen(now, o.name, o.session)
 	}
 	l.opens = nil
-	l.proposeCommands()
+	l.proposeCommands(now)
 	stop := l.stop
 	if l.heldThrough < raft.FirstOfTerm() { // a retry would be answered from an older term's entry, which too few may hold
 		stop = api.CatchingUp

@@ -1,15 +1,24 @@
 package leader
 
 import (
+	"time"
+
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
+
+// commandsPause is how long a promotion keeps commands out of the log, since each would give it more to wait for.
+// It has an end, because a trim or a removal may be all that can let the promotion go on.
+const commandsPause = 3 * time.Second
 
 // changeMembers proposes the next step, if any, that brings Raft's configuration
 // in line with the roster and with the IDs that the members now run under.
 func (l *Leader) changeMembers(v *View) {
 	if v.Applied < l.memberChange {
 		return
+	}
+	if !l.promoting {
+		l.commandsPauseEnds = v.Now.Add(commandsPause)
 	}
 	l.promoting = false
 	l.returns.note(v)
@@ -47,7 +56,7 @@ func (l *Leader) changeMembers(v *View) {
 			return
 		}
 		if index, ok := l.options.Raft.ProposeConfChange(change); ok {
-			l.memberChange, l.trial = index, 0
+			l.memberChange, l.trial, l.commandsPauseEnds = index, 0, v.Now.Add(commandsPause)
 			if step == wire.MemberChange_REMOVE {
 				delete(l.returns, m.Name)
 			}
