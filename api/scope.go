@@ -26,7 +26,7 @@ const (
 	ProxyOnce = "once"
 )
 
-// HeaderFrom is on every answer to a batch, over gRPC too. It holds the port from which the
+// HeaderFrom is on every answer to a batch or to PathInfo, over gRPC too. It holds the port from which the
 // request came, or FromProxy. So a client can tell whether a proxy may have hidden an earlier attempt.
 // A proxy that sends HeaderProxy gives its own client's port in this header, so that it vouches for no proxy in front of it.
 const HeaderFrom = "Weir-From"

@@ -148,7 +148,7 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 	report := g.report()
 	writes[0].Outbox = report
 	began := time.Now()
-	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, &way.relayed), call, order, writes)
+	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, api.PathWrites, &way.relayed), call, order, writes)
 	if epoch != 0 && epoch != call { // positions of two epochs cannot be compared
 		way.after = mark{}
 	}

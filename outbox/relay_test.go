@@ -207,6 +207,9 @@ func TestAShippedProxyVouchesForNoOtherOnEitherSide(t *testing.T) {
 			if err := gateway.Write(t.Context(), entry); !client.HasReason(err, api.UnknownGateway) || entry.Relayed != (other != "") {
 				t.Errorf("through %s and another %q, Relayed is %t after %v", kind, other, entry.Relayed, err)
 			}
+			if c.Relayed() != entry.Relayed {
+				t.Errorf("through %s and another %q, the client's Relayed is %t", kind, other, c.Relayed())
+			}
 			must(t, c.Close())
 		}
 	}
@@ -255,8 +258,28 @@ func TestAFailureThatCameThroughAProxyOfGRPCMayHideACommit(t *testing.T) {
 				}
 			}
 		}
+		if c.Relayed() != proxied {
+			t.Errorf("proxied: %t. The client's Relayed is %t", proxied, c.Relayed())
+		}
 		must(t, c.Close())
 	}
+}
+
+func TestWeirWriteAsksForNothingThatAValidatorWhichIsBehindCannotTell(t *testing.T) {
+	t.Parallel()
+	m := newMerchant(t, cluster.Options{Validators: 1})
+	target, err := url.Parse(m.URL(0))
+	must(t, err)
+	behind := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathOwnLookup {
+			t.Error("it asked where the log ends, though no proxy can hide a resend")
+		}
+		r.Header.Set(api.HeaderProxy, api.ProxyOnce)
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	defer behind.Close()
+	m.writer()(0, "sale", "--endpoint", behind.URL)
+	m.wantPayloads(1, "sale")
 }
 
 // writer returns a way to run `weir write`, with notes of its own, and to check its exit code.

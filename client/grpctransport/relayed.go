@@ -18,7 +18,7 @@ type route struct {
 	ends   peer.Peer
 }
 
-// note is for a call that a validator has answered.
-func (r *route) note(ctx context.Context) {
-	endpoint.NoteRelay(ctx, strings.Join(r.header.Get(api.HeaderFrom), ","), r.ends.LocalAddr)
+// note is for a call that a validator has answered, and takes the path of its match in HTTP.
+func (r *route) note(ctx context.Context, path string) {
+	endpoint.NoteRelay(ctx, path, strings.Join(r.header.Get(api.HeaderFrom), ","), r.ends.LocalAddr)
 }

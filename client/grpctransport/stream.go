@@ -100,7 +100,7 @@ func (s *stream) exchange(ctx context.Context, writes []api.Write) (*weirpb.Writ
 		case requests <- request:
 			requests = nil
 		case answer := <-answered:
-			s.way.note(ctx)
+			s.way.note(ctx, api.PathWrites)
 			return answer, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()

@@ -152,10 +152,12 @@ func (t *transport) Info(ctx context.Context) (api.Info, error) {
 	if t.uploads.Load() > 0 {
 		weir = weirpb.NewWeirClient(t.spare)
 	}
-	answer, err := weir.Info(ctx, &weirpb.InfoRequest{})
+	var way route
+	answer, err := weir.Info(ctx, &weirpb.InfoRequest{}, grpc.Header(&way.header), grpc.Peer(&way.ends))
 	if err != nil {
 		return api.Info{}, weirpb.APIError(err)
 	}
+	way.note(ctx, api.PathInfo)
 	return answer.API()
 }
 
@@ -181,7 +183,7 @@ func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []
 		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
 	}, grpc.Header(&way.header), grpc.Peer(&way.ends))
 	if err = weirpb.APIError(err); err == nil || api.ReasonOf(err) != "" {
-		way.note(ctx)
+		way.note(ctx, api.PathWrites)
 	}
 	if err != nil {
 		return nil, 0, err

@@ -108,12 +108,14 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 			return err
 		}
 		job.Gateway, job.GatewayName = gateway, key.Gateway
-		gateway.AskBeforeSending(job.Patience > 0 && job.MayRepeat()) // a new run's IDs are not old
 		info, err := job.Identify(cmd.Context(), c)
 		if err != nil && job.MayRepeat() {
 			return cli.InDoubt(err)
 		} else if err != nil {
 			return err
+		}
+		if c.Relayed() { // only then, since a validator that is behind takes writes at once, and is slow to answer this
+			gateway.AskBeforeSending(job.Patience > 0 && job.MayRepeat()) // a new run's IDs are not old
 		}
 		job.Log = info.LogID
 		c.AcceptEpoch(info.Epoch) // a run keeps no positions, and its rerun sends every line again

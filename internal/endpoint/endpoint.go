@@ -169,8 +169,8 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 	} else if err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", e.URL, err)
 	}
-	if target == api.PathWrites {
-		NoteRelay(ctx, response.Header.Get(api.HeaderFrom), (*connection.Load()).LocalAddr())
+	if target == api.PathWrites || target == api.PathInfo {
+		NoteRelay(ctx, target, response.Header.Get(api.HeaderFrom), (*connection.Load()).LocalAddr())
 	}
 	epoch, _ = strconv.ParseUint(response.Header.Get(api.HeaderEpoch), 10, 64)
 	if response.StatusCode == http.StatusOK {
