@@ -40,7 +40,7 @@ Raft is left alone, and only what clients are told waits. A recovery marks the m
 
 A black-box test then found three ways past it.
 
-- A revocation was confirmed on two of five. The answers to commands now wait too, but for trims and changes of members, which are the way out.
+- A revocation was confirmed on two of five. The answers to commands now wait too, but for trims and changes of members, which are the way out. A later test showed that the rejection of a repeat still told of the first, so rejections wait as well. Before writes resume, commands take only the voters so far, since an operator must be able to revoke a key by then.
 - A lookup gave the position of a held write that had been trimmed. It now looks at no later position than a read does.
 - A promotion made Raft's word enough, and a validator that restarted showed all before it. So new writes pause while a promotion waits until all before it is held.
 

@@ -97,6 +97,11 @@ func TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold(t *testing.T) {
 	if _, err := c.Admin(ctx, api.Command{AddGateways: []api.NewGateway{{Name: "other", PublicKey: seededKey("other", 1).PublicKey()}}}); err == nil {
 		t.Fatal("a command that two of five hold was confirmed")
 	}
+	ctx, cancel = context.WithTimeout(s.context(), 2*time.Second)
+	defer cancel()
+	if _, err := c.Admin(ctx, api.Command{AddGateways: []api.NewGateway{{Name: "other", PublicKey: seededKey("other", 2).PublicKey()}}}); err == nil || client.HasReason(err, api.Rejected) {
+		t.Fatalf("a command that clashes with that one got %v", err)
+	}
 	s.must(s.Kill(0, 1))
 	s.must(s.Restart(0, 1))
 	s.await(0, "the write", func(status api.Status) bool { return status.Leader != "" && status.LastPosition > last })

@@ -36,6 +36,7 @@ func (c *command) changesMembers() bool {
 type withheld struct {
 	command
 	result               api.CommandResult
+	err                  error // a rejection may tell of an earlier command
 	heldIndex, trimIndex uint64
 }
 
@@ -120,16 +121,15 @@ func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 	if len(l.commands) == 0 || l.commands[0].index != entry.Index || entry.Term != l.term {
 		return
 	}
-	if errors.Is(applied.Err, state.ErrTicketExpired) {
-		applied.Err = l.issueTicket()
-	}
 	switch c := l.commands[0]; {
-	case applied.Err != nil || c.changesMembers() || c.stored.Trim != nil && c.stored.Guard == nil:
+	case errors.Is(applied.Err, state.ErrTicketExpired):
+		l.refuse(c, l.issueTicket())
+	case c.changesMembers(), c.stored.Trim != nil && (applied.Err != nil || c.stored.Guard == nil):
 		l.answer(c, applied.Result, applied.Err)
 	case c.stored.Trim != nil:
 		l.withheld = append(l.withheld, withheld{command: c, result: applied.Result, trimIndex: l.options.State.Cluster().Trim.GetIndex()})
 	default:
-		l.withheld = append(l.withheld, withheld{command: c, result: applied.Result, heldIndex: c.index})
+		l.withheld = append(l.withheld, withheld{command: c, result: applied.Result, err: applied.Err, heldIndex: c.index})
 	}
 	l.commands = l.commands[1:]
 }
@@ -138,7 +138,7 @@ func (l *Leader) answerWithheld() {
 	l.withheld = slices.DeleteFunc(l.withheld, func(w withheld) bool {
 		due := w.heldIndex <= l.heldThrough && (w.trimIndex == 0 || w.trimIndex <= l.options.SavedTrim())
 		if due {
-			l.answer(w.command, w.result, nil)
+			l.answer(w.command, w.result, w.err)
 		}
 		return due
 	})
