@@ -210,3 +210,29 @@ func TestAFullDiskRemembersATrimThatItCouldNotApply(t *testing.T) {
 		w.ledger.read(full.process, 1, 1)
 	})
 }
+
+// It stores the trim's entry and deletes its files, but forgets that the entry has committed. It can
+// commit nothing more without the voter that is behind, which copies no log that starts past every known trim.
+func TestAFullDiskTellsOfATrimThatItCouldNotApply(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		full, behind := followers[0], followers[1]
+		behind.drive.hungUntil = never // it still hears of the trim, and passes that on
+		w.write(leader, 100)
+		w.pass(6 * time.Second) // for a checkpoint
+		disk := full.drive.disk
+		disk.SetCapacity(disk.Used() + spareBytes)
+		w.pass(time.Second)
+		leader.process.trimThrough(80)
+		for used, deadline := disk.Used(), w.now+time.Second; disk.Used() == used && w.now < deadline; {
+			w.pass(ms / 10)
+		}
+		w.cut([]*machine{leader}, []*machine{full}, never, wire.Bulk, wire.Control)
+		w.pass(time.Second)
+		if full.process.said.GetBase().GetPosition() == 0 || full.process.node.State.Cluster().GetTrim().GetPosition() != 0 {
+			w.failf("the schedule missed its mark: %s has deleted nothing, or has applied the trim\n%s", full, w.describe())
+		}
+		w.blackOut(never)
+		w.mend(followers)
+		w.write(behind, 1)
+	})
+}

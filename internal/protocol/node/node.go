@@ -179,7 +179,8 @@ func Open(o Options) (*Node, error) {
 	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}
 	n.Reader.TimeOfDay = n.clock.shown
 	n.transfers, n.server = n.newPlanner(), transfer.Server{Go: o.Host.Go}
-	n.transfers.KnowTrim(min(found.Trimmed, log.Base().Index))
+	n.retention.Trimmed = min(found.Trimmed, log.Base().Index)
+	n.transfers.KnowTrim(n.retention.Trimmed)
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
 		OnOutboxReport: n.outboxes.Take,

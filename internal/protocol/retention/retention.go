@@ -33,6 +33,8 @@ type Keeper struct {
 	Clock upkeep.AgeClock
 	// Vote is for the pulses. It is nil unless there is an age limit.
 	Vote *wire.Expired
+	// Trimmed is the highest index that is known to be trimmed, from the log's note or from any word since.
+	Trimmed uint64
 
 	ages    upkeep.Ages
 	votedAt time.Time
@@ -160,6 +162,13 @@ func (k *Keeper) TrimPoint() (trim record.Mark, horizon uint64) {
 		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index {
 			trim, horizon = p.Pulse.Trim.Value(), max(horizon, p.Pulse.Horizon)
 		}
+	}
+	if k.State.Cluster() != nil {
+		k.Trimmed = max(k.Trimmed, trim.Index)
+	}
+	// Its own start may be all that is left of a trim, and nobody copies a log whose start no trim explains.
+	if base := k.Log.Base(); trim.Index < base.Index && base.Index <= k.Trimmed {
+		trim = base
 	}
 	return trim, horizon
 }
