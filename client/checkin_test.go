@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,37 @@ func TestAGatewayThatARushPausesReportsItsGrowingOutbox(t *testing.T) {
 				got := validator.checkIns
 				if !c.want && len(got) > 0 || c.want && (len(got) == 0 || len(got) > 8 || got[len(got)-1].Waiting < 250) {
 					t.Errorf("in a pause of %v it reported %+v", pause, got)
+				}
+			})
+		})
+	}
+}
+
+func TestAGatewayThatHasDrainedSaysSoIfItsReportsAreInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay     time.Duration
+		duplicate bool
+		want      int
+	}{
+		"a late request": {delay: 500 * time.Millisecond, want: 1},
+		"a duplicate":    {duplicate: true, want: 1},
+		"neither":        {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				validator := script(api.Result{}, api.Result{Outcome: api.Committed, Position: 1, Duplicate: c.duplicate})
+				validator.delay = c.delay
+				_, gateway := connect(t, client.Config{}, validator)
+				var uncommitted atomic.Int64
+				gateway.ReportOutbox(func() (int64, time.Duration) { return uncommitted.Load(), 0 })
+				for _, left := range []int64{5, 0, 0} {
+					uncommitted.Store(left)
+					if err := gateway.Write(t.Context(), entries(1)...); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if got := validator.checkIns; len(got) != c.want || c.want > 0 && got[0].Waiting != 0 {
+					t.Errorf("it checked in with %+v", got)
 				}
 			})
 		})

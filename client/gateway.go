@@ -93,7 +93,7 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 			err = flight.landReady()
 		}
 	}
-	return g.conclude(entries, epoch, cmp.Or(err, flight.landAll()))
+	return g.conclude(ctx, entries, epoch, cmp.Or(err, flight.landAll()))
 }
 
 // TryWrite is Write with one attempt for each entry and no waiting for a turn.
@@ -120,12 +120,13 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	}
 	err = cmp.Or(err, flight.landAll())
 	g.hint(slices.Concat(flight.again, flight.aside, fresh))
-	return g.conclude(entries, epoch, err)
+	return g.conclude(ctx, entries, epoch, err)
 }
 
 // conclude returns the error of a call in an epoch. A recovery comes before any other
 // cause, since it may have undone the entries that read as committed.
-func (g *Gateway) conclude(entries []*Entry, epoch uint64, cause error) error {
+func (g *Gateway) conclude(ctx context.Context, entries []*Entry, epoch uint64, cause error) error {
+	g.checkInIfDrained(ctx)
 	c := g.client
 	return firstFailure(entries, c.tell(&c.toldOthers, cmp.Or(c.checkEpoch(epoch, 0), cause)))
 }
@@ -154,8 +155,8 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 	}
 	g.scout.learn(results, epoch, way.relayed)
 	g.trials.learn(results)
-	if results[0].Outcome == api.Committed && !results[0].Duplicate {
-		g.throttle.counted(report.Waiting)
+	if results[0].Outcome == api.Committed {
+		g.throttle.committed(time.Since(began), report.Waiting, results[0].Duplicate)
 	}
 	g.throttle.land(p, time.Since(began), answered(results))
 	return results, epoch, err

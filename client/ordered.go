@@ -89,7 +89,7 @@ func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bo
 	if !patient {
 		g.hint(call.waiting)
 	}
-	if err = g.conclude(entries, call.epoch, err); errors.As(err, new(*EpochError)) {
+	if err = g.conclude(ctx, entries, call.epoch, err); errors.As(err, new(*EpochError)) {
 		g.orderEpoch.Store(0) // the caller now knows, and begins again from the first lost write
 	} else if slices.ContainsFunc(entries, (*Entry).Committed) {
 		g.orderEpoch.Store(call.epoch)

@@ -164,10 +164,17 @@ func (t *throttle) checkInDue(waiting uint32) bool {
 	return t.checkIns.Due(time.Since(t.origin), waiting)
 }
 
-func (t *throttle) counted(waiting uint32) {
+func (t *throttle) committed(took time.Duration, waiting uint32, duplicate bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.checkIns.Counted(time.Since(t.origin), waiting)
+	t.checkIns.Committed(time.Since(t.origin), took, waiting, duplicate)
+}
+
+// lastCheckInDue is for a gateway that has nothing waiting.
+func (t *throttle) lastCheckInDue() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.pacer.InFlight() == 0 && t.checkIns.Drained()
 }
 
 // land frees a request's part of the line.

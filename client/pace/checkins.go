@@ -16,10 +16,30 @@ const (
 type CheckIns struct {
 	at      time.Duration
 	waiting uint32
+	// Since the outbox last drained: whether the cluster has counted any write as waiting, and whether a report was late or did not count.
+	raised, doubted bool
 }
 
 // Counted takes the report of a write that has just committed.
-func (c *CheckIns) Counted(now time.Duration, waiting uint32) { *c = CheckIns{now, waiting} }
+func (c *CheckIns) Counted(now time.Duration, waiting uint32) {
+	c.at, c.waiting, c.raised = now, waiting, c.raised || waiting > 0
+}
+
+// Committed takes a request whose first write is in the log. A duplicate's report does not count,
+// and one that a proxy has held up can overwrite later ones.
+func (c *CheckIns) Committed(now, took time.Duration, waiting uint32, duplicate bool) {
+	if c.doubted = c.doubted || duplicate || took >= staleAfter; !duplicate {
+		c.Counted(now, waiting)
+	}
+}
+
+// Drained takes an outbox with nothing waiting or in flight. It reports whether the cluster
+// may count writes in it all the same. If so, the caller owes a check-in.
+func (c *CheckIns) Drained() bool {
+	due := c.raised && c.doubted
+	c.raised, c.doubted = false, false
+	return due
+}
 
 // Stale reports whether it is worth measuring the outbox for Due. A gateway that has been
 // given no pace is waiting out a fault, to which check-ins would only add load.

@@ -18,7 +18,7 @@ var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator
 // LookupOwn judges the key only on current knowledge, so a key opens nothing from
 // the moment that its retirement is acknowledged. A live key opens all of its
 // gateway's writes, whichever key signed them.
-func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
+func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup, resent bool) (api.Record, error) {
 	switch {
 	case !api.ValidName(request.Gateway):
 		return api.Record{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
@@ -35,6 +35,8 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 		return api.Record{}, err
 	}
 	if report := request.Report(); report.Given {
+		// One that a proxy has held for seconds would overwrite the gateway's last, and show writes that have committed.
+		report.Given = !resent || report.Waiting == 0
 		return v.checkIn(ctx, g, request.ID, report)
 	}
 	turn := lookupTurn{g.Number, request.ID}

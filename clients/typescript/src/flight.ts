@@ -64,7 +64,8 @@ export async function send(
   const report = outbox.report(throttle.inFlight);
   const header = report && `waiting=${report.waiting}, oldest_ms=${report.oldestMs}`;
   const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, epoch, order, outbox: header }, signal);
-  if (report && attempt.results[0]?.outcome === "committed" && !attempt.results[0].duplicate) checkIns.counted(report.waiting);
+  const [first] = attempt.results;
+  if (report && first?.outcome === "committed") checkIns.committed(performance.now() - began, report.waiting, Boolean(first.duplicate));
   throttle.land(permit, performance.now() - began, attempt.error === undefined || attempt.error instanceof ApiError);
   return attempt;
 }

@@ -117,9 +117,10 @@ export class Gateway {
 
   /** Runs one call, and returns the error that ended it, if any. */
   async #run(all: Entry[], target: Target, send: (fresh: Entry[], target: Target) => Promise<void>): Promise<unknown> {
-    const { cluster, outbox } = this.#sender;
+    const { cluster, outbox, checkIns } = this.#sender;
     const fresh = this.#prepare(all);
     let cause = await outbox.during(fresh, () => send(fresh, target)).catch((error: unknown) => error);
+    await checkIns.sendIfDrained(this.#sender);
     try {
       cluster.checkEpoch(target.epoch, 0);
     } catch (recovery) {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Entry } from "../src/index.js";
 import { commitAll, connect, type Seen } from "./fake.js";
 
@@ -43,3 +44,18 @@ test("a gateway that a rush pauses reports its growing outbox", async (t) => {
   assert.equal(checkIns.length, 1);
   assert.match(checkIns[0]!, /^\{"later_from":9223372036854775807,"gateway":"shop","id":"0000012c-0000-0010-0000-0000fffe0b0c",/);
 });
+
+for (const duplicate of [true, false]) {
+  test(`a gateway that has drained ${duplicate ? "says so if its last report did not count" : "as usual sends nothing more"}`, { timeout: 20_000 }, async (t) => {
+    const { gateway, checkIns } = await connect(t, ({ writes }) => ({
+      results: writes.map((_, i) => ({ outcome: "committed", position: i + 1, duplicate: duplicate && writes.length === 1 })),
+    }));
+    t.mock.method(performance, "now", () => 0); // no request is late, however busy the machine
+    await gateway.write(entries(65));
+    while (duplicate && checkIns.length === 0) await sleep(10, undefined, { signal: t.signal });
+    assert.deepEqual(
+      checkIns.map((body) => JSON.parse(body).id.slice(0, 8)),
+      duplicate ? ["00000000"] : [],
+    );
+  });
+}

@@ -51,8 +51,8 @@ type Service interface {
 	// a linearizable read.
 	Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error)
 	// LookupOwn is a linearizable Lookup that checks every field of the request, and
-	// its signature in place of a token.
-	LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error)
+	// its signature in place of a token. resent says that a proxy has sent it again.
+	LookupOwn(ctx context.Context, request *api.OwnLookup, resent bool) (api.Record, error)
 	// Applied returns the last position applied, and a channel that is closed once
 	// there is a later one.
 	Applied() (last uint64, more <-chan struct{})

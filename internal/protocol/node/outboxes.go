@@ -39,8 +39,10 @@ func (n *Node) Outbox(name string) (report api.GatewayOutbox, registered bool) {
 	return n.outboxes.Gateway(n.options.Now(), g.Number, g.Name), true
 }
 
-// CheckIn takes a report that came with no write, and returns the time of day.
+// CheckIn takes any report that came with no write, and returns the time of day.
 func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) time.Time {
-	n.outboxes.Take(n.options.Now(), gateway, report)
+	if report.Given {
+		n.outboxes.Take(n.options.Now(), gateway, report)
+	}
 	return n.options.TimeOfDay().UTC()
 }

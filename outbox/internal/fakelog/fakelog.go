@@ -171,7 +171,7 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 		}
 		if request.LaterFrom == 0 {
 			l.lookups++
-			found, err = l.LookupOwn(ctx, &request)
+			found, err = l.LookupOwn(ctx, &request, false)
 			return err
 		}
 		l.Searches.Add(1)

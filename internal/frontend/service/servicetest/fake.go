@@ -221,7 +221,7 @@ func (f *Fake) Lookup(ctx context.Context, gateway string, id api.ID, minPositio
 }
 
 // LookupOwn implements service.Service.
-func (f *Fake) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
+func (f *Fake) LookupOwn(ctx context.Context, request *api.OwnLookup, _ bool) (api.Record, error) {
 	return f.Lookup(ctx, request.Gateway, request.ID, 0)
 }
 
