@@ -151,7 +151,7 @@ func (s *sender) checkUnsent(ctx context.Context, above, through api.ID, firstPo
 	} else if fromAnOutbox(first[0].ID) { // the folder has had more than one tag since
 		search = api.OutboxSearch(search, [3]byte{})
 	}
-	from, covered, passed := firstPosition, false, api.ID{}
+	from, covered, passed := firstPosition, false, api.Record{}
 	for goOn := true; goOn && err == nil; {
 		record, failure := s.gateway.FindLater(ctx, search, from)
 		if client.HasReason(failure, api.NotFound) {
@@ -168,7 +168,7 @@ func (s *sender) checkUnsent(ctx context.Context, above, through api.ID, firstPo
 				t.doubtThrough(through)
 				t.Lineage.LacksRenewals = t.Lineage.LacksRenewals || renewed
 			case r != nil && !record.Trimmed:
-				passed = r.id()
+				passed = api.Record{ID: r.id(), Position: record.Position}
 			case renewed: // it hides no other
 				goOn = true
 			case t.unsure() != nil && (pruned || r != nil && record.Trimmed):
@@ -186,16 +186,18 @@ func (s *sender) checkUnsent(ctx context.Context, above, through api.ID, firstPo
 		return nil, err
 	} else if covered {
 		return s.checkUnsent(ctx, above, through, firstPosition) // for the transfers above that ID
-	} else if passed == (api.ID{}) {
+	} else if passed.ID == (api.ID{}) {
 		return hiding, nil
 	}
 	// A search would stop at each of the records that have passed those transfers, which may be thousands.
-	err = s.revise(ctx, func(t *tx, after api.ID) []row { return t.unsentRows(laterOf(above, after), passed, stepRows) },
-		func(ctx context.Context, rows []row) ([]row, error) { return rows, s.doubtIfLogged(ctx, rows, through) })
+	err = s.revise(ctx, func(t *tx, after api.ID) []row { return t.unsentRows(laterOf(above, after), passed.ID, stepRows) },
+		func(ctx context.Context, rows []row) ([]row, error) {
+			return rows, s.doubtIfLogged(ctx, rows, through, passed.Position)
+		})
 	if err != nil {
 		return nil, err
 	}
-	return s.checkUnsent(ctx, passed, through, from)
+	return s.checkUnsent(ctx, passed.ID, through, from)
 }
 
 func (t *tx) unsentRows(above, through api.ID, limit int) []row {
@@ -204,14 +206,15 @@ func (t *tx) unsentRows(above, through api.ID, limit int) []row {
 }
 
 // doubtIfLogged doubts the transfers through an ID if the log holds one of these rows, under either of its IDs.
-func (s *sender) doubtIfLogged(ctx context.Context, rows []row, through api.ID) error {
+// A search has shown that none is at or before the position searched. It fails if the log has since forgotten IDs beyond that.
+func (s *sender) doubtIfLogged(ctx context.Context, rows []row, through api.ID, searched uint64) error {
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(lookupsAtOnce)
 	for _, r := range rows {
 		for _, id := range []api.ID{r.ID, client.RenewedID(r.ID)} {
 			lookups.Go(func() error {
-				// The search has already been through the trimmed part.
-				if _, err := s.gateway.Lookup(ctx, id); client.HasReason(err, api.NotFound) || client.HasReason(err, api.TooOld) {
+				_, err := s.gateway.Lookup(ctx, id)
+				if horizon, forgotten := horizonIn(err); forgotten && horizon <= searched || client.HasReason(err, api.NotFound) {
 					return nil
 				} else if err != nil {
 					return err

@@ -298,3 +298,25 @@ func TestAStartDoesNotSearchPastEachRecordThatHasOvertakenAnUnsentTransfer(t *te
 		})
 	}
 }
+
+func TestATrimBetweenASearchAndItsLookupsHidesNoPayment(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{Unordered: true}.On(disk))
+	s.putOversized("large")
+	s.putMany(3)
+	waitFor(t, "the rest", func() bool { return s.Status().Waiting == 1 })
+	must(t, s.Close())
+	old := disk.Clone()
+	s.log.ProxyLimit.Store(0)
+	s.open()
+	s.drain()
+	must(t, s.Close())
+	s.log.ProxyLimit.Store(10_000)
+	s.log.RestoreFrom(s.log.Copy(), 1) // after which all that follows must be searched
+	s.log.ForgetAtNextLookup()
+	s.restartOn(old)
+	s.awaitCheck()
+	if transfer, err := s.Cancel("large"); !client.HasReason(err, outbox.AlreadySent) {
+		t.Errorf("the cancellation of a paid transfer gave %s, %v", transfer.State, err)
+	}
+}

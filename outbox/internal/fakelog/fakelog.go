@@ -35,6 +35,9 @@ type Log struct {
 	lookups int
 	ahead   time.Duration
 	trimmed uint64
+	// forgetAtLookup is ForgetAtNextLookup's, and forgotten is the last position that it took.
+	forgetAtLookup bool
+	forgotten      uint64
 }
 
 // New returns an empty log that commits every write.
@@ -105,6 +108,13 @@ func (l *Log) HideLater() {
 	l.trimmed = uint64(len(l.Records()))
 }
 
+// ForgetAtNextLookup trims the whole log, with its IDs, just before the next lookup that is no search.
+func (l *Log) ForgetAtNextLookup() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.forgetAtLookup = true
+}
+
 // Lookups counts the calls of LookupOwn.
 func (l *Log) Lookups() int {
 	l.mu.Lock()
@@ -171,6 +181,13 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 		}
 		if request.LaterFrom == 0 {
 			l.lookups++
+			if l.forgetAtLookup {
+				l.forgetAtLookup, l.trimmed, l.forgotten = false, uint64(len(l.Records())), uint64(len(l.Records()))
+			}
+			covers := func(r api.Record) bool { return bytes.Compare(r.ID[:], request.ID[:]) >= 0 }
+			if l.forgotten > 0 && slices.ContainsFunc(l.Records()[:l.forgotten], covers) {
+				return &api.Error{Reason: api.TooOld, FirstPosition: l.forgotten + 1}
+			}
 			found, err = l.LookupOwn(ctx, &request, false)
 			return err
 		}
