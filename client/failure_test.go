@@ -130,6 +130,35 @@ func TestTheValidatorThatAnsweredAFirstCallIsInUseAfterwards(t *testing.T) {
 	})
 }
 
+// pausedThenDead answers nothing if it is the first to be asked, and cannot be reached if it is the second.
+type pausedThenDead struct {
+	client.Transport
+	asked *atomic.Int64
+}
+
+func (p pausedThenDead) Info(ctx context.Context) (api.Info, error) {
+	switch p.asked.Add(1) {
+	case 1:
+		<-ctx.Done()
+		return api.Info{}, ctx.Err()
+	case 2:
+		return api.Info{}, client.ErrUnreachable
+	}
+	return p.Transport.Info(ctx)
+}
+
+func TestAFirstCallWithLittleTimeGetsPastAPausedValidatorAndADeadOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		each := pausedThenDead{newFake(), new(atomic.Int64)}
+		c, _ := connect(t, client.Config{LogID: testLog, Transports: []client.Transport{each, each, each, each, each}})
+		ctx, cancel := context.WithTimeout(t.Context(), 1900*time.Millisecond)
+		defer cancel()
+		if _, err := c.Identity(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAFirstCallWithLittleTimeGetsPastAPausedValidator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		paused := pausedFirst{newFake(), new(atomic.Bool)}

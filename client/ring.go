@@ -135,7 +135,8 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 
 // askInTime is ask for a request that may be under way at several endpoints at once. A paused endpoint must not use
 // up the caller's deadline, and a slow one may be all there is. So each time that half of what is left has
-// passed, it asks one more, and keeps the others waiting. The first that settles the request is in use afterwards.
+// passed, or one that it has added fails, it asks one more, and keeps the others waiting. The first that settles
+// the request is in use afterwards.
 func (r *ring[T]) askInTime(ctx context.Context, request func(context.Context, T) error) error {
 	deadline, hurried := ctx.Deadline()
 	if !hurried {
@@ -147,15 +148,25 @@ func (r *ring[T]) askInTime(ctx context.Context, request func(context.Context, T
 		turn uint64
 		err  error
 	}
-	settled := make(chan verdict, len(r.endpoints))
+	settled, failed := make(chan verdict, len(r.endpoints)), make(chan struct{}, len(r.endpoints))
 	askToo := func(turn uint64) {
 		if err := asStranger(request(r.naming(ctx), r.at(turn))); err == nil || permanent(err) {
 			settled <- verdict{turn, err}
 			cancel()
+		} else {
+			failed <- struct{}{}
 		}
 	}
 	go func() {
-		for turn, left := uint64(0), len(r.endpoints)-1; left > 0 && pause.For(ctx, max(time.Until(deadline)/2, leastPatience)); left-- {
+		for turn, left := uint64(0), len(r.endpoints)-1; left > 0; left-- {
+			select {
+			case <-time.After(max(time.Until(deadline)/2, leastPatience)):
+			case <-failed:
+			case <-ctx.Done():
+			}
+			if ctx.Err() != nil {
+				return
+			}
 			turn = max(turn, r.turn.Load()) + 1
 			go askToo(turn)
 		}
