@@ -16,7 +16,7 @@ A new epoch began with all that the backup knew, and only a running cluster coul
 
 A later test found that `--admit-token` did not keep a founding token that the log already knew. It now does.
 
-The operator's own token is one more witness. If it is not in the backup, tokens have changed since, and a restore asks about a sole token too. The configuration's founding token is excused only if the backup has done away with `founder`. At first it always was, and a black-box test showed that a second restore then asked nothing.
+The operator's own token is one more witness. If it is not in the backup, tokens have changed since, and a restore asks about a sole token too. At first the configuration's founding token was excused, and a black-box test showed that a second restore then asked nothing. [A narrower excuse](restore-asks-nothing-about-a-later-founding-token.md) failed too.
 
 **A key that the operator does not name still comes back.** So does the backup's only token where no later one is at hand, and the old secret of a name that is kept. The backup holds the same bytes whether or not the key was revoked later, and the cluster that knew is gone. So a restore can only be told, or shut every gateway out until it is told. That would stop all 35,000 to guard against an operator who would give the same answer.
 

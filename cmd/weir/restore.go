@@ -2,15 +2,12 @@ package main
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -78,7 +75,7 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	}
 	defer dir.Close()
 	if options.Founder = founder; founder.Rights != nil {
-		founder.Rights.InUse, founder.Rights.InUseFounds = tokenInUse(cfg)
+		founder.Rights.InUse = tokenInUse()
 	}
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 		return folder.Restore(cmd.Context(), backup, dir, options, progress)
@@ -94,12 +91,12 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	return recovery, errors.Join(recovery.Before.Print(cmd.OutOrStdout()), cli.PrintLosses(cmd.OutOrStdout(), recovery))
 }
 
-// tokenInUse returns the hash of the operator's token, if there is one at hand, and whether it is the configuration's founding one.
-func tokenInUse(cfg *config.Validator) (sum []byte, founds bool) {
+// tokenInUse returns the hash of the operator's token, if there is one at hand.
+func tokenInUse() []byte {
 	token := cli.TokenAtHand()
 	if token == "" {
-		return nil, false
+		return nil
 	}
 	hash := sha256.Sum256([]byte(token))
-	return hash[:], strings.EqualFold(hex.EncodeToString(hash[:]), cfg.FoundingTokenSHA256)
+	return hash[:]
 }

@@ -85,7 +85,6 @@ func TestARestoreAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) 
 	// The other advice shuts the old token out.
 	text, err := os.ReadFile(s.ConfigPath(0))
 	s.must(err)
-	hashOf := func(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
 	s.must(os.WriteFile(s.ConfigPath(0), []byte(strings.Replace(string(text), hashOf(s.Token()), hashOf(later), 1)), 0o600))
 	if output, err := restore(); err == nil || !strings.Contains(output, "give --keep-tokens founder") {
 		t.Fatalf("with the new configuration, the restore gave %v:\n%s", err, output)
@@ -94,3 +93,31 @@ func TestARestoreAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) 
 		t.Fatalf("the restore gave %v:\n%s", err, output)
 	}
 }
+
+func TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	ops := slices.MaxFunc(strings.Fields(s.weir("token", "add", "ops", "--role", "admin")), func(a, b string) int { return len(a) - len(b) })
+	as := func(token string, args ...string) (string, error) {
+		cmd := exec.CommandContext(s.context(), clustertest.Binary(t), args...)
+		cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN="+token)
+		output, err := cmd.CombinedOutput()
+		return string(output), err
+	}
+	for _, command := range [][]string{{"token", "remove", "founder"}, {"backup", dir}} {
+		if output, err := as(ops, command...); err != nil {
+			t.Fatalf("weir %v gave %v:\n%s", command, err, output)
+		}
+	}
+	const later = "the secret of the token that has since replaced ops"
+	configPath := s.wiped()
+	text, err := os.ReadFile(configPath)
+	s.must(err)
+	s.must(os.WriteFile(configPath, []byte(strings.Replace(string(text), hashOf(s.Token()), hashOf(later), 1)), 0o600))
+	if output, err := as(later, "restore", dir, "--config", configPath); err == nil || !strings.Contains(output, "give --keep-tokens ops") {
+		t.Fatalf("the restore gave %v:\n%s", err, output)
+	}
+}
+
+func hashOf(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }

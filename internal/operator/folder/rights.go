@@ -17,9 +17,8 @@ type Rights struct {
 	KeepTokens []string
 	// Revoke names the gateways that are to have no live key.
 	Revoke []string
-	// InUse, unless empty, is the hash of a token that the operator holds. InUseFounds is set if the configuration has it as the founding one.
-	InUse       []byte
-	InUseFounds bool
+	// InUse, unless empty, is the hash of a token that the operator holds.
+	InUse []byte
 }
 
 // ErrTokensUnnamed refuses a new epoch that might bring back a removed token.
@@ -38,9 +37,7 @@ func (r *Recovery) keepTokens(rights *Rights) error {
 		return nil
 	}
 	isInUse := func(t *wire.Token) bool { return bytes.Equal(t.Sha256, rights.InUse) }
-	// A founding token that the folder has done away with is older than the folder, and says nothing of later changes.
-	mayBeLater := len(rights.InUse) > 0 && (!rights.InUseFounds || slices.Contains(known, "founder"))
-	if len(keep)+len(r.founder.TokenSHA256) == 0 && mayBeLater && !slices.ContainsFunc(r.old.Tokens, isInUse) {
+	if len(keep)+len(r.founder.TokenSHA256) == 0 && len(known) > 0 && len(rights.InUse) > 0 && !slices.ContainsFunc(r.old.Tokens, isInUse) {
 		r.unnamed = fmt.Errorf("%w, and tokens seem to have changed, since the folder does not know the one in your profile or $WEIR_TOKEN. "+
 			"If %s is still valid, give --keep-tokens %[2]s. If not, put the SHA-256 of your token in the configuration's founding_token_sha256, and give --admit-token",
 			ErrTokensUnnamed, strings.Join(known, ","))
