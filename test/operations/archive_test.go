@@ -104,6 +104,11 @@ func TestABackupThatLacksItsFirstFilesSaysSo(t *testing.T) {
 	s.refused("has lost records before", "restore", whole, "--config", s.wiped())
 	for _, dir := range lacking {
 		s.refused("has lost records before", "restore", dir, "--config", s.wiped(), "--all-history")
+		noIDs := s.copyOf(dir) // and so it needs those records after all
+		for _, path := range s.files(noIDs, "ids-*") {
+			s.must(os.Remove(path))
+		}
+		s.refused("has lost records before", "restore", noIDs, "--config", s.wiped())
 		if output := s.weir("restore", dir, "--config", s.wiped(), "--all-history", "--salvage"); !strings.Contains(output, "Lost        records before position") {
 			t.Fatalf("the salvage does not name its loss:\n%s", output)
 		}

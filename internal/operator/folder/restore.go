@@ -116,7 +116,11 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 
 // planWhole also returns the state at the backup's end.
 func (f *Folder) planWhole(ctx context.Context, r *Recovery, o RestoreOptions, _ *Progress) (what restoring, current state.Snapshot, err error) {
-	if err := cmp.Or(f.lacksStart(o.AllHistory), f.Broken(), f.checkSealed()); err != nil {
+	unsealed := f.checkSealed()
+	if unsealed != nil { // the lost files' IDs may not have been saved yet
+		unsealed = errors.Join(f.LostStart(), unsealed)
+	}
+	if err := cmp.Or(f.lacksStart(o.AllHistory), f.Broken(), unsealed); err != nil {
 		return what, current, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	what, r.KeptThrough = restoring{start: f.Log.Base()}, r.End.Position
