@@ -51,3 +51,18 @@ Outboxes now send in order, and the lab's load does not. So `6d950a2` was timed 
 | Light gateways' writes that got in at the first try | 99.99% or more | 99.95%, 99.89%, 99.75% |
 
 Goodput is level. Order costs about 70% more CPU, and answers take longer. The bench found every promise held in all six runs, but it called the three unordered ones not valid, for the crowd of retries after the rush. No ordered run had that crowd.
+
+## All the fixes
+
+`95e46d1` was timed with random payloads and phases of 10, 40 and 15 s, in three alternating runs. No later commit changes a validator.
+
+| | `3f5b9a9` | `95e46d1` |
+| --- | --- | --- |
+| Goodput in the rush | 44,536, 44,865, 44,869 | 44,757, 44,760, 44,706 |
+| Its p99, ms | 84, 85, 83 | 82, 83, 89 |
+| The p99 after the rush, ms | 598, 533, 84 | 80, 83, 83 |
+| The validators' CPU, s | 308, 261, 250 | 270, 273, 277 |
+| The worst validator's memory, MiB | 218, 207, 217 | 206, 211, 205 |
+| The host kept the cores waiting, s | 7, 1, 1 | 1, 4, 30 |
+
+The median goodput is 0.2% lower, and the median CPU 5% higher. Every promise held in all six runs. The first two of `3f5b9a9` were not valid, for the crowd of retries after the rush. The lab's load goes through its own proxies, so this does not time the rules that were added to the shipped HAProxy file.
