@@ -4,8 +4,6 @@ v2 and v3 run release 0.3.0, and have only just started when v1, restored while 
 """
 from lab import *
 
-old = ROOT / "weir-0.3.0"
-tool("sh", "-c", f"mkdir {ROOT}/old && git archive 3f5b9a9 | tar -x -C {ROOT}/old && cd {ROOT}/old && go build -trimpath -buildvcs=false -o {old} ./cmd/weir")
 v1, *live = cluster = Cluster(3).found()
 need(cluster.whole(), "the cluster did not come up")
 cluster.must("backup", ROOT / "backup")
@@ -14,7 +12,7 @@ for v in cluster:
 shutil.rmtree(v1.data)
 cluster.must("restore", ROOT / "backup", "--config", v1.config)
 for v in live:
-    v.process = spawn(old, "serve", "--config", v.config, stdout=open(v.log, "ab"), stderr=subprocess.STDOUT)
+    v.process = spawn(WEIR_0_3_0, "serve", "--config", v.config, stdout=open(v.log, "ab"), stderr=subprocess.STDOUT)
 need(cluster.write(among=live)["outcome"] == "committed", "the two took no write")
 "--control" in sys.argv and time.sleep(4)
 v1.start()
