@@ -76,14 +76,14 @@ func (n *node) search(key record.Key, from, trimmed uint64) (found bool) {
 
 func TestALaterIDIsFoundThroughRestartsAndTrims(t *testing.T) {
 	const span, gateways = 64, 40
-	for seed := range uint64(6) {
+	for seed := range uint64(12) { // the last six ask as an outbox, whose IDs rise in their first half
 		rng, n, trimmed := seeded(seed), newNode(t, newHistory(), Options{Span: span}), uint64(0)
 		newest := map[uint32]uint64{}
 		for range 12 {
 			for range 20 + rng.IntN(3*span) {
 				// Each gateway's IDs rise, within one second, and often only in their second half.
 				position, gateway := n.history.last()+1, 1+uint32(rng.IntN(gateways))
-				n.history.commit(record.Key{Gateway: gateway, ID: timedID(epochMillis+position/200, 0, position<<8)})
+				n.history.commit(record.Key{Gateway: gateway, ID: timedID(epochMillis+position/200, seed/6*(position%200), position<<8)})
 				newest[gateway] = position
 				n.settle(Idle)
 			}
@@ -101,6 +101,9 @@ func TestALaterIDIsFoundThroughRestartsAndTrims(t *testing.T) {
 			}
 			for position := uint64(1); position <= n.history.last(); position++ {
 				key := n.history.key(position)
+				if seed >= 6 {
+					key.ID = api.UnmarkedSearch(key.ID)
+				}
 				if found := n.search(key, position+1, trimmed); found != (position < newest[key.Gateway]) {
 					t.Fatalf("seed %d: after position %d of %d, with %d trimmed, the search gave %t", seed, position, n.history.last(), trimmed, found)
 				}
