@@ -12,4 +12,4 @@ Once a validator of 0.3.0 has trimmed a later ID and restarted, it answers `not_
 
 `later_from` now answers 410 `trimmed` where it cannot name the first later ID. An outbox of 0.3.0 that meets that answer at its start asks again for ever. It goes on taking transfers, and loses none. `old-outbox-stalls-after-a-trim` shows it.
 
-The validator could give the old, inexact answer for the IDs that such an outbox asks with. But those are ordinary UUIDv7s, the lowest among them, so other callers would get wrong answers again. We kept the exact answer, and tried no code. The changelog has the step.
+The validator could give the old, inexact answer for the IDs that such an outbox asks with. But those are ordinary UUIDv7s, the lowest among them, so other callers would get wrong answers again. The finder tried that, and the script passed with it. We kept the exact answer, since a wrong one is worse than a wait. The changelog has the step.

@@ -25,3 +25,5 @@ At 5,000 silent connections a second, 27 probes of 90 were closed. The script of
 ## Cost
 
 In such a flood, a distant client that needs over 0.1 s to send its request can be closed before it is told why.
+
+A later black-box test lost about a third of the probes at 1,000 silent connections a second, with `ulimit -n 1024`, and none with 8,192.
