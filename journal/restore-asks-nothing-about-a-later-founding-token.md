@@ -10,4 +10,4 @@
 
 **Test:** `TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders` failed without it.
 
-**Cost:** An operator whose profile still holds a removed founding token must give `--keep-tokens`.
+**Cost:** An operator whose profile still holds a removed founding token must give `--keep-tokens`. `TestARestoreRevivesNoTokenAndNoKey` was such an operator. It now expects that question, and then restores with the current token and no flag.

@@ -80,8 +80,9 @@ func TestARestoreRevivesNoTokenAndNoKey(t *testing.T) {
 	s.must(os.WriteFile(profile, fmt.Appendf(nil, "endpoints: [%s]\ntoken: %s\n", s.URL(0), successor.Token), 0o600))
 	s.backUp(dir, "--profile", profile)
 
-	output := s.weir("restore", dir, "--config", s.wiped())
-	if !strings.Contains(output, "successor (admin)\nGateways    0 with live keys, 1 revoked") || strings.Count(output, "Token ") != 1 {
+	s.refused("give --keep-tokens successor", "restore", dir, "--config", s.wiped()) // the profile's token may be old or new
+	output, err := s.runAs(successor.Token, "restore", dir, "--config", s.wiped())
+	if err != nil || !strings.Contains(output, "successor (admin)\nGateways    0 with live keys, 1 revoked") || strings.Count(output, "Token ") != 1 {
 		t.Fatalf("the restore does not list what is live:\n%s", output)
 	}
 	s.must(s.Restart(0))

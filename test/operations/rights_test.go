@@ -99,14 +99,8 @@ func TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders(t *testing.T) {
 	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
 	s.write(batchWrites)
 	ops := slices.MaxFunc(strings.Fields(s.weir("token", "add", "ops", "--role", "admin")), func(a, b string) int { return len(a) - len(b) })
-	as := func(token string, args ...string) (string, error) {
-		cmd := exec.CommandContext(s.context(), clustertest.Binary(t), args...)
-		cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN="+token)
-		output, err := cmd.CombinedOutput()
-		return string(output), err
-	}
 	for _, command := range [][]string{{"token", "remove", "founder"}, {"backup", dir}} {
-		if output, err := as(ops, command...); err != nil {
+		if output, err := s.runAs(ops, command...); err != nil {
 			t.Fatalf("weir %v gave %v:\n%s", command, err, output)
 		}
 	}
@@ -115,9 +109,17 @@ func TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders(t *testing.T) {
 	text, err := os.ReadFile(configPath)
 	s.must(err)
 	s.must(os.WriteFile(configPath, []byte(strings.Replace(string(text), hashOf(s.Token()), hashOf(later), 1)), 0o600))
-	if output, err := as(later, "restore", dir, "--config", configPath); err == nil || !strings.Contains(output, "give --keep-tokens ops") {
+	if output, err := s.runAs(later, "restore", dir, "--config", configPath); err == nil || !strings.Contains(output, "give --keep-tokens ops") {
 		t.Fatalf("the restore gave %v:\n%s", err, output)
 	}
 }
 
 func hashOf(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
+
+// runAs runs a command with a token in place of the profile's.
+func (s *site) runAs(token string, args ...string) (string, error) {
+	cmd := exec.CommandContext(s.context(), clustertest.Binary(s.t), args...)
+	cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN="+token)
+	output, err := cmd.CombinedOutput()
+	return string(output), err
+}
