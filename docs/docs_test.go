@@ -23,6 +23,7 @@ import (
 	"testing"
 
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/ports"
 	"github.com/weirlog/weir/internal/operator/layout"
 )
 
@@ -72,8 +73,8 @@ func TestTheFirstWriteSurvivesKillingAllNine(t *testing.T) {
 		t.Fatal("the page no longer reads its first write back")
 	}
 	term := newTerminal(t)
-	// Between two runs of weir dev nothing reserves its ports, so these lie below those that other tests pick.
-	term.port = 10100 + 300*rand.IntN(3) + 10*rand.IntN(10)
+	// Between two runs of weir dev nothing reserves its ports, so these lie below those that other tests and drills pick.
+	term.port = ports.Unpicked + 10*rand.IntN(10)
 	term.run(blocks[:i+1]...)
 	if len(term.validators) != 9 {
 		t.Fatalf("weir dev listed %d validators", len(term.validators))

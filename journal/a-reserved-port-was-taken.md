@@ -6,6 +6,6 @@
 
 That run kept no record of who held the port, so this is the cause by elimination, and was not seen in the act.
 
-**Fix.** A drill takes its ports from 10100 to 10999, where no reservation is picked (`ports.FindRow`).
+**Fix.** A drill takes its ports from 10400 to 10999, where no reservation is picked (`ports.FindRow`). The range first began at 10100, where a test of the manual names 27 ports. That clash was found by reading, and was never seen.
 
 **Test.** `TestPortsFoundForLaterAreNoneThatASetMayPick`.

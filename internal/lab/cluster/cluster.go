@@ -120,7 +120,7 @@ func (c *Cluster) start(ctx context.Context) error {
 // peer ports, which are in its log.
 func (c *Cluster) layOut() (resumed bool, err error) {
 	o := &c.options
-	peerPort := func(i int) int { return o.port(i, peerOffset) }
+	kept := make([]int, o.Validators)
 	c.folder, err = layout.Open(o.Dir)
 	if resumed = !errors.Is(err, fs.ErrNotExist); resumed {
 		if err != nil {
@@ -133,11 +133,16 @@ func (c *Cluster) layOut() (resumed bool, err error) {
 		if len(old) != o.Validators {
 			return false, fmt.Errorf("%s holds a cluster of %d validators, not %d; ask for %[2]d, or use another folder", o.Dir, len(old), o.Validators)
 		}
-		peerPort = func(i int) int { return old[i].PeerPort }
+		// They come first, or a port that is picked at random could be one of them.
+		for i, m := range old {
+			if kept[i], err = c.ports.Reserve(m.PeerPort); err != nil {
+				return false, err
+			}
+		}
 	}
 	members := make([]layout.Member, o.Validators)
 	for i := range members {
-		if members[i], err = c.place(i, peerPort(i)); err != nil {
+		if members[i], err = c.place(i, kept[i]); err != nil {
 			return false, err
 		}
 	}
@@ -150,13 +155,16 @@ func (c *Cluster) layOut() (resumed bool, err error) {
 
 func nameOf(i int) string { return fmt.Sprint("v", i+1) }
 
-// place reserves validator i's ports.
-func (c *Cluster) place(i, peerPort int) (m layout.Member, err error) {
-	m = layout.Member{Name: nameOf(i), Host: ports.Host}
+// place reserves validator i's ports, apart from a peer port that it has kept.
+func (c *Cluster) place(i, keptPeerPort int) (m layout.Member, err error) {
+	m = layout.Member{Name: nameOf(i), Host: ports.Host, PeerPort: keptPeerPort}
 	if m.HTTPPort, err = c.ports.Reserve(c.options.port(i, 0)); err != nil {
 		return m, err
 	}
-	if m.PeerPort, err = c.ports.Reserve(peerPort); err == nil && c.options.GRPC {
+	if m.PeerPort == 0 {
+		m.PeerPort, err = c.ports.Reserve(c.options.port(i, peerOffset))
+	}
+	if err == nil && c.options.GRPC {
 		m.GRPCPort, err = c.ports.Reserve(c.options.port(i, grpcOffset))
 	}
 	return m, err
@@ -195,7 +203,7 @@ func (c *Cluster) AddValidator(ctx context.Context, replica bool) (int, error) {
 	c.growing.Lock()
 	defer c.growing.Unlock()
 	i := c.Size()
-	m, err := c.place(i, c.options.port(i, peerOffset))
+	m, err := c.place(i, 0)
 	if err != nil {
 		return 0, err
 	}

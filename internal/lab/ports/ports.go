@@ -26,7 +26,9 @@ const (
 	highest  = 16383
 	attempts = 1000
 	// Ports that no reservation will cover are picked below that range.
-	lowestLoose = 10100
+	lowestLoose = 10400
+	// Unpicked is the first of the ports below those, which nothing here picks. A test can name them.
+	Unpicked = 10100
 )
 
 // Set is a group of reservations. The zero value is empty and ready to use.

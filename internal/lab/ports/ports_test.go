@@ -36,7 +36,7 @@ func TestReservationKeepsOutOtherSetsButNotTheListener(t *testing.T) {
 
 func TestPortsFoundForLaterAreNoneThatASetMayPick(t *testing.T) {
 	for range 50 {
-		if first, err := FindRow(3); err != nil || first+2 >= lowest {
+		if first, err := FindRow(3); err != nil || first+2 >= lowest || first < Unpicked+300 { // nine validators of `weir dev` spread over 300
 			t.Fatalf("got %d, %v", first, err)
 		}
 	}
