@@ -17,7 +17,13 @@ type copySearch struct {
 	epoch, from uint64
 	// end, unless it is zero, is past every later ID that the log held at some moment after the start.
 	end uint64
+	// heldOnly means that a validator of release 0.3.0 has answered.
+	heldOnly bool
 }
+
+// unlessNewest ends a notice about a folder of which the log cannot tell.
+const unlessNewest = "If you know that this is the newest folder, only delete this notice. Otherwise first cancel " +
+	"each waiting transfer that may be a repeat: that answers already_sent, but keeps it from being paid under a new ID."
 
 // checkLineage returns nil only once a validator has shown that the folder is no old copy, or a notice holds it.
 func (s *sender) checkLineage(ctx context.Context) error {
@@ -37,15 +43,24 @@ func (s *sender) checkLineage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	sign, forgot := cmp.Or(sign, hiding), false
+	if sign == nil && s.search.heldOnly {
+		if forgot, err = s.forgotLater(ctx, l); err != nil {
+			return err
+		}
+	}
 	return s.store.do(func(t *tx) {
-		switch sign := cmp.Or(sign, hiding); {
+		switch {
+		case forgot:
+			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has forgotten a later ID of this gateway, "+
+				"and a validator of release 0.3.0 does not say whose. "+unlessNewest)
+			t.Lineage.Unvouched = s.lastAtStart
 		case sign == nil:
 		case l.Converted || l.gave(sign.ID):
 			t.noteOldCopy(sign, s.lastAtStart)
 		case sign.Trimmed:
 			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has trimmed another writer's later ID %s, and "+
-				"perhaps some of this folder's with it. If you know that this is the newest folder, only delete this notice. Otherwise first cancel "+
-				"each waiting transfer that may be a repeat: that answers already_sent, but keeps it from being paid under a new ID.", sign.ID)
+				"perhaps some of this folder's with it. "+unlessNewest, sign.ID)
 			t.Lineage.Unvouched = s.lastAtStart
 		default:
 			t.post(outdated, "This folder had never taken a transfer, and another outbox of its gateway has since sent %s, at position %d. "+
@@ -89,6 +104,7 @@ func (s *sender) findLater(ctx context.Context, l *lineage) (*api.Record, error)
 		record, err := s.gateway.FindLater(ctx, after, search.from)
 		switch {
 		case client.HasReason(err, api.NotFound):
+			search.heldOnly = search.heldOnly || skippedTrimmed(err)
 			return nil, nil
 		case err != nil:
 			return nil, err
@@ -96,7 +112,7 @@ func (s *sender) findLater(ctx context.Context, l *lineage) (*api.Record, error)
 			return &record, nil
 		}
 		// A validator of release 0.3.0 names every later ID of the gateway.
-		if search.from = record.Position + 1; search.end == 0 {
+		if search.from, search.heldOnly = record.Position+1, true; search.end == 0 {
 			if search.end, err = s.findEnd(ctx, after, search.from); err != nil {
 				return nil, err
 			}

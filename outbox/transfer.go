@@ -93,21 +93,29 @@ var errPayloadTooLarge = api.FieldErrorf(api.TooLarge, "payload", "a payload is 
 
 // idAfter returns a new UUIDv7 above last, even if the clock has been set back.
 func idAfter(last api.ID) api.ID {
+	id, least := client.NewID(), justAbove(last)
+	if later(least, id) {
+		copy(id[:8], least[:])
+	}
+	return id
+}
+
+// justAbove returns the lowest UUIDv7 whose first half is above this one's.
+func justAbove(id api.ID) api.ID {
 	const (
 		// The first half is 48 bits of milliseconds, the version, and 12 bits of a millisecond.
 		fractionMask = 0x0fff
 		version      = 0x7000
 	)
-	id := client.NewID()
-	if head := binary.BigEndian.Uint64(last[:]); binary.BigEndian.Uint64(id[:]) <= head {
-		if head&fractionMask == fractionMask {
-			head = (head>>16+1)<<16 | version
-		} else {
-			head++
-		}
-		binary.BigEndian.PutUint64(id[:], head)
+	head := binary.BigEndian.Uint64(id[:])
+	if head&fractionMask == fractionMask {
+		head = (head>>16+1)<<16 | version
+	} else {
+		head++
 	}
-	return id
+	above := beforeAll
+	binary.BigEndian.PutUint64(above[:], head)
+	return above
 }
 
 func laterOf(a, b api.ID) api.ID {
