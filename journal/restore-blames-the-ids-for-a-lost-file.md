@@ -4,7 +4,7 @@
 
 **How it showed:** A pruned backup had lost its first file. The restore rightly refused it, but said only that IDs were missing from position 600 on.
 
-**Cause:** The cluster had trimmed all of that file, so its loss was excused. But the backup had saved IDs only through position 599, and needed the file for the last one. In other runs the prune goes a file further, and the test then removes records that were never trimmed. We did not trace why the saved IDs ended there in that run.
+**Cause:** The cluster had trimmed all of that file, so its loss was excused. But the backup had saved IDs only through position 599, and needed the file for the last one. In other runs the prune goes a file further, and the test then removes records that were never trimmed. By the code, a backup saves IDs as far as the validator has deleted its own files (`SealedThrough`), and where those files end depends on how the writes fell into batches. The prune was right to keep the file.
 
 **Fix:** When IDs are missing and the first files are lost too, the refusal names both.
 
