@@ -18,7 +18,7 @@ The file is emptied before it is removed.
 
 ## Test
 
-`TestAHardLinkDoesNotHoldTheReserve`, which failed before the fix.
+`TestAHardLinkDoesNotHoldTheReserve`, which failed before the fix. `test/known/bugs/snapshot-holds-the-reserve.py` shows what is left, on Btrfs: in four runs of four, and in none of four without the snapshot.
 
 ## What was tried
 
