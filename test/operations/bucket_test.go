@@ -119,11 +119,30 @@ func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
 		default:
 			s.must(try(upload))
 		}
+		if round == 0 {
+			s.must(try("cp -a weir-backup early"))
+		}
 		s.trim(s.last()-100, 0)
 	}
 	if local := weirJSON[folder.Verdict](s, "verify", filepath.Join(here, "weir-backup")); local.First < 1000 {
 		t.Fatalf("the local folder was hardly pruned: %+v", local)
 	}
+
+	s.must(try("rclone copy bucket:weir-archive raw; rm -r weir-backup"))
+	// The timer fires after the local folder was lost, and after an old copy was put in its place.
+	for _, fault := range []string{"true", "cp -a early weir-backup"} {
+		s.must(try(fault))
+		for range 2 {
+			if err := try(upload); err == nil || !strings.Contains(err.Error(), "\nThe archive is ahead") {
+				t.Fatalf("after %q, the upload gave %v", fault, err)
+			}
+		}
+		s.must(try("rm -r weir-backup; rclone check bucket:weir-archive raw"))
+	}
+	// The archive itself can take the lost folder's place.
+	s.write(100)
+	s.must(try("rclone copy vault:weir weir-backup; weir backup weir-backup --rely"))
+	s.must(try(upload))
 
 	s.must(try("rclone copy bucket:weir-archive raw"))
 	stored := 0

@@ -1,0 +1,17 @@
+# The bucket recipe overwrote the archive once the local folder was lost
+
+**Found** by a black-box test by a model that had not written the code. Release 0.3.0 has the same recipe.
+
+**How it showed.** The local folder was lost, and the timer fired. `weir backup` began a new backup at that path, and `rclone copy` wrote its files over the archive's. Everything exited with 0. Of 320 records, 80 that the cluster had trimmed were gone for good, in four runs of four.
+
+**Cause.** Files are numbered anew in each folder. The recipe took whatever was at its path for the folder that the archive came from. A folder that has gone back in time would likewise replace a whole file with a shorter one.
+
+**What was weighed.** `weir backup` could refuse an empty folder at the path that the cluster follows, but that breaks scripts which back up afresh each time, and misses an old copy. A name in the bucket for each folder misses a snapshot. `rclone copy --update` trusts the clock, and a skipped upload would be followed by a prune.
+
+**Fix.** The recipe counts its uploads in a file that travels with the folder, and refuses when the archive's count is higher. It only appends to that file, so a full disk cannot empty it.
+
+**What is left.** A copy of the old recipe has the bug until it is replaced, as the changelog says.
+
+**Test.** `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` now loses the folder, puts an old copy in its place, and then goes on from the archive. It failed with the old recipe. The first script passes.
+
+**Cost.** Two more calls of rclone in each run, and one byte.
