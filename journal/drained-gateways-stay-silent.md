@@ -10,6 +10,6 @@ Found by a black-box test by a model that had not written the code.
 
 With that alone the case still showed in two runs of seven, now with counts from the rush's height. nginx holds a check-in that went to the paused validator for 6 s, and then resends it. So a validator no longer counts a resent check-in, unless it says that nothing waits. The case then passed in eight runs of eight. A proxy that resends without saying so can still leave an old count.
 
-**Tests.** `TestAGatewayThatHasDrainedSaysSoIfItsReportsAreInDoubt`, its twin in the TypeScript client, and `TestAResentCheckInCountsOnlyIfNothingWaits`.
+**Tests.** `TestAGatewayThatHasDrainedSaysSoIfItsReportsAreInDoubt`, its twin in the TypeScript client, and `TestAResentCheckInCountsOnlyIfNothingWaitsAndNoReportIsNewer`.
 
 **Cost.** One small request, and up to 0.25 s in one call, after such a fault.

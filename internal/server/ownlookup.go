@@ -35,9 +35,7 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup, resen
 		return api.Record{}, err
 	}
 	if report := request.Report(); report.Given {
-		// One that a proxy has held for seconds would overwrite the gateway's last, and show writes that have committed.
-		report.Given = !resent || report.Waiting == 0
-		return v.checkIn(ctx, g, request.ID, report)
+		return v.checkIn(ctx, g, request.ID, report, resent)
 	}
 	turn := lookupTurn{g.Number, request.ID}
 	if !v.ownLookups.begin(time.Now(), turn) {
@@ -55,8 +53,8 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup, resen
 }
 
 // checkIn serves api.CheckIn, which reads nothing from the disk.
-func (v *validator) checkIn(ctx context.Context, g *state.Gateway, id api.ID, report api.OutboxReport) (api.Record, error) {
-	now, ok := ask(ctx, v.loop, func(answer func(time.Time)) { answer(v.node.CheckIn(g.Number, report)) })
+func (v *validator) checkIn(ctx context.Context, g *state.Gateway, id api.ID, report api.OutboxReport, resent bool) (api.Record, error) {
+	now, ok := ask(ctx, v.loop, func(answer func(time.Time)) { answer(v.node.CheckIn(g.Number, report, resent)) })
 	if !ok {
 		return api.Record{}, errStopping
 	}

@@ -7,21 +7,25 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
-func TestAResentCheckInCountsOnlyIfNothingWaits(t *testing.T) {
+func TestAResentCheckInCountsOnlyIfNothingWaitsAndNoReportIsNewer(t *testing.T) {
 	t.Parallel()
 	s, key := subject{Cluster: clustertest.Start(t, cluster.Options{Validators: 1})}, signer.PublicKey()
 	check(t, s.AddGateways(t.Context(), []api.NewGateway{{Name: gateway, PublicKey: key[:]}}))
 	s.write(t, marshal(t, signed(signer, s.LogID(), 1, []byte("first"))))
+	const held = 6 * time.Second // by the shipped nginx
 	for _, step := range []struct {
+		after          time.Duration
 		proxy          string
 		reported, want int64
-	}{{"once", 5, 5}, {api.ProxyResent, 100, 5}, {api.ProxyResent, 0, 0}} {
+	}{{0, "once", 5, 5}, {0, api.ProxyResent, 0, 5}, {held, api.ProxyResent, 100, 5}, {0, api.ProxyResent, 0, 0}} {
+		time.Sleep(step.after)
 		checkIn := api.CheckIn(api.NewOutboxReport(step.reported, 0))
 		checkIn.Gateway = gateway
 		signature := signer.Sign(checkIn.Signed(s.LogID()))

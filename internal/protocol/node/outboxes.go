@@ -39,9 +39,11 @@ func (n *Node) Outbox(name string) (report api.GatewayOutbox, registered bool) {
 	return n.outboxes.Gateway(n.options.Now(), g.Number, g.Name), true
 }
 
-// CheckIn takes any report that came with no write, and returns the time of day.
-func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) time.Time {
-	if report.Given {
+// CheckIn takes a report that came with no write, and returns the time of day.
+func (n *Node) CheckIn(gateway uint32, report api.OutboxReport, resent bool) time.Time {
+	if resent {
+		n.outboxes.TakeResent(n.options.Now(), gateway, report)
+	} else {
 		n.outboxes.Take(n.options.Now(), gateway, report)
 	}
 	return n.options.TimeOfDay().UTC()

@@ -22,6 +22,9 @@ const (
 
 	pageRows  = 1024
 	maxOthers = 15
+
+	// proxyHolds is how long the shipped nginx waits for a paused validator before it resends a check-in.
+	proxyHolds = 6 * time.Second
 )
 
 // row is one gateway's latest report, or that of one of its other outboxes.
@@ -88,6 +91,14 @@ func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
 	}
 	if t.update(gateway, next) && news {
 		t.queue(gateway)
+	}
+}
+
+// TakeResent is Take for a check-in that a proxy has held up. Its count is out of date, and any
+// report that has come meanwhile is newer. But no other may follow one that says that nothing waits.
+func (t *Table) TakeResent(at time.Time, gateway uint32, report api.OutboxReport) {
+	if report.Waiting == 0 && at.Sub(t.origin)-t.replacedBy(gateway, report.Source).at >= proxyHolds {
+		t.Take(at, gateway, report)
 	}
 }
 
