@@ -85,6 +85,11 @@ func (m *machine) identity() (id, commit uint64) {
 	return local.RaftId, onDisk.Commit
 }
 
+// mayRelapse reports whether a power cut could bring back a file that marks the folder as unsound.
+func (m *machine) mayRelapse() bool {
+	return slices.ContainsFunc([]string{"log-doubt", "log-suspect"}, m.drive.disk.RemovalUnsynced)
+}
+
 // canSpare reports whether the design tolerates the loss of a machine's data. It
 // does while a majority of the listed voters stay whole, under a roster that they all know.
 func (w *world) canSpare(victim *machine) bool {
@@ -95,7 +100,7 @@ func (w *world) canSpare(victim *machine) bool {
 			continue
 		}
 		listed++
-		if m == victim || member.GetVoter() == 0 || w.operator.removing[m.number] || m.contested() {
+		if m == victim || member.GetVoter() == 0 || w.operator.removing[m.number] || m.contested() || m.mayRelapse() {
 			continue
 		}
 		if id, commit := m.identity(); id == member.Voter && commit >= roster.Index {

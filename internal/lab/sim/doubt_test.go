@@ -11,6 +11,7 @@ import (
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 // garbleTail adds rubbish to a stopped machine's log.
@@ -215,4 +216,27 @@ func TestTornTailsBesideTwoWipedFoldersHealUnaided(t *testing.T) {
 func (w *world) recoverFrom(survivor *machine) {
 	w.stopForWork(w.machines)
 	w.ledger.beginEpoch(w.forceRecovery([]*machine{survivor}))
+}
+
+func TestNoDiskIsSparedWhileAPowerCutCouldBringBackAnothersDoubt(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		m := followers[0]
+		m.kill()
+		m.garbleTail()
+		log, found, err := logstore.Open(m.drive.disk, logstore.Options{SectorBytes: memdisk.TearBytes})
+		if err != nil || !found.Doubt {
+			w.failf("the schedule missed its mark: %+v, %v", found, err)
+		}
+		m.drive.disk.CrashAt(2) // between the removal and its sync
+		if log.ClearDoubt() == nil {
+			w.failf("the schedule missed its mark: the removal was synced")
+		}
+		m.drive.disk.Restart()
+		if w.canSpare(leader) {
+			w.failf("a second disk of three may be destroyed")
+		}
+		if err := m.drive.disk.SyncDir(); err != nil || !w.canSpare(leader) {
+			w.failf("no disk can be spared after a sync that gave %v", err)
+		}
+	}, oneSegment)
 }

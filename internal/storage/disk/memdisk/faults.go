@@ -65,6 +65,13 @@ func (d *Disk) ForgetUnsyncedNames() {
 	d.names = maps.Clone(d.durable)
 }
 
+// RemovalUnsynced reports whether a name has been taken away since the last SyncDir, so that a power loss may bring it back.
+func (d *Disk) RemovalUnsynced(name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.pending, func(c nameChange) bool { return c.from == name })
+}
+
 // SetCapacity limits the total size of the files. A write that does not fit is
 // done in part and fails with syscall.ENOSPC, as does Create on a full disk.
 func (d *Disk) SetCapacity(bytes int64) {
