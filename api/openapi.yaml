@@ -586,6 +586,7 @@ components:
             clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}
             voters: {type: integer, description: "Votes in the cluster, counting those of validators that are down or rejoining."}
+            unconfirmed: {type: boolean, description: "The gateways, bound, retention or tokens may show a command that no majority of all validators hold, since some have yet to rejoin after a recovery."}
             bound: {$ref: "#/components/schemas/Bound"}
             retention: {$ref: "#/components/schemas/Retention"}
             tokens: {type: object, additionalProperties: {$ref: "#/components/schemas/Role"}}

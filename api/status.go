@@ -26,6 +26,10 @@ type Status struct {
 	// are down or rejoining. A commit needs more than half.
 	Voters int `json:"voters"`
 
+	// Unconfirmed is true while Gateways, Bound, Retention or Tokens may show a command that no majority
+	// of all validators hold. That happens only while some have yet to rejoin after a recovery.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+
 	Bound      Bound           `json:"bound"`
 	Retention  Retention       `json:"retention"`
 	Tokens     map[string]Role `json:"tokens,omitempty"`

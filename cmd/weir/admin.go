@@ -3,10 +3,12 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
@@ -70,6 +72,22 @@ func (a *admin) settings(cmd *cobra.Command) (*cli.Overview, error) {
 		return nil, api.Errorf(api.CatchingUp, "no validator that answered has a log; a new cluster needs `weir found`")
 	}
 	return overview, err
+}
+
+// confirmedSettings is settings for a command that shows them. It waits a little for a change that too few validators hold.
+func (a *admin) confirmedSettings(cmd *cobra.Command) (*cli.Overview, error) {
+	const wait, askEvery = 3 * time.Second, 100 * time.Millisecond
+	for began := time.Now(); ; {
+		overview, err := a.settings(cmd)
+		switch {
+		case err != nil || !overview.Unconfirmed:
+			return overview, err
+		case time.Since(began) > wait:
+			return nil, state.ErrCommandsNotHeld
+		case !pause.For(cmd.Context(), askEvery):
+			return nil, cmd.Context().Err()
+		}
+	}
 }
 
 // naming completes a command that takes one NAME, or none if that is optional, and only sends it on.

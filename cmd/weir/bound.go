@@ -36,7 +36,7 @@ keeps the backlog far below it, so raising it does not raise throughput.`,
 			if bound != (api.Bound{}) {
 				return a.do(cmd, api.Command{SetBound: &bound})
 			}
-			overview, err := a.settings(cmd)
+			overview, err := a.confirmedSettings(cmd)
 			if err != nil {
 				return err
 			}

@@ -69,6 +69,10 @@ A change that would delete records or IDs at once says how many, and asks.`,
 				if _, err := a.send(cmd, api.Command{SetRetention: &change}); err != nil {
 					return err
 				}
+			} else if overview.Unconfirmed {
+				if overview, err = a.confirmedSettings(cmd); err != nil {
+					return err
+				}
 			}
 			return a.print(cmd, overview.Retention, cli.DescribeRetention(overview.Retention, overview.FirstPosition))
 		},

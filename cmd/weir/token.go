@@ -52,7 +52,7 @@ func newTokenListCommand() *cobra.Command {
 		Example: `  weir token list`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			overview, err := a.settings(cmd)
+			overview, err := a.confirmedSettings(cmd)
 			if err != nil {
 				return err
 			}

@@ -55,9 +55,9 @@ func restoreFive(t *testing.T, started int) *site {
 	return s
 }
 
-func (s *site) awaitWaiting(node int, why string) {
+func (s *site) awaitWaiting(why string) {
 	s.t.Helper()
-	s.await(node, why, func(status api.Status) bool { return !status.Ready && strings.Contains(status.Waiting, why) })
+	s.await(0, why, func(status api.Status) bool { return !status.Ready && strings.Contains(status.Waiting, why) })
 }
 
 // Raft commits on two of the three voters.
@@ -125,15 +125,72 @@ func TestNobodyHearsOfAWriteThatOnlyTwoOfFiveHold(t *testing.T) {
 	}
 }
 
+func TestNoListShowsACommandThatOnlyTwoOfFiveHold(t *testing.T) {
+	t.Parallel()
+	s := restoreFive(t, 3)
+	s.weir("token", "add", "reader")
+	s.weir("token", "list", "--endpoint", s.URL(0))
+	s.must(s.Kill(2))
+	s.awaitWaiting("writes need 3")
+	s.weir("validator", "remove", "v5") // which leaves two of four
+	s.weir("gateway", "list", "--endpoint", s.URL(0))
+	s.weir("token", "list", "--endpoint", s.URL(0))
+
+	cfg := s.config(0)
+	cfg.Epoch = s.status(0).Epoch
+	c := s.connect(cfg)
+	briefly := func() context.Context {
+		ctx, cancel := context.WithTimeout(s.context(), time.Second)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	for ctx := s.context(); s.status(0).Tokens["reader"] != ""; s.must(ctx.Err()) {
+		for _, command := range []api.Command{{RevokeGateway: &api.Named{Name: "shop"}}, {RemoveToken: &api.Named{Name: "reader"}}} {
+			if _, err := c.Admin(briefly(), command); err == nil {
+				t.Fatal("a command that two validators hold was confirmed")
+			}
+		}
+	}
+	checkUntold := func(when string) {
+		t.Helper()
+		if g, err := c.FindGateway(briefly(), "shop"); err == nil {
+			t.Errorf("%s, the gateway is shown as %+v", when, g)
+		}
+		if matched, err := c.MatchGateways(briefly(), api.GatewayMatch{Names: []string{"shop"}}); err == nil {
+			t.Errorf("%s, a match shows %+v", when, matched)
+		}
+		s.refused("hold the latest commands", "token", "list", "--endpoint", s.URL(0))
+	}
+	checkUntold("with two running")
+	s.refused("hold the latest commands", "bound", "--endpoint", s.URL(0))
+	s.refused("hold the latest commands", "retention", "--endpoint", s.URL(0))
+	s.must(s.Stop(s.context(), 0, 1))
+	s.must(s.Restart(0, 1))
+	s.awaitWaiting("writes need 3")
+	checkUntold("after a restart")
+
+	// Two of three are a majority.
+	s.weir("validator", "list")
+	s.weir("validator", "remove", "v4")
+	s.await(0, "the removal", func(status api.Status) bool { return len(status.Validators) == 3 })
+	if listed := s.weir("token", "list", "--endpoint", s.URL(0)); strings.Contains(listed, "reader") {
+		t.Errorf("the removed token is listed:\n%s", listed)
+	}
+	s.weir("gateway", "revoke", "shop")
+	if listed := s.weir("gateway", "list"); !strings.Contains(listed, "revoked") {
+		t.Errorf("the revocation is not listed:\n%s", listed)
+	}
+}
+
 func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
 	t.Parallel()
 	s := restoreFive(t, 2)
 	s.checkNoWrite("with two of five rejoined")
-	s.awaitWaiting(0, "which is 3 validators")
+	s.awaitWaiting("which is 3 validators")
 	s.must(s.Restart(2))
 	s.write(batchWrites, 0)
 	s.must(s.Kill(2))
-	s.awaitWaiting(0, "writes need 3")
+	s.awaitWaiting("writes need 3")
 	s.checkNoWrite("with two of five running")
 
 	// Four voters commit on three.
@@ -225,7 +282,7 @@ func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
 	s.must(s.Kill(2))
 	entry := s.checkNoWrite("with two of five running")
 	refused := entry.Result.Outcome == api.Refused
-	s.awaitWaiting(0, "writes need 3")
+	s.awaitWaiting("writes need 3")
 
 	// Two of three are a majority, also while a replacement is listed and has yet to run.
 	s.must(s.RemoveValidator(s.context(), 3))

@@ -26,10 +26,7 @@ type command struct {
 	index   uint64       // zero until it is proposed
 }
 
-// changesMembers commands are answered on Raft's word, since they are the way out when too few validators run.
-func (c *command) changesMembers() bool {
-	return c.decoded != nil && (c.decoded.AddValidator != nil || c.decoded.RemoveValidator != nil)
-}
+func (c *command) changesMembers() bool { return state.ChangesMembers(c.decoded) }
 
 // withheld is a command that has been applied. Its answer waits until a majority of all validators hold it. That of
 // an operator's trim waits for a checkpoint instead, so that no forced recovery undoes it for the loss of the file with its entry.

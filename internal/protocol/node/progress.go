@@ -30,8 +30,7 @@ type progress struct {
 	movedAt time.Time
 
 	slack flow.Slack
-	// held is the positions that readers may see.
-	held state.Held
+	held  held
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }

@@ -3,28 +3,39 @@ package node
 import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
+
+// held is how much of what has been applied a majority of all validators hold.
+type held struct {
+	positions, indexes state.Held
+	index              uint64
+}
 
 // publish shows readers what has been applied, as far as a majority of all validators hold it.
 func (n *Node) publish() {
-	cluster := n.State.Cluster()
+	cluster, h := n.State.Cluster(), &n.progress.held
 	if !n.running() && !state.CommitsOnTooFew(cluster) {
-		n.progress.held = state.Held{} // a replay is not held up by members of the past
+		*h = held{} // a replay is not held up by members of the past
 	}
-	shown := n.progress.held.Advance(cluster, n.applied.Position, n.appliedBy)
+	h.index = h.indexes.Advance(cluster, n.State.Index(), func(m *wire.Member) uint64 { return n.appliedBy(m).Index })
+	shown := h.positions.Advance(cluster, n.applied.Position, func(m *wire.Member) uint64 { return n.appliedBy(m).Position })
 	if past := cluster.GetRecoveries(); len(past) > 0 {
 		shown = max(shown, min(n.applied.Position, past[len(past)-1].KeptThrough))
 	}
 	n.Reader.PublishPart(n.applied, shown)
 }
 
-// appliedBy is the last position that a member is known to have applied, and so to have on its disk.
-func (n *Node) appliedBy(m *wire.Member) uint64 {
+// HeldIndex is the last entry in the state that a majority of all validators are known to hold.
+func (n *Node) HeldIndex() uint64 { return n.progress.held.index }
+
+// appliedBy is the last entry that a member is known to have applied, and so to have on its disk.
+func (n *Node) appliedBy(m *wire.Member) record.Mark {
 	if m.Name == n.options.Name {
-		return n.applied.Position
+		return n.applied
 	}
 	if p := n.peers.Named(m.Name); p != nil && p.Trusted() {
-		return p.Pulse.Applied.GetPosition()
+		return p.Pulse.Applied.Value()
 	}
-	return 0
+	return record.Mark{}
 }

@@ -39,7 +39,7 @@ func (n *Node) Status() api.Status {
 	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
 	status.Ingress, status.Flow = n.Ingress.Status()
-	status.ForkedFrom = n.ForkedFrom()
+	status.ForkedFrom, status.Unconfirmed = n.ForkedFrom(), n.HeldIndex() < n.State.Commanded()
 	status.Flow.StalledSeconds = n.progress.stalled().Round(time.Second).Seconds()
 	for _, token := range cluster.GetTokens() {
 		status.Tokens[token.Name] = api.Role(token.Role)

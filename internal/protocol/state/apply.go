@@ -74,6 +74,9 @@ func (s *State) applyCommand(term uint64, stored *wire.Command) (applied Applied
 			return Applied{}, fmt.Errorf("entry %d: %w; a newer release may have written it", s.index, err)
 		}
 	}
+	if stored.Trim == nil && !ChangesMembers(applied.Ran) {
+		s.commanded = s.index
+	}
 	run := func() (api.CommandResult, error) {
 		if stored.Trim != nil {
 			return s.trim(stored.Trim)

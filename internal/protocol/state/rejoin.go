@@ -4,8 +4,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
 )
+
+// ErrCommandsNotHeld refuses to show what a command has set, while its answer may be waiting.
+var ErrCommandsNotHeld = hint.Errorf(api.CatchingUp, hint.CatchUp, "a majority of all validators are not known to hold the latest commands, "+
+	"since some have not rejoined after a recovery; start the others, or remove those that are gone")
 
 // AloneAfterRecovery reports whether no other listed validator has got a vote since a recovery or a
 // restore. The one voter cannot tell that from a snapshot of its disk, which the others have left behind.
@@ -15,6 +21,11 @@ func AloneAfterRecovery(c *wire.Cluster) bool {
 
 // AwaitsRejoins reports whether no majority of the validators have got their votes back since a recovery or a restore.
 func AwaitsRejoins(c *wire.Cluster) bool { return c.GetRegrowing() }
+
+// ChangesMembers is true of the commands that count on Raft's word, since they are the way out when too few validators run.
+func ChangesMembers(c *api.Command) bool {
+	return c != nil && (c.AddValidator != nil || c.RemoveValidator != nil)
+}
 
 // counts is true of voters, and of validators that have yet to rejoin after a recovery.
 // One that was added later counts only once it votes, as in any cluster.

@@ -21,12 +21,13 @@ import (
 type State struct {
 	Gateways Gateways
 
-	index   uint64
-	changed uint64
-	next    uint64 // the position of the next batch, or zero if that is not known
-	date    atomic.Int64
-	leaps   atomic.Pointer[[]*wire.DateStep]
-	cluster atomic.Pointer[wire.Cluster]
+	index     uint64
+	changed   uint64
+	commanded uint64
+	next      uint64 // the position of the next batch, or zero if that is not known
+	date      atomic.Int64
+	leaps     atomic.Pointer[[]*wire.DateStep]
+	cluster   atomic.Pointer[wire.Cluster]
 	// recoveries is converted once, since every answer to a client looks at the epoch.
 	recoveries atomic.Pointer[[]api.Recovery]
 }
@@ -36,6 +37,9 @@ func (s *State) Index() uint64 { return s.index }
 
 // Changed is the last entry applied here that was more than records.
 func (s *State) Changed() uint64 { return s.changed }
+
+// Commanded is the last entry that may have changed the gateways, the tokens or a setting.
+func (s *State) Commanded() uint64 { return s.commanded }
 
 // Cluster returns a value that never changes, or nil if there is no log yet.
 func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
@@ -83,6 +87,7 @@ func (s *State) Snapshot() Snapshot {
 // Restore replaces the state.
 func (s *State) Restore(snapshot Snapshot) {
 	s.index, s.next = snapshot.Checkpoint.Index, snapshot.Checkpoint.NextPosition
+	s.commanded = s.index // a checkpoint does not say
 	s.Gateways.restore(snapshot.Pages)
 	var recoveries []api.Recovery
 	for _, r := range snapshot.Checkpoint.Cluster.GetRecoveries() {
