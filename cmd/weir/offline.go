@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -61,6 +62,7 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 		return nil, folder.Founder{}, err
 	}
 	if !o.drill {
+		o.rights.InUse = tokenInUse()
 		founder.Rights, founder.Gone = &o.rights, o.gone
 		founder.Inquire = func(ctx context.Context, address string) (wire.Standing, error) {
 			return transport.Inquire(ctx, cfg.Name, cfg.PeerTLS, address)
@@ -105,4 +107,14 @@ func (o *offline) withData(use func(disk.FS, folder.Founder) error) error {
 	}
 	defer dir.Close()
 	return use(dir, founder)
+}
+
+// tokenInUse returns the hash of the operator's token, if there is one at hand.
+func tokenInUse() []byte {
+	token := cli.TokenAtHand()
+	if token == "" {
+		return nil
+	}
+	hash := sha256.Sum256([]byte(token))
+	return hash[:]
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -74,9 +73,7 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 		return nil, err
 	}
 	defer dir.Close()
-	if options.Founder = founder; founder.Rights != nil {
-		founder.Rights.InUse = tokenInUse()
-	}
+	options.Founder = founder
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 		return folder.Restore(cmd.Context(), backup, dir, options, progress)
 	})
@@ -89,14 +86,4 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 		return nil, err
 	}
 	return recovery, errors.Join(recovery.Before.Print(cmd.OutOrStdout()), cli.PrintLosses(cmd.OutOrStdout(), recovery))
-}
-
-// tokenInUse returns the hash of the operator's token, if there is one at hand.
-func tokenInUse() []byte {
-	token := cli.TokenAtHand()
-	if token == "" {
-		return nil
-	}
-	hash := sha256.Sum256([]byte(token))
-	return hash[:]
 }

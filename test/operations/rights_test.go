@@ -94,6 +94,25 @@ func TestARestoreAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) 
 	}
 }
 
+func TestARecoveryAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.write(batchWrites)
+	s.must(s.Stop(s.context(), 0))
+	recoverWith := func(flags ...string) (string, error) {
+		cmd := exec.CommandContext(s.context(), clustertest.Binary(t), append([]string{"recover", "--yes", "--config", s.ConfigPath(0)}, flags...)...)
+		cmd.Env = append(os.Environ(), "WEIR_TOKEN=the secret of a token that this validator never heard of")
+		output, err := cmd.CombinedOutput()
+		return string(output), err
+	}
+	if output, err := recoverWith(); err == nil || !strings.Contains(output, "give --keep-tokens founder") {
+		t.Fatalf("the recovery gave %v:\n%s", err, output)
+	}
+	if output, err := recoverWith("--keep-tokens", "founder"); err != nil {
+		t.Fatalf("the recovery gave %v:\n%s", err, output)
+	}
+}
+
 func TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
