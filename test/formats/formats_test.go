@@ -51,11 +51,9 @@ func copyOf(t *testing.T, set, kind string) string {
 
 // restored returns a validator that has been restored from a set's backup, and not started.
 func restored(t *testing.T, set string) *cluster.Cluster {
-	c, backup := start(t), copyOf(t, set, "backup")
-	must(t, c.Wipe(0))
+	backup := copyOf(t, set, "backup")
 	weir(t, "verify", backup)
-	restoreSample(t, backup, c)
-	return c
+	return restoreSample(t, backup)
 }
 
 func TestSamplesStillOpen(t *testing.T) {

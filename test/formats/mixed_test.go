@@ -16,10 +16,9 @@ import (
 // The oldest sample holds batches in rows. This release adds packed ones to it.
 func TestALogWithBothFormatsServesEveryOperation(t *testing.T) {
 	const end, trimPoint = 2*records + 1, trimmed + 100
-	c, ctx, backup := start(t), t.Context(), filepath.Join(t.TempDir(), "backup")
-	must(t, c.Wipe(0))
+	ctx, backup := t.Context(), filepath.Join(t.TempDir(), "backup")
 	must(t, os.CopyFS(backup, os.DirFS("testdata/v1/backup")))
-	restoreSample(t, backup, c)
+	c := restoreSample(t, backup)
 	check(t, c, trimmed+1, records) // which writes one more
 	reader := connect(t, c, 0)
 	commitBatches(t, reader, records+2, end-200)

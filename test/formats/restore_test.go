@@ -14,9 +14,11 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
-// restoreSample first reserves the port that the sample's validator once had. A restore
-// asks there, and would take another test's validator for the old cluster.
-func restoreSample(t *testing.T, backup string, c *cluster.Cluster) {
+// restoreSample returns a validator that has been restored from a backup, and not started.
+//
+// A restore asks at the port that the sample's validator once had, and would take any validator there for the
+// old cluster. So that port is reserved before the new one picks its own, once no other test has it.
+func restoreSample(t *testing.T, backup string) *cluster.Cluster {
 	t.Helper()
 	dir, err := disk.OpenDirToRead(backup)
 	must(t, err)
@@ -26,11 +28,14 @@ func restoreSample(t *testing.T, backup string, c *cluster.Cluster) {
 	var reserved ports.Set
 	defer reserved.Release()
 	for _, m := range f.Snapshot.Checkpoint.Cluster.Roster.Members {
-		port, deadline := int(netip.MustParseAddrPort(m.Address).Port()), time.Now().Add(time.Minute)
+		port, deadline := int(netip.MustParseAddrPort(m.Address).Port()), time.Now().Add(15*time.Minute)
 		for _, err = reserved.Reserve(port); err != nil && time.Now().Before(deadline); _, err = reserved.Reserve(port) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		must(t, err)
 	}
+	c := start(t)
+	must(t, c.Wipe(0))
 	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token", "--keep-tokens", "founder,samples")
+	return c
 }

@@ -123,7 +123,7 @@ func TestForcedRecoveryAtNewAddresses(t *testing.T) {
 	old := start(t, cluster.Options{})
 	old.write(200)
 	old.checkLog(1)
-	old.must(old.Close())
+	old.must(old.Kill(0, 1, 2)) // its ports stay reserved, since the recovery asks whether a validator listens there
 
 	// One disk is carried to a site with other addresses, certificates and token.
 	s := start(t, cluster.Options{})
