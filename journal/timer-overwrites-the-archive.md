@@ -12,6 +12,8 @@
 
 **What is left.** A copy of the old recipe has the bug until it is replaced, as the changelog says.
 
-**Test.** `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` now loses the folder, puts an old copy in its place, and then goes on from the archive. It failed with the old recipe. The first script passes.
+The same tester then showed the old copy too, which lost 35 records of 120. That form came with the fix that lets the recipe go on after a failed backup.
+
+**Test.** `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` now loses the folder, puts an old copy in its place, and then goes on from the archive. It failed with the old recipe. Both of the first scripts pass.
 
 **Cost.** Two more calls of rclone in each run, and one byte.
