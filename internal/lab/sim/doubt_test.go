@@ -240,3 +240,15 @@ func TestNoDiskIsSparedWhileAPowerCutCouldBringBackAnothersDoubt(t *testing.T) {
 		}
 	}, oneSegment)
 }
+
+func TestGarbledTailsEverywhereStopTheCluster(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, _ []*machine) {
+		w.blackOutAtCommit(leader, leader)
+		for _, m := range w.machines {
+			m.garbleTail()
+		}
+		w.mend(w.machines)
+		w.expectNoElection(10 * time.Second)
+		w.recoverFrom(leader)
+	}, oneSegment)
+}

@@ -90,11 +90,16 @@ func fill(tb testing.TB, l *Log, count int, perEntry uint32, records []byte) {
 }
 
 func TestCostOfWriting(t *testing.T) {
+	costOfWriting(t, randomBytes(seeded(1), 7000), 32)
+	costOfWriting(t, make([]byte, 7000), 60) // the preface lists each sector of zeros
+}
+
+func costOfWriting(t *testing.T, payload []byte, prefaceAtMost int64) {
 	m := &meter{FS: memdisk.New()}
 	l, _ := mustOpen(t, m, testOptions(1<<20))
 	syncs, dirSyncs, writes := m.syncs.Load(), m.dirSyncs.Load(), m.writes.Load()
 	const appends, recordBytes = 1000, 7000
-	fill(t, l, appends, 20, randomBytes(seeded(1), recordBytes))
+	fill(t, l, appends, 20, payload)
 	check(t, l.Sync())
 	rotations := int64(len(l.Segments()) - 1)
 	if got := m.syncs.Load() - syncs; got != appends {
@@ -110,7 +115,7 @@ func TestCostOfWriting(t *testing.T) {
 	if overhead := (l.Bytes()-prefaceBytes)/appends - recordBytes - record.RowsHeaderBytes; overhead > 64 {
 		t.Errorf("an entry and a state take %d bytes of framing", overhead)
 	}
-	if prefaces > appends+rotations+1 || prefaceBytes/appends > 32 {
+	if prefaces > appends+rotations+1 || prefaceBytes/appends > prefaceAtMost {
 		t.Errorf("%d appends have %d prefaces, of %d bytes in all", appends, prefaces, prefaceBytes)
 	}
 }
