@@ -159,6 +159,35 @@ func TestAFirstCallWithLittleTimeGetsPastAPausedValidatorAndADeadOne(t *testing.
 	})
 }
 
+// pausedOrDownUntil answers nothing if it is the first to be asked, and otherwise cannot be reached before a time.
+type pausedOrDownUntil struct {
+	client.Transport
+	asked *atomic.Bool
+	back  time.Time
+}
+
+func (p pausedOrDownUntil) Info(ctx context.Context) (api.Info, error) {
+	if !p.asked.Swap(true) {
+		<-ctx.Done()
+		return api.Info{}, ctx.Err()
+	} else if time.Now().Before(p.back) {
+		return api.Info{}, client.ErrUnreachable
+	}
+	return p.Transport.Info(ctx)
+}
+
+func TestAFirstCallThatWaitsForAPausedValidatorAsksTheOthersAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		each := pausedOrDownUntil{newFake(), new(atomic.Bool), time.Now().Add(6 * time.Second)}
+		c, _ := connect(t, client.Config{LogID: testLog, Transports: []client.Transport{each, each, each}})
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		if _, err := c.Identity(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAFirstCallWithLittleTimeGetsPastAPausedValidator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		paused := pausedFirst{newFake(), new(atomic.Bool)}

@@ -135,8 +135,8 @@ func (r *ring[T]) ask(ctx context.Context, request func(context.Context, T) erro
 
 // askInTime is ask for a request that may be under way at several endpoints at once. A paused endpoint must not use
 // up the caller's deadline, and a slow one may be all there is. So each time that half of what is left has
-// passed, or one that it has added fails, it asks one more, and keeps the others waiting. The first that settles
-// the request is in use afterwards.
+// passed, or one that it has added fails, it asks one more. It keeps the others waiting, and asks those that fail
+// again. The first that settles the request is in use afterwards.
 func (r *ring[T]) askInTime(ctx context.Context, request func(context.Context, T) error) error {
 	deadline, hurried := ctx.Deadline()
 	if !hurried {
@@ -150,11 +150,14 @@ func (r *ring[T]) askInTime(ctx context.Context, request func(context.Context, T
 	}
 	settled, failed := make(chan verdict, len(r.endpoints)), make(chan struct{}, len(r.endpoints))
 	askToo := func(turn uint64) {
-		if err := asStranger(request(r.naming(ctx), r.at(turn))); err == nil || permanent(err) {
-			settled <- verdict{turn, err}
-			cancel()
-		} else {
-			failed <- struct{}{}
+		for first := true; first || pauseAfterRound(ctx) == nil; first = false {
+			if err := asStranger(request(r.naming(ctx), r.at(turn))); err == nil || permanent(err) {
+				settled <- verdict{turn, err}
+				cancel()
+				return
+			} else if first {
+				failed <- struct{}{}
+			}
 		}
 	}
 	go func() {

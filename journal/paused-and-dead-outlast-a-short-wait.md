@@ -10,4 +10,4 @@
 
 **Test:** `TestAFirstCallWithLittleTimeGetsPastAPausedValidatorAndADeadOne` failed without it.
 
-**Cost:** None.
+**Cost:** It brought [another bug](added-questions-are-spent-at-once.md), which is fixed.
