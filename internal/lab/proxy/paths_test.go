@@ -62,3 +62,17 @@ func TestShippedProxiesTakeAWriteWithItsEpochForAWrite(t *testing.T) {
 		}
 	}
 }
+
+// Over HTTP/2, HAProxy says that a request which it has passed on was never processed, and libraries then resend it.
+func TestShippedProxiesSpeakNoHTTP2(t *testing.T) {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	for _, kind := range installed(t, Nginx, HAProxy) {
+		p := start(t, Options{Kind: kind, Upstreams: []string{newFake(t, echo).address}})
+		if response, err := (&http.Client{Transport: transport}).Get("http://" + p.Addr() + api.PathHealth); err == nil {
+			response.Body.Close()
+			t.Errorf("%s answers in %s", kind, response.Proto)
+		}
+	}
+}

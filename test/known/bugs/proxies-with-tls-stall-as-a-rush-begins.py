@@ -22,7 +22,7 @@ for v in cluster:
 if not TLS:
     text = re.sub(r"(?m)^\s*(proxy_ssl_|default-server ssl).*\n", "", text).replace("https://", "http://")
 if "--haproxy" in sys.argv:
-    text = text.replace("bind :443 ssl crt /etc/weir/proxy.pem", f"bind 127.0.0.1:{port}")
+    text = text.replace("bind :443 ssl crt /etc/weir/proxy.pem alpn http/1.1", f"bind 127.0.0.1:{port}")
     command = "haproxy", "-db", "-f", folder / "conf"
 else:
     text = re.sub(r"(?m)^\s*(ssl_|worker_rlimit).*\n", "", text).replace("listen 443 ssl", f"listen 127.0.0.1:{port}")
