@@ -217,14 +217,28 @@ func TestBodyCutShortCommitsNothing(t *testing.T) {
 	}
 }
 
-func TestSlowRequestIsRefusedInTheEnd(t *testing.T) {
+// resentStart is the beginning of a proxy's second copy of a write, whose first may commit.
+const resentStart = "POST /v1/writes HTTP/1.1\r\nHost: weir\r\nWeir-Proxy: resent\r\nContent-Length: 100\r\n\r\n{"
+
+func TestARequestThatEndsEarlyHidesNoEarlierCopy(t *testing.T) {
+	d := open(t, config.Limits{})
+	for _, sent := range []int{10, 40, 60, len(resentStart)} {
+		c := d.dial(resentStart[:sent])
+		check(t, c.(*net.TCPConn).CloseWrite())
+		if text, _ := io.ReadAll(c); len(text) > 0 && !bytes.Contains(text, []byte(`"outcome":"unknown"`)) {
+			t.Errorf("%q got %q", resentStart[:sent], text)
+		}
+	}
+}
+
+func TestSlowRequestIsCutOffAndHidesNoEarlierCopy(t *testing.T) {
 	t.Parallel()
 	d := open(t, config.Limits{})
-	silent, c := d.dial(""), d.dial(writeHeader(100)+"{")
+	silent, c := d.dial(""), d.dial(resentStart)
 	if text, err := io.ReadAll(silent); err != nil || len(text) > 0 {
 		t.Errorf("a connection that sent nothing got %q, %v", text, err)
 	}
-	if result := decode[api.Result](t, readAnswer(t, c).body); result.Outcome != api.Refused || !strings.Contains(result.Message, "too long") {
+	if result := decode[api.Result](t, readAnswer(t, c).body); result.Outcome != api.Unknown || !strings.Contains(result.Message, "too long") {
 		t.Errorf("got %+v", result)
 	}
 	if _, err := io.Copy(io.Discard, c); err != nil {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -29,15 +30,24 @@ func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
 	var timeout interface{ Timeout() bool }
 	switch {
 	case errors.As(err, &overflow):
-		err = api.Errorf(api.TooLarge, "the request's header is over %d bytes", maxHeaderBytes)
+		s.fail(ctx, true, api.Errorf(api.TooLarge, "the request's header is over %d bytes", maxHeaderBytes))
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.As(err, &timeout) && timeout.Timeout():
-		err = errSlowRequest
+		answerInDoubt(ctx, errSlowRequest.Message)
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		answerInDoubt(ctx, "the request was cut short")
 	default:
-		err = api.Errorf(api.Malformed, "the request is not valid HTTP/1.1, or was cut short")
+		s.fail(ctx, true, api.Errorf(api.Malformed, "the request is not valid HTTP/1.1"))
 	}
-	s.fail(ctx, true, err)
 	s.stateEpoch(ctx)
 	conn(ctx).Linger()
+}
+
+// answerInDoubt is for a request that was lost on the way with its header, in which a proxy may have told of an earlier copy.
+func answerInDoubt(ctx *fasthttp.RequestCtx, cause string) {
+	answerResult(ctx, &api.Result{
+		Outcome: api.Unknown, Reason: api.TimedOut, RetryAfterMS: errSlowRequest.RetryAfterMS,
+		Message: cause + "; this copy was not accepted, but a proxy may have sent another",
+	})
 }
 
 // answerPlainText tells a client that sent no TLS handshake why it gets no further.
