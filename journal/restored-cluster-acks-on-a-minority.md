@@ -56,4 +56,4 @@ All of it falls on a cluster in which Raft's majority is less than one of all, a
 
 Each promotion then pauses writes for two commits. A validator of 0.3.0 does not wait.
 
-In a log that an earlier release restored, two more kinds of member count before they vote: a replica that is being given a vote, and a validator that was added over 256 commands ago. If a voter is down too, writes can wait until that member has joined or is removed.
+In a log that an earlier release restored, two more kinds of member count before they vote, [if that release took the command](absent-newcomer-stops-a-restored-log.md): a replica that is being given a vote, and a validator that was added over 256 commands ago. If a voter is down too, writes can wait until that member has joined or is removed.

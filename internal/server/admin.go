@@ -68,7 +68,8 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 			return nil, err
 		}
 	}
-	return state.Guarded(command, trim, caller.Ticket, &wire.Guard{By: token.Name, TokenSha256: token.Sha256})
+	guard := &wire.Guard{By: token.Name, TokenSha256: token.Sha256, MarksNewcomer: state.MarksNewcomer(s.Cluster(), command)}
+	return state.Guarded(command, trim, caller.Ticket, guard)
 }
 
 // worksAlone reports whether a lone recovered voter takes a command. Rights must be taken away before

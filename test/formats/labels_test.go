@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -79,5 +80,18 @@ func TestASampleOfALocalStateStillSaysThatItsEpochWasOutlived(t *testing.T) {
 	must(t, err)
 	if local, err := wire.DecodeLocal(stored); err != nil || !local.Outlived || local.Name != "v1" {
 		t.Errorf("it is %v, %v", local, err)
+	}
+}
+
+func TestSamplesStillMarkANewcomer(t *testing.T) {
+	var command wire.Command
+	var member wire.Member
+	for name, into := range map[string]proto.Message{"command-newcomer": &command, "member-newcomer": &member} {
+		stored, err := os.ReadFile("testdata/v4/" + name)
+		must(t, err)
+		must(t, proto.Unmarshal(stored, into))
+	}
+	if !command.Guard.GetMarksNewcomer() || member.Name != "v4" || member.NewInEpoch != 2 {
+		t.Errorf("they are %v and %v", &command, &member)
 	}
 }

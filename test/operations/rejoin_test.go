@@ -293,5 +293,15 @@ func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
 	}
 	s.must(s.enter(entry))
 	s.write(batchWrites, 0)
+
+	// That holds too once the cluster has forgotten the command.
+	cfg := s.config(0)
+	cfg.Epoch = s.status(0).Epoch
+	c := s.connect(cfg)
+	for range 256 {
+		_, err := c.Admin(s.context(), api.Command{SetWeight: &api.SetWeight{Name: "shop", Weight: 1}})
+		s.must(err)
+	}
+	s.write(batchWrites, 0)
 	s.checkLog(0, 1)
 }

@@ -347,7 +347,10 @@ type Member struct {
 	Leaving bool                   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// It was to vote when the epoch began. Only a forced recovery sets this, so
 	// a release that does not know the field carries it along unread.
-	Recovered     bool `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered bool `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The epoch in which it was listed, or stopped being a replica, if that command had
+	// marks_newcomer. Release 0.3.0 sets none, so zero says nothing.
+	NewInEpoch    uint64 `protobuf:"varint,8,opt,name=new_in_epoch,json=newInEpoch,proto3" json:"new_in_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +432,13 @@ func (x *Member) GetRecovered() bool {
 		return x.Recovered
 	}
 	return false
+}
+
+func (x *Member) GetNewInEpoch() uint64 {
+	if x != nil {
+		return x.NewInEpoch
+	}
+	return 0
 }
 
 // Roster is the members, sorted by name, as of a log index.
@@ -1366,9 +1376,10 @@ func (x *Command) GetIdLimits() []*IDLimit {
 type Guard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`                                      // the name of the token that sent it
-	Unticketed    bool                   `protobuf:"varint,3,opt,name=unticketed,proto3" json:"unticketed,omitempty"`                     // the caller used no ticket, so a validator of release 0.2.0 got one for it
-	TokenSha256   []byte                 `protobuf:"bytes,4,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"` // of the token that sent it; stored from level 3 on
+	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`                                             // the name of the token that sent it
+	Unticketed    bool                   `protobuf:"varint,3,opt,name=unticketed,proto3" json:"unticketed,omitempty"`                            // the caller used no ticket, so a validator of release 0.2.0 got one for it
+	TokenSha256   []byte                 `protobuf:"bytes,4,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`        // of the token that sent it; stored from level 3 on
+	MarksNewcomer bool                   `protobuf:"varint,5,opt,name=marks_newcomer,json=marksNewcomer,proto3" json:"marks_newcomer,omitempty"` // see Member.new_in_epoch; release 0.3.0 passes over it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,6 +1440,13 @@ func (x *Guard) GetTokenSha256() []byte {
 		return x.TokenSha256
 	}
 	return nil
+}
+
+func (x *Guard) GetMarksNewcomer() bool {
+	if x != nil {
+		return x.MarksNewcomer
+	}
+	return false
 }
 
 // Ticket is a command's place in the order in which commands were begun.
@@ -1758,7 +1776,7 @@ const file_stored_proto_rawDesc = "" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x04R\x03run\x12\x18\n" +
 	"\ahighest\x18\x04 \x01(\x04R\ahighest\x12\x18\n" +
-	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xb8\x01\n" +
+	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xda\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1766,7 +1784,9 @@ const file_stored_proto_rawDesc = "" +
 	"\alearner\x18\x04 \x01(\x04R\alearner\x12\x18\n" +
 	"\areplica\x18\x05 \x01(\bR\areplica\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x1c\n" +
-	"\trecovered\x18\a \x01(\bR\trecovered\"K\n" +
+	"\trecovered\x18\a \x01(\bR\trecovered\x12 \n" +
+	"\fnew_in_epoch\x18\b \x01(\x04R\n" +
+	"newInEpoch\"K\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\amembers\x18\x02 \x03(\v2\x11.weir.wire.MemberR\amembers\"G\n" +
@@ -1864,14 +1884,15 @@ const file_stored_proto_rawDesc = "" +
 	"\vraise_level\x18\x0f \x01(\rR\n" +
 	"raiseLevel\x12&\n" +
 	"\x0fage_ids_seconds\x18\x10 \x01(\x03R\rageIdsSeconds\x12/\n" +
-	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\"\x85\x01\n" +
+	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\"\xac\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
 	"\n" +
 	"unticketed\x18\x03 \x01(\bR\n" +
 	"unticketed\x12!\n" +
-	"\ftoken_sha256\x18\x04 \x01(\fR\vtokenSha256\"J\n" +
+	"\ftoken_sha256\x18\x04 \x01(\fR\vtokenSha256\x12%\n" +
+	"\x0emarks_newcomer\x18\x05 \x01(\bR\rmarksNewcomer\"J\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

@@ -81,6 +81,9 @@ func (s *State) applyCommand(term uint64, stored *wire.Command) (applied Applied
 		if stored.Trim != nil {
 			return s.trim(stored.Trim)
 		}
+		if stored.Guard.GetMarksNewcomer() && applied.Ran.AddValidator != nil {
+			return s.addNewcomer(applied.Ran)
+		}
 		return s.run(applied.Ran)
 	}
 	if stored.Guard != nil {

@@ -30,7 +30,7 @@ func ChangesMembers(c *api.Command) bool {
 // counts is true of voters, and of validators that have yet to rejoin after a recovery.
 // One that was added later counts only once it votes, as in any cluster.
 func counts(c *wire.Cluster, m *wire.Member) bool {
-	return m.Voter != 0 || !m.Replica && (m.Recovered || recoveredUnmarked(c) && !addedInThisEpoch(c, m.Name))
+	return m.Voter != 0 || !m.Replica && (m.Recovered || recoveredUnmarked(c) && !addedInThisEpoch(c, m))
 }
 
 // recoveredUnmarked reports whether the epoch may have been begun by release 0.3.0 or earlier, which marks no member.
@@ -38,11 +38,31 @@ func recoveredUnmarked(c *wire.Cluster) bool {
 	return len(c.GetRecoveries()) > 0 && !slices.ContainsFunc(c.Roster.Members, (*wire.Member).GetRecovered)
 }
 
-// addedInThisEpoch goes by the remembered commands. A validator whose addition has been
-// forgotten counts although it has never voted, which can hold writes up but loses none.
-func addedInThisEpoch(c *wire.Cluster, name string) bool {
-	return slices.ContainsFunc(c.PastCommands, func(p *wire.PastCommand) bool {
-		return p.Ticket.GetEpoch() == c.Epoch && strings.HasSuffix(p.Message, newlyListed) && p.Subject == validatorSubject(name)
+// MarksNewcomer reports whether a command's guard should say so. Only a recovered log has a use for the mark.
+func MarksNewcomer(c *wire.Cluster, command *api.Command) bool {
+	return command.AddValidator != nil && len(c.GetRecoveries()) > 0
+}
+
+// addNewcomer runs an AddValidator, and marks the member unless it was already to vote.
+// No command's result may depend on the mark, since a validator that ran release 0.3.0 lacks it.
+func (s *State) addNewcomer(c *api.Command) (api.CommandResult, error) {
+	draft, was := s.draft(), s.Cluster().Roster.Member(c.AddValidator.Name)
+	result, err := s.changeCluster(draft, c)
+	if err != nil {
+		return result, err
+	}
+	if was == nil || was.Replica {
+		draft.Roster.Member(c.AddValidator.Name).NewInEpoch = draft.Epoch
+	}
+	s.cluster.Store(draft)
+	return result, nil
+}
+
+// addedInThisEpoch goes by the mark, or for what release 0.3.0 added, by the remembered commands. A validator
+// with neither counts although it has never voted, which can hold writes up but loses none.
+func addedInThisEpoch(c *wire.Cluster, m *wire.Member) bool {
+	return m.NewInEpoch == c.Epoch || slices.ContainsFunc(c.PastCommands, func(p *wire.PastCommand) bool {
+		return p.Ticket.GetEpoch() == c.Epoch && strings.HasSuffix(p.Message, newlyListed) && p.Subject == validatorSubject(m.Name)
 	})
 }
 

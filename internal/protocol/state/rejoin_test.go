@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -77,4 +78,46 @@ func TestWhoCountsAfterARecoveryThatMarkedNobody(t *testing.T) {
 			t.Errorf("%s counts: %t", name, got)
 		}
 	}
+}
+
+func TestAMarkedNewcomerNeverCountsBeforeItVotes(t *testing.T) {
+	founded, err := Found(Founding{LogID: api.LogID{1}, Members: []*wire.Member{{Name: "a", Voter: 1}}, TokenSHA256: key(9)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var s State
+	recoverUnmarked := func(from Snapshot, epoch uint64, members []*wire.Member) {
+		forced, err := from.Force(Forcing{Index: from.Checkpoint.Index + 1, Epoch: epoch, Members: members})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range members {
+			m.Recovered = false
+		}
+		s.Restore(forced)
+	}
+	checkCounts := func(wants map[string]bool) {
+		t.Helper()
+		for name, want := range wants {
+			if got := counts(s.Cluster(), s.Cluster().Roster.Member(name)); got != want {
+				t.Errorf("%s counts: %t", name, got)
+			}
+		}
+	}
+	serial := 0
+	run := func(c api.Command, marks bool) {
+		serial++
+		attempt{ticket: fmt.Sprint("2-2-", serial), command: c, marks: marks, want: "ran"}.check(t, &s)
+	}
+	recoverUnmarked(founded, 2, []*wire.Member{{Name: "a", Voter: 2}, {Name: "absent"}, {Name: "replica", Replica: true}})
+	for _, name := range []string{"absent", "replica", "new", "unmarked"} {
+		run(api.Command{AddValidator: &api.AddValidator{Name: name, Address: "host:1", Replica: new(false)}}, name != "unmarked")
+	}
+	for range rememberedCommands {
+		run(api.Command{SetBound: &api.Bound{MaxBacklog: 100}}, false)
+	}
+	checkCounts(map[string]bool{"absent": true, "replica": false, "new": false, "unmarked": true})
+
+	recoverUnmarked(s.Snapshot(), 3, s.draft().Roster.Members)
+	checkCounts(map[string]bool{"replica": true, "new": true})
 }

@@ -19,12 +19,13 @@ type attempt struct {
 	command    api.Command
 	by         string // the founder, if empty
 	unticketed bool
+	marks      bool
 	want       string // "ran", or a part of the answer of one that does not run
 }
 
 func (a attempt) check(t *testing.T, s *State) {
 	t.Helper()
-	guard := &wire.Guard{By: "founder", TokenSha256: s.Cluster().Tokens[0].Sha256, Unticketed: a.unticketed}
+	guard := &wire.Guard{By: "founder", TokenSha256: s.Cluster().Tokens[0].Sha256, Unticketed: a.unticketed, MarksNewcomer: a.marks}
 	if a.by != "" {
 		guard.By, guard.TokenSha256 = a.by, key(1)
 	}
