@@ -35,6 +35,27 @@ func TestATrimRestoresServiceWithNoByteFree(t *testing.T) {
 	}
 }
 
+func TestATrimCommitsOnANearlyFullFollowerBesideAHungOne(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		full, hung := followers[0], followers[1]
+		hung.drive.hungUntil = never
+		w.write(leader, 100)
+		w.pass(6 * time.Second)
+		full.drive.disk.SetCapacity(full.drive.disk.Used() + spareBytes/4)
+		w.pass(time.Second)
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		if w.pass(time.Second); w.report.Reached[string(api.NoSpace)] == 0 {
+			t.Error("a write was not refused for lack of space")
+		}
+		leader.process.trimThrough(80)
+		if w.pass(3 * time.Second); w.ledger.state.Cluster().GetTrim().GetPosition() == 0 {
+			w.failf("the trim has not committed\n%s", w.describe())
+		}
+		hung.drive.hungUntil = 0
+		w.write(leader, 1)
+	})
+}
+
 func TestBadSectorsAreRepairedFromPeers(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		w.plan.payloadBytes = 5 * memdisk.SectorBytes

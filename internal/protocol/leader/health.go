@@ -4,7 +4,11 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
+
+// HungDisk is a delay at which no write can be answered in time.
+const HungDisk = ingress.WriteTimeout
 
 // Stalled reports whether a disk's delay is a fault of its own, given the median of the voters' delays.
 func Stalled(delay, median time.Duration) bool { return delay > SlowDisk && delay > slowerBy*median }

@@ -102,10 +102,12 @@ func (v *View) stopReason() api.Reason {
 	if v.Votes && !v.ShortOfSpace {
 		withRoom++
 	}
+	// The room on a hung disk is of no more use than that on one out of reach.
+	hung := v.voters(func(p *Peer) bool { return !p.ShortOfSpace && p.syncDelay() > HungDisk })
 	switch copies := state.Copies(v.Cluster, v.Roster, nil); {
 	case state.AwaitsRejoins(v.Cluster), state.CommitsOnTooFew(v.Cluster) && inReach < copies:
 		return api.CatchingUp
-	case withRoom < min(copies, inReach):
+	case withRoom-hung < min(copies, inReach-hung):
 		return api.NoSpace
 	case v.Backlogged:
 		return api.OverCapacity

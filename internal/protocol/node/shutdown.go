@@ -4,12 +4,11 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/protocol/ingress"
+	"github.com/weirlog/weir/internal/protocol/leader"
 )
 
 const (
-	// hungDisk is a delay at which no write can be answered in time.
-	hungDisk = ingress.WriteTimeout
+	hungDisk = leader.HungDisk
 	// longestSyncWait keeps a shutdown within the 30 s that the systemd unit gives it.
 	longestSyncWait = 3 * time.Second
 )

@@ -51,12 +51,12 @@ func (n *Node) keepUp(now time.Time) {
 	n.upkeep.Advance(now, s)
 }
 
-// commitsWithoutThisDisk reports whether the voters that have room are a majority. While the members
+// commitsWithoutThisDisk reports whether the voters whose disks work and have room are a majority. While the members
 // change, Raft needs a majority of the old voters too, whom the roster no longer lists.
 func (n *Node) commitsWithoutThisDisk(now time.Time) bool {
 	withRoom := map[uint64]bool{}
 	for _, p := range n.peers.Members(now) {
-		withRoom[p.Pulse.RaftId] = !p.Pulse.ShortOfSpace
+		withRoom[p.Pulse.RaftId] = !p.Pulse.ShortOfSpace && p.SyncDelay() <= hungDisk
 	}
 	suffice := func(voters []uint64) bool {
 		lacking := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return withRoom[id] })

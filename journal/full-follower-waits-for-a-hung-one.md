@@ -1,0 +1,13 @@
+# A nearly full follower leaves commits to a voter whose disk hangs
+
+**Found by:** A black-box test by a model that had not written the code.
+
+**How it showed:** Of three voters, one follower's disk hung and the other had 30 MiB free. A trim did not commit in 40 s, in 3 runs of 3, and a write ended `unknown` where `no_space` was right.
+
+**Cause:** A follower keeps entries off a nearly full disk while the voters with room are a majority. Both it and the leader counted the room on the hung disk.
+
+**Fix:** Neither counts a voter whose pulse shows a sync of over 5 s. So the follower stores the trim, and the leader refuses the writes that would use up its margin, just as if the hung voter were down.
+
+**Cost:** There is none while no disk is full. A stall of over 5 s beside a full disk now makes that follower catch up into its margin, as a restart of the stalled voter already did.
+
+**Test:** `TestATrimCommitsOnANearlyFullFollowerBesideAHungOne`, which fails without either part.
