@@ -4,6 +4,8 @@
 
 **How it showed.** The local folder was lost, and the timer fired. `weir backup` began a new backup at that path, and `rclone copy` wrote its files over the archive's. Everything exited with 0. Of 320 records, 80 that the cluster had trimmed were gone for good, in four runs of four.
 
+A third script had an old copy catch up, with its files ending at other places, which left an archive that needed `--salvage`. The recipe now refuses that upload too.
+
 **Cause.** Files are numbered anew in each folder. The recipe took whatever was at its path for the folder that the archive came from. A folder that has gone back in time would likewise replace a whole file with a shorter one.
 
 **What was weighed.** `weir backup` could refuse an empty folder at the path that the cluster follows, but that breaks scripts which back up afresh each time, and misses an old copy. A name in the bucket for each folder misses a snapshot. `rclone copy --update` trusts the clock, and a skipped upload would be followed by a prune.

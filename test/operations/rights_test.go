@@ -113,6 +113,17 @@ func TestARecoveryAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T)
 	}
 }
 
+func TestAnAdmittedTokenDisplacesNoneThatIsToBeKept(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.weir("token", "add", "recovery", "--role", "admin") // as an earlier --admit-token does
+	s.backUp(dir)
+	s.must(s.Kill(0))
+	restore := []string{"restore", dir, "--config", start(t, cluster.Options{Validators: 1}).wiped(), "--new-members", "--admit-token", "--keep-tokens"}
+	s.refused(`cannot keep "recovery"`, append(restore, "founder,recovery")...)
+	s.weir(append(restore, "founder")...)
+}
+
 func TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")

@@ -44,6 +44,12 @@ func (r *Recovery) keepTokens(rights *Rights) error {
 		return nil
 	}
 	c := r.Cluster
+	for _, old := range r.old.Tokens {
+		if slices.Contains(keep, old.Name) && !slices.ContainsFunc(c.Tokens, func(t *wire.Token) bool { return bytes.Equal(t.Sha256, old.Sha256) }) {
+			return fmt.Errorf("--keep-tokens cannot keep %q, since --admit-token gives that name to the configuration's token. "+
+				"If you hold the old one, leave out --admit-token. If not, leave out that name", old.Name)
+		}
+	}
 	for _, t := range c.Tokens {
 		if bytes.Equal(t.Sha256, r.founder.TokenSHA256) {
 			known, keep = append(known, t.Name), append(keep, t.Name)

@@ -1,0 +1,13 @@
+# `--admit-token` dropped a token that `--keep-tokens` named
+
+**Found** by a black-box test by a model that had not written the code.
+
+**How it showed.** A log was restored twice with `--admit-token`. The second restore took `--keep-tokens recovery`, and that token then no longer worked.
+
+**Cause.** The admitted token takes the name `recovery` from any that has it. The kept tokens were matched by name afterwards.
+
+**Fix.** The command refuses to keep a token whose secret the new epoch would lack. A second name for the admitted token was weighed, but the manual promises this one.
+
+**Test.** `TestAnAdmittedTokenDisplacesNoneThatIsToBeKept`, which failed without the fix. The first script now stops at the refusal.
+
+**Cost.** None.
