@@ -118,6 +118,26 @@ func TestANameThatIsBackVotesOnlyOnceEveryVoterHasStoredThat(t *testing.T) {
 	}
 }
 
+func TestTheStatusSaysThatAMemberTakesThisOneForRemoved(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		p, behind := leader.process, followers[0]
+		dismissal := proto.CloneOf(behind.process.said)
+		dismissal.Phase, dismissal.ReadsLevel = "", 0
+		var why string
+		p.onLoop(func() {
+			p.node.OnMessage(behind.name, wire.Control, &wire.Message{Pulse: dismissal})
+			for _, v := range p.node.Status().Validators {
+				if v.Name == behind.name {
+					why = v.Why
+				}
+			}
+		})
+		if w.pass(time.Second); !strings.Contains(why, "was removed") {
+			t.Errorf("the status says %q", why)
+		}
+	})
+}
+
 // Only the dead leader had seen every voter store the name's return.
 func TestAReplicaUnderANameThatIsBackCanReplaceADeadLeader(t *testing.T) {
 	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {

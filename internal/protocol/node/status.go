@@ -103,6 +103,8 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 	status.SyncDelayMS, status.RoundTripMS = millis(p.SyncDelay()), millis(p.RoundTrip)
 
 	switch behind := n.progress.behind(applied.Index); {
+	case p.Pulse.Phase == "": // see Table.Dismiss
+		status.Why = "it takes this validator for one that was removed"
 	case p.Pulse.Reads() < n.State.Level():
 		status.Why = "it runs an older release, which cannot read this log"
 	case !p.In(api.PhaseLeader) && !p.In(api.PhaseFollower) && !p.In(api.PhaseReplica):
