@@ -161,14 +161,22 @@ func (r *recovery) judge(ctx context.Context, old []row) ([]row, error) {
 			next[i].exposure = undone // so that it may get a new ID, if the log forgets a later one
 		}
 	}
+	return next, askEach(ctx, len(next), func(ctx context.Context, i int) error {
+		if next[i].State != Lost {
+			return nil
+		}
+		return r.lookUp(ctx, old[i], &next[i])
+	})
+}
+
+// askEach asks so many questions, lookupsAtOnce at a time. The first error cancels the rest.
+func askEach(ctx context.Context, count int, ask func(ctx context.Context, i int) error) error {
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(lookupsAtOnce)
-	for i := range next {
-		if next[i].State == Lost {
-			lookups.Go(func() error { return r.lookUp(ctx, old[i], &next[i]) })
-		}
+	for i := range count {
+		lookups.Go(func() error { return ask(ctx, i) })
 	}
-	return next, lookups.Wait()
+	return lookups.Wait()
 }
 
 // lookUp leaves next lost unless the log holds the transfer.

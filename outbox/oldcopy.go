@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
@@ -35,7 +33,7 @@ func (s *sender) checkLineage(ctx context.Context) error {
 	if s.search.epoch != held.Epoch {
 		s.search = copySearch{epoch: held.Epoch, from: l.From}
 	}
-	hiding, err := s.checkUnsent(ctx, api.ID{}, l.Unchecked, l.From)
+	hiding, err := s.checkUnsent(ctx, l.Unchecked, l.From)
 	if err != nil {
 		return err
 	}
@@ -145,7 +143,7 @@ func (s *sender) checkBeforeRenewing(ctx context.Context) error {
 	if err := s.store.do(func(t *tx) { known = t.newestCommit().Position }); err != nil {
 		return err
 	}
-	_, err := s.checkUnsent(ctx, api.ID{}, s.store.summary().LastID, known+1)
+	_, err := s.checkUnsent(ctx, s.store.summary().LastID, known+1)
 	return err
 }
 
@@ -155,25 +153,59 @@ func seemsUnsent(r record) bool {
 
 // checkUnsent doubts the transfers through an ID if the log has taken one above another that seems unsent here, as from
 // a snapshot's original. It returns another writer's trimmed ID if such a transfer may lie hidden under that.
-func (s *sender) checkUnsent(ctx context.Context, above, through api.ID, firstPosition uint64) (hiding *api.Record, err error) {
-	var first []row
-	err = s.store.do(func(t *tx) { first = t.unsentRows(above, through, 1) })
-	if err != nil || len(first) == 0 {
-		return nil, err
+func (s *sender) checkUnsent(ctx context.Context, through api.ID, from uint64) (hiding *api.Record, err error) {
+	for above := (api.ID{}); ; {
+		var first []row
+		err := s.store.do(func(t *tx) { first = t.unsentRows(above, through, 1) })
+		if err != nil || len(first) == 0 {
+			return nil, err
+		}
+		found, err := s.searchAbove(ctx, first[0].ID, through, from)
+		switch {
+		case err != nil:
+			return nil, err
+		case found.covered: // the transfers above that ID need the same positions searched
+			continue
+		case found.passed.ID == api.ID{}:
+			return found.hiding, nil
+		}
+		// A search would stop at each of the records that have passed those transfers, which may be thousands.
+		err = s.revise(ctx, func(t *tx, after api.ID) []row { return t.unsentRows(laterOf(above, after), found.passed.ID, stepRows) },
+			func(ctx context.Context, rows []row) ([]row, error) {
+				return rows, s.doubtIfLogged(ctx, rows, through, found.passed.Position)
+			})
+		if err != nil {
+			return nil, err
+		}
+		above, from = found.passed.ID, found.next
 	}
-	search := api.UnmarkedSearch(below(first[0].ID))
-	if l := &s.store.summary().Lineage; l.gave(first[0].ID) {
+}
+
+// overtaking is what has ended a search above an unsent transfer.
+type overtaking struct {
+	// covered means that the transfers through a trimmed ID of this folder are now doubted.
+	covered bool
+	// passed is a later transfer that is known to have left, and next is the position after it.
+	passed api.Record
+	next   uint64
+	// hiding is another writer's trimmed ID.
+	hiding *api.Record
+}
+
+// searchAbove searches from a position for an unsent transfer's ID or a later one, and doubts what that calls for.
+func (s *sender) searchAbove(ctx context.Context, unsent, through api.ID, from uint64) (found overtaking, err error) {
+	search := api.UnmarkedSearch(below(unsent))
+	if l := &s.store.summary().Lineage; l.gave(unsent) {
 		search = api.OutboxSearch(search, l.folderBytes())
-	} else if fromAnOutbox(first[0].ID) { // the folder has had more than one tag since
+	} else if fromAnOutbox(unsent) { // the folder has had more than one tag since
 		search = api.OutboxSearch(search, [3]byte{})
 	}
-	from, covered, passed := firstPosition, false, api.Record{}
 	for goOn := true; goOn && err == nil; {
 		record, failure := s.gateway.FindLater(ctx, search, from)
 		if client.HasReason(failure, api.NotFound) {
 			break
 		} else if failure != nil {
-			return nil, failure
+			return found, failure
 		}
 		err = s.store.do(func(t *tx) {
 			renewed := record.ID != rowID(record.ID)
@@ -184,36 +216,21 @@ func (s *sender) checkUnsent(ctx context.Context, above, through api.ID, firstPo
 				t.doubtThrough(through)
 				t.Lineage.LacksRenewals = t.Lineage.LacksRenewals || renewed
 			case r != nil && !record.Trimmed:
-				passed = api.Record{ID: r.id(), Position: record.Position}
+				found.passed, found.next = api.Record{ID: r.id(), Position: record.Position}, from
 			case renewed: // it hides no other
 				goOn = true
 			case t.unsure() != nil && (pruned || r != nil && record.Trimmed):
 				// A trim leaves only the highest ID, so the original may have sent any below it.
 				t.doubtThrough(record.ID)
-				covered = true
+				found.covered = true
 			case r != nil:
 				goOn = true
 			case record.Trimmed && !t.Lineage.gave(record.ID):
-				hiding = &record
+				found.hiding = &record
 			}
 		})
 	}
-	if err != nil {
-		return nil, err
-	} else if covered {
-		return s.checkUnsent(ctx, above, through, firstPosition) // for the transfers above that ID
-	} else if passed.ID == (api.ID{}) {
-		return hiding, nil
-	}
-	// A search would stop at each of the records that have passed those transfers, which may be thousands.
-	err = s.revise(ctx, func(t *tx, after api.ID) []row { return t.unsentRows(laterOf(above, after), passed.ID, stepRows) },
-		func(ctx context.Context, rows []row) ([]row, error) {
-			return rows, s.doubtIfLogged(ctx, rows, through, passed.Position)
-		})
-	if err != nil {
-		return nil, err
-	}
-	return s.checkUnsent(ctx, passed.ID, through, from)
+	return found, err
 }
 
 func (t *tx) unsentRows(above, through api.ID, limit int) []row {
@@ -224,23 +241,20 @@ func (t *tx) unsentRows(above, through api.ID, limit int) []row {
 // doubtIfLogged doubts the transfers through an ID if the log holds one of these rows, under either of its IDs.
 // A search has shown that none is at or before the position searched. It fails if the log has since forgotten IDs beyond that.
 func (s *sender) doubtIfLogged(ctx context.Context, rows []row, through api.ID, searched uint64) error {
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(lookupsAtOnce)
+	var ids []api.ID
 	for _, r := range rows {
-		for _, id := range []api.ID{r.ID, client.RenewedID(r.ID)} {
-			lookups.Go(func() error {
-				_, err := s.gateway.Lookup(ctx, id)
-				if horizon, forgotten := horizonIn(err); forgotten && horizon <= searched || client.HasReason(err, api.NotFound) {
-					return nil
-				} else if err != nil {
-					return err
-				}
-				return s.store.do(func(t *tx) {
-					t.doubtThrough(through)
-					t.Lineage.LacksRenewals = t.Lineage.LacksRenewals || id != r.ID
-				})
-			})
-		}
+		ids = append(ids, r.ID, client.RenewedID(r.ID))
 	}
-	return lookups.Wait()
+	return askEach(ctx, len(ids), func(ctx context.Context, i int) error {
+		_, err := s.gateway.Lookup(ctx, ids[i])
+		if horizon, forgotten := horizonIn(err); forgotten && horizon <= searched || client.HasReason(err, api.NotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return s.store.do(func(t *tx) {
+			t.doubtThrough(through)
+			t.Lineage.LacksRenewals = t.Lineage.LacksRenewals || ids[i] != rowID(ids[i])
+		})
+	})
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 )
@@ -52,18 +50,13 @@ func (s *sender) findRenewals(ctx context.Context) error {
 
 func (s *sender) withRenewals(ctx context.Context, old []row) ([]row, error) {
 	next := slices.Clone(old)
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(lookupsAtOnce)
-	for i := range next {
-		lookups.Go(func() error {
-			_, err := s.gateway.Lookup(ctx, client.RenewedID(next[i].ID))
-			if next[i].renewed = next[i].renewed || err == nil; client.HasReason(err, api.NotFound) {
-				return nil
-			}
-			return err
-		})
-	}
-	return next, lookups.Wait()
+	return next, askEach(ctx, len(next), func(ctx context.Context, i int) error {
+		_, err := s.gateway.Lookup(ctx, client.RenewedID(next[i].ID))
+		if next[i].renewed = next[i].renewed || err == nil; client.HasReason(err, api.NotFound) {
+			return nil
+		}
+		return err
+	})
 }
 
 // findRenewalsInDoubt is for the rows of earlier starts that have left. If this folder is a copy, its original may
@@ -85,26 +78,21 @@ func (t *tx) rowsWithTwoIDs(after api.ID) []row {
 // withFirstIDs takes back a renewal if this log holds the first ID, or cannot tell. A newer backup may.
 func (r *recovery) withFirstIDs(ctx context.Context, old []row) ([]row, error) {
 	next := slices.Clone(old)
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(lookupsAtOnce)
-	for i := range next {
-		lookups.Go(func() error {
-			_, err := r.gateway.Lookup(ctx, old[i].logID())
-			if !client.HasReason(err, api.NotFound) {
-				return err
-			}
-			_, err = r.gateway.Lookup(ctx, old[i].ID)
-			if client.HasReason(err, api.NotFound) {
-				return nil
-			} else if err != nil && !client.HasReason(err, api.TooOld) {
-				return err
-			}
-			next[i].renewed, next[i].firstLeft, next[i].exposure = false, false, sent
-			if old[i].State == Lost {
-				return r.lookUp(ctx, next[i], &next[i])
-			}
+	return next, askEach(ctx, len(next), func(ctx context.Context, i int) error {
+		_, err := r.gateway.Lookup(ctx, old[i].logID())
+		if !client.HasReason(err, api.NotFound) {
+			return err
+		}
+		_, err = r.gateway.Lookup(ctx, old[i].ID)
+		if client.HasReason(err, api.NotFound) {
 			return nil
-		})
-	}
-	return next, lookups.Wait()
+		} else if err != nil && !client.HasReason(err, api.TooOld) {
+			return err
+		}
+		next[i].renewed, next[i].firstLeft, next[i].exposure = false, false, sent
+		if old[i].State == Lost {
+			return r.lookUp(ctx, next[i], &next[i])
+		}
+		return nil
+	})
 }
