@@ -1,6 +1,6 @@
 # Two bugs of an outbox whose validators run another release
 
-**Found by:** Two black-box tests by models that had not written the code. Both are open, and end with the upgrade.
+**Found by:** Two black-box tests by models that had not written the code. The first is fixed in part, and the second is open. Both end with the upgrade.
 
 ## A snapshot pays twice while the validators run 0.3.0
 
@@ -23,4 +23,9 @@ A gateway's key can then learn of the later transfer only by naming its ID, whic
 
 `later_from` now answers 410 `trimmed` where it cannot name the first later ID. An outbox of 0.3.0 that meets that answer at its start asks again for ever. It goes on taking transfers, and loses none. `old-outbox-stalls-after-a-trim` shows it.
 
-The validator could give the old, inexact answer for the IDs that such an outbox asks with. But those are ordinary UUIDv7s, the lowest among them, so other callers would get wrong answers again. The finder tried that, and the script passed with it. We kept the exact answer, since a wrong one is worse than a wait. The changelog has the step.
+Such an outbox goes on only after `not_found`, another writer's record, or an error that makes it skip its whole check. We tried the last two on real processes. Each ended the stall, and each let a snapshot of that outbox pay twice, which it does not do now.
+
+- **The old, inexact answer,** for the IDs that such an outbox asks with. Those are ordinary UUIDv7s, so other callers get wrong answers again. And if the log names another writer's forgotten ID, the outbox passes over its own beneath that. A snapshot paid twice after one `weir write` under its name.
+- **`upgrade_needed` in place of `trimmed`.** That is no wrong answer, but the outbox then sends without any check. A snapshot paid twice with and without another writer.
+
+`not_found` is the answer of 0.3.0, and so the bug above. Where a validator has restarted since the forgotten IDs committed, as an upgrade makes it, it keeps only their highest. The newest folder and an old copy then ask the same question of the same data, so no answer can free one and hold the other. An outbox of 0.4.0 stops there too, with a notice that a person can delete. We kept the wait, which loses nothing. The changelog has the step.
