@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -64,6 +65,7 @@ type Job struct {
 	held        []*os.File    // what has been read ahead from a pipe
 	inputEnded  time.Time     // set before the reader closes its channel
 	waited      time.Duration // in Identify, which counts against the first commit
+	lookedUp    atomic.Uint64 // the renewed IDs that the log has told of
 	expired     []*note       // of a run that is over
 	run         *run          // nil if the IDs are the caller's
 }

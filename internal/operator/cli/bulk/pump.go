@@ -65,6 +65,9 @@ func (j *Job) pump(ctx context.Context) (summary Summary, err error) {
 			stopReading()
 		}
 	}
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil && writing.Err() != nil { // it gave up, and nobody interrupted it
+		err = cli.WithCode(cli.ExitTryLater, context.Cause(writing))
+	}
 	return summary, err
 }
 
@@ -253,10 +256,10 @@ func (j *Job) await(c *chunk, giveUp context.CancelCauseFunc) {
 	<-c.done
 }
 
-// settled counts the final answers, of which a late rerun may get many that are too old.
+// settled counts the final answers, of which a late rerun may get many that are too old, and then look each up.
 func (j *Job) settled() uint64 {
 	stats := j.Gateway.Stats()
-	return stats.Committed + stats.Invalid
+	return stats.Committed + stats.Invalid + j.lookedUp.Load()
 }
 
 func (j *Job) describe(committed int, elapsed time.Duration) string {

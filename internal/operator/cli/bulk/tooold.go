@@ -27,13 +27,20 @@ func forgotten(e *client.Entry) bool { return tooOld(e) && e.MayHaveCommitted() 
 // IDs date from its start, so that happens to a late rerun, and to a pipe that lasts for long.
 // Those lines that may have committed keep their result.
 func (j *Job) callPastTooOld(ctx context.Context, entries []*client.Entry) error {
+	sentBefore := map[*client.Entry]bool{}
+	for _, e := range entries {
+		if j.run != nil && !e.NeverSent {
+			sentBefore[e] = true
+		}
+	}
+	defer keepInDoubt(sentBefore)
 	for {
 		err := j.call(ctx, entries)
 		if !client.HasReason(err, api.TooOld) {
 			return err
 		}
 		if j.run != nil {
-			if err := j.renew(ctx, entries); err != nil {
+			if err := j.renew(ctx, entries, sentBefore); err != nil {
 				return err
 			}
 		}
@@ -50,25 +57,39 @@ func (j *Job) callPastTooOld(ctx context.Context, entries []*client.Entry) error
 	}
 }
 
+// keepInDoubt is for lines that an earlier run may have renewed. What rules out their first IDs says nothing of that.
+func keepInDoubt(lines map[*client.Entry]bool) {
+	for e := range lines {
+		if e.Result.Outcome == api.Refused {
+			e.Result.Outcome, e.InDoubt = api.Unknown, true
+		}
+	}
+}
+
 // renew gives other IDs to the lines that cannot commit under their own. A line's own ID is always
 // tried first or shown to be too old, so a rerun comes here too, and finds what this run has written.
-func (j *Job) renew(ctx context.Context, entries []*client.Entry) error {
+func (j *Job) renew(ctx context.Context, entries []*client.Entry, sentBefore map[*client.Entry]bool) error {
 	// An ordered call stops at the first. None of the run's later IDs has committed, so the
 	// ID that the log has forgotten is another writer's, and lies above them all.
 	var covered []byte
 	for _, e := range entries {
-		renewed := client.RenewedID(e.ID)
+		renewed := client.Entry{
+			ID: client.RenewedID(e.ID), Payload: e.Payload, NeverSent: !sentBefore[e],
+			Result: api.Result{Outcome: api.Refused, Reason: client.Paused}, // if the job ends before it is sent
+		}
 		switch {
 		case e.Committed(), e.ID.Version() != 7:
 		case !e.MayHaveCommitted() && (tooOld(e) || j.Ordered && bytes.Equal(e.ID[:runPrefix], covered)):
 			covered = slices.Clone(e.ID[:runPrefix])
-			*e = client.Entry{ID: renewed, Payload: e.Payload, NeverSent: true}
+			*e = renewed
 		case tooOld(e):
-			if _, err := j.Gateway.Lookup(ctx, renewed); err == nil {
-				*e = client.Entry{ID: renewed, Payload: e.Payload}
+			if _, err := j.Gateway.Lookup(ctx, renewed.ID); err == nil {
+				*e = renewed
+				e.NeverSent, sentBefore[e] = false, true
 			} else if !client.HasReason(err, api.NotFound) {
 				return err
 			}
+			j.lookedUp.Add(1)
 		}
 	}
 	return nil

@@ -8,9 +8,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // forgetfulLog is a client.Transport that forgets every UUIDv7 after so many commits, and
@@ -130,5 +133,83 @@ func TestALineThatAProxyMayHaveSentTwiceGetsNoNewID(t *testing.T) {
 	job := Job{Gateway: refusedByAProxy{gateway}, GatewayName: "shop", Input: strings.NewReader("a\n"), Format: Lines, StateDir: t.TempDir(), Notes: io.Discard}
 	if err := errors.Join(job.Run(t.Context(), io.Discard, false), job.Close()); !errors.Is(err, errTooOld) || len(log.log) > 1 || !job.MayRepeat() {
 		t.Fatalf("it wrote %q, ended in %v, and kept its note: %v", log.log, err, job.MayRepeat())
+	}
+}
+
+// filteringLog knows that no UUIDv7 of a payload has committed, and may be out of service for all else.
+type filteringLog struct {
+	*forgetfulLog
+	never string
+	down  bool
+}
+
+func (l filteringLog) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	for _, w := range writes {
+		result := api.Result{Outcome: api.Refused, Reason: api.NoLeader}
+		if w.ID.Version() == 7 && string(w.Payload) == l.never {
+			result = api.Result{Outcome: api.Invalid, Reason: api.TooOld}
+		} else if w.ID.Version() == 7 || !l.down {
+			result = l.take(w)
+		}
+		results = append(results, result)
+	}
+	return results, 1, nil
+}
+
+func (l filteringLog) WriteOrdered(ctx context.Context, _ api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	return l.Write(ctx, writes)
+}
+
+// runOn writes lines through a transport, and returns what it printed.
+func runOn(t *testing.T, log client.Transport, job *Job, lines string) (string, error) {
+	c, _ := client.New(client.Config{Transports: []client.Transport{log}})
+	job.Gateway, _ = c.Gateway(client.Key{Gateway: "shop"})
+	job.GatewayName, job.Input, job.Format, job.Notes = "shop", strings.NewReader(lines), Lines, io.Discard
+	var printed strings.Builder
+	err := errors.Join(job.Run(t.Context(), &printed, true), job.Close())
+	return printed.String(), err
+}
+
+func TestARerunCallsNoLineRefusedThatHasCommittedUnderItsRenewedID(t *testing.T) {
+	for _, ordered := range []bool{false, true} {
+		log := &forgetfulLog{forgetAt: 1, downAt: 2, payloads: map[api.ID]string{}, reached: map[api.ID]uint32{}}
+		state := t.TempDir()
+		if _, err := runOn(t, log, &Job{StateDir: state, Ordered: ordered}, "a\nb\nc\n"); !slices.Equal(log.log, []string{"a", "b"}) {
+			t.Fatalf("the first run wrote %q, and ended in %v", log.log, err)
+		}
+		printed, err := runOn(t, filteringLog{log, "b", true}, &Job{StateDir: state, Ordered: ordered}, "a\nb\nc\n")
+		if lines := strings.Split(printed, "\n"); len(lines) < 2 || !strings.Contains(lines[1], `"outcome":"unknown"`) {
+			t.Errorf("the rerun printed %s and ended in %v", printed, err)
+		}
+	}
+}
+
+// farLog takes a while over each lookup.
+type farLog struct {
+	*forgetfulLog
+	delay time.Duration
+}
+
+func (l farLog) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	if pause.For(ctx, l.delay); ctx.Err() != nil {
+		return api.Record{}, 0, ctx.Err()
+	}
+	return l.forgetfulLog.LookupOwn(ctx, request)
+}
+
+func TestALateRerunGivesUpOnlyIfItsLookupsGetNoAnswer(t *testing.T) {
+	for delay, gaveUp := range map[time.Duration]bool{time.Second: false, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			log := &forgetfulLog{forgetAt: 100, downAt: 10, payloads: map[api.ID]string{}}
+			state, lines := t.TempDir(), strings.Repeat("a\n", 11)
+			if _, err := runOn(t, log, &Job{StateDir: state}, lines); len(log.log) != 10 {
+				t.Fatalf("the first run wrote %q, and ended in %v", log.log, err)
+			}
+			log.forgetAt = 10
+			_, err := runOn(t, farLog{log, delay}, &Job{StateDir: state, Patience: 3 * time.Second}, lines)
+			if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, errTooOld) == gaveUp {
+				t.Errorf("with lookups of %v, the rerun ended in %v", delay, err)
+			}
+		})
 	}
 }
