@@ -27,6 +27,8 @@ export class Entry {
   readonly payload: Buffer;
   #inDoubt: boolean;
   #epoch = 0;
+  /** The calls that have the entry, and may yet commit it. */
+  #calls = 0;
   #writer: object | undefined;
   #result: Result = { outcome: "refused", reason: "paused" };
 
@@ -51,16 +53,16 @@ export class Entry {
   }
 
   /**
-   * The last attempt's result, with one change: once the entry is in doubt, a
+   * The last attempt's result, with one change: while the entry is in doubt, a
    * refusal reads "unknown". So "refused" means that nothing has committed or ever will.
    */
   get result(): Readonly<Result> {
-    return this.#result;
+    return this.#calls > 0 && this.#result.outcome === "refused" ? { ...this.#result, outcome: "unknown" } : this.#result;
   }
 
-  /** True while an attempt, by this program or an earlier one, may have committed unseen. */
+  /** True while an attempt, by this program or an earlier one, may have committed unseen, or a call may yet make one. */
   get inDoubt(): boolean {
-    return this.#inDoubt;
+    return this.#inDoubt || (this.#calls > 0 && !this.settled);
   }
 
   /** The epoch in which the entry committed. Store it with the position. */
@@ -81,6 +83,11 @@ export class Entry {
   /** @internal Whether this writer has seen the entry commit in this epoch. */
   committedBy(writer: object, epoch: number): boolean {
     return this.committed && this.#writer === writer && this.#epoch === epoch;
+  }
+
+  /** @internal Counts a call that begins or ends. */
+  countCall(change: 1 | -1): void {
+    this.#calls += change;
   }
 
   /** @internal Readies the entry for an attempt. An earlier commit may have been undone since. */

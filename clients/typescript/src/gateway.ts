@@ -119,7 +119,9 @@ export class Gateway {
   async #run(all: Entry[], target: Target, send: (fresh: Entry[], target: Target) => Promise<void>): Promise<unknown> {
     const { cluster, outbox, checkIns } = this.#sender;
     const fresh = this.#prepare(all);
+    for (const entry of all) entry.countCall(1);
     let cause = await outbox.during(fresh, () => send(fresh, target)).catch((error: unknown) => error);
+    for (const entry of all) entry.countCall(-1);
     await checkIns.sendIfDrained(this.#sender);
     try {
       cluster.checkEpoch(target.epoch, 0);

@@ -44,6 +44,20 @@ for (const [name, script] of Object.entries<Script>({
   });
 }
 
+test("an entry does not read refused while a call has it", async (t) => {
+  const entry = new Entry("x");
+  const read = () => [entry.result.outcome, entry.inDoubt];
+  let underWay: unknown;
+  const { gateway } = await connect(t, (seen, response) => {
+    underWay = read();
+    return refuseAll(1)(seen, response);
+  });
+  const call = gateway.tryWrite(entry);
+  const waiting = read();
+  await assert.rejects(call, WriteError);
+  assert.deepEqual([waiting, underWay, read()], [["unknown", true], ["unknown", true], ["refused", false]]);
+});
+
 test("a write that found no listener is refused, not unknown", async (t) => {
   const { client, gateway, stop } = await connect(t, commitAll);
   await client.info();
