@@ -320,3 +320,36 @@ func TestATrimBetweenASearchAndItsLookupsHidesNoPayment(t *testing.T) {
 		t.Errorf("the cancellation of a paid transfer gave %s, %v", transfer.State, err)
 	}
 }
+
+func TestAStartChecksTheUnsentTransfersBeyondOneThatHasOvertakenOthers(t *testing.T) {
+	for _, trimmed := range []bool{false, true} {
+		t.Run(fmt.Sprint("that one is trimmed: ", trimmed), func(t *testing.T) {
+			disk := memdisk.New()
+			s := newShop(t, outbox.Config{Unordered: true}.On(disk))
+			s.commit("first")
+			s.putOversized("never paid")
+			s.put("small")
+			s.await("small", outbox.Committed)
+			if trimmed {
+				s.log.HideLater()
+			}
+			_, err := s.Put("paid later", make([]byte, 20_000))
+			must(t, err)
+			s.put("last")
+			s.await("last", outbox.Committed)
+			old := s.stopAndCopy(disk.Clone)
+			s.awaitCheck()
+			_, err = s.Cancel("never paid")
+			must(t, err)
+			s.log.ProxyLimit.Store(0)
+			s.restart()
+			s.drain()
+			must(t, s.Close())
+			s.log.ProxyLimit.Store(10_000)
+			s.log.RestoreFrom(s.log.Copy(), 1) // after which all that follows must be searched
+			s.restartOn(old)
+			s.awaitCheck()
+			wantRefusal(t, outbox.AlreadySent)(s.Cancel("paid later"))
+		})
+	}
+}
