@@ -5,6 +5,7 @@ package operations
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -52,7 +53,10 @@ func TestALogThatIsRestoredWithALateStartIsReadWithNoLeader(t *testing.T) {
 	status := s.status(0)
 	s.must(s.Stop(s.context(), 0, 1, 2))
 	s.must(s.Restart(0))
-	s.await(0, "the replay", func(now api.Status) bool { return now.LastPosition == status.LastPosition && now.Voters == 3 })
+	s.await(0, "the replay", func(now api.Status) bool {
+		lacksAVote := func(v api.PeerStatus) bool { return !v.Voter }
+		return now.LastPosition == status.LastPosition && len(now.Validators) == 3 && !slices.ContainsFunc(now.Validators, lacksAVote)
+	})
 	page, err := s.client(0).Read(s.context(), client.Query{MinPosition: 1, Epoch: status.Epoch})
 	if s.must(err); status.FirstPosition == 1 || page.Records[0].Position != status.FirstPosition {
 		t.Fatalf("the log starts at position %d, and a read at %d", status.FirstPosition, page.Records[0].Position)

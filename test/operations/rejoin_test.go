@@ -189,6 +189,9 @@ func TestARestoredClusterCommitsOnlyOnAMajorityOfItsValidators(t *testing.T) {
 	s.awaitWaiting("which is 3 validators")
 	s.must(s.Restart(2))
 	s.write(batchWrites, 0)
+	if voters := s.status(0).Voters; voters != 5 {
+		t.Errorf("writes need three of five, and the status counts %d voters", voters)
+	}
 	s.must(s.Kill(2))
 	s.awaitWaiting("writes need 3")
 	s.checkNoWrite("with two of five running")

@@ -31,7 +31,7 @@ func (n *Node) Status() api.Status {
 		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.reportedPhase(), Waiting: n.obstacle(now), Ready: n.Ingress.Ready(),
 		RaftID: fmt.Sprintf("%016x", n.peers.Self.RaftID), Term: n.writer.State().Term, Leader: n.knownLeader().Name,
 		FirstPosition: n.Reader.First(), LastPosition: n.applied.Position,
-		BackedUp: cluster.GetBackedUp(), Gateways: n.State.Gateways.Count(), Voters: n.peers.Roster().Voters(),
+		BackedUp: cluster.GetBackedUp(), Gateways: n.State.Gateways.Count(), Voters: state.Counted(cluster, n.peers.Roster(), nil),
 		Bound:     api.Bound{MaxBacklog: cluster.GetMaxBacklog(), MaxBacklogBytes: cluster.GetMaxBacklogBytes()},
 		Retention: state.Retention(cluster),
 		Tokens:    map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},

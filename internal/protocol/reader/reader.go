@@ -144,6 +144,9 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 		return api.Record{}, false, nil
 	}
 	match, err := index.Find(record.Key{Gateway: g.Number, ID: id}, nil)
+	if errors.Is(err, logstore.ErrTrimmed) { // which is no answer to a lookup
+		err = errors.New("it lacks old records, and has yet to fetch their IDs")
+	}
 	if err != nil {
 		return api.Record{}, false, r.explain(err)
 	}

@@ -176,6 +176,21 @@ func TestATrimHidesRecordsAtOnceAndKeepsTheirPositions(t *testing.T) {
 	}
 }
 
+// So it is on a validator that has lost a file, which the others have since trimmed.
+func TestALookupIsRefusedWhileTheIndexLacksTrimmedIDs(t *testing.T) {
+	s := newScript(t)
+	s.commit(record.Level2, "a")
+	through := s.log.Last()
+	s.must(s.log.Rotate())
+	s.command(&wire.Command{Trim: wire.MarkOf(through)})
+	s.must(s.log.TrimThrough(through.Index))
+	s.batches = batches.New(s.log, batches.DefaultCacheBytes)
+	s.batches.SetReadable(s.log.Last().Index)
+	if _, _, err := s.Lookup("shop", api.ID{1}); api.ReasonOf(err) != api.Repairing {
+		t.Errorf("the lookup gave %v", err)
+	}
+}
+
 func TestAPageEndsBeforeABatchThatCannotBeUnpacked(t *testing.T) {
 	s := newScript(t)
 	s.commit(record.Level2, "a")

@@ -66,17 +66,21 @@ func addedInThisEpoch(c *wire.Cluster, m *wire.Member) bool {
 	})
 }
 
-// Copies is a majority of all validators, but for one that may be leaving. So many must
-// hold a write before anyone is told of it. While some have not rejoined, Raft commits on fewer.
-// The roster may be newer than the cluster's.
+// Copies is a majority of the Counted. So many must hold a write before
+// anyone is told of it. While some have not rejoined, Raft commits on fewer.
 func Copies(c *wire.Cluster, roster *wire.Roster, leaving *wire.Member) int {
-	validators := 0
+	return Counted(c, roster, leaving)/2 + 1
+}
+
+// Counted is the voters and those that have yet to rejoin after a recovery, but for
+// one that may be leaving. The roster may be newer than the cluster's.
+func Counted(c *wire.Cluster, roster *wire.Roster, leaving *wire.Member) (validators int) {
 	for _, m := range roster.GetMembers() {
 		if m != leaving && counts(c, m) {
 			validators++
 		}
 	}
-	return validators/2 + 1
+	return validators
 }
 
 // CommitsOnTooFew reports whether a cluster takes writes, and Raft commits them with fewer than Copies.
