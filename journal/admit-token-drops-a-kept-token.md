@@ -8,6 +8,8 @@
 
 **Fix.** The command refuses to keep a token whose secret the new epoch would lack. A second name for the admitted token was weighed, but the manual promises this one.
 
-**Test.** `TestAnAdmittedTokenDisplacesNoneThatIsToBeKept`, which failed without the fix. The first script now stops at the refusal.
+**What that broke.** A second tester showed that `--keep-tokens recovery` had been the only way to keep no old token, so a leaked one now had to be kept. `--admit-token` by itself now keeps none, however many there are. It had already done so for a sole token.
 
-**Cost.** None.
+**Test.** `TestAnAdmittedTokenDisplacesNoneThatIsToBeKept`, which failed without each part. The first script now stops at the refusal, and the second passes.
+
+**Cost.** With `--admit-token` alone, the command no longer asks which other tokens to keep. It lists the tokens of the new epoch.

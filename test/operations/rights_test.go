@@ -121,6 +121,10 @@ func TestAnAdmittedTokenDisplacesNoneThatIsToBeKept(t *testing.T) {
 	s.must(s.Kill(0))
 	restore := []string{"restore", dir, "--config", start(t, cluster.Options{Validators: 1}).wiped(), "--new-members", "--admit-token", "--keep-tokens"}
 	s.refused(`cannot keep "recovery"`, append(restore, "founder,recovery")...)
+	if output := s.weir(restore[:len(restore)-1]...); !strings.Contains(output, "recovery (admin)") || strings.Contains(output, "founder (admin)") {
+		t.Fatalf("with no token named, the restore gave:\n%s", output)
+	}
+	restore[3] = start(t, cluster.Options{Validators: 1}).wiped()
 	s.weir(append(restore, "founder")...)
 }
 
