@@ -37,7 +37,7 @@ type offline struct {
 func (o *offline) epochFlags(cmd *cobra.Command) {
 	o.config.Flags(cmd.Flags())
 	cmd.Flags().Uint64Var(&o.epochAbove, "epoch-above", 0, "an `epoch` to exceed, if this machine's clock may be behind that of an earlier recovery")
-	cmd.Flags().BoolVar(&o.admitToken, "admit-token", false, "make the configuration's founding token an admin token, if the log does not know it")
+	cmd.Flags().BoolVar(&o.admitToken, "admit-token", false, "make the configuration's founding token an admin token; of the others, only those in --keep-tokens stay")
 	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
 	cmd.Flags().StringSliceVar(&o.rights.KeepTokens, "keep-tokens", nil, "the `names` of the tokens that are still valid, if there are several; the others are removed")
 	cmd.Flags().StringSliceVar(&o.rights.Revoke, "revoke", nil, "the `names` of gateways that have since been revoked or given a new key")

@@ -154,7 +154,7 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
 	if r.AddsToken {
 		text.WriteString("The configuration's founding token is now an admin token, named \"recovery\".\n")
 	} else {
-		text.WriteString("If you hold none of these admin tokens, run `weir recover --admit-token` here before you start it.\n")
+		text.WriteString("If you hold none of these admin tokens, run `weir recover --admit-token` here before you start it, with --keep-tokens for any that are to stay.\n")
 	}
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {
