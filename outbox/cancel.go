@@ -47,6 +47,7 @@ func (o *Outbox) tryCancel(reference string) (Transfer, bool, error) {
 		case left != unsent:
 			if needsPause = left == claimed; r.exposure.uncommitted() && t.unvouched(&r) {
 				t.settleWithdrawal(r) // so that it gets no new ID, even if the notice is deleted
+				r, _ = t.find(reference)
 			}
 			return r, api.Errorf(AlreadySent, "reference %q has been sent and is now %s, so it cannot be cancelled", reference, r.State)
 		case r.withdrawn:

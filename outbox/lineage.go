@@ -34,6 +34,8 @@ type lineage struct {
 	Seen uint64 `json:"seen,omitempty"`
 	// Unvouched is the last transfer that may have been sent, unless a person deletes the notice.
 	Unvouched api.ID `json:"unvouched,omitzero"`
+	// UnvouchedOwn is the ID after which those may instead be this folder's own repeats, which no ID in the log bars.
+	UnvouchedOwn api.ID `json:"unvouched_own,omitzero"`
 	// Converted means that the files then came from release 0.2.0, whose IDs have no tag.
 	Converted bool `json:"converted,omitempty"`
 	// DoubtThrough is the last transfer that may have been sent, whatever its row says.

@@ -21,7 +21,8 @@ type copySearch struct {
 
 // unlessNewest ends a notice about a folder of which the log cannot tell.
 const unlessNewest = "If you know that this is the newest folder, only delete this notice. Otherwise first cancel " +
-	"each waiting transfer that may be a repeat: that answers already_sent, but keeps it from being paid under a new ID."
+	"each waiting transfer that may be a repeat: that answers already_sent, but keeps it from being paid under a new ID. " +
+	"If it then reads too_old, look for its payload in the log, since its ID may not be the one that was paid."
 
 // checkLineage returns nil only once a validator has shown that the folder is no old copy, or a notice holds it.
 func (s *sender) checkLineage(ctx context.Context) error {
@@ -52,14 +53,14 @@ func (s *sender) checkLineage(ctx context.Context) error {
 		case forgot:
 			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has forgotten a later ID of this gateway, "+
 				"and a validator of release 0.3.0 does not say whose. "+unlessNewest)
-			t.Lineage.Unvouched = s.lastAtStart
+			t.Lineage.Unvouched, t.Lineage.UnvouchedOwn = s.lastAtStart, l.Unchecked
 		case sign == nil:
 		case l.Converted || l.gave(sign.ID):
 			t.noteOldCopy(sign, s.lastAtStart)
 		case sign.Trimmed:
 			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has trimmed another writer's later ID %s, and "+
 				"perhaps some of this folder's with it. "+unlessNewest, sign.ID)
-			t.Lineage.Unvouched = s.lastAtStart
+			t.Lineage.Unvouched, t.Lineage.UnvouchedOwn = s.lastAtStart, l.Unchecked
 		default:
 			t.post(outdated, "This folder had never taken a transfer, and another outbox of its gateway has since sent %s, at position %d. "+
 				"See whether that one's disk should be mounted here. If this is meant to be a second outbox, only delete this notice.", sign.ID, sign.Position)

@@ -353,3 +353,36 @@ func TestAStartChecksTheUnsentTransfersBeyondOneThatHasOvertakenOthers(t *testin
 		})
 	}
 }
+
+func TestARepeatFromAnUncheckedStartIsNotSentOnceItIsCancelled(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		t.Run(fmt.Sprint("before the notice: ", early), func(t *testing.T) {
+			disk := memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("first")
+			old := s.stopAndCopy(disk.Clone)
+			s.commit("sale")
+			must(t, s.Close())
+			time.Sleep(2 * time.Millisecond) // IDs are dated to the millisecond
+			s.beside().commit("other")
+			s.log.HideLater()
+			s.log.SetDown(true)
+			s.restartOn(old)
+			s.put("sale", "new")
+			s.restart()
+			if early {
+				wantRefusal(t, outbox.Unconfirmed)(s.Cancel("sale"))
+			}
+			if s.wantHeld(); early {
+				s.await("sale", outbox.TooOld)
+			}
+			wantRefusal(t, outbox.AlreadySent)(s.Cancel("sale"))
+			must(t, old.Remove("OUTDATED"))
+			s.drain()
+			if got := s.log.Payloads(); !slices.Equal(got, []string{"first", "sale", "other", "new"}) {
+				t.Fatalf("the log holds %q", got)
+			}
+			s.await("sale", outbox.TooOld)
+		})
+	}
+}

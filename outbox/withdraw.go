@@ -67,7 +67,9 @@ func (t *tx) settleWithdrawal(r row) {
 	}
 	next := r
 	if next.withdrawn = false; t.unvouched(&r) {
-		next.exposure = sent
+		if next.exposure = sent; r.State == Waiting && later(r.ID, t.Lineage.UnvouchedOwn) {
+			next.State = TooOld // which is never sent, and yet does not say that it has not committed
+		}
 	}
 	t.replace(r, next)
 }
