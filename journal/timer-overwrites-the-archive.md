@@ -10,12 +10,14 @@ A third script had an old copy catch up, with its files ending at other places, 
 
 **What was weighed.** `weir backup` could refuse an empty folder at the path that the cluster follows, but that breaks scripts which back up afresh each time, and misses an old copy. A name in the bucket for each folder misses a snapshot. `rclone copy --update` trusts the clock, and a skipped upload would be followed by a prune.
 
-**Fix.** The recipe counts its uploads in a file that travels with the folder, and refuses when the archive's count is higher. It only appends to that file, so a full disk cannot empty it.
+**A first fix** counted the uploads in a file that travels with the folder, and refused when the archive's count was higher. A second tester got three folders past it: a new one while the archive had no count yet, a copy from before the archive was renamed, and one whose uploads had failed many times. The first two lost 50 and 75 records.
+
+**Fix.** Each upload appends a random line to that file, and sends it first. The recipe refuses an archive that is not empty, unless the folder has its last line. It only appends, so a full disk cannot empty the file.
 
 **What is left.** A copy of the old recipe has the bug until it is replaced, as the changelog says.
 
 The same tester then showed the old copy too, which lost 35 records of 120. That form came with the fix that lets the recipe go on after a failed backup.
 
-**Test.** `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` now loses the folder, puts an old copy in its place, and then goes on from the archive. It failed with the old recipe. Both of the first scripts pass.
+**Test.** `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` now loses the folder, puts an old copy in its place, and then goes on from the archive. It failed with the old recipe. Its last two cases are the second tester's, whose three scripts pass, as both of the first do.
 
-**Cost.** Two more calls of rclone in each run, and one byte.
+**Cost.** Four more calls of rclone in each run, and 17 bytes. An archive from the old recipe needs one command, which the changelog has.

@@ -128,17 +128,23 @@ func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
 		t.Fatalf("the local folder was hardly pruned: %+v", local)
 	}
 
-	s.must(try("rclone copy bucket:weir-archive raw; rm -r weir-backup"))
-	// The timer fires after the local folder was lost, and after an old copy was put in its place.
-	for _, fault := range []string{"true", "cp -a early weir-backup"} {
+	s.must(try("rclone copy bucket:weir-archive raw; rm -r weir-backup; rclone copy vault:weir sound; weir verify sound"))
+	refused := func(fault string) {
+		t.Helper()
 		s.must(try(fault))
 		for range 2 {
-			if err := try(upload); err == nil || !strings.Contains(err.Error(), "\nThe archive is ahead") {
+			if err := try(upload); err == nil || !strings.Contains(err.Error(), "\nThe archive's last upload") {
 				t.Fatalf("after %q, the upload gave %v", fault, err)
 			}
 		}
+	}
+	// The timer fires after the local folder was lost, or an old copy was put in its place, even one that has tried more uploads.
+	for _, fault := range []string{"true", "cp -a early weir-backup", "cp -a early weir-backup; seq 100 >> weir-backup/uploads"} {
+		refused(fault)
 		s.must(try("rm -r weir-backup; rclone check bucket:weir-archive raw"))
 	}
+	refused("rclone move vault:weir/uploads aside") // as in an archive that an earlier recipe filled
+	s.must(try("rm -r weir-backup; rclone move aside vault:weir"))
 	// The archive itself can take the lost folder's place.
 	s.write(100)
 	s.must(try("rclone copy vault:weir weir-backup; weir backup weir-backup --rely"))
