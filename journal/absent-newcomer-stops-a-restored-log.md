@@ -8,7 +8,7 @@
 
 **Fix:** In a recovered log, `add_validator` is stored with `marks_newcomer`. If it lists a new name or changes a replica, it notes the epoch in the member, which then counts only once it votes. No old entry has that flag, so old logs replay to the same state. A later recovery voids the mark, since it changes the epoch.
 
-**Cost:** There are two new stored fields, and no new level. Release 0.3.0 passes over both, so a validator that applied the command before its upgrade lacks the mark, and behaves as before. Nothing that is applied depends on the mark.
+**Cost:** There are two new stored fields, and no new level. Release 0.3.0 passes over both, so a validator that applied the command before its upgrade lacks the mark, and behaves as before. After an addition in mid-upgrade, the stall therefore depends on who leads, and a follower without the mark refuses reads of new records. Nothing that is applied depends on the mark.
 
 **Why the rest stays:** Once 0.3.0 has forgotten the command, its state is the same for a newcomer as for a validator that has not rejoined, and the entry may have been trimmed. Counting neither brings back writes that are acknowledged on two of five, which is worse. So the stored answers are still read, for the additions that 0.3.0 remembers.
 

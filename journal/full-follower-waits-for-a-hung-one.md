@@ -6,8 +6,10 @@
 
 **Cause:** A follower keeps entries off a nearly full disk while the voters with room are a majority. Both it and the leader counted the room on the hung disk.
 
-**Fix:** Neither counts a voter whose pulse shows a sync of over 5 s. So the follower stores the trim, and the leader refuses the writes that would use up its margin, just as if the hung voter were down.
+**Fix:** Neither counts a voter whose pulse shows a sync of over 20 s. So the follower stores the trim, and the leader refuses the writes that would use up its margin, just as if the hung voter were down.
 
-**Cost:** There is none while no disk is full. A stall of over 5 s beside a full disk now makes that follower catch up into its margin, as a restart of the stalled voter already did.
+**What failed:** The limit was 5 s at first. A black-box test showed that disks with syncs of 2 s report up to 8 s, so a third of the refusals wrongly said `no_space`. A comparison with the median would not do, since the follower that holds entries back reports a long delay too.
 
-**Test:** `TestATrimCommitsOnANearlyFullFollowerBesideAHungOne`, which fails without either part.
+**Cost:** There is none while no disk is full. Writes still time out for the first 20 s. A longer stall beside a full disk now makes that follower catch up into its margin, as a restart of the stalled voter already did.
+
+**Test:** `TestATrimCommitsOnANearlyFullFollowerBesideAHungOne`, which fails without either part, and `TestWhenCreditStops` for the limit.

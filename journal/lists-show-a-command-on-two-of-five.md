@@ -6,7 +6,7 @@
 
 **Cause:** The lists showed the applied state. Only records and answers [waited for a majority of all](restored-cluster-acks-on-a-minority.md).
 
-**Fix:** The state notes its last command, other than a trim or a change of members, and each validator follows by its peers' pulses which entries a majority of all hold. A list or a match of gateways waits up to 3 s for that command to be held, and is then refused with `catching_up`. The status must always answer, so it says `unconfirmed` meanwhile. `weir token list`, `weir bound` and `weir retention` are made from it, and they wait and fail in the same way. Nothing new is stored.
+**Fix:** The state notes its last command, other than a trim or a change of members, and each validator follows by its peers' pulses which entries a majority of all hold. A list or a match of gateways waits up to 3 s for that command to be held, and is then refused with `catching_up`. The status must always answer, so it says `unconfirmed` meanwhile, in its JSON and its text. `weir token list`, `weir bound` and `weir retention` are made from it, and they wait and fail in the same way. Nothing new is stored.
 
 **What stays as it was:** The command takes effect on the validators that hold it, so they refuse a revoked key or a removed token. A `weir` of 0.3.0 does not know `unconfirmed`, and lists the tokens regardless.
 

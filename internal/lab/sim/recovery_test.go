@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/api"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -165,6 +166,25 @@ func TestABareMajorityServesAfterARecovery(t *testing.T) {
 		w.storm()
 		w.healAll()
 	}, tooFew)
+}
+
+func TestACommandIsAnsweredWhileOneOfThreeThatRejoinedIsNearlyFull(t *testing.T) {
+	schedule(t, 5, func(w *world, _ *machine, _ []*machine) {
+		founder, commit := w.forceRecovery(w.stopForWork(w.machines))
+		w.ledger.beginEpoch(founder, commit)
+		back := append([]*machine{founder}, without(w.machines, founder)[:2]...)
+		w.mend(back)
+		w.awaitServiceOf(back...)
+		disk := without(back, w.leader())[0].drive.disk
+		disk.SetCapacity(disk.Used() + spareBytes/4)
+		w.pass(2 * time.Second)
+		got := api.TimedOut
+		w.try(w.leader().process, w.newCommand(&api.Command{SetWeight: &api.SetWeight{Name: w.load.gateways[0].name, Weight: 2}}),
+			func(_ api.CommandResult, err error) { got = api.ReasonOf(err) })
+		if w.pass(3 * time.Second); got != "" {
+			w.failf("the command got %q", got)
+		}
+	})
 }
 
 // A founder was once the only voter, so after a rollback it needs nobody to be elected.

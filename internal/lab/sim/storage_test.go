@@ -40,7 +40,7 @@ func TestATrimCommitsOnANearlyFullFollowerBesideAHungOne(t *testing.T) {
 		full, hung := followers[0], followers[1]
 		hung.drive.hungUntil = never
 		w.write(leader, 100)
-		w.pass(6 * time.Second)
+		w.pass(21 * time.Second)
 		full.drive.disk.SetCapacity(full.drive.disk.Used() + spareBytes/4)
 		w.pass(time.Second)
 		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())

@@ -67,6 +67,14 @@ func TestStatusAfterAManualTrim(t *testing.T) {
 	}
 }
 
+func TestStatusSaysThatItsSettingsAreUnconfirmed(t *testing.T) {
+	overview := Overview{Status: api.Status{Info: api.Info{LogID: api.LogID{1}}, Unconfirmed: true}}
+	var got strings.Builder
+	if err := overview.Print(&got); err != nil || !strings.Contains(got.String(), "unconfirmed") {
+		t.Errorf("got %v and\n%s", err, &got)
+	}
+}
+
 func TestStatusWhileNothingCommits(t *testing.T) {
 	overview := Overview{Status: api.Status{Info: api.Info{LogID: api.LogID{1}}, Ready: true, Flow: api.FlowStatus{StalledSeconds: 40, OverCapacity: true}}}
 	if got := overview.state(); !strings.HasPrefix(got, "NOT TAKING WRITES: nothing has committed for 40 s") {

@@ -4,11 +4,10 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
-// HungDisk is a delay at which no write can be answered in time.
-const HungDisk = ingress.WriteTimeout
+// RoomUnusable is the delay beyond which the room on a disk does not count. One that works, with syncs of 2 s, can show 8 s.
+const RoomUnusable = 20 * time.Second
 
 // Stalled reports whether a disk's delay is a fault of its own, given the median of the voters' delays.
 func Stalled(delay, median time.Duration) bool { return delay > SlowDisk && delay > slowerBy*median }

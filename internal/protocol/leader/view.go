@@ -103,7 +103,7 @@ func (v *View) stopReason() api.Reason {
 		withRoom++
 	}
 	// The room on a hung disk is of no more use than that on one out of reach.
-	hung := v.voters(func(p *Peer) bool { return !p.ShortOfSpace && p.syncDelay() > HungDisk })
+	hung := v.voters(func(p *Peer) bool { return !p.ShortOfSpace && p.syncDelay() > RoomUnusable })
 	switch copies := state.Copies(v.Cluster, v.Roster, nil); {
 	case state.AwaitsRejoins(v.Cluster), state.CommitsOnTooFew(v.Cluster) && inReach < copies:
 		return api.CatchingUp

@@ -96,6 +96,8 @@ func TestWhenCreditStops(t *testing.T) {
 		{"all is well", func(*View) {}, ""},
 		{"a minority is full", func(v *View) { full(v, "b", "c") }, ""},
 		{"a majority is full", func(v *View) { full(v, "b", "c"); v.ShortOfSpace = true }, string(api.NoSpace)},
+		{"a minority is full, and a disk is slow", func(v *View) { full(v, "b", "c"); v.peer("d").SyncDelayMicros = 8e6 }, ""},
+		{"a minority is full, and a disk hangs", func(v *View) { full(v, "b", "c"); v.peer("d").SyncDelayMicros = 30e6 }, string(api.NoSpace)},
 		{"a majority is out of reach", func(v *View) { v.Peers = v.Peers[:1] }, ""},
 		{"it regrows after a recovery", func(v *View) { v.Cluster.Regrowing = true }, string(api.CatchingUp)},
 		{"it cannot apply fast enough", func(v *View) { v.Backlogged = true }, string(api.OverCapacity)},

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/protocol/leader"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 const (
-	hungDisk = leader.HungDisk
+	// hungDisk is a delay at which no write can be answered in time.
+	hungDisk = ingress.WriteTimeout
 	// longestSyncWait keeps a shutdown within the 30 s that the systemd unit gives it.
 	longestSyncWait = 3 * time.Second
 )

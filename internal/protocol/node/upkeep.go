@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
@@ -56,13 +57,20 @@ func (n *Node) keepUp(now time.Time) {
 func (n *Node) commitsWithoutThisDisk(now time.Time) bool {
 	withRoom := map[uint64]bool{}
 	for _, p := range n.peers.Members(now) {
-		withRoom[p.Pulse.RaftId] = !p.Pulse.ShortOfSpace && p.SyncDelay() <= hungDisk
+		withRoom[p.Pulse.RaftId] = !p.Pulse.ShortOfSpace && p.SyncDelay() <= leader.RoomUnusable
 	}
 	suffice := func(voters []uint64) bool {
 		lacking := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return withRoom[id] })
 		return len(voters) == 0 || 2*len(lacking) < len(voters)
 	}
-	conf := n.State.Cluster().GetConf()
+	cluster := n.State.Cluster()
+	conf := cluster.GetConf()
+	if state.CommitsOnTooFew(cluster) { // answers need more than Raft does
+		roomy := slices.DeleteFunc(slices.Clone(conf.GetVoters()), func(id uint64) bool { return !withRoom[id] })
+		if len(roomy) < state.Copies(cluster, cluster.Roster, nil) {
+			return false
+		}
+	}
 	return n.votersWithRoom(now) >= n.peers.Roster().Majority() && suffice(conf.GetVoters()) && suffice(conf.GetVotersOutgoing())
 }
 
