@@ -8,8 +8,8 @@
 
 **Fix.** The command refuses to keep a token whose secret the new epoch would lack. A second name for the admitted token was weighed, but the manual promises this one.
 
-**What that broke.** A second tester showed that `--keep-tokens recovery` had been the only way to keep no old token, so a leaked one now had to be kept. `--admit-token` by itself now keeps none, however many there are. It had already done so for a sole token.
+**What that broke.** A second tester showed that `--keep-tokens recovery` had been the only way to keep no old token, so a leaked one now had to be kept. So `--admit-token` by itself was made to keep none, as it already did for a sole token. A third tester then followed the new advice with an unchanged configuration, which brought back the removed founding token. With several tokens, the flag is now enough only if the admitted token is the one in the operator's profile or `$WEIR_TOKEN`.
 
-**Test.** `TestAnAdmittedTokenDisplacesNoneThatIsToBeKept`, which failed without each part. The first script now stops at the refusal, and the second passes.
+**Test.** `TestAnAdmittedTokenDisplacesNoneThatIsToBeKept`, which failed without each part. The first script now stops at the refusal, and the others pass.
 
-**Cost.** With `--admit-token` alone, the command no longer asks which other tokens to keep. It lists the tokens of the new epoch.
+**Cost.** With `--admit-token` alone, and that token at hand, the command no longer asks which other tokens to keep. It lists the tokens of the new epoch.

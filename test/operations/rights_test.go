@@ -119,13 +119,16 @@ func TestAnAdmittedTokenDisplacesNoneThatIsToBeKept(t *testing.T) {
 	s.weir("token", "add", "recovery", "--role", "admin") // as an earlier --admit-token does
 	s.backUp(dir)
 	s.must(s.Kill(0))
-	restore := []string{"restore", dir, "--config", start(t, cluster.Options{Validators: 1}).wiped(), "--new-members", "--admit-token", "--keep-tokens"}
-	s.refused(`cannot keep "recovery"`, append(restore, "founder,recovery")...)
-	if output := s.weir(restore[:len(restore)-1]...); !strings.Contains(output, "recovery (admin)") || strings.Contains(output, "founder (admin)") {
+	other := start(t, cluster.Options{Validators: 1})
+	restore := func(flags ...string) []string {
+		return append([]string{"restore", dir, "--config", other.wiped(), "--new-members", "--admit-token"}, flags...)
+	}
+	s.refused(`cannot keep "recovery"`, restore("--keep-tokens", "founder,recovery")...)
+	s.refused("founding_token_sha256", restore()...) // the token at hand is not the one that would be admitted
+	if output := other.weir(restore()...); !strings.Contains(output, "recovery (admin)") || strings.Contains(output, "founder (admin)") {
 		t.Fatalf("with no token named, the restore gave:\n%s", output)
 	}
-	restore[3] = start(t, cluster.Options{Validators: 1}).wiped()
-	s.weir(append(restore, "founder")...)
+	s.weir(restore("--keep-tokens", "founder")...)
 }
 
 func TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders(t *testing.T) {

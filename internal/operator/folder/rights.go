@@ -13,7 +13,7 @@ import (
 
 // Rights is what the operator knows, and no folder can: who has been shut out since it was written.
 type Rights struct {
-	// KeepTokens names the tokens that stay. It may be empty if there is only one, or if a token is admitted.
+	// KeepTokens names the tokens that stay. It may be empty if there is only one, or if the one in use is admitted.
 	KeepTokens []string
 	// Revoke names the gateways that are to have no live key.
 	Revoke []string
@@ -31,15 +31,16 @@ func (r *Recovery) keepTokens(rights *Rights) error {
 		known = append(known, t.Name)
 	}
 	keep := slices.Clone(rights.KeepTokens)
-	unsaid := len(keep)+len(r.founder.TokenSHA256) == 0
-	if unsaid && len(known) > 1 {
+	// A configuration's founding token may itself have been removed, unless it is the one that the operator uses.
+	admitsTheOneInUse := len(rights.InUse) > 0 && bytes.Equal(rights.InUse, r.founder.TokenSHA256)
+	if len(keep) == 0 && len(known) > 1 && !admitsTheOneInUse {
 		r.unnamed = fmt.Errorf("%w, and the folder cannot know of one. Give --keep-tokens with those that are still valid, of %s, "+
-			"but with none that was made anew under its name. If none is, give only --admit-token. "+
-			"Give --revoke with each gateway that has been revoked or given a new key", ErrTokensUnnamed, strings.Join(known, ","))
+			"but with none that was made anew under its name. If none is, have a new token in $WEIR_TOKEN, put its SHA-256 in the configuration's "+
+			"founding_token_sha256, and give only --admit-token. Give --revoke with each gateway that has been revoked or given a new key", ErrTokensUnnamed, strings.Join(known, ","))
 		return nil
 	}
 	isInUse := func(t *wire.Token) bool { return bytes.Equal(t.Sha256, rights.InUse) }
-	if unsaid && len(known) > 0 && len(rights.InUse) > 0 && !slices.ContainsFunc(r.old.Tokens, isInUse) {
+	if len(keep)+len(r.founder.TokenSHA256) == 0 && len(known) > 0 && len(rights.InUse) > 0 && !slices.ContainsFunc(r.old.Tokens, isInUse) {
 		r.unnamed = fmt.Errorf("%w, and tokens seem to have changed, since the folder does not know the one in your profile or $WEIR_TOKEN. "+
 			"If %s is still valid, give --keep-tokens %[2]s. If not, put the SHA-256 of your token in the configuration's founding_token_sha256, and give --admit-token",
 			ErrTokensUnnamed, strings.Join(known, ","))
