@@ -11,3 +11,5 @@
 **Test:** `TestARepeatFromAnUncheckedStartIsNotSentOnceItIsCancelled` failed without it.
 
 **Cost:** The transfer counts among the outbox's problems until it is pruned, and a person must look for its payload. The lineage in the store has a new field, `unvouched_own`, which only that notice sets.
+
+**A second find:** A restart while the notice stood moved that field past the repeat, which was then paid again. It now stays while a notice stands. `TestARestartUnderTheNoticeLetsNoCancelledRepeatThrough` failed without that.

@@ -51,16 +51,16 @@ func (s *sender) checkLineage(ctx context.Context) error {
 	return s.store.do(func(t *tx) {
 		switch {
 		case forgot:
+			t.unvouch(s.lastAtStart)
 			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has forgotten a later ID of this gateway, "+
 				"and a validator of release 0.3.0 does not say whose. "+unlessNewest)
-			t.Lineage.Unvouched, t.Lineage.UnvouchedOwn = s.lastAtStart, l.Unchecked
 		case sign == nil:
 		case l.Converted || l.gave(sign.ID):
 			t.noteOldCopy(sign, s.lastAtStart)
 		case sign.Trimmed:
+			t.unvouch(s.lastAtStart)
 			t.post(outdated, "The log cannot tell whether this folder is an old copy. It has trimmed another writer's later ID %s, and "+
 				"perhaps some of this folder's with it. "+unlessNewest, sign.ID)
-			t.Lineage.Unvouched, t.Lineage.UnvouchedOwn = s.lastAtStart, l.Unchecked
 		default:
 			t.post(outdated, "This folder had never taken a transfer, and another outbox of its gateway has since sent %s, at position %d. "+
 				"See whether that one's disk should be mounted here. If this is meant to be a second outbox, only delete this notice.", sign.ID, sign.Position)

@@ -354,6 +354,34 @@ func TestAStartChecksTheUnsentTransfersBeyondOneThatHasOvertakenOthers(t *testin
 	}
 }
 
+func TestARestartUnderTheNoticeLetsNoCancelledRepeatThrough(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("first")
+	old := s.stopAndCopy(disk.Clone)
+	s.commit("sale")
+	hide := func(reference string) {
+		must(t, s.Close())
+		time.Sleep(2 * time.Millisecond) // IDs are dated to the millisecond
+		s.beside().commit(reference)
+		s.log.HideLater()
+	}
+	hide("other")
+	s.log.SetDown(true)
+	s.restartOn(old)
+	s.put("sale")
+	s.wantHeld()
+	hide("another")
+	s.open()
+	waitFor(t, "the second notice", func() bool {
+		text, err := twin.ReadOne(old, "OUTDATED")
+		return err == nil && bytes.Count(text, []byte("\n")) == 2
+	})
+	wantRefusal(t, outbox.AlreadySent)(s.Cancel("sale"))
+	must(t, old.Remove("OUTDATED"))
+	s.await("sale", outbox.TooOld)
+}
+
 func TestARepeatFromAnUncheckedStartIsNotSentOnceItIsCancelled(t *testing.T) {
 	for _, early := range []bool{false, true} {
 		t.Run(fmt.Sprint("before the notice: ", early), func(t *testing.T) {

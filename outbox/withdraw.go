@@ -11,6 +11,14 @@ type withdrawals struct {
 	Last  api.ID `json:"last"`
 }
 
+// unvouch comes before the notice that it is for. Repeats from before one that already stands are still repeats.
+func (t *tx) unvouch(through api.ID) {
+	l := &t.Lineage
+	if l.Unvouched = through; !t.store.notices.holdsSending() {
+		l.UnvouchedOwn = l.Unchecked
+	}
+}
+
 // unvouched reports that a standing notice says that the original of this folder may have sent a row.
 func (t *tx) unvouched(r *row) bool {
 	return t.store.notices.holdsSending() && !later(r.ID, t.Lineage.Unvouched)

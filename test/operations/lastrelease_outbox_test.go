@@ -3,6 +3,8 @@
 package operations
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -69,25 +71,46 @@ func (s *site) withOutbox(dir, reference string, online bool) (transfer outbox.T
 	return transfer, held
 }
 
+// putDamaged leaves a waiting transfer whose payload has gone bad.
+func (s *site) putDamaged(dir string) {
+	box, err := outbox.Open(outbox.Config{Dir: dir, Key: s.key, Cluster: client.Config{Endpoints: []string{s.URL(0) + "/nowhere"}}})
+	s.must(err)
+	_, err = box.Put("damaged", []byte("a sound payload"))
+	s.must(errors.Join(err, box.Close()))
+	journals, err := filepath.Glob(filepath.Join(dir, "store", "*.journal.*"))
+	s.must(err)
+	for _, path := range journals {
+		data, err := os.ReadFile(path)
+		s.must(err)
+		s.must(os.WriteFile(path, bytes.ReplaceAll(data, []byte("a sound payload"), []byte("a wrong payload")), 0o600))
+	}
+}
+
 func TestASnapshotPaysNothingTwiceThatTheLastReleaseHasForgotten(t *testing.T) {
 	t.Parallel()
 	asOld := fmt.Sprintf(`exec %q serve --config "$1"`, release030.build(t))
-	for _, folder := range []string{"from before the sale", "in which the sale waits", "that is the newest"} {
+	for _, folder := range []string{"from before the sale", "in which the sale waits", "that is the newest", "with a lost transfer"} {
 		t.Run("a folder "+folder, func(t *testing.T) {
 			t.Parallel()
 			s, dir := start(t, cluster.Options{Validators: 1}), t.TempDir()
 			old := s.takeOver(asOld, nil)
 			s.must(outbox.Create(dir))
+			if folder == "with a lost transfer" {
+				s.putDamaged(dir)
+			}
 			s.withOutbox(dir, "first", true)
 			if folder == "in which the sale waits" {
 				s.withOutbox(dir, "sale", false)
 			}
 			rollBack := s.snapshot(dir)
 			sale, _ := s.withOutbox(dir, "sale", true)
-			s.weir("trim", "--through", fmt.Sprint(sale.Position), "--yes")
+			// So the log forgets more than the outbox knows of, but no later ID than the sale's.
+			older := &client.Entry{ID: datedID(-time.Hour), Payload: []byte("older")}
+			s.must(s.gateway(s.key).Write(s.context(), older))
+			s.weir("trim", "--through", fmt.Sprint(older.Result.Position), "--yes")
 			for ctx, gateway := s.context(), s.gateway(s.key); ; time.Sleep(100 * time.Millisecond) {
 				s.must(ctx.Err())
-				if _, err := gateway.Lookup(ctx, sale.ID); client.HasReason(err, api.TooOld) {
+				if _, err := gateway.Lookup(ctx, older.ID); client.HasReason(err, api.TooOld) {
 					break
 				}
 			}
@@ -96,7 +119,7 @@ func TestASnapshotPaysNothingTwiceThatTheLastReleaseHasForgotten(t *testing.T) {
 			s.serve(s.ConfigPath(0), asOld, nil)
 			s.must(s.WaitReady(s.context(), 0))
 
-			if folder == "that is the newest" {
+			if folder == "that is the newest" || folder == "with a lost transfer" {
 				if _, held := s.withOutbox(dir, "next", true); held {
 					t.Fatal("the outbox is held")
 				}
