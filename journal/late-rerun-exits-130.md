@@ -11,3 +11,5 @@
 **Test:** `TestALateRerunGivesUpOnlyIfItsLookupsGetNoAnswer` failed without either part.
 
 **Cost:** None that we know. The lookups of one chunk still go one at a time.
+
+**A second find:** A lookup that failed for 10 s ended the job, whatever `--wait` said. It is now repeated until the job gives up. `TestALateRerunWaitsOutLookupsThatFail` failed without that.

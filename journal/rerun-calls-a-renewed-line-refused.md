@@ -11,3 +11,5 @@
 **Test:** `TestARerunCallsNoLineRefusedThatHasCommittedUnderItsRenewedID` failed without it, in order and not.
 
 **Cost:** Such a line is `unknown` even if the earlier run never renewed it.
+
+**A second find:** If the lookups were interrupted, such a line read `invalid` and `too_old` with no position, which also says that it never committed. That is now `unknown` too. `TestARerunWhoseLookupsFailRulesOutNoRenewedLine` failed without it.

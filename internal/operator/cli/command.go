@@ -25,7 +25,7 @@ func Command(ctx context.Context, cfg client.Config, command api.Command, progre
 	defer Progress(progress, attempts.describe)()
 
 	result, err := c.Admin(ctx, command)
-	if err != nil && attempts.inDoubt && worthWaitingFor(err) {
+	if err != nil && attempts.inDoubt && WorthWaitingFor(err) {
 		err = WithCode(ExitUnknown, fmt.Errorf("%w\nThe command may still take effect. Repeating it is harmless", err))
 	}
 	return result, err

@@ -93,8 +93,8 @@ func exitCode(err error) int {
 	return ExitFailure
 }
 
-// worthWaitingFor reports whether a later attempt might end differently.
-func worthWaitingFor(err error) bool {
+// WorthWaitingFor reports whether a later attempt might end differently.
+func WorthWaitingFor(err error) bool {
 	code := exitCode(err)
 	return (code == ExitTryLater || code == ExitUnknown || code == ExitFailure) && !errors.Is(err, client.ErrWrongLog)
 }

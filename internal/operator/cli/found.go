@@ -29,7 +29,7 @@ func Found(ctx context.Context, cfg client.Config, settings api.Found, progress 
 		var last error
 		for {
 			err := step()
-			if err == nil || !worthWaitingFor(err) && ctx.Err() == nil {
+			if err == nil || !WorthWaitingFor(err) && ctx.Err() == nil {
 				return err
 			}
 			if ctx.Err() == nil || last == nil {

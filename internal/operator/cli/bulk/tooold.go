@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -60,7 +62,7 @@ func (j *Job) callPastTooOld(ctx context.Context, entries []*client.Entry) error
 // keepInDoubt is for lines that an earlier run may have renewed. What rules out their first IDs says nothing of that.
 func keepInDoubt(lines map[*client.Entry]bool) {
 	for e := range lines {
-		if e.Result.Outcome == api.Refused {
+		if e.Result.Outcome == api.Refused || tooOld(e) && !e.MayHaveCommitted() {
 			e.Result.Outcome, e.InDoubt = api.Unknown, true
 		}
 	}
@@ -83,7 +85,7 @@ func (j *Job) renew(ctx context.Context, entries []*client.Entry, sentBefore map
 			covered = slices.Clone(e.ID[:runPrefix])
 			*e = renewed
 		case tooOld(e):
-			if _, err := j.Gateway.Lookup(ctx, renewed.ID); err == nil {
+			if err := j.lookUp(ctx, renewed.ID); err == nil {
 				*e = renewed
 				e.NeverSent, sentBefore[e] = false, true
 			} else if !client.HasReason(err, api.NotFound) {
@@ -93,6 +95,19 @@ func (j *Job) renew(ctx context.Context, entries []*client.Entry, sentBefore map
 		}
 	}
 	return nil
+}
+
+// lookUp bears with an outage until the job gives up.
+func (j *Job) lookUp(ctx context.Context, id api.ID) error {
+	for {
+		_, err := j.Gateway.Lookup(ctx, id)
+		if err == nil || j.Patience == 0 || !cli.WorthWaitingFor(err) {
+			return err
+		}
+		if !pause.For(ctx, time.Second) {
+			return fmt.Errorf("%w (%w)", err, context.Cause(ctx))
+		}
+	}
 }
 
 // tooOldError is for a job that has met no other failure.

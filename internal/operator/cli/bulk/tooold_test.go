@@ -184,6 +184,51 @@ func TestARerunCallsNoLineRefusedThatHasCommittedUnderItsRenewedID(t *testing.T)
 	}
 }
 
+// deafLog answers no lookup.
+type deafLog struct{ filteringLog }
+
+func (deafLog) LookupOwn(context.Context, api.OwnLookup) (api.Record, uint64, error) {
+	return api.Record{}, 0, client.ErrUnreachable
+}
+
+func TestARerunWhoseLookupsFailRulesOutNoRenewedLine(t *testing.T) {
+	log, state := &forgetfulLog{forgetAt: 1, downAt: 2, payloads: map[api.ID]string{}}, t.TempDir()
+	if _, err := runOn(t, log, &Job{StateDir: state}, "a\nb\nc\n"); !slices.Equal(log.log, []string{"a", "b"}) {
+		t.Fatalf("the first run wrote %q, and ended in %v", log.log, err)
+	}
+	printed, err := runOn(t, deafLog{filteringLog{log, "b", true}}, &Job{StateDir: state}, "a\nb\nc\n")
+	if lines := strings.Split(printed, "\n"); len(lines) < 2 || !strings.Contains(lines[1], `"outcome":"unknown"`) {
+		t.Errorf("the rerun printed %s and ended in %v", printed, err)
+	}
+}
+
+// lateLog answers no lookup before a time.
+type lateLog struct {
+	*forgetfulLog
+	back time.Time
+}
+
+func (l lateLog) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	if time.Now().Before(l.back) {
+		return api.Record{}, 0, client.ErrUnreachable
+	}
+	return l.forgetfulLog.LookupOwn(ctx, request)
+}
+
+func TestALateRerunWaitsOutLookupsThatFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, state := &forgetfulLog{forgetAt: 100, downAt: 1, payloads: map[api.ID]string{}}, t.TempDir()
+		if _, err := runOn(t, log, &Job{StateDir: state}, "a\nb\n"); len(log.log) != 1 {
+			t.Fatalf("the first run wrote %q, and ended in %v", log.log, err)
+		}
+		log.forgetAt = 1
+		_, err := runOn(t, lateLog{log, time.Now().Add(15 * time.Second)}, &Job{StateDir: state, Patience: time.Minute}, "a\nb\n")
+		if !errors.Is(err, errTooOld) {
+			t.Errorf("the rerun ended in %v", err)
+		}
+	})
+}
+
 // farLog takes a while over each lookup.
 type farLog struct {
 	*forgetfulLog
