@@ -11,3 +11,5 @@
 **Test:** "an entry does not read refused while a call has it" failed without it.
 
 **Cost:** None that we know.
+
+**A bug of the fix:** If two calls shared an entry, the retry hint of the first to end stored that passing `unknown` for good. A hint now leaves the outcome alone. "an entry that two calls have shared is not left in doubt by refusals" failed without that.

@@ -90,6 +90,11 @@ export class Entry {
     this.#calls += change;
   }
 
+  /** @internal Raises the wait before the next attempt. */
+  hint(delayMs: number): void {
+    this.#result = { ...this.#result, retryAfterMs: Math.max(this.#result.retryAfterMs ?? 0, delayMs) };
+  }
+
   /** @internal Readies the entry for an attempt. An earlier commit may have been undone since. */
   reopen(writer: object, result: Result): void {
     this.#inDoubt ||= this.committed;

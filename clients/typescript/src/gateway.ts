@@ -143,9 +143,7 @@ export class Gateway {
   /** Tells the entries that may be tried again when the gateway may next send. */
   #hint(all: Entry[]): void {
     const delayMs = Math.floor(this.#sender.throttle.delayMs()) + 1;
-    for (const entry of all.filter(({ settled }) => !settled)) {
-      entry.record({ ...entry.result, retryAfterMs: Math.max(entry.result.retryAfterMs ?? 0, delayMs) });
-    }
+    for (const entry of all.filter(({ settled }) => !settled)) entry.hint(delayMs);
   }
 
   /** Returns the entries to send, each marked as not sent yet. */

@@ -58,6 +58,13 @@ test("an entry does not read refused while a call has it", async (t) => {
   assert.deepEqual([waiting, underWay, read()], [["unknown", true], ["unknown", true], ["refused", false]]);
 });
 
+test("an entry that two calls have shared is not left in doubt by refusals", async (t) => {
+  const { gateway } = await connect(t, refuseAll(1));
+  const entry = new Entry("x");
+  await Promise.allSettled([gateway.tryWrite(entry), gateway.tryWrite(entry)]);
+  assert.deepEqual([entry.result.outcome, entry.inDoubt], ["refused", false]);
+});
+
 test("a write that found no listener is refused, not unknown", async (t) => {
   const { client, gateway, stop } = await connect(t, commitAll);
   await client.info();
