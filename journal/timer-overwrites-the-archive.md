@@ -12,12 +12,14 @@ A third script had an old copy catch up, with its files ending at other places, 
 
 **A first fix** counted the uploads in a file that travels with the folder, and refused when the archive's count was higher. A second tester got three folders past it: a new one while the archive had no count yet, a copy from before the archive was renamed, and one whose uploads had failed many times. The first two lost 50 and 75 records.
 
-**Fix.** Each upload appends a random line to that file, and sends it first. The recipe refuses an archive that is not empty, unless the folder has its last line. It only appends, so a full disk cannot empty the file.
+**A second fix** sent a random line before each upload. A third tester fetched the archive during an upload, and so had the line without the files. That folder cut 100 records from the archive.
+
+**Fix.** The recipe appends a random line to that file and sends it, both before and after each upload. The recipe refuses an archive that is not empty, unless the folder has its last line. It only appends, so a full disk cannot empty the file.
 
 **What is left.** A copy of the old recipe has the bug until it is replaced, as the changelog says.
 
 The same tester then showed the old copy too, which lost 35 records of 120. That form came with the fix that lets the recipe go on after a failed backup.
 
-**Test.** `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` now loses the folder, puts an old copy in its place, and then goes on from the archive. It failed with the old recipe. Its last two cases are the second tester's, whose three scripts pass, as both of the first do.
+**Test.** `TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket` now loses the folder, puts an old copy in its place, and then goes on from the archive. It failed with the old recipe. It has the later testers' cases too, and their scripts pass, as both of the first do.
 
-**Cost.** Four more calls of rclone in each run, and 17 bytes. An archive from the old recipe needs one command, which the changelog has.
+**Cost.** Five more calls of rclone in each run, and 34 bytes. An archive from the old recipe needs one command, which the changelog has.

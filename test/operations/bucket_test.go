@@ -80,6 +80,9 @@ func (s *site) recipe() (setUp, upload, fetch string) {
 // failsUnlessItPrunes has `weir backup` end as it does on a full disk.
 const failsUnlessItPrunes = `weir() { command weir "$@" && case "$*" in *--prune*) ;; backup*) false ;; esac; }; `
 
+// fetchesMidway has another host fetch the archive just as an upload begins.
+const fetchesMidway = `rclone() { case "$*" in *--exclude*) command rclone copy vault:weir midway ;; esac && command rclone "$@"; }; `
+
 func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
 	t.Parallel()
 	s, here := start(t, cluster.Options{Validators: 1}), t.TempDir()
@@ -116,6 +119,8 @@ func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
 			}
 		case 4:
 			s.must(try(failsUnlessItPrunes + upload))
+		case 5:
+			s.must(try(fetchesMidway + upload))
 		default:
 			s.must(try(upload))
 		}
@@ -139,7 +144,7 @@ func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
 		}
 	}
 	// The timer fires after the local folder was lost, or an old copy was put in its place, even one that has tried more uploads.
-	for _, fault := range []string{"true", "cp -a early weir-backup", "cp -a early weir-backup; seq 100 >> weir-backup/uploads"} {
+	for _, fault := range []string{"true", "cp -a midway weir-backup", "cp -a early weir-backup", "cp -a early weir-backup; seq 100 >> weir-backup/uploads"} {
 		refused(fault)
 		s.must(try("rm -r weir-backup; rclone check bucket:weir-archive raw"))
 	}
