@@ -54,15 +54,15 @@ Goodput is level. Order costs about 70% more CPU, and answers take longer. The b
 
 ## All the fixes
 
-`95e46d1` was timed with random payloads and phases of 10, 40 and 15 s, in three alternating runs. No later commit changes a validator.
+`c833a24` was timed with random payloads and phases of 10, 40 and 15 s, in three alternating runs. No later commit changes a write's path.
 
-| | `3f5b9a9` | `95e46d1` |
+| | `3f5b9a9` | `c833a24` |
 | --- | --- | --- |
-| Goodput in the rush | 44,536, 44,865, 44,869 | 44,757, 44,760, 44,706 |
-| Its p99, ms | 84, 85, 83 | 82, 83, 89 |
-| The p99 after the rush, ms | 598, 533, 84 | 80, 83, 83 |
-| The validators' CPU, s | 308, 261, 250 | 270, 273, 277 |
-| The worst validator's memory, MiB | 218, 207, 217 | 206, 211, 205 |
-| The host kept the cores waiting, s | 7, 1, 1 | 1, 4, 30 |
+| Goodput in the rush | 44,422, 44,850, 44,824 | 44,786, 44,730, 44,783 |
+| Its p99, ms | 87, 84, 84 | 83, 85, 83 |
+| The p99 after the rush, ms | 565, 549, 549 | 83, 84, 82 |
+| The validators' CPU, s | 305, 263, 274 | 267, 278, 265 |
+| The worst validator's memory, MiB | 205, 213, 220 | 218, 217, 202 |
+| The host kept the cores waiting, s | 1, 1, 1 | 1, 3, 1 |
 
-The median goodput is 0.2% lower, and the median CPU 5% higher. Every promise held in all six runs. The first two of `3f5b9a9` were not valid, for the crowd of retries after the rush. The lab's load goes through its own proxies, so this does not time the rules that were added to the shipped HAProxy file.
+The median goodput is 0.1% lower, and the median CPU 3% lower. An earlier comparison, of `95e46d1`, had the CPU 5% higher, and a worst p99 of 89 ms in the rush. Every promise held in all six runs. The bench called the three of `3f5b9a9` not valid, and each had the crowd of retries after the rush. The lab's load goes through its own proxies, so this does not time the rules that were added to the shipped HAProxy file.
