@@ -3,7 +3,6 @@ package outbox
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -23,12 +22,10 @@ func skippedTrimmed(err error) bool {
 // forgotLater reports that the log has forgotten an ID which a snapshot's original may have sent. It can miss one.
 func (s *sender) forgotLater(ctx context.Context, l *lineage) (bool, error) {
 	var asked []row
-	if err := s.store.do(func(t *tx) { asked = t.unsentRows(api.ID{}, l.Unchecked, stepRows) }); err != nil {
+	if err := s.store.do(func(t *tx) { asked = t.unsentRows(api.ID{}, l.Unchecked, 1) }); err != nil {
 		return false, err
 	}
-	// A lost transfer lies below the folder's own later IDs for good, so it would hold every start.
-	asked = slices.DeleteFunc(asked, func(r row) bool { return r.State == Lost })
-	asked = append(asked[:min(len(asked), 1)], row{Transfer: Transfer{ID: justAbove(l.Unchecked)}})
+	asked = append(asked, row{Transfer: Transfer{ID: justAbove(l.Unchecked)}})
 	err := s.doubtIfLogged(ctx, asked, l.Unchecked, l.From-1)
 	if client.HasReason(err, api.TooOld) {
 		return true, nil

@@ -104,13 +104,16 @@ func TestASnapshotPaysNothingTwiceThatTheLastReleaseHasForgotten(t *testing.T) {
 			}
 			rollBack := s.snapshot(dir)
 			sale, _ := s.withOutbox(dir, "sale", true)
-			// So the log forgets more than the outbox knows of, but no later ID than the sale's.
-			older := &client.Entry{ID: datedID(-time.Hour), Payload: []byte("older")}
-			s.must(s.gateway(s.key).Write(s.context(), older))
-			s.weir("trim", "--through", fmt.Sprint(older.Result.Position), "--yes")
+			rollsBack, last, through := folder != "that is the newest" && folder != "with a lost transfer", sale.ID, sale.Position
+			if !rollsBack { // So the log forgets more than the outbox knows of, but no later ID than the sale's.
+				older := &client.Entry{ID: datedID(-time.Hour), Payload: []byte("older")}
+				s.must(s.gateway(s.key).Write(s.context(), older))
+				last, through = older.ID, older.Result.Position
+			}
+			s.weir("trim", "--through", fmt.Sprint(through), "--yes")
 			for ctx, gateway := s.context(), s.gateway(s.key); ; time.Sleep(100 * time.Millisecond) {
 				s.must(ctx.Err())
-				if _, err := gateway.Lookup(ctx, older.ID); client.HasReason(err, api.TooOld) {
+				if _, err := gateway.Lookup(ctx, last); client.HasReason(err, api.TooOld) {
 					break
 				}
 			}
@@ -119,9 +122,9 @@ func TestASnapshotPaysNothingTwiceThatTheLastReleaseHasForgotten(t *testing.T) {
 			s.serve(s.ConfigPath(0), asOld, nil)
 			s.must(s.WaitReady(s.context(), 0))
 
-			if folder == "that is the newest" || folder == "with a lost transfer" {
-				if _, held := s.withOutbox(dir, "next", true); held {
-					t.Fatal("the outbox is held")
+			if !rollsBack { // An original may have put a lost transfer again, and the log cannot tell.
+				if _, held := s.withOutbox(dir, "next", true); held != (folder == "with a lost transfer") {
+					t.Fatalf("the outbox is held: %t", held)
 				}
 				return
 			}
