@@ -24,7 +24,7 @@ func TestAResentCheckInCountsOnlyIfNothingWaitsAndNoReportIsNewer(t *testing.T) 
 		after          time.Duration
 		proxy          string
 		reported, want int64
-	}{{0, "once", 5, 5}, {0, api.ProxyResent, 0, 5}, {held, api.ProxyResent, 100, 5}, {0, api.ProxyResent, 0, 0}} {
+	}{{0, "once", 5, 5}, {0, api.ProxyResent, 100, 5}, {0, api.ProxyResent, 0, 5}, {held, api.ProxyResent, 100, 5}, {0, api.ProxyResent, 0, 0}} {
 		time.Sleep(step.after)
 		checkIn := api.CheckIn(api.NewOutboxReport(step.reported, 0))
 		checkIn.Gateway = gateway

@@ -234,15 +234,17 @@ func TestARequestThatEndsEarlyHidesNoEarlierCopy(t *testing.T) {
 func TestSlowRequestIsCutOffAndHidesNoEarlierCopy(t *testing.T) {
 	t.Parallel()
 	d := open(t, config.Limits{})
-	silent, c := d.dial(""), d.dial(resentStart)
+	silent, resent, unmarked := d.dial(""), d.dial(resentStart), d.dial(writeHeader(100)+"{")
 	if text, err := io.ReadAll(silent); err != nil || len(text) > 0 {
 		t.Errorf("a connection that sent nothing got %q, %v", text, err)
 	}
-	if result := decode[api.Result](t, readAnswer(t, c).body); result.Outcome != api.Unknown || !strings.Contains(result.Message, "too long") {
-		t.Errorf("got %+v", result)
-	}
-	if _, err := io.Copy(io.Discard, c); err != nil {
-		t.Errorf("the connection did not end cleanly: %v", err)
+	for _, c := range []net.Conn{resent, unmarked} {
+		if result := decode[api.Result](t, readAnswer(t, c).body); result.Outcome != api.Unknown || !strings.Contains(result.Message, "too long") {
+			t.Errorf("got %+v", result)
+		}
+		if _, err := io.Copy(io.Discard, c); err != nil {
+			t.Errorf("the connection did not end cleanly: %v", err)
+		}
 	}
 }
 
