@@ -13,3 +13,5 @@
 **Test.** `TestAnAdmittedTokenDisplacesNoneThatIsToBeKept`, which failed without each part. The first script now stops at the refusal, and the others pass.
 
 **Cost.** With `--admit-token` alone, and that token at hand, the command no longer asks which other tokens to keep. It lists the tokens of the new epoch.
+
+**What is left.** With `--keep-tokens`, or a sole token, the flag still admits whatever the configuration names, even a removed token. A fourth tester showed that two pieces of advice led there. They now say to change the hash first. A refusal in those cases was not tried, and `test/known/bugs/admit-token-admits-a-removed-founder.py` is expected to fail.

@@ -13,3 +13,5 @@
 **Cost:** There is none while no disk is full. Writes still time out for the first 20 s. A longer stall beside a full disk now makes that follower catch up into its margin, as a restart of the stalled voter already did.
 
 **Test:** `TestATrimCommitsOnANearlyFullFollowerBesideAHungOne`, which fails without either part, and `TestWhenCreditStops` for the limit.
+
+**What is left:** A third black-box test showed that a disk with syncs of 4 to 20 s still holds commands up, as it did before any fix. The limit of 5 s ended that, but brought the wrong refusals, so it stays at 20 s. `test/known/bugs/crawling-disk-holds-a-trim.py` is expected to fail.

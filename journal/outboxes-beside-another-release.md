@@ -8,9 +8,11 @@ It showed in 6 of 42 random rounds, against none of 518 with validators of 0.4.0
 
 **Cause:** A validator of 0.3.0 searches only the records that it holds, so it answers `not_found` to `later_from` once the later IDs are trimmed. The repeat of a later transfer then gets a new ID. A transfer that waited in the snapshot is found too old, and is renewed.
 
-**What is fixed:** If such a validator has answered the search, the outbox also looks up its first waiting transfer that is unsent, and the lowest ID that it could have given next. `too_old` for either shows that the log has forgotten a later ID, and the outbox writes `OUTDATED`. A gateway's only outbox that has sent in order has no such ID, and goes on. `TestASnapshotPaysNothingTwiceThatTheLastReleaseHasForgotten` runs the real 0.3.0. Both of its snapshots paid twice without the fix, and the case that first showed the bug now passes.
+**What is fixed:** If such a validator has answered the search, the outbox also looks up its first unsent transfer, and the lowest ID that it could have given next. `too_old` for either shows that the log has forgotten a later ID, and the outbox writes `OUTDATED`. A gateway's only outbox that has sent in order has no such ID, and goes on. `TestASnapshotPaysNothingTwiceThatTheLastReleaseHasForgotten` runs the real 0.3.0. Both of its snapshots paid twice without the fix, and the case that first showed the bug now passes.
 
-**Cost:** Up to four lookups at a start, and none with validators of 0.4.0. With those of 0.3.0, an outbox also writes `OUTDATED` if the forgotten ID is another writer's, or its own and above a transfer that was passed over. At first it also looked up `lost` transfers, and a black-box test showed that one of those then held every start. So what the original did with a lost transfer now goes unchecked.
+**Cost:** Up to four lookups at a start, and none with validators of 0.4.0. With those of 0.3.0, an outbox also writes `OUTDATED` if the forgotten ID is another writer's, or its own and above a transfer that is `lost` or was passed over.
+
+**What that costs, and is open:** Black-box tests by models that had not written the code showed two stalls. A `lost` transfer can hold every start (`lost-transfer-holds-every-start`). Passing over those transfers was tried and undone, since a snapshot then paid one twice, in three runs of three. The Go test's last case fails if they are passed over. And a notice that is deleted while the outbox is stopped comes back, since each start asks the same question (`deleted-notice-comes-back-on-0.3.0`). No code was tried for that.
 
 **What is open:** The lookup shows nothing in two cases, and we saw the double in both with the fix in place. `snapshot-pays-twice-on-0.3.0` shows the first, and with `--remembered` the second.
 

@@ -16,7 +16,7 @@ A third script had an old copy catch up, with its files ending at other places, 
 
 **Fix.** The recipe appends a random line to that file and sends it, both before and after each upload. The recipe refuses an archive that is not empty, unless the folder has its last line. It only appends, so a full disk cannot empty the file.
 
-**What is left.** A copy of the old recipe has the bug until it is replaced, as the changelog says.
+**What is left.** If the upload during which a host fetched then fails before its second line, that folder still passes. No fourth fix was tried, and `test/known/bugs/failed-upload-lets-a-midway-fetch-through.py` is expected to fail. A copy of the old recipe has the bug until it is replaced, as the changelog says.
 
 The same tester then showed the old copy too, which lost 35 records of 120. That form came with the fix that lets the recipe go on after a failed backup.
 

@@ -66,7 +66,7 @@ func (r *Recovery) keepTokens(rights *Rights) error {
 	}
 	c.Tokens = slices.DeleteFunc(c.Tokens, func(t *wire.Token) bool { return !slices.Contains(keep, t.Name) })
 	if !slices.ContainsFunc(c.Tokens, func(t *wire.Token) bool { return t.Role == string(api.RoleAdmin) }) {
-		return errors.New("--keep-tokens names no admin token; name one, or give --admit-token")
+		return errors.New("--keep-tokens names no admin token; name one, or put the SHA-256 of a valid one in the configuration's founding_token_sha256, and give --admit-token")
 	}
 	return nil
 }
