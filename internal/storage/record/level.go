@@ -12,6 +12,8 @@ const (
 	Level2 Level = 2
 	// Level3 is what release 0.3.0 adds.
 	Level3 Level = 3
+	// Level4 is what release 0.5.0 adds. docs/format-entries.md lists it.
+	Level4 Level = 4
 	// NewestLevel is the highest that this release reads.
-	NewestLevel = Level3
+	NewestLevel = Level4
 )
