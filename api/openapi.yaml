@@ -449,6 +449,7 @@ components:
         payload: {type: string, format: byte, nullable: true, description: "At most 262,144 bytes. It may be empty."}
         signature: {type: string, format: byte, description: 64 bytes.}
         key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
+        void: {type: boolean, description: "Makes the write a cancellation, which takes the ID. Its payload is empty, and it is signed under its own prefix."}
     Batch:
       type: object
       additionalProperties: false
@@ -490,6 +491,7 @@ components:
         outcome: {type: string, enum: [committed, refused, unknown, invalid]}
         position: {type: integer, format: int64, minimum: 1, description: "With a conflict, the position of the write that holds the ID. With too_old, the last position at which the write may have committed."}
         duplicate: {type: boolean, description: An earlier attempt had committed.}
+        void: {type: boolean, description: "With a conflict, the write that holds the ID is a void."}
         reason:
           type: string
           description: >-
@@ -524,6 +526,7 @@ components:
         key_version: {$ref: "#/components/schemas/Uint32"}
         payload: {$ref: "#/components/schemas/Bytes"}
         signature: {$ref: "#/components/schemas/Bytes"}
+        void: {type: boolean, description: "A cancellation, which has no payload and moves no money."}
         trimmed: {type: boolean, description: "The write committed, but the log no longer holds its bytes."}
         backed_up: {type: integer, format: int64, description: "In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup."}
     Page:

@@ -14,6 +14,8 @@ type Record struct {
 	KeyVersion uint32 `json:"key_version,omitempty"`
 	Payload    []byte `json:"payload"`
 	Signature  []byte `json:"signature"`
+	// Void marks a cancellation, which has no payload and moves no money.
+	Void bool `json:"void,omitempty"`
 	// Trimmed marks a lookup of a write whose bytes the log no longer holds.
 	Trimmed bool `json:"trimmed,omitempty"`
 	// BackedUp, in a gateway's own lookup, is the last position that the log's backup

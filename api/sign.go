@@ -22,12 +22,35 @@ const (
 	SignatureBytes = 64
 )
 
-const signingDomain = "weir-write-v1\x00"
+// A void has a prefix of its own, so that nobody but the gateway can turn an empty write into one, or back.
+const (
+	signingDomain = "weir-write-v1\x00"
+	voidDomain    = "weir-void-v1\x00"
+)
 
 // AppendSigned appends the bytes that a signature covers. Every part but the
 // last has a fixed or stated length, so no two writes share them.
 func AppendSigned(dst []byte, log LogID, gateway string, id ID, payload []byte) []byte {
 	return append(appendWriteName(append(dst, signingDomain...), log, gateway, id), payload...)
+}
+
+// AppendSignedVoid appends the bytes that a void's signature covers.
+func AppendSignedVoid(dst []byte, log LogID, gateway string, id ID) []byte {
+	return appendWriteName(append(dst, voidDomain...), log, gateway, id)
+}
+
+// AppendSigned appends the bytes that w's signature covers, be it a void or not.
+func (w *Write) AppendSigned(dst []byte, log LogID) []byte {
+	if w.Void {
+		return AppendSignedVoid(dst, log, w.Gateway, w.ID)
+	}
+	return AppendSigned(dst, log, w.Gateway, w.ID, w.Payload)
+}
+
+// AppendSigned appends the bytes that r's signature covers, be it a void or not.
+func (r *Record) AppendSigned(dst []byte, log LogID) []byte {
+	w := Write{Gateway: r.Gateway, ID: r.ID, Payload: r.Payload, Void: r.Void}
+	return w.AppendSigned(dst, log)
 }
 
 func appendWriteName(dst []byte, log LogID, gateway string, id ID) []byte {

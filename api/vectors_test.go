@@ -24,28 +24,27 @@ func TestSigningVectors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var file struct {
-		Vectors []struct {
-			Name      string     `json:"name"`
-			Scheme    api.Scheme `json:"scheme"`
-			Secret    hexBytes   `json:"secret_hex"`
-			PublicKey hexBytes   `json:"public_key_hex"`
-			LogID     api.LogID  `json:"log_id"`
-			Signed    hexBytes   `json:"signed_hex"`
-			Write     api.Write  `json:"write"`
-		} `json:"vectors"`
+	type vector struct {
+		Name      string     `json:"name"`
+		Scheme    api.Scheme `json:"scheme"`
+		Secret    hexBytes   `json:"secret_hex"`
+		PublicKey hexBytes   `json:"public_key_hex"`
+		LogID     api.LogID  `json:"log_id"`
+		Signed    hexBytes   `json:"signed_hex"`
+		Write     api.Write  `json:"write"`
 	}
-	if err := json.Unmarshal(text, &file); err != nil || len(file.Vectors) == 0 {
+	var file struct{ Vectors, Voids []vector }
+	if err := json.Unmarshal(text, &file); err != nil || len(file.Vectors) == 0 || len(file.Voids) == 0 {
 		t.Fatalf("no vectors: %v", err)
 	}
-	for _, v := range file.Vectors {
+	for _, v := range append(file.Vectors, file.Voids...) {
 		t.Run(v.Name, func(t *testing.T) {
 			w, signer := v.Write, api.NewSigner(v.Scheme, [api.KeyBytes]byte(v.Secret))
 			key := signer.PublicKey()
 			if !bytes.Equal(key[:], v.PublicKey) {
 				t.Errorf("public key is %x, want %x", key, v.PublicKey)
 			}
-			signed := api.AppendSigned(nil, v.LogID, w.Gateway, w.ID, w.Payload)
+			signed := w.AppendSigned(nil, v.LogID)
 			if !bytes.Equal(signed, v.Signed) {
 				t.Errorf("signed bytes are %x, want %x", signed, v.Signed)
 			}

@@ -20,6 +20,9 @@ type Write struct {
 	Signature []byte `json:"signature"`
 	// KeyVersion names the gateway key that signed. Zero means 1, the first.
 	KeyVersion uint32 `json:"key_version,omitempty"`
+	// Void makes the write a cancellation: it takes the ID, so that no payload can commit under it.
+	// A void has no payload, and its signature covers AppendSignedVoid.
+	Void bool `json:"void,omitempty"`
 	// Outbox is optional. Over HTTP only a request's first write can have one, in HeaderOutbox.
 	Outbox OutboxReport `json:"-"`
 }
@@ -129,6 +132,8 @@ type Result struct {
 	Position  uint64 `json:"position,omitempty"`
 	Duplicate bool   `json:"duplicate,omitempty"`
 	Reason    Reason `json:"reason,omitempty"`
+	// Void, with a conflict, says that the write which holds the ID is a void. Otherwise that has a payload.
+	Void bool `json:"void,omitempty"`
 	// RetryAfterMS is how long the whole gateway should send nothing.
 	RetryAfterMS int64 `json:"retry_after_ms,omitempty"`
 	// Pace is how many writes a second the gateway should send while it has

@@ -42,7 +42,7 @@ func FromWrites(tag uint64, writes []api.Write) *WriteRequest {
 		w := &writes[i]
 		messages[i] = Write{
 			Gateway: w.Gateway, Id: w.ID[:], Payload: w.Payload,
-			Signature: w.Signature, KeyVersion: w.KeyVersion,
+			Signature: w.Signature, KeyVersion: w.KeyVersion, Void: w.Void,
 		}
 		messages[i].SetOutbox(&w.Outbox)
 		request.Writes[i] = &messages[i]
@@ -81,7 +81,7 @@ func (x *Result) API() api.Result {
 	return api.Result{
 		Outcome: x.GetOutcome().API(), Position: x.GetPosition(), Duplicate: x.GetDuplicate(),
 		Reason: api.Reason(x.GetReason()), RetryAfterMS: x.GetRetryAfterMs(), Pace: x.GetPace(),
-		Scope: api.Scope(x.GetScope()), Field: x.GetField(), Message: x.GetMessage(),
+		Scope: api.Scope(x.GetScope()), Field: x.GetField(), Message: x.GetMessage(), Void: x.GetVoid(),
 	}
 }
 
@@ -97,7 +97,7 @@ func (x *WriteResponse) APIResults() []api.Result {
 // FromRecord converts an api.Record.
 func FromRecord(r *api.Record) *Record {
 	return &Record{
-		Position: r.Position, Gateway: r.Gateway, Id: r.ID[:], KeyVersion: r.KeyVersion,
+		Position: r.Position, Gateway: r.Gateway, Id: r.ID[:], KeyVersion: r.KeyVersion, Void: r.Void,
 		Payload: r.Payload, Signature: r.Signature, Trimmed: r.Trimmed, TimeUnixMs: r.Time.Milliseconds(), BackedUp: r.BackedUp,
 	}
 }
@@ -113,7 +113,7 @@ func (x *Record) API() (api.Record, error) {
 		payload = []byte{}
 	}
 	return api.Record{
-		Position: x.GetPosition(), Gateway: x.GetGateway(), ID: id, KeyVersion: x.GetKeyVersion(),
+		Position: x.GetPosition(), Gateway: x.GetGateway(), ID: id, KeyVersion: x.GetKeyVersion(), Void: x.GetVoid(),
 		Payload: payload, Signature: x.GetSignature(), Trimmed: x.GetTrimmed(), Time: api.TimeOf(x.GetTimeUnixMs()),
 		BackedUp: x.BackedUp,
 	}, nil

@@ -298,7 +298,9 @@ type Write struct {
 	// The age of the gateway's oldest write that has not been acknowledged.
 	OutboxOldestMs uint32 `protobuf:"varint,7,opt,name=outbox_oldest_ms,json=outboxOldestMs,proto3" json:"outbox_oldest_ms,omitempty"`
 	// Unless it is zero, it tells this outbox from others of its gateway.
-	OutboxSource  uint32 `protobuf:"varint,8,opt,name=outbox_source,json=outboxSource,proto3" json:"outbox_source,omitempty"`
+	OutboxSource uint32 `protobuf:"varint,8,opt,name=outbox_source,json=outboxSource,proto3" json:"outbox_source,omitempty"`
+	// Makes the write a cancellation, which has no payload and is signed under its own prefix.
+	Void          bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *Write) GetOutboxSource() uint32 {
 		return x.OutboxSource
 	}
 	return 0
+}
+
+func (x *Write) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
 }
 
 type WriteRequest struct {
@@ -611,7 +620,9 @@ type Result struct {
 	Message string  `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
 	// "validator" if another validator may take the write at once. Empty if the
 	// hints speak of the whole cluster.
-	Scope         string `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
+	Scope string `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
+	// With a conflict: the write that holds the ID is a void.
+	Void          bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +718,13 @@ func (x *Result) GetScope() string {
 		return x.Scope
 	}
 	return ""
+}
+
+func (x *Result) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -1173,7 +1191,9 @@ type Record struct {
 	TimeUnixMs int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// From LookupOwn, the last position that the log's backup holds. It is absent if
 	// retention waits for no backup.
-	BackedUp      *uint64 `protobuf:"varint,9,opt,name=backed_up,json=backedUp,proto3,oneof" json:"backed_up,omitempty"`
+	BackedUp *uint64 `protobuf:"varint,9,opt,name=backed_up,json=backedUp,proto3,oneof" json:"backed_up,omitempty"`
+	// Marks a cancellation, which has no payload and moves no money.
+	Void          bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1289,13 @@ func (x *Record) GetBackedUp() uint64 {
 		return *x.BackedUp
 	}
 	return 0
+}
+
+func (x *Record) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
 }
 
 // Page is a stretch of the log.
@@ -1452,7 +1479,7 @@ const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
 	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\x12\x10\n" +
-	"\x03cut\x18\x04 \x01(\bR\x03cut\"\x98\x02\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\"\xac\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -1462,7 +1489,8 @@ const file_weir_proto_rawDesc = "" +
 	"keyVersion\x12*\n" +
 	"\x0eoutbox_waiting\x18\x06 \x01(\rH\x00R\routboxWaiting\x88\x01\x01\x12(\n" +
 	"\x10outbox_oldest_ms\x18\a \x01(\rR\x0eoutboxOldestMs\x12#\n" +
-	"\routbox_source\x18\b \x01(\rR\foutboxSourceB\x11\n" +
+	"\routbox_source\x18\b \x01(\rR\foutboxSource\x12\x12\n" +
+	"\x04void\x18( \x01(\bR\x04voidB\x11\n" +
 	"\x0f_outbox_waiting\"^\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
@@ -1477,7 +1505,7 @@ const file_weir_proto_rawDesc = "" +
 	"\rWriteResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12)\n" +
 	"\aresults\x18\x02 \x03(\v2\x0f.weir.v1.ResultR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x86\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9a\x02\n" +
 	"\x06Result\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.weir.v1.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
@@ -1487,7 +1515,8 @@ const file_weir_proto_rawDesc = "" +
 	"\x04pace\x18\x06 \x01(\x01R\x04pace\x12\x14\n" +
 	"\x05field\x18\a \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\b \x01(\tR\amessage\x12\x14\n" +
-	"\x05scope\x18\x0f \x01(\tR\x05scope\"Z\n" +
+	"\x05scope\x18\x0f \x01(\tR\x05scope\x12\x12\n" +
+	"\x04void\x18( \x01(\bR\x04void\"Z\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
@@ -1519,7 +1548,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x13FilteredTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12'\n" +
-	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"\x93\x02\n" +
+	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"\xa7\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x0e\n" +
@@ -1531,7 +1560,8 @@ const file_weir_proto_rawDesc = "" +
 	"\atrimmed\x18\a \x01(\bR\atrimmed\x12 \n" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
 	"timeUnixMs\x12 \n" +
-	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01B\f\n" +
+	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01\x12\x12\n" +
+	"\x04void\x18( \x01(\bR\x04voidB\f\n" +
 	"\n" +
 	"_backed_up\"\x83\x01\n" +
 	"\x04Page\x12)\n" +
