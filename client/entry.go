@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
@@ -9,6 +11,13 @@ import (
 // NewID returns a UUIDv7 above every other that this process has made. Rising
 // IDs are the cheapest for the cluster to check.
 func NewID() api.ID { return uuid.Must(uuid.NewV7()) }
+
+// DeriveID returns the ID of the transfer with this reference, created at this time. Every program,
+// host and outbox derives the same, so none need store it. Another time makes another transfer.
+// The time may be zero if the reference is a UUIDv7 or a ULID, which has one of its own.
+func DeriveID(reference string, created time.Time) (api.ID, error) {
+	return api.DeriveID(reference, created)
+}
 
 // RenewedID returns an ID to use in place of one that is api.TooOld and has surely not committed.
 // It is the same ID marked as a UUIDv4, which is never too old, so a later run can work it out.
@@ -24,6 +33,10 @@ type Entry struct {
 	// its own crash chooses the ID first, and stores it with the payload.
 	ID      api.ID
 	Payload []byte
+	// Void sends a void in place of the Payload. That is the only way to give a write up: once
+	// the void has committed, no payload can under its ID. If one got there first, the void
+	// is an api.Conflict, with the payload's position.
+	Void bool
 	// NeverSent is the caller's promise that no program has sent this ID before.
 	// Without it, an entry that comes with its ID starts InDoubt. The first call
 	// clears it.
@@ -41,7 +54,7 @@ type Entry struct {
 	// refusal reads api.Unknown. So api.Refused means that nothing has committed
 	// or ever will.
 	Result api.Result
-	// Epoch is the one in which the entry committed. Store it with the position.
+	// Epoch is the one in which the entry committed, or met its api.Conflict. Store it with the position.
 	Epoch uint64
 	// InDoubt is true while an attempt, by this program or an earlier one, may have
 	// committed unseen.
@@ -50,14 +63,27 @@ type Entry struct {
 	// that it marks its resends. If it hides one, the entry may have committed though it is not InDoubt.
 	Relayed bool
 
-	// writer and writtenID say whom Result speaks of, since a caller may reuse an Entry.
-	writer    *Gateway
-	writtenID api.ID
+	// subject says what Result speaks of, since a caller may reuse an Entry.
+	subject subject
 	// leftAfter is a position at or before which no attempt in that epoch has committed.
 	leftAfter mark
 	// barred means that the call's last attempt was too old for any position past barredAfter.
 	barred      bool
 	barredAfter uint64
+}
+
+type subject struct {
+	writer *Gateway
+	id     api.ID
+	void   bool
+}
+
+// payload returns what is sent.
+func (e *Entry) payload() []byte {
+	if e.Void {
+		return nil
+	}
+	return e.Payload
 }
 
 // TooOld reports that the last call has found the ID to be api.TooOld. In an ordered
@@ -87,6 +113,12 @@ func (e *Entry) travel(way trip) {
 // Committed reports whether the entry is in the log, at Result.Position.
 func (e *Entry) Committed() bool { return e.Result.Outcome == api.Committed }
 
+// Voided reports whether the log holds a void under the entry's ID, at Result.Position,
+// whoever has sent that.
+func (e *Entry) Voided() bool {
+	return e.subject.void && e.Committed() || e.Result.Reason == api.Conflict && e.Result.Void
+}
+
 // settled reports whether another attempt would be pointless.
 func (e *Entry) settled() bool { return settles(e.Result) }
 
@@ -95,9 +127,9 @@ func (e *Entry) adopt(g *Gateway) {
 	if e.ID == (api.ID{}) {
 		e.ID, e.NeverSent = NewID(), true
 	}
-	if e.writer != g || e.writtenID != e.ID {
+	if now := (subject{g, e.ID, e.Void}); e.subject != now {
 		e.InDoubt = e.InDoubt || !e.NeverSent
-		e.writer, e.writtenID, e.Result, e.leftAfter = g, e.ID, api.Result{}, mark{}
+		e.subject, e.Result, e.leftAfter = now, api.Result{}, mark{}
 	}
 	e.NeverSent, e.barred = false, false
 }
@@ -107,7 +139,7 @@ func (e *Entry) record(result api.Result) {
 	case api.Committed:
 		e.InDoubt = false
 	case api.Invalid:
-		// The ID is another payload's for good, or there is no position at which it can have committed.
+		// The ID is another write's for good, or there is no position at which it can have committed.
 		if result.Reason == api.Conflict || result.Reason == api.TooOld && result.Position == 0 {
 			e.InDoubt = false
 		}

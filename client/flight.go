@@ -30,7 +30,7 @@ type outgoing struct {
 	call *call
 }
 
-func (o outgoing) size() int { return wireSize(o.Payload) }
+func (o outgoing) size() int { return wireSize(o.payload()) }
 
 // take gives the entry the result of an attempt in an epoch.
 func (o *outgoing) take(result api.Result, epoch uint64, way trip) {
@@ -40,6 +40,8 @@ func (o *outgoing) take(result api.Result, epoch uint64, way trip) {
 		if o.Epoch, o.Relayed = epoch, false; o.OnCommit != nil {
 			o.OnCommit(o.Entry)
 		}
+	} else if result.Reason == api.Conflict {
+		o.Epoch = epoch
 	} else if wait, alone := pace.Alone(&result, o.attempts); alone {
 		o.due = time.Now().Add(wait)
 	}
@@ -162,7 +164,7 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 	for i := range group {
 		o := &group[i]
 		if o.signed == nil {
-			o.signed = new(f.gateway.key.sign(f.gateway.signer, f.log, o.ID, o.Payload))
+			o.signed = new(f.gateway.key.sign(f.gateway.signer, f.log, o.Entry))
 		}
 		writes[i] = *o.signed
 	}

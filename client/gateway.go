@@ -187,7 +187,7 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 		}
 		e.InDoubt = e.InDoubt || e.Committed()
 		switch {
-		case len(e.Payload) > api.MaxPayloadBytes:
+		case len(e.payload()) > api.MaxPayloadBytes:
 			e.record(api.Result{
 				Outcome: api.Invalid, Reason: api.TooLarge, Field: "payload",
 				Message: fmt.Sprintf("%d bytes, and the most is %d", len(e.Payload), api.MaxPayloadBytes),

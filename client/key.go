@@ -50,16 +50,23 @@ func (k Key) PublicKey() []byte {
 
 // Sign returns a write as the API takes it, for sending by other means than a Gateway.
 func (k Key) Sign(log api.LogID, id api.ID, payload []byte) api.Write {
-	return k.sign(k.signer(), log, id, payload)
+	return k.sign(k.signer(), log, &Entry{ID: id, Payload: payload})
+}
+
+// SignVoid is Sign for a void.
+func (k Key) SignVoid(log api.LogID, id api.ID) api.Write {
+	return k.sign(k.signer(), log, &Entry{ID: id, Void: true})
 }
 
 // sign takes the key's signer, which costs as much to derive as a signature does.
-func (k Key) sign(signer api.Signer, log api.LogID, id api.ID, payload []byte) api.Write {
-	signature := signer.Sign(api.AppendSigned(nil, log, k.Gateway, id, payload))
-	if payload == nil {
-		payload = []byte{} // JSON has "" for that, and null for nil
+func (k Key) sign(signer api.Signer, log api.LogID, e *Entry) api.Write {
+	w := api.Write{Gateway: k.Gateway, ID: e.ID, Payload: e.payload(), Void: e.Void, KeyVersion: k.Version}
+	if w.Payload == nil {
+		w.Payload = []byte{} // JSON has "" for that, and null for nil
 	}
-	return api.Write{Gateway: k.Gateway, ID: id, Payload: payload, Signature: signature[:], KeyVersion: k.Version}
+	signature := signer.Sign(w.AppendSigned(nil, log))
+	w.Signature = signature[:]
+	return w
 }
 
 // Format keeps the secret out of anything that prints a Key.

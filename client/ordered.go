@@ -225,7 +225,7 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 		writes := make([]api.Write, len(group))
 		for i := range group {
 			s, e := &signatures[i], group[i].Entry
-			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e.ID, e.Payload) })
+			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e) })
 			writes[i] = s.write
 		}
 		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes, &r.trip)

@@ -64,6 +64,9 @@ func (c *Client) write(ctx context.Context, t Transport, call uint64, order *api
 	if err == nil {
 		err = checkResults(results, len(writes))
 	}
+	if err == nil {
+		deferUnknownVoids(ctx, t, writes, results)
+	}
 	if err == nil && results[0].Reason == api.WrongLog { // as gRPC says it
 		return nil, 0, strangerError{results[0].Message}
 	}
