@@ -53,6 +53,11 @@ type Info struct {
 	Signatures Scheme `json:"signatures"`
 	Validator  string `json:"validator"`
 	Version    string `json:"version"`
+	// Level says which formats the log may hold. Voids need 4. A validator of release 0.4.0 gives none.
+	Level uint32 `json:"level,omitempty"`
+	// UpgradedAt is when a log that was founded below level 4 reached it. A transfer that was created
+	// before then may have been paid under an ID that was not derived from its reference.
+	UpgradedAt Time `json:"upgraded_at,omitzero"`
 	// Recoveries are the latest that led to this epoch, oldest first. Before them come
 	// any that kept less, and were given up for a later one. See KeptSince and KeptAlways.
 	Recoveries []Recovery `json:"recoveries,omitempty"`

@@ -2,12 +2,16 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/google/uuid"
 )
 
 // ID names a write among those of its gateway, for the life of the log. It never commits twice.
 type ID = uuid.UUID
+
+// RememberIDs is how long a log remembers an ID after its record is trimmed, unless an operator sets otherwise.
+const RememberIDs = 7 * 24 * time.Hour
 
 // LogID is the random identity that a log gets when it is founded.
 type LogID = uuid.UUID

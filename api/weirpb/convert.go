@@ -10,7 +10,7 @@ import (
 func FromInfo(i api.Info) *InfoResponse {
 	x := &InfoResponse{
 		LogId: i.LogID[:], Epoch: i.Epoch, Signatures: string(i.Signatures),
-		Validator: i.Validator, Version: i.Version,
+		Validator: i.Validator, Version: i.Version, Level: i.Level, UpgradedUnixMs: i.UpgradedAt.Milliseconds(),
 	}
 	for _, r := range i.Recoveries {
 		x.Recoveries = append(x.Recoveries, &Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut})
@@ -26,7 +26,7 @@ func (x *InfoResponse) API() (api.Info, error) {
 	}
 	info := api.Info{
 		LogID: logID, Epoch: x.GetEpoch(), Signatures: api.Scheme(x.GetSignatures()),
-		Validator: x.GetValidator(), Version: x.GetVersion(),
+		Validator: x.GetValidator(), Version: x.GetVersion(), Level: x.GetLevel(), UpgradedAt: api.TimeOf(x.GetUpgradedUnixMs()),
 	}
 	for _, r := range x.GetRecoveries() {
 		info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough(), Cut: r.GetCut()})

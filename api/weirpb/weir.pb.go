@@ -132,9 +132,13 @@ type InfoResponse struct {
 	Version    string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	// The latest that led to this epoch, oldest first. One made by release 0.1.0
 	// is not listed.
-	Recoveries    []*Recovery `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recoveries []*Recovery `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// Which formats the log may hold. Voids need 4.
+	Level uint32 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"`
+	// When the log reached level 4, in milliseconds since 1970. Zero if it was founded there.
+	UpgradedUnixMs int64 `protobuf:"varint,41,opt,name=upgraded_unix_ms,json=upgradedUnixMs,proto3" json:"upgraded_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
@@ -207,6 +211,20 @@ func (x *InfoResponse) GetRecoveries() []*Recovery {
 		return x.Recoveries
 	}
 	return nil
+}
+
+func (x *InfoResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *InfoResponse) GetUpgradedUnixMs() int64 {
+	if x != nil {
+		return x.UpgradedUnixMs
+	}
+	return 0
 }
 
 // Recovery is a restore or a forced recovery, with which an epoch began.
@@ -1462,7 +1480,7 @@ const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"weir.proto\x12\aweir.v1\"\r\n" +
-	"\vInfoRequest\"\xc6\x01\n" +
+	"\vInfoRequest\"\x86\x02\n" +
 	"\fInfoResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -1473,7 +1491,9 @@ const file_weir_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x121\n" +
 	"\n" +
 	"recoveries\x18\x06 \x03(\v2\x11.weir.v1.RecoveryR\n" +
-	"recoveries\"t\n" +
+	"recoveries\x12\x14\n" +
+	"\x05level\x18( \x01(\rR\x05level\x12(\n" +
+	"\x10upgraded_unix_ms\x18) \x01(\x03R\x0eupgradedUnixMs\"t\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

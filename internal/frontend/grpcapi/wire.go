@@ -33,6 +33,9 @@ const (
 	recordKeyVersion, recordPayload, recordSignature = 4, 5, 6
 	recordTime                                       = 8
 
+	// A Write, a Result and a Record all have this one.
+	fieldVoid = 40
+
 	pageRecords, pageNext, pageLast, pageEpoch = 1, 2, 3, 4
 	pageDone                                   = 5
 )
@@ -106,6 +109,8 @@ func parseWrite(message []byte, w *api.Write) (cause *api.Error) {
 			w.Signature = f.Bytes
 		case f.IsVarint(writeKeyVersion):
 			w.KeyVersion = uint32(f.Varint)
+		case f.IsVarint(fieldVoid):
+			w.Void = f.Varint != 0
 		case f.IsVarint(writeOutboxWaiting):
 			w.Outbox.Given, w.Outbox.Waiting = true, uint32(f.Varint)
 		case f.IsVarint(writeOutboxOldest):
@@ -163,7 +168,7 @@ func appendResult(dst []byte, r *api.Result) []byte {
 	// One string that is not UTF-8 would make a client discard the whole answer.
 	b = appendBytes(b, resultField, strings.ToValidUTF8(r.Field, "?"))
 	b = appendBytes(b, resultMessage, strings.ToValidUTF8(r.Message, "?"))
-	b = appendBytes(b, resultScope, r.Scope)
+	b = append(appendBytes(b, resultScope, r.Scope), encodeVoid(r.Void)...)
 	return protowire.AppendBytes(protowire.AppendTag(dst, responseResults, protowire.BytesType), b)
 }
 
@@ -171,14 +176,24 @@ func appendResult(dst []byte, r *api.Result) []byte {
 func appendRecord(dst []byte, r *api.Record) []byte {
 	committed := uint64(r.Time.Milliseconds())
 	size := sizeVarint(r.Position) + sizeVarint(committed) + sizeBytes(len(r.Gateway)) + sizeBytes(len(r.ID)) +
-		sizeVarint(uint64(r.KeyVersion)) + sizeBytes(len(r.Payload)) + sizeBytes(len(r.Signature))
+		sizeVarint(uint64(r.KeyVersion)) + sizeBytes(len(r.Payload)) + sizeBytes(len(r.Signature)) + len(encodeVoid(r.Void))
 	dst = protowire.AppendVarint(protowire.AppendTag(dst, pageRecords, protowire.BytesType), uint64(size))
 	dst = appendVarint(dst, recordPosition, r.Position)
 	dst = appendBytes(dst, recordGateway, r.Gateway)
 	dst = appendBytes(dst, recordID, r.ID[:])
 	dst = appendVarint(dst, recordKeyVersion, uint64(r.KeyVersion))
 	dst = appendBytes(dst, recordPayload, r.Payload)
-	return appendVarint(appendBytes(dst, recordSignature, r.Signature), recordTime, committed)
+	dst = appendVarint(appendBytes(dst, recordSignature, r.Signature), recordTime, committed)
+	return append(dst, encodeVoid(r.Void)...)
+}
+
+var encodedVoid = protowire.AppendVarint(protowire.AppendTag(nil, fieldVoid, protowire.VarintType), 1)
+
+func encodeVoid(void bool) []byte {
+	if void {
+		return encodedVoid
+	}
+	return nil
 }
 
 func appendPageEnd(dst []byte, next, last, epoch uint64) []byte {

@@ -22,6 +22,9 @@ func appendResult(dst []byte, r *api.Result) []byte {
 		dst = append(dst, `,"duplicate":true`...)
 	}
 	dst = appendText(dst, `,"reason":`, string(r.Reason))
+	if r.Void {
+		dst = append(dst, `,"void":true`...)
+	}
 	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, r.RetryAfterMS)))
 	if r.Pace > 0 && !math.IsInf(r.Pace, 1) { // no limit is written as no pace
 		dst = strconv.AppendFloat(append(dst, `,"pace":`...), r.Pace, 'f', -1, 64)
@@ -62,6 +65,9 @@ func appendRecord(dst []byte, r *api.Record) []byte {
 	dst = appendNumber(dst, `,"key_version":`, uint64(r.KeyVersion))
 	dst = appendBase64(append(dst, `,"payload":"`...), r.Payload)
 	dst = append(appendBase64(append(dst, `","signature":"`...), r.Signature), '"')
+	if r.Void {
+		dst = append(dst, `,"void":true`...)
+	}
 	if r.Trimmed {
 		dst = append(dst, `,"trimmed":true`...)
 	}

@@ -77,17 +77,19 @@ func (p *parser) writes() {
 	}
 }
 
-// The fields of a write. Those before the signature are required. The ingress calls a missing signature bad.
+// The fields of a write. Those before the signature are required, but for a void's payload.
+// The ingress calls a missing signature bad.
 const (
 	fieldGateway = iota
 	fieldID
 	fieldPayload
 	fieldSignature
 	fieldKeyVersion
+	fieldVoid
 	fieldUnknown
 )
 
-var fieldNames = [fieldUnknown]string{"gateway", "id", "payload", "signature", "key_version"}
+var fieldNames = [fieldUnknown]string{"gateway", "id", "payload", "signature", "key_version", "void"}
 
 func fieldOf(name []byte) int {
 	for field, known := range fieldNames {
@@ -108,7 +110,7 @@ func (p *parser) single() {
 		switch {
 		case cause != nil:
 		case field == fieldUnknown:
-			cause = malformed(clip(name), "is not a field of a write, which has gateway, id, payload, signature and key_version")
+			cause = malformed(clip(name), "is not a field of a write, which has gateway, id, payload, signature, key_version and void")
 		case seen[field]:
 			cause = malformed(fieldNames[field], "is given twice")
 		default:
@@ -120,7 +122,7 @@ func (p *parser) single() {
 		p.skip()
 	}
 	for field := range fieldSignature {
-		if cause == nil && !seen[field] {
+		if cause == nil && !seen[field] && (field != fieldPayload || !w.Void) {
 			cause = malformed(fieldNames[field], "is missing")
 		}
 	}
@@ -132,12 +134,17 @@ func (p *parser) single() {
 // value stores the current token in a field of w, or says what is wrong with it.
 func (p *parser) value(field int, w *api.Write) (problem string) {
 	switch {
-	case p.token.Value.Null() && (field == fieldPayload || field == fieldKeyVersion):
+	case p.token.Value.Null() && (field == fieldPayload || field == fieldKeyVersion || field == fieldVoid):
 		return "" // how many encoders write no bytes and no number
 	case field == fieldKeyVersion:
 		version, problem := p.wholeNumber(math.MaxUint32)
 		w.KeyVersion = uint32(version)
 		return problem
+	case field == fieldVoid:
+		if w.Void = p.token.Value.True(); !w.Void && !p.token.Value.False() {
+			return "must be true or false"
+		}
+		return ""
 	case !p.atString():
 		return "must be a string"
 	}

@@ -36,22 +36,27 @@ const (
 	Receipt_LOOKUPS_BUSY Receipt_Verdict = 6 // the ID needs a lookup, and too many are waiting
 	Receipt_OUT_OF_ORDER Receipt_Verdict = 7 // a write before it in its sequence has not gone through
 	Receipt_TOO_OLD      Receipt_Verdict = 8 // the position is the last that it may have
-	Receipt_NO_ROOM      Receipt_Verdict = 9 // the disks' queue is too long. Release 0.3.0 answers that the outcome is unknown
+	Receipt_NO_ROOM      Receipt_Verdict = 9 // the disks' queue is too long
+	// From level 4 on.
+	Receipt_VOIDED  Receipt_Verdict = 10 // a conflict with a void
+	Receipt_NO_UUID Receipt_Verdict = 11 // the ID is new, and is a raw hash
 )
 
 // Enum value maps for Receipt_Verdict.
 var (
 	Receipt_Verdict_name = map[int32]string{
-		0: "COMMITTED",
-		1: "DUPLICATE",
-		2: "CONFLICT",
-		3: "RETIRED_KEY",
-		4: "NOT_PROPOSED",
-		5: "NOT_CHECKED",
-		6: "LOOKUPS_BUSY",
-		7: "OUT_OF_ORDER",
-		8: "TOO_OLD",
-		9: "NO_ROOM",
+		0:  "COMMITTED",
+		1:  "DUPLICATE",
+		2:  "CONFLICT",
+		3:  "RETIRED_KEY",
+		4:  "NOT_PROPOSED",
+		5:  "NOT_CHECKED",
+		6:  "LOOKUPS_BUSY",
+		7:  "OUT_OF_ORDER",
+		8:  "TOO_OLD",
+		9:  "NO_ROOM",
+		10: "VOIDED",
+		11: "NO_UUID",
 	}
 	Receipt_Verdict_value = map[string]int32{
 		"COMMITTED":    0,
@@ -64,6 +69,8 @@ var (
 		"OUT_OF_ORDER": 7,
 		"TOO_OLD":      8,
 		"NO_ROOM":      9,
+		"VOIDED":       10,
+		"NO_UUID":      11,
 	}
 )
 
@@ -2101,12 +2108,12 @@ const file_peer_proto_rawDesc = "" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
-	"\x05slack\x18\x0f \x01(\bR\x05slackJ\x04\b\x14\x10\x15\"\xb1\x02\n" +
+	"\x05slack\x18\x0f \x01(\bR\x05slackJ\x04\b\x14\x10\x15\"\xca\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
 	"\averdict\x18\x03 \x01(\x0e2\x1a.weir.wire.Receipt.VerdictR\averdict\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xa7\x01\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xc0\x01\n" +
 	"\aVerdict\x12\r\n" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tDUPLICATE\x10\x01\x12\f\n" +
@@ -2117,7 +2124,11 @@ const file_peer_proto_rawDesc = "" +
 	"\fLOOKUPS_BUSY\x10\x06\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\a\x12\v\n" +
 	"\aTOO_OLD\x10\b\x12\v\n" +
-	"\aNO_ROOM\x10\t\"M\n" +
+	"\aNO_ROOM\x10\t\x12\n" +
+	"\n" +
+	"\x06VOIDED\x10\n" +
+	"\x12\v\n" +
+	"\aNO_UUID\x10\v\"M\n" +
 	"\n" +
 	"ThinAppend\x12'\n" +
 	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +

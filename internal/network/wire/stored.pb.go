@@ -578,12 +578,13 @@ type Cluster struct {
 	Trim                *Mark    `protobuf:"bytes,16,opt,name=trim,proto3" json:"trim,omitempty"`
 	// From level 3 on. An ID may be forgotten remember_seconds after its record's trim,
 	// which those through the horizon have been, and those in remembered wait for.
-	ForgetsIds      bool           `protobuf:"varint,70,opt,name=forgets_ids,json=forgetsIds,proto3" json:"forgets_ids,omitempty"`
-	RememberSeconds int64          `protobuf:"varint,71,opt,name=remember_seconds,json=rememberSeconds,proto3" json:"remember_seconds,omitempty"`
-	Horizon         *PastTrim      `protobuf:"bytes,72,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Remembered      []*PastTrim    `protobuf:"bytes,73,rep,name=remembered,proto3" json:"remembered,omitempty"`
-	PastCommands    []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"` // the latest that had tickets, oldest first
-	RaisedLevel     uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`   // see Cluster.Level
+	ForgetsIds        bool           `protobuf:"varint,70,opt,name=forgets_ids,json=forgetsIds,proto3" json:"forgets_ids,omitempty"`
+	RememberSeconds   int64          `protobuf:"varint,71,opt,name=remember_seconds,json=rememberSeconds,proto3" json:"remember_seconds,omitempty"`
+	Horizon           *PastTrim      `protobuf:"bytes,72,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Remembered        []*PastTrim    `protobuf:"bytes,73,rep,name=remembered,proto3" json:"remembered,omitempty"`
+	PastCommands      []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"`                   // the latest that had tickets, oldest first
+	RaisedLevel       uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`                     // see Cluster.Level
+	UpgradedUnixMilli int64          `protobuf:"varint,41,opt,name=upgraded_unix_milli,json=upgradedUnixMilli,proto3" json:"upgraded_unix_milli,omitempty"` // see api.Info.UpgradedAt
 	// Oldest first. Only a forced recovery changes them, so a release that does
 	// not know the field carries it along unread.
 	Recoveries []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
@@ -783,6 +784,13 @@ func (x *Cluster) GetPastCommands() []*PastCommand {
 func (x *Cluster) GetRaisedLevel() uint32 {
 	if x != nil {
 		return x.RaisedLevel
+	}
+	return 0
+}
+
+func (x *Cluster) GetUpgradedUnixMilli() int64 {
+	if x != nil {
+		return x.UpgradedUnixMilli
 	}
 	return 0
 }
@@ -1288,11 +1296,12 @@ func (x *GatewayPage) GetMore() bool {
 
 // Command is an entry that changes the replicated state.
 type Command struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Json       []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"` // an api.Command
-	Trim       *Mark                  `protobuf:"bytes,2,opt,name=trim,proto3" json:"trim,omitempty"`
-	Guard      *Guard                 `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
-	RaiseLevel uint32                 `protobuf:"varint,15,opt,name=raise_level,json=raiseLevel,proto3" json:"raise_level,omitempty"` // to this record.Level
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Json            []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"` // an api.Command
+	Trim            *Mark                  `protobuf:"bytes,2,opt,name=trim,proto3" json:"trim,omitempty"`
+	Guard           *Guard                 `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
+	RaiseLevel      uint32                 `protobuf:"varint,15,opt,name=raise_level,json=raiseLevel,proto3" json:"raise_level,omitempty"`                  // to this record.Level
+	RaisedUnixMilli int64                  `protobuf:"varint,40,opt,name=raised_unix_milli,json=raisedUnixMilli,proto3" json:"raised_unix_milli,omitempty"` // with raise_level, from 4 on: the leader's time of day
 	// From level 3 on.
 	AgeIdsSeconds int64      `protobuf:"varint,16,opt,name=age_ids_seconds,json=ageIdsSeconds,proto3" json:"age_ids_seconds,omitempty"`
 	IdLimits      []*IDLimit `protobuf:"bytes,17,rep,name=id_limits,json=idLimits,proto3" json:"id_limits,omitempty"`
@@ -1354,6 +1363,13 @@ func (x *Command) GetGuard() *Guard {
 func (x *Command) GetRaiseLevel() uint32 {
 	if x != nil {
 		return x.RaiseLevel
+	}
+	return 0
+}
+
+func (x *Command) GetRaisedUnixMilli() int64 {
+	if x != nil {
+		return x.RaisedUnixMilli
 	}
 	return 0
 }
@@ -1793,7 +1809,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x95\b\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xc5\b\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1824,7 +1840,8 @@ const file_stored_proto_rawDesc = "" +
 	"remembered\x18I \x03(\v2\x13.weir.wire.PastTrimR\n" +
 	"remembered\x12;\n" +
 	"\rpast_commands\x182 \x03(\v2\x16.weir.wire.PastCommandR\fpastCommands\x12!\n" +
-	"\fraised_level\x18( \x01(\rR\vraisedLevel\x123\n" +
+	"\fraised_level\x18( \x01(\rR\vraisedLevel\x12.\n" +
+	"\x13upgraded_unix_milli\x18) \x01(\x03R\x11upgradedUnixMilli\x123\n" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
 	"recoveries\x12)\n" +
@@ -1876,13 +1893,14 @@ const file_stored_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
 	"\bid_limit\x18\x05 \x01(\fR\aidLimit\x12!\n" +
-	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\xe4\x01\n" +
+	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\x90\x02\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
 	"\x05guard\x18\x0e \x01(\v2\x10.weir.wire.GuardR\x05guard\x12\x1f\n" +
 	"\vraise_level\x18\x0f \x01(\rR\n" +
-	"raiseLevel\x12&\n" +
+	"raiseLevel\x12*\n" +
+	"\x11raised_unix_milli\x18( \x01(\x03R\x0fraisedUnixMilli\x12&\n" +
 	"\x0fage_ids_seconds\x18\x10 \x01(\x03R\rageIdsSeconds\x12/\n" +
 	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\"\xac\x01\n" +
 	"\x05Guard\x12)\n" +

@@ -87,6 +87,9 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 			Epoch uint64 `json:"epoch"`
 		}{*r, p.epoch()})
 	}
+	if p.format.Raw && r.Void { // an empty line would pass for an empty payload
+		return nil
+	}
 	if p.format.Raw && r.Trimmed {
 		return WithCode(ExitNotFound, fmt.Errorf("the write committed at position %d, but its payload has been trimmed", r.Position))
 	}
@@ -100,7 +103,9 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 		}
 		line = append(appendPrintable(line, []byte(r.Gateway)), '\t')
 		line = append(append(line, r.ID.String()...), '\t')
-		if r.Trimmed {
+		if r.Void {
+			line = append(line, "(void)"...)
+		} else if r.Trimmed {
 			line = append(line, "(trimmed)"...)
 		}
 	}

@@ -163,7 +163,7 @@ func (v *verifier) checkSignature(scratch []byte, position uint64, r *record.Rec
 		return scratch
 	}
 	v.signatures.Add(1)
-	scratch = api.AppendSigned(scratch, api.LogID(cluster.LogId), gateway.Name, r.ID, r.Payload)
+	scratch = append(r.AppendSignedHead(scratch, api.LogID(cluster.LogId), gateway.Name), r.Payload...)
 	if !api.Verify(api.Scheme(cluster.Signatures), gateway.Key(r.KeyVersion), scratch, r.Signature) {
 		v.notef("position %d has a bad signature (gateway %s, ID %s)", position, gateway.Name, r.ID)
 	}
@@ -172,7 +172,7 @@ func (v *verifier) checkSignature(scratch []byte, position uint64, r *record.Rec
 
 func (v *verifier) checkLookup(position uint64, r *record.Record) {
 	v.lookups.Add(1)
-	switch match, err := v.index.Find(r.Key, r.Payload); {
+	switch match, err := v.index.FindSigned(&record.Record{Key: r.Key, Void: r.Void, Payload: r.Payload}); {
 	case errors.Is(err, ids.ErrRebuilding): // it was indexed only in memory
 	case err != nil:
 		v.notef("position %d cannot be found by its ID: %v", position, err)

@@ -23,9 +23,12 @@ func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result
 			g = in.State.Gateways.ByName(w.Gateway)
 		}
 		switch {
+		case w.Void && in.State.Level() < record.Level4:
+			results[i] = flow.Refusal(api.UpgradeNeeded)
+			results[i].Message = "the log takes no voids until its upgrade to release 0.5.0 is complete"
 		case g != nil && g.Key(version) != nil:
 			r := record.Record{
-				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version,
+				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version, Void: w.Void,
 				Signature: w.Signature, Payload: w.Payload,
 			}
 			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size(), charge: weighted(r.Size(), g)})
@@ -54,6 +57,8 @@ func wellFormed(w *api.Write, result *api.Result) bool {
 		*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
 	case w.ID == api.ID{}:
 		*result = invalid(api.Malformed, "id", "must be a UUID other than all zeros")
+	case w.Void && len(w.Payload) > 0:
+		*result = invalid(api.Malformed, "payload", "must be empty in a void")
 	case len(w.Payload) > api.MaxPayloadBytes:
 		*result = invalid(api.TooLarge, "payload", fmt.Sprintf("is %d bytes, and the limit is %d", len(w.Payload), api.MaxPayloadBytes))
 	case len(w.Signature) == 0:

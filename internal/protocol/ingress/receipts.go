@@ -31,7 +31,7 @@ func (in *Ingress) settle(receipt *wire.Receipt) {
 // isNoDemand reports whether a write has proved to need nothing of which the cluster is short.
 func (in *Ingress) isNoDemand(verdict wire.Receipt_Verdict) bool {
 	switch verdict {
-	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_TOO_OLD, wire.Receipt_RETIRED_KEY:
+	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_VOIDED, wire.Receipt_TOO_OLD, wire.Receipt_RETIRED_KEY:
 		return !in.gate.Strained() // it takes as much of the cores and the ceiling as a new write
 	default:
 		return verdict == wire.Receipt_LOOKUPS_BUSY
@@ -45,6 +45,10 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, w *slot
 	case wire.Receipt_CONFLICT:
 		result := invalid(api.Conflict, "id", "this gateway has committed another payload under the same ID")
 		result.Position = position
+		return result
+	case wire.Receipt_VOIDED:
+		result := invalid(api.Conflict, "id", "this gateway has cancelled the write, by committing a void under the same ID")
+		result.Position, result.Void = position, true
 		return result
 	case wire.Receipt_TOO_OLD:
 		result := invalid(api.TooOld, "id", "the log has forgotten this gateway's IDs of that age, so the write may have committed long ago and be in the backup; if not, it never will")

@@ -27,11 +27,11 @@ func (in *Ingress) verify(g *group, hasTurn bool) (fullness float64) {
 		for j := range g.requests[i].candidates {
 			c, from := &g.requests[i].candidates[j], len(g.heads)
 			claim := signature.Claim{Key: c.gateway.Key(c.record.KeyVersion), Body: c.record.Payload, Signature: c.record.Signature}
+			g.heads = c.record.AppendSignedHead(g.heads, log, c.gateway.Name)
 			if scheme == api.Synthetic { // too cheap to be worth a turn
-				g.heads = api.AppendSigned(g.heads, log, c.gateway.Name, c.record.ID, claim.Body)
+				g.heads = append(g.heads, claim.Body...)
 				claim.Genuine, g.heads = api.Verify(scheme, claim.Key, g.heads, claim.Signature), g.heads[:0]
 			} else {
-				g.heads = api.AppendSigned(g.heads, log, c.gateway.Name, c.record.ID, nil)
 				claim.Head = g.heads[from:]
 			}
 			g.each = append(g.each, claim)

@@ -11,7 +11,11 @@ func (l *Leader) raiseLevel(v *View) {
 	if level <= v.Cluster.Level() || v.Applied < l.levelChange {
 		return
 	}
-	if index, ok := l.propose(&wire.Command{RaiseLevel: uint32(level)}); ok {
+	command := &wire.Command{RaiseLevel: uint32(level)}
+	if level >= record.Level4 {
+		command.RaisedUnixMilli = v.TimeOfDay.UnixMilli()
+	}
+	if index, ok := l.propose(command); ok {
 		l.levelChange = index
 		l.options.Log.Info("every member reads a newer format, so the log moves to it; older releases can no longer read the log", "level", level)
 	}

@@ -12,8 +12,9 @@ import (
 
 // View is what a leader knows at one moment.
 type View struct {
-	Now  time.Time
-	Name string
+	// Now measures durations, and TimeOfDay is the machine's clock.
+	Now, TimeOfDay time.Time
+	Name           string
 	// Cluster is the applied state. Roster is the newest known, which may be a peer's.
 	Cluster *wire.Cluster
 	Roster  *wire.Roster

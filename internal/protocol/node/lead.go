@@ -55,7 +55,7 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 func (n *Node) leaderView(now time.Time) leader.View {
 	stalled := n.writer.Stalled()
 	v := leader.View{
-		Now: now, Name: n.options.Name, Cluster: n.State.Cluster(), Roster: n.peers.Roster(),
+		Now: now, TimeOfDay: n.options.TimeOfDay(), Name: n.options.Name, Cluster: n.State.Cluster(), Roster: n.peers.Roster(),
 		Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTrip(),
 		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Base: n.log.Base().Index, Reads: n.options.Reads,
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(), MembersUnsaved: n.membersUnsaved(),

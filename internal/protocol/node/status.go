@@ -19,6 +19,7 @@ func (n *Node) Info() api.Info {
 	info := api.Info{Validator: n.options.Name, Version: n.options.Version}
 	if cluster := n.State.Cluster(); cluster != nil {
 		info.LogID, info.Epoch, info.Signatures = api.LogID(cluster.LogId), cluster.Epoch, api.Scheme(cluster.Signatures)
+		info.Level, info.UpgradedAt = uint32(cluster.Level()), api.TimeOf(cluster.UpgradedUnixMilli)
 		info.Recoveries = n.State.Recoveries()
 	}
 	return info

@@ -160,7 +160,7 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 	}
 	_, err = r.Scan(match.Position, 1, api.Filter{}, func(stored *api.Record) { found, ok = *stored, true })
 	if api.ReasonOf(err) == api.Trimmed {
-		return api.Record{Position: match.Position, Gateway: gateway, ID: id, Trimmed: true}, true, nil
+		return api.Record{Position: match.Position, Gateway: gateway, ID: id, Void: match.Void, Trimmed: true}, true, nil
 	}
 	return found, ok, err
 }

@@ -167,7 +167,7 @@ func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint6
 		}
 		s.out = api.Record{
 			Position: position, Time: committed, Gateway: s.gateway.Name, ID: stored.ID,
-			KeyVersion: stored.KeyVersion, Payload: stored.Payload, Signature: stored.Signature,
+			KeyVersion: stored.KeyVersion, Void: stored.Void, Payload: stored.Payload, Signature: stored.Signature,
 		}
 		s.visit(&s.out)
 		s.page.Next, s.recordsLeft, s.pageBytes = position+1, s.recordsLeft-1, s.pageBytes+head.Size()

@@ -87,7 +87,7 @@ func TestASlowLookupHoldsBackOnlyItsOwnOrder(t *testing.T) {
 
 func TestNothingFollowsAFailedLookup(t *testing.T) {
 	c := newScript(t)
-	c.indexed[refund.Key], c.lookupErr = stored{7, "refund"}, errors.New("unreadable")
+	c.indexed[refund.Key], c.lookupErr = stored{7, "refund", false}, errors.New("unreadable")
 	c.forwardChain("a", 1, 0, charge, refund, fee)
 	c.wait(0)
 	c.endLookups()

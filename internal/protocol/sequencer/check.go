@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -28,7 +29,7 @@ func (s *Sequencer) check(w *write) {
 		w.delay(forTwin)
 		s.retries[w.key] = append(s.retries[w.key], w)
 	default:
-		w.repeats(first.position, bytes.Equal(w.payload(), first.payload()))
+		w.repeats(ids.Match{Position: first.position, SamePayload: w.void == first.void && bytes.Equal(w.payload(), first.payload()), Void: first.void})
 		if first.keyVersion > w.keyVersion && s.retiredFrom(w) != 0 {
 			w.hide()
 		}
@@ -43,9 +44,12 @@ func (s *Sequencer) check(w *write) {
 
 // gather takes a write whose ID has proved to be new.
 func (s *Sequencer) gather(w *write) {
-	if w.chain != nil {
+	switch {
+	case w.void && s.State.Level() < record.Level4: // its ingress has applied more than the leader
+		s.drop(w, wire.Receipt_NOT_CHECKED)
+	case w.chain != nil:
 		s.holdForOrder(w)
-	} else {
+	default:
 		s.pass(w)
 	}
 }

@@ -47,7 +47,7 @@ func (s *Sequencer) parseWrites(session *session, f *wire.Forward) ([]*write, er
 		}
 		writes = append(writes, write{
 			session: session, number: f.First + uint64(len(writes)),
-			key: r.Key, hash: s.pending.hash(r.Key), keyVersion: r.KeyVersion,
+			key: r.Key, hash: s.pending.hash(r.Key), keyVersion: r.KeyVersion, void: r.Void,
 			encoded: data[:len(data)-len(rest)], payloadBytes: uint32(len(r.Payload)),
 		})
 		data = rest

@@ -179,7 +179,7 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 	case result.hidden: // it goes the way of a new ID, as far as judge, which drops it for its key
 		s.gather(w)
 	case result.match.Position != 0:
-		w.repeats(result.match.Position, result.match.SamePayload)
+		w.repeats(result.match)
 		w.settle()
 		s.settleCopies(w)
 		s.release(w)

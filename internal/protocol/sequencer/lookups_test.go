@@ -16,7 +16,7 @@ func (c *script) oldWrites(gateway uint32, count int) (writes []record.Record) {
 	for range count {
 		position := uint64(len(c.indexed) + 1)
 		w := writeOf(gateway, position, "old")
-		c.indexed[w.Key], writes = stored{position, "old"}, append(writes, w)
+		c.indexed[w.Key], writes = stored{position: position, payload: "old"}, append(writes, w)
 	}
 	return writes
 }

@@ -52,6 +52,7 @@ type script struct {
 type stored struct {
 	position uint64
 	payload  string
+	void     bool
 }
 
 // ingress is what one validator has sent and been told.
@@ -64,8 +65,13 @@ type ingress struct {
 
 func newScript(t *testing.T) *script {
 	t.Helper()
+	return newScriptAt(t, record.NewestLevel)
+}
+
+func newScriptAt(t *testing.T, level record.Level) *script {
+	t.Helper()
 	members := []*wire.Member{{Name: "a", Voter: 1}, {Name: "b", Voter: 2}, {Name: "c", Voter: 3}}
-	snapshot, err := state.Found(state.Founding{TokenSHA256: make([]byte, 32), Members: members})
+	snapshot, err := state.Found(state.Founding{TokenSHA256: make([]byte, 32), Members: members, Level: level})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,7 +122,7 @@ func (c *script) IsNew(key record.Key) bool { return !c.doubtful && c.indexed[ke
 
 func (c *script) FindSigned(r *record.Record) (ids.Match, error) {
 	found := c.indexed[r.Key]
-	return ids.Match{Position: found.position, SamePayload: found.payload == string(r.Payload)}, c.lookupErr
+	return ids.Match{Position: found.position, SamePayload: found.void == r.Void && found.payload == string(r.Payload), Void: found.void}, c.lookupErr
 }
 
 // keyVersionAt takes a record that is only in the index for a trimmed one.
@@ -227,7 +233,7 @@ func (c *script) commitAll() {
 func (c *script) applyAll() {
 	c.commitAll()
 	for i, r := range slices.Concat(c.log...) {
-		c.indexed[r.Key] = stored{uint64(i + 1), string(r.Payload)}
+		c.indexed[r.Key] = stored{uint64(i + 1), string(r.Payload), r.Void}
 	}
 	c.applied = c.commit
 	c.wait(0)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,8 @@ func (s *Sequencer) underLimit(key record.Key) bool {
 // doubt takes a write that was not found, and may be one that was forgotten. It keeps
 // its ID in the pending set, so that no other attempt commits meanwhile.
 func (s *Sequencer) doubt(w *write, match ids.Match) {
-	w.position = match.Forgotten
+	// This index may know that the ID is new, where that of an earlier leader did not.
+	w.position = cmp.Or(match.Forgotten, s.State.Cluster().GetHorizon().GetPosition())
 	s.tooOld.waiting = append(s.tooOld.waiting, doubted{w, match.Limit, s.now})
 }
 

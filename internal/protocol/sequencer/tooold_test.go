@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -30,6 +31,7 @@ func datedWrite(gateway uint32, millis uint64, payload string) record.Record {
 
 func TestTooOldIsGivenOnlyUnderALimitThatTheLogHolds(t *testing.T) {
 	c, old := newScript(t), datedWrite(1, 500, "old")
+	c.s.State.Cluster().Horizon = &wire.PastTrim{Position: 45}
 	var commands [][]byte
 	c.s.Index, c.s.Propose = forgetful{datedWrite(1, 1000, "").ID}, func(data []byte) (uint64, bool) {
 		commands = append(commands, data)
@@ -50,7 +52,7 @@ func TestTooOldIsGivenOnlyUnderALimitThatTheLogHolds(t *testing.T) {
 	c.s.Propose = c.propose
 	c.work()
 	c.expect("a", "#0 too_old at 40")
-	c.expect("b", "#0 too_old")
+	c.expect("b", "#0 too_old at 45")
 
 	c.send("a", datedWrite(1, 1001, "later"), datedWrite(2, 500, "another gateway's"), writeOf(1, 1, "no UUIDv7"))
 	c.commitAll()

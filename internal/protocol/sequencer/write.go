@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -17,6 +18,7 @@ type write struct {
 	payloadBytes uint32
 	weight       float32 // its gateway's, once it has been judged
 
+	void  bool
 	stage stage
 	// aside is set while it holds no credit. See aside.go.
 	aside bool
@@ -49,11 +51,15 @@ func (w *write) size() record.Amount { return record.OneWrite(len(w.encoded)) }
 
 func (w *write) payload() []byte { return w.encoded[len(w.encoded)-int(w.payloadBytes):] }
 
-// repeats makes w a retry of the write at a position.
-func (w *write) repeats(position uint64, samePayload bool) {
-	w.position, w.verdict = position, wire.Receipt_CONFLICT
-	if samePayload {
+// repeats makes w a retry of the write that holds its ID.
+func (w *write) repeats(holder ids.Match) {
+	switch w.position = holder.Position; {
+	case holder.SamePayload:
 		w.verdict = wire.Receipt_DUPLICATE
+	case holder.Void:
+		w.verdict = wire.Receipt_VOIDED
+	default:
+		w.verdict = wire.Receipt_CONFLICT
 	}
 }
 

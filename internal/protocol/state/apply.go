@@ -55,7 +55,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 		return Applied{}, fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", s.index)
 	}
 	if stored.RaiseLevel != 0 {
-		return Applied{}, s.raiseLevel(record.Level(stored.RaiseLevel))
+		return Applied{}, s.raiseLevel(record.Level(stored.RaiseLevel), stored.RaisedUnixMilli)
 	}
 	if stored.AgeIdsSeconds != 0 {
 		s.ageIDs(stored.AgeIdsSeconds)

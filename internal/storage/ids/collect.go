@@ -54,7 +54,7 @@ func (c *sealedCollector) collect(x *Index, e extent) (read int, err error) {
 
 func (c *sealedCollector) add(s *secret, position uint64, r *record.Record) {
 	k := sortKeyOf(r.Key)
-	c.entries = append(c.entries, packedEntry{k.high, k.low, s.digest(k, r.Payload), k.gateway, uint32(position - c.first)})
+	c.entries = append(c.entries, packedEntry{k.high, k.low, s.digest(k, r.Payload, r.Void), k.gateway, uint32(position - c.first)})
 }
 
 func (c *sealedCollector) finish(j *job) {

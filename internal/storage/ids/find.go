@@ -15,8 +15,11 @@ import (
 // Match is what the index knows of a key.
 type Match struct {
 	// Position is 0 if the key was never added, or has been forgotten.
-	Position    uint64
+	Position uint64
+	// SamePayload is also set if both writes are voids, and never if only one is.
 	SamePayload bool
+	// Void is set if the write at Position is one.
+	Void bool
 	// Forgotten is zero unless the key may have been. It is then the last position that
 	// the key may have had, and Limit is one that the key is under.
 	Forgotten uint64
@@ -33,7 +36,7 @@ func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
 // the gateway, the ID and the payload, so a record with the same signature is the
 // same write, and the rest of its entry need not be read.
 func (x *Index) FindSigned(r *record.Record) (Match, error) {
-	l := lookup{Index: x, key: r.Key, probe: x.probeFor(r.Key), payload: r.Payload, signature: r.Signature}
+	l := lookup{Index: x, key: r.Key, probe: x.probeFor(r.Key), payload: r.Payload, void: r.Void, signature: r.Signature}
 	for {
 		l.view, l.failures, l.doubt, l.lacking = x.view.Load(), nil, Match{}, nil
 		match := l.search()
@@ -73,6 +76,7 @@ type lookup struct {
 	key       record.Key
 	probe     probe
 	payload   []byte
+	void      bool
 	signature []byte // nil if there is none to go by
 	failures  []error
 	doubt     Match // the answer if the key is not found
@@ -131,7 +135,7 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	for ok := c.seek(key); ok && c.entry().sortKey == key && !c.entry().isLimit(); ok = c.next() {
 		e := c.entry()
 		if p.run.kind.primary() {
-			return Match{Position: e.place, SamePayload: e.digest == l.digest(key, l.payload)}
+			return Match{Position: e.place, SamePayload: e.digest == l.digest(key, l.payload, l.void), Void: e.digest == l.digest(key, nil, true)}
 		}
 		if !c.inPiece() {
 			continue
@@ -157,13 +161,13 @@ func (l *lookup) inPiece(p piece) (match Match) {
 
 func (l *lookup) inLog(e extent) Match {
 	if e.count() == 1 && l.signature != nil && l.log.HoldsSignature(e.first, l.signature) {
-		return Match{Position: e.first, SamePayload: true}
+		return Match{Position: e.first, SamePayload: true, Void: l.void}
 	}
 	var match Match
-	key, payload := l.key, l.payload
+	key, payload, void := l.key, l.payload, l.void
 	err := l.scan(e, func(position uint64, r *record.Record) {
 		if r.Key == key && match.Position == 0 {
-			match = Match{Position: position, SamePayload: bytes.Equal(r.Payload, payload)}
+			match = Match{Position: position, SamePayload: r.Void == void && bytes.Equal(r.Payload, payload), Void: r.Void}
 		}
 	})
 	if err != nil {

@@ -26,7 +26,7 @@ func (k sipKey) sum(data []byte) uint64 { return siphash.Hash(k[0], k[1], data) 
 
 // secret holds a separate key for each use of Options.Key.
 type secret struct {
-	hashing, digesting, messages sipKey
+	hashing, digesting, voiding, messages sipKey
 	// owner is stored in runs, to tell those of another log.
 	owner uint64
 }
@@ -38,7 +38,7 @@ func newSecret(key [32]byte) secret {
 		sum := mac.Sum(nil)
 		return sipKey{binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(sum[8:])}
 	}
-	return secret{derive("hash"), derive("digest"), derive("message"), derive("owner")[0]}
+	return secret{derive("hash"), derive("digest"), derive("void"), derive("message"), derive("owner")[0]}
 }
 
 // sortKey orders the entries of a run. In a sealed run it is the gateway and
@@ -110,6 +110,11 @@ func (s *secret) hash(k sortKey) uint64 {
 }
 
 // digest differs by key too, so that a run does not show which payloads are equal.
-func (s *secret) digest(k sortKey, payload []byte) uint64 {
-	return sipKey{s.digesting[0] ^ k.high, s.digesting[1] ^ k.low}.sum(payload)
+// A void's is made under another secret, so that it is no payload's.
+func (s *secret) digest(k sortKey, payload []byte, void bool) uint64 {
+	key := s.digesting
+	if void {
+		key = s.voiding
+	}
+	return sipKey{key[0] ^ k.high, key[1] ^ k.low}.sum(payload)
 }

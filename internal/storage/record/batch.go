@@ -14,13 +14,14 @@ type Head struct {
 	Key
 	KeyVersion   uint32
 	PayloadBytes uint32
+	Void         bool
 
 	// These are offsets in the entry's data and in the batch's payloads.
 	signatureAt, payloadAt uint32
 }
 
 // Size is the record's.
-func (h *Head) Size() int { return sizeOf(h.Gateway, h.KeyVersion, h.PayloadBytes) }
+func (h *Head) Size() int { return sizeOf(h.Gateway, h.KeyVersion, h.PayloadBytes, h.Void) }
 
 // Batch is an entry whose heads have all been read and checked. An entry of
 // another kind opens as a batch of no records. Any goroutine may use it.
@@ -65,11 +66,11 @@ func (b *Batch) readRows() (err error) {
 	var r Record
 	rest := b.data[RowsHeaderBytes:]
 	for i := range b.Heads {
-		if rest, err = r.Cut(rest); err != nil {
-			return err
+		if rest, err = r.Cut(rest); err != nil || r.Void {
+			return ErrMalformed
 		}
 		payloadAt := uint32(len(b.data) - len(rest) - len(r.Payload))
-		b.Heads[i] = Head{r.Key, r.KeyVersion, uint32(len(r.Payload)), payloadAt - api.SignatureBytes, payloadAt}
+		b.Heads[i] = Head{r.Key, r.KeyVersion, uint32(len(r.Payload)), false, payloadAt - api.SignatureBytes, payloadAt}
 	}
 	if len(rest) > 0 {
 		return ErrMalformed
@@ -106,7 +107,7 @@ func (r Records) At(position uint64) Record {
 	h := &r.batch.Heads[position-r.batch.First]
 	signatureEnd, payloadEnd := h.signatureAt+api.SignatureBytes, h.payloadAt+h.PayloadBytes
 	return Record{
-		Key: h.Key, KeyVersion: h.KeyVersion,
+		Key: h.Key, KeyVersion: h.KeyVersion, Void: h.Void,
 		Signature: r.batch.data[h.signatureAt:signatureEnd:signatureEnd], Payload: r.payloads[h.payloadAt:payloadEnd:payloadEnd],
 	}
 }

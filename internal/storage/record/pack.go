@@ -66,10 +66,17 @@ func (p *packer) pack(level Level, records [][]byte, effort Effort) ([]byte, err
 		p.fields[field] = slices.Grow(p.fields[field][:0], len(records))[:len(records)]
 	}
 	var r Record
+	var voids []uint64 // nil unless there is one
 	recordBytes := 0
 	for i, encoded := range records {
-		if rest, err := r.Cut(encoded); err != nil || len(rest) > 0 {
+		if rest, err := r.Cut(encoded); err != nil || len(rest) > 0 || r.Void && level < Level4 {
 			return nil, ErrMalformed
+		}
+		if r.Void {
+			if voids == nil {
+				voids = make([]uint64, len(records))
+			}
+			voids[i] = 1
 		}
 		for field, value := range fieldsOf(&r) {
 			p.fields[field][i] = value
@@ -84,6 +91,9 @@ func (p *packer) pack(level Level, records [][]byte, effort Effort) ([]byte, err
 	binary.LittleEndian.PutUint32(p.front[recordBytesAt:], uint32(recordBytes))
 
 	stored, flags := p.compressor.compress(level, p.payloads, p.fields[fieldPayloadBytes], effort)
+	if voids != nil {
+		p.front, flags = appendColumn(p.front, voids), flags|flagVoids
+	}
 	p.front[flagsAt] = flags
 	return slices.Concat(p.front, stored), nil
 }

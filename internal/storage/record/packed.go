@@ -10,7 +10,7 @@ import (
 // A packed batch, which needs Level2, stores its records field by field:
 //
 //	3 | first position (8) | count (4) | date (8) | flags (1) | record bytes (4)
-//	| signatures (64 each) | a column for each of headFields | payloads
+//	| signatures (64 each) | a column for each of headFields | with flagVoids, a column of 1 for each void | payloads
 //
 // Only the payloads are ever compressed. So a validator applies a batch, and a
 // reader finds a gateway's records in it, without decompressing anything, and a
@@ -22,6 +22,7 @@ const (
 	flagDated      = 1
 	flagCompressed = 2
 	flagSplit      = 4 // only with flagCompressed
+	flagVoids      = 8
 
 	// MaxBatchBytes bounds a packed batch's record bytes, and so the memory that
 	// unpacking any entry can take.
@@ -59,13 +60,16 @@ func describePacked(data []byte) (Description, error) {
 		return Description{}, ErrMalformed
 	}
 	d, err := describeRows(data)
-	switch data[flagsAt] &^ flagDated {
+	switch data[flagsAt] &^ (flagDated | flagVoids) {
 	case 0, flagCompressed:
 		d.Level = Level2
 	case flagCompressed | flagSplit:
 		d.Level = Level3
 	default:
 		return Description{}, ErrUnknownKind
+	}
+	if data[flagsAt]&flagVoids != 0 {
+		d.Level = Level4
 	}
 	d.Date = Date{UnixMilli: int64(binary.LittleEndian.Uint64(data[dateAt:])), Known: data[flagsAt]&flagDated != 0}
 	recordBytes := binary.LittleEndian.Uint32(data[recordBytesAt:])
@@ -87,6 +91,11 @@ func (b *Batch) readPacked() (err error) {
 			return err
 		}
 	}
+	if b.data[flagsAt]&flagVoids != 0 {
+		if rest, err = b.readVoids(rest); err != nil {
+			return err
+		}
+	}
 	payloadBytes, err := b.readHeads(&columns)
 	switch {
 	case err != nil:
@@ -99,6 +108,21 @@ func (b *Batch) readPacked() (err error) {
 		b.payloads = rest
 	}
 	return nil
+}
+
+func (b *Batch) readVoids(data []byte) (rest []byte, err error) {
+	var voids column
+	if rest, err = voids.cut(data, b.Count); err != nil {
+		return nil, err
+	}
+	var value [1]uint64
+	for i := range b.Heads {
+		if voids.read(value[:], i) > 1 {
+			return nil, ErrMalformed
+		}
+		b.Heads[i].Void = value[0] == 1
+	}
+	return rest, nil
 }
 
 // readHeads decodes the columns a few rows at a time, which keeps them on the stack.
@@ -118,7 +142,9 @@ func (b *Batch) readHeads(columns *[headFields]column) (payloadBytes int, err er
 			h.Gateway, h.KeyVersion = uint32(values[fieldGateway][i]), uint32(values[fieldKeyVersion][i])
 			binary.BigEndian.PutUint64(h.ID[:], values[fieldIDBytes0To5][i]<<16|values[fieldIDBytes6To7][i])
 			binary.BigEndian.PutUint64(h.ID[8:], values[fieldIDBytes8To11][i]<<32|values[fieldIDBytes12To15][i])
-			h.PayloadBytes = uint32(values[fieldPayloadBytes][i])
+			if h.PayloadBytes = uint32(values[fieldPayloadBytes][i]); h.Void && h.PayloadBytes > 0 {
+				return 0, ErrMalformed
+			}
 			h.signatureAt, h.payloadAt = uint32(packedHeaderBytes+(first+i)*api.SignatureBytes), uint32(payloadBytes)
 			payloadBytes, recordBytes = payloadBytes+int(h.PayloadBytes), recordBytes+h.Size()
 		}

@@ -48,7 +48,7 @@ func (m maker) typical(count int, payload func() []byte) []Record {
 		id := api.ID(m.bytes(16))
 		binary.BigEndian.PutUint64(id[:], (1_800_000_000_000+m.Uint64N(1000))<<16|0x7000|m.Uint64N(1<<12))
 		id[8] = 0x80 | id[8]&0x3f
-		records[i] = Record{Key{1 + m.Uint32N(35_000), id}, 1, m.bytes(api.SignatureBytes), payload()}
+		records[i] = Record{Key{1 + m.Uint32N(35_000), id}, 1, false, m.bytes(api.SignatureBytes), payload()}
 	}
 	return records
 }
@@ -60,7 +60,7 @@ func (m maker) odd(count int) []Record {
 	for i := range records {
 		id := [][]byte{make([]byte, 16), bytes.Repeat([]byte{0xff}, 16), m.bytes(16)}[m.IntN(3)]
 		payload := [][]byte{{}, m.text(), m.noise(), make([]byte, m.IntN(3000))}[m.IntN(4)]
-		records[i] = Record{Key{number(), api.ID(id)}, number(), m.bytes(api.SignatureBytes), payload}
+		records[i] = Record{Key{number(), api.ID(id)}, number(), false, m.bytes(api.SignatureBytes), payload}
 	}
 	return records
 }

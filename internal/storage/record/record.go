@@ -5,6 +5,8 @@
 //
 //	record: gateway number (uvarint) | key version (uvarint) | payload length (uvarint)
 //	        | ID (16) | signature (64) | payload
+//
+// A void has no payload, and voidLength in place of its length.
 package record
 
 import (
@@ -28,12 +30,15 @@ type Key struct {
 type Record struct {
 	Key
 	KeyVersion uint32
+	Void       bool // needs Level4
 	Signature  []byte
 	Payload    []byte
 }
 
 const (
 	fixedBytes = len(api.ID{}) + api.SignatureBytes
+	// voidLength is longer than any payload, so a release that knows no voids refuses it.
+	voidLength = api.MaxPayloadBytes + 1
 	// MaxBytes is the size of the largest record.
 	MaxBytes = 3*binary.MaxVarintLen32 + fixedBytes + api.MaxPayloadBytes
 )
@@ -42,17 +47,30 @@ const (
 var ErrMalformed = errors.New("malformed record or entry")
 
 // Size is how many bytes Append adds.
-func (r *Record) Size() int { return sizeOf(r.Gateway, r.KeyVersion, uint32(len(r.Payload))) }
+func (r *Record) Size() int { return sizeOf(r.Gateway, r.KeyVersion, uint32(len(r.Payload)), r.Void) }
 
-func sizeOf(gateway, keyVersion, payloadBytes uint32) int {
-	return uvarintSize(gateway) + uvarintSize(keyVersion) + uvarintSize(payloadBytes) + fixedBytes + int(payloadBytes)
+func sizeOf(gateway, keyVersion, payloadBytes uint32, void bool) int {
+	return uvarintSize(gateway) + uvarintSize(keyVersion) + uvarintSize(statedLength(payloadBytes, void)) + fixedBytes + int(payloadBytes)
+}
+
+func statedLength(payloadBytes uint32, void bool) uint32 {
+	if void {
+		return voidLength
+	}
+	return payloadBytes
+}
+
+// AppendSignedHead appends all that r's signature covers before the payload.
+func (r *Record) AppendSignedHead(dst []byte, log api.LogID, gateway string) []byte {
+	w := api.Write{Gateway: gateway, ID: r.ID, Void: r.Void}
+	return w.AppendSigned(dst, log)
 }
 
 // Append encodes r, whose signature must be api.SignatureBytes long.
 func (r *Record) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(r.Gateway))
 	dst = binary.AppendUvarint(dst, uint64(r.KeyVersion))
-	dst = binary.AppendUvarint(dst, uint64(len(r.Payload)))
+	dst = binary.AppendUvarint(dst, uint64(statedLength(uint32(len(r.Payload)), r.Void)))
 	dst = append(dst, r.ID[:]...)
 	dst = append(dst, r.Signature...)
 	return append(dst, r.Payload...)
@@ -67,6 +85,9 @@ func (r *Record) Cut(data []byte) (rest []byte, err error) {
 			return nil, ErrMalformed
 		}
 		head[i], data = value, data[n:]
+	}
+	if r.Void = head[2] == voidLength; r.Void {
+		head[2] = 0
 	}
 	if head[2] > api.MaxPayloadBytes || len(data) < fixedBytes+int(head[2]) {
 		return nil, ErrMalformed

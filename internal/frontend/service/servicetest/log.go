@@ -46,10 +46,10 @@ func (f *Fake) commitOnce(w api.Write) api.Result {
 	switch {
 	case position == 0 || !f.OncePerID:
 		return f.Append(w)
-	case bytes.Equal(records[position-1].Payload, w.Payload):
+	case records[position-1].Void == w.Void && bytes.Equal(records[position-1].Payload, w.Payload):
 		return api.Result{Outcome: api.Committed, Position: position, Duplicate: true}
 	}
-	return api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: position}
+	return api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: position, Void: records[position-1].Void}
 }
 
 // Append adds a write to the log, even if its ID is taken.
@@ -58,7 +58,7 @@ func (f *Fake) Append(w api.Write) api.Result {
 	defer f.mu.Unlock()
 	position, gateway := uint64(len(f.records)+1), strings.Clone(w.Gateway)
 	f.records = append(f.records, api.Record{
-		Position: position, Time: f.Date(position), Gateway: gateway, ID: w.ID,
+		Position: position, Time: f.Date(position), Gateway: gateway, ID: w.ID, Void: w.Void,
 		KeyVersion: max(1, w.KeyVersion), Payload: append([]byte{}, w.Payload...), Signature: bytes.Clone(w.Signature),
 	})
 	f.positions[writeKey{gateway, w.ID}] = position
