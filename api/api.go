@@ -57,7 +57,7 @@ type Info struct {
 	Level uint32 `json:"level,omitempty"`
 	// UpgradedAt is when a log that was founded below level 4 reached it. A transfer that was created
 	// before then may have been paid under an ID that was not derived from its reference.
-	UpgradedAt Time `json:"upgraded_at,omitzero"`
+	UpgradedAt Time `json:"upgraded_at"`
 	// Recoveries are the latest that led to this epoch, oldest first. Before them come
 	// any that kept less, and were given up for a later one. See KeptSince and KeptAlways.
 	Recoveries []Recovery `json:"recoveries,omitempty"`

@@ -558,7 +558,7 @@ components:
         validator: {type: string}
         version: {type: string}
         level: {type: integer, description: "Which formats the log may hold. Voids need 4."}
-        upgraded_at: {type: string, format: date-time, description: "When the log reached level 4, unless it was founded there. An earlier transfer may have been paid under an ID that was not derived."}
+        upgraded_at: {type: string, nullable: true, format: date-time, description: "When the log reached level 4, unless it was founded there. An earlier transfer may have been paid under an ID that was not derived."}
         recoveries:
           type: array
           description: The latest 64 restores and forced recoveries that led to this epoch, oldest first. One made by release 0.1.0 is not listed.

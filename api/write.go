@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -9,6 +10,14 @@ import (
 
 // ID names a write among those of its gateway, for the life of the log. It never commits twice.
 type ID = uuid.UUID
+
+// IsRawHash reports whether an ID is neither a UUID, by its version and variant, nor a counter,
+// which has four zero bytes in a row. A log at level 4 takes no new ID of that kind, because
+// one hash in 10,000 reads as a UUIDv7 of a past date, and would be TooOld.
+func IsRawHash(id ID) bool {
+	isUUID := id.Variant() == uuid.RFC4122 && id.Version() >= 1 && id.Version() <= 8
+	return !isUUID && !strings.Contains(string(id[:]), "\x00\x00\x00\x00")
+}
 
 // RememberIDs is how long a log remembers an ID after its record is trimmed, unless an operator sets otherwise.
 const RememberIDs = 7 * 24 * time.Hour

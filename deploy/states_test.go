@@ -74,7 +74,7 @@ func rising(parts ...string) func(_, rise sample) bool {
 // write reports whether a new write to the first validator committed.
 func (s site) write(ctx context.Context, gateway string, size int) bool {
 	w := api.Write{Gateway: gateway, Payload: make([]byte, size)}
-	rand.Read(w.ID[:])
+	rand.Read(w.ID[8:])
 	rand.Read(w.Payload)
 	signature := signer.Sign(api.AppendSigned(nil, s.LogID(), w.Gateway, w.ID, w.Payload))
 	w.Signature = signature[:]

@@ -24,7 +24,7 @@ func newRetentionCommand() *cobra.Command {
 		Short: "Show or change how much of the log is kept",
 		Long: `Show or change when old records are trimmed. By default none ever is. A limit that you
 do not name stays as it is, and 0 removes one. Once the log has a backup, no trim
-passes its end. A new log forgets IDs with their records, and a retry then gets too_old.
+passes its end. IDs are forgotten seven days after their records, and a retry then gets too_old.
 A change that would delete records or IDs at once says how many, and asks.`,
 		Example: `  weir retention
   weir retention --max-bytes 2TB --max-age 30d --only-backed-up

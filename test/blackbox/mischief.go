@@ -85,7 +85,7 @@ func (r *recorder) comeAndGo(log uuid) {
 		return
 	}
 	after := s.sign(timeOrderedID(), randomBytes(32))
-	after.flaw = "retired_key"
+	after.flaw, before.flaw = "retired_key", "retired_key"
 	r.send(r.anyNode(), classMischief, after, before)
 }
 

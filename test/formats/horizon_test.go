@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
 
@@ -49,14 +50,19 @@ func writeHorizon(t *testing.T, set string) {
 	}
 	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
 	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
-	admin(api.Command{SetRetention: api.Retention{MaxBytes: 128 << 10}.Change()})
+	admin(api.Command{SetRetention: api.Retention{MaxBytes: 128 << 10, RememberIDSeconds: new(int64(0))}.Change()})
 	writer := connect(t, c, 0)
 	for position := 1; position <= records; position++ {
 		resend(t, writer, position)
 	}
 	admin(api.Command{Trim: &api.Through{Position: trimmed}})
 	awaitTooOld(t, writer, trimmed-1)
-	awaitStatus(t, writer, func(api.Status) bool {
+	saveTrimmedFolder(t, c, filepath.Join(set, "horizon"))
+}
+
+// saveTrimmedFolder waits for the log's first file to go, and stops the validator.
+func saveTrimmedFolder(t *testing.T, c *cluster.Cluster, to string) {
+	awaitStatus(t, connect(t, c, 0), func(api.Status) bool {
 		oldest, err := filepath.Glob(filepath.Join(c.DataDir(0), "log-segment-*01"))
 		return err == nil && len(oldest) == 0
 	})
@@ -66,7 +72,7 @@ func writeHorizon(t *testing.T, set string) {
 	for _, path := range reserved {
 		must(t, os.Remove(path))
 	}
-	must(t, os.CopyFS(filepath.Join(set, "horizon"), os.DirFS(c.DataDir(0))))
+	must(t, os.CopyFS(to, os.DirFS(c.DataDir(0))))
 }
 
 func TestTombstonesStillOpen(t *testing.T) {

@@ -3,7 +3,6 @@
 package formats
 
 import (
-	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -26,7 +25,7 @@ func writeRetiredPage(t *testing.T, set string) {
 	must(t, os.WriteFile(filepath.Join(set, retiredPage), data, 0o600))
 }
 
-func TestASampleGatewayStillSaysWhereItsKeyEnded(t *testing.T) {
+func TestASampleGatewayStillHasItsRetiredKeys(t *testing.T) {
 	for _, set := range setsWith(t, retiredPage) {
 		data, err := os.ReadFile(filepath.Join(set, retiredPage))
 		must(t, err)
@@ -36,8 +35,8 @@ func TestASampleGatewayStillSaysWhereItsKeyEnded(t *testing.T) {
 		must(t, err)
 		var s state.State
 		s.Restore(state.Snapshot{Checkpoint: &wire.Checkpoint{}, Pages: []*state.Page{page}})
-		if g := s.Gateways.ByName("shop"); g.SignsBefore(1) != rotatedAt+1 || g.SignsBefore(2) != math.MaxUint64 {
-			t.Errorf("%s: the keys sign before %d and %d", set, g.SignsBefore(1), g.SignsBefore(2))
+		if g := s.Gateways.ByName("shop"); g.Retired != 2 || g.Versions() != 3 {
+			t.Errorf("%s: %d keys of %d are retired", set, g.Retired, g.Versions())
 		}
 	}
 }

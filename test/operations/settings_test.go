@@ -97,7 +97,7 @@ func (s *site) writeUntilRetired(key client.Key, node int) (wait func()) {
 
 func TestKeysChangeInLogOrder(t *testing.T) {
 	t.Parallel()
-	s := start(t, cluster.Options{})
+	s := start(t, cluster.Options{Retention: api.Retention{RememberIDSeconds: new(int64(api.Forever))}})
 	// retire runs a command while every validator is taking writes under a key.
 	retire := func(key client.Key, command api.Command) {
 		var waits []func()
@@ -126,13 +126,16 @@ func TestKeysChangeInLogOrder(t *testing.T) {
 	if s.must(err); page.Records[0].KeyVersion != 1 || page.Records[1].KeyVersion != 2 {
 		t.Fatalf("around the rotation the log holds %+v", page.Records)
 	}
-	// Retries under the retired key get their receipts, also once the records are gone.
+	// Retries under a new key get their receipts, also once the records are gone.
+	s.key = seededKey("shop", 3)
+	_, err = s.Admin(s.context(), api.Command{RotateGateway: &api.RotateGateway{Name: "shop", PublicKey: s.key.PublicKey()}})
+	s.must(err)
 	s.checkRetries(rotatedAt)
 	s.trim(s.last(), upTo(3)...)
 	s.checkRetries(rotatedAt)
-	// The first key learns nothing of the second's first record, whatever payload it guesses.
-	later := page.Records[1]
-	for _, guess := range []*client.Entry{{ID: later.ID, Payload: later.Payload}, {ID: later.ID, Payload: []byte("wrong")}} {
+	// The first key learns nothing of any record, whatever payload it guesses.
+	own, later := page.Records[0], page.Records[1]
+	for _, guess := range []*client.Entry{{ID: own.ID, Payload: own.Payload}, {ID: later.ID, Payload: later.Payload}, {ID: later.ID, Payload: []byte("wrong")}} {
 		if err := s.gateway(first).Write(s.context(), guess); !client.HasReason(err, api.RetiredKey) || guess.Result.Position != 0 {
 			t.Errorf("a guess at a trimmed record got %+v", guess.Result)
 		}

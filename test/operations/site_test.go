@@ -34,9 +34,13 @@ type site struct {
 }
 
 // start runs a cluster with storage units so small that a few hundred writes fill them.
+// Unless the options say otherwise, it forgets IDs with their records.
 func start(t *testing.T, o cluster.Options) *site {
 	t.Helper()
 	o.Lab, o.SegmentBytes, o.IndexSpan = true, 32<<10, 512
+	if o.Retention.RememberIDSeconds == nil {
+		o.Retention.RememberIDSeconds = new(int64(0))
+	}
 	s := &site{Cluster: clustertest.Start(t, o), ledger: newLedger(), t: t, key: seededKey("shop", 1)}
 	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
 	return s

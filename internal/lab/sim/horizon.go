@@ -18,6 +18,8 @@ func (w *world) timedID(g *gateway) (id api.ID) {
 		return id
 	case g.behind:
 		at = at.Add(-365 * day)
+	case g.unordered:
+		at = at.Add(-pick(w.random, 0, time.Hour) - w.between(0, 3*time.Second))
 	case g.badClock:
 		at = at.Add([]time.Duration{0, 365 * day, 0, 3 * time.Second, 0, -time.Hour, 0, 15 * time.Second}[phase])
 	}

@@ -33,17 +33,17 @@ type write struct {
 	// be known only later.
 	position uint64
 	winner   *content
-	// signedWith is the version of its key, once the ledger has applied it.
-	signedWith uint32
-	// hiddenFrom is the latest retired key that was not told of it, though it had committed.
-	hiddenFrom uint32
+	// void is set once the gateway has tried to cancel it.
+	void *content
+	// voided is whether the void won, once anything has shown that.
+	voided *bool
 	// receipted is set once an attempt has been told that it was the one to commit.
 	receipted bool
 	// tooOld, once that has been answered, is the last position that it may have.
 	tooOld *uint64
 }
 
-// content is a payload sent under an ID.
+// content is a payload or a void, sent under an ID.
 type content struct {
 	*write
 	serial  int
@@ -64,6 +64,7 @@ type content struct {
 type ledger struct {
 	w        *world
 	contents []*content
+	voids    voids
 
 	// state and marks follow the committed entries, from index 0.
 	state     *state.State
@@ -119,8 +120,9 @@ func (l *ledger) newContent(of *write, size int) *content {
 	return c
 }
 
-// contentsIn finds the payloads in any bytes.
+// contentsIn finds the payloads and voids in any bytes.
 func (l *ledger) contentsIn(data []byte) (found []*content) {
+	found = l.voids.in(data)
 	for {
 		if _, data, _ = bytes.Cut(data, payloadTag); len(data) < 4 {
 			return found
@@ -167,6 +169,7 @@ func (l *ledger) commit(c *content, position uint64, witness string) {
 		l.w.failf("%s shows another payload at position %d", witness, position)
 	}
 	c.winner = c
+	l.checkVoid(c.write, c == c.void, witness)
 	l.checkFate(c)
 }
 
@@ -256,20 +259,11 @@ func (l *ledger) append(e *raftpb.Entry) {
 		if r.KeyVersion <= g.Retired {
 			l.w.failf("position %d is signed with key %d of %s, which was retired earlier in the log", position, r.KeyVersion, g.Name)
 		}
-		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload}, theLog)
+		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload, Signature: r.Signature, Void: r.Void}, theLog)
 		l.checkOrder(l.at[position])
-		l.at[position].signedWith = r.KeyVersion
-		l.checkHidden(l.at[position])
 		l.at[position].winner.proposed = l.proposed[logEnd{mark.Term, mark.Index}]
 	}
 	l.marks = append(l.marks, mark)
-}
-
-// checkHidden holds that a retired key hears of all that it, or an earlier key, has signed.
-func (l *ledger) checkHidden(of *write) {
-	if of.signedWith != 0 && of.signedWith <= of.hiddenFrom {
-		l.w.failf("key %d got retired_key for ID %s, which had committed under key %d", of.hiddenFrom, of.id, of.signedWith)
-	}
 }
 
 func (l *ledger) recordsOf(e *raftpb.Entry) record.Records {
@@ -303,6 +297,9 @@ func (l *ledger) onCluster() {
 
 func (l *ledger) checkRecord(r *api.Record, witness string) {
 	found := l.contentsIn(r.Payload)
+	if r.Void {
+		found = l.voids.in(r.Signature)
+	}
 	if len(found) != 1 || found[0].id != r.ID || found[0].gateway.name != r.Gateway || !bytes.Equal(found[0].payload, r.Payload) {
 		l.w.failf("%s shows a record at position %d that no gateway sent", witness, r.Position)
 	}
@@ -348,6 +345,7 @@ func (l *ledger) lookUp(p *process, of *write) bool {
 	case r.Trimmed:
 		l.w.reach("lookup below the trim point")
 		l.place(of, r.Position, p.name)
+		l.checkVoid(of, r.Void, p.name)
 	default:
 		l.checkRecord(&r, p.name)
 	}

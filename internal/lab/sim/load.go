@@ -21,9 +21,10 @@ type gateway struct {
 	// randomIDs makes every write need a lookup in the ID index.
 	randomIDs bool
 	// Of the others, one has a clock that goes wrong in spells, and one an outbox that is a year behind.
-	badClock, behind bool
-	sequence         uint64
-	line             line
+	// Another has outboxes whose backlogs are an hour apart, and whose IDs are in no order within seconds.
+	badClock, behind, unordered bool
+	sequence                    uint64
+	line                        line
 }
 
 type key struct {
@@ -63,7 +64,7 @@ func (w *world) newGateways() (registration []api.NewGateway) {
 	w.load.waiting = map[*process]int{}
 	for i := range gatewayCount {
 		signer, public := w.newKey()
-		g := &gateway{name: fmt.Sprintf("g%d", i+1), keys: []key{{1, signer}}, randomIDs: i%2 == 1 && !w.plan.allDated, badClock: i == 2, behind: i == 4}
+		g := &gateway{name: fmt.Sprintf("g%d", i+1), keys: []key{{1, signer}}, randomIDs: (i == 1 || i == 3) && !w.plan.allDated, badClock: i == 2, behind: i == 4, unordered: i == 5}
 		w.load.gateways = append(w.load.gateways, g)
 		registration = append(registration, api.NewGateway{Name: g.name, PublicKey: public})
 	}
@@ -120,6 +121,9 @@ func (w *world) drawAttempt() *attempt {
 		c = pick(w.random, sent[max(len(sent)-8, 0):]...)
 	case draw < 40:
 		c = pick(w.random, sent...)
+	case draw < 43: // a cancellation, which may race with its write or come first
+		c = pick(w.random, sent[max(len(sent)-8, 0):]...)
+		c = w.ledger.voidOf(c.write)
 	default: // a conflict, or a race between two payloads
 		c = w.ledger.newContent(pick(w.random, sent[pick(w.random, 0, max(len(sent)-8, 0)):]...).write, 0)
 	}
@@ -147,12 +151,15 @@ func (c *content) attempt() *attempt {
 }
 
 func (w *world) sign(a *attempt) api.Write {
-	signed := api.AppendSigned(nil, api.LogID(w.ledger.state.Cluster().LogId), a.gateway.name, a.id, a.payload)
-	signature := a.key.signer.Sign(signed)
+	out := api.Write{Gateway: a.gateway.name, ID: a.id, Payload: a.payload, KeyVersion: a.key.version, Void: a.content == a.void}
+	signature := a.key.signer.Sign(out.AppendSigned(nil, api.LogID(w.ledger.state.Cluster().LogId)))
 	if a.forged {
 		signature[0]++
+	} else if out.Void {
+		w.ledger.voids.add(signature, a.content)
 	}
-	return api.Write{Gateway: a.gateway.name, ID: a.id, Payload: a.payload, Signature: signature[:], KeyVersion: a.key.version}
+	out.Signature = signature[:]
+	return out
 }
 
 func (w *world) submit(p *process, attempts ...*attempt) {
@@ -224,15 +231,13 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 		}
 	case r.Reason == api.Conflict:
 		l.place(a.write, r.Position, witness)
+		l.checkVoid(a.write, r.Void, witness)
 		a.lost = true
 	case r.Reason == api.TooOld:
 		l.onTooOld(p, a.write, r.Position)
 	case r.Reason == api.RetiredKey:
+		truthful = r.Position == 0
 		l.onceAt(l.highestApplied, func() {
-			if a.committedBefore {
-				a.hiddenFrom = max(a.hiddenFrom, a.key.version)
-				l.checkHidden(a.write)
-			}
 			if a.key.version > l.state.Gateways.ByName(a.gateway.name).Retired {
 				w.failf("%s called the key of ID %s retired, and it was not", p, a.id)
 			}

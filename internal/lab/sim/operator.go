@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const operatorPatience = time.Second
@@ -48,7 +49,11 @@ func (w *world) found() {
 		return w.notReady(w.machines)
 	})
 	w.insist(&api.Command{AddGateways: w.newGateways()})
-	w.insist(&api.Command{SetRetention: w.plan.retention.Change()})
+	retention := w.plan.retention
+	if retention.RememberIDSeconds == nil && w.ledger.state.Level() >= record.Level4 {
+		retention.RememberIDSeconds = new(int64(0)) // no run lasts the days of the default
+	}
+	w.insist(&api.Command{SetRetention: retention.Change()})
 	w.await("the gateways are registered", w.operator.busy)
 }
 

@@ -28,7 +28,7 @@ var (
 // mustReach keeps the runs honest: a cluster that refused everything, or faults
 // that missed, would break no promise.
 var mustReach = []string{
-	"committed", "duplicate", "conflict", "retired_key", "unknown_key", "bad_signature",
+	"committed", "duplicate", "conflict", "void won", "void lost", "retired_key", "unknown_key", "bad_signature",
 	"over_capacity", "over_share", "no_leader", "no_space", "leader_lost", "backlog over half the bound",
 	"ordered request that followed another", "out_of_order", "upgrade_needed",
 	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed", "append during a sync",

@@ -25,8 +25,8 @@ type Gate struct {
 	clock   float64
 	clockAt time.Time
 	step    uint32 // of useStep
-	// buckets and retired go by gateway number.
-	buckets, retired []bucket
+	// buckets go by gateway number.
+	buckets []bucket
 
 	// coreWait is in horizons. It was last short at coresClearAt.
 	coreWait     float64
@@ -201,19 +201,11 @@ func (g *Gate) savings(b *bucket) float64 {
 	return min(lightRate*(g.clock-max(b.paidAt, g.sinceClock)), savedWrites*g.usualWrite(b))
 }
 
-// RetiredKeys, added to a gateway's number, names a bucket apart from the gateway's own.
-// Such keys may still retry their writes, but may have leaked.
-const RetiredKeys = 1 << 31
-
 func (g *Gate) bucket(gateway uint32) *bucket {
-	buckets := &g.buckets
-	if gateway >= RetiredKeys {
-		buckets, gateway = &g.retired, gateway-RetiredKeys
+	if missing := int(gateway) + 1 - len(g.buckets); missing > 0 {
+		g.buckets = append(g.buckets, make([]bucket, missing)...)
 	}
-	if missing := int(gateway) + 1 - len(*buckets); missing > 0 {
-		*buckets = append(*buckets, make([]bucket, missing)...)
-	}
-	return &(*buckets)[gateway]
+	return &g.buckets[gateway]
 }
 
 func (g *Gate) fill(b *bucket) float64 {

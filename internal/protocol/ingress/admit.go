@@ -24,14 +24,6 @@ type candidate struct {
 	offer  flow.Offer
 }
 
-// account is the bucket that the write is charged to.
-func (c *candidate) account() uint32 {
-	if c.record.KeyVersion <= c.gateway.Retired {
-		return c.gateway.Number + flow.RetiredKeys
-	}
-	return c.gateway.Number
-}
-
 // scratch is the working memory of one request.
 type scratch struct {
 	Request
@@ -60,7 +52,7 @@ func (in *Ingress) screen(s *scratch, results []api.Result) {
 	var passed ahead
 	kept := s.candidates[:0]
 	for _, c := range s.candidates {
-		if len(kept) > 0 && kept[len(kept)-1].account() != c.account() {
+		if len(kept) > 0 && kept[len(kept)-1].gateway.Number != c.gateway.Number {
 			passed.own = 0
 		}
 		if in.admits(&c, passed, results, s) {
@@ -84,8 +76,8 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 	default:
 		room := session.room(passed.all)
 		room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1
-		in.gate.SetWeight(c.account(), float32(c.gateway.Weight))
-		c.offer = in.gate.Judge(c.account(), passed.own, float64(c.charge), room)
+		in.gate.SetWeight(c.gateway.Number, float32(c.gateway.Weight))
+		c.offer = in.gate.Judge(c.gateway.Number, passed.own, float64(c.charge), room)
 		reason := api.OverCapacity
 		switch {
 		case c.offer.Verdict == flow.OverShare:
@@ -106,7 +98,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 }
 
 func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result) {
-	results[c.at] = in.gate.Refuse(reason, c.account(), c.charge)
+	results[c.at] = in.gate.Refuse(reason, c.gateway.Number, c.charge)
 	in.tally.refused.note(c.gateway.Number)
 }
 
@@ -129,8 +121,8 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 		r.unanswered++
 		r.holdOutboxReport(c, writes[c.at].Outbox)
 		in.session.demand.Accept(c.offer, c.size)
-		in.gate.Hold(c.account(), c.charge)
-		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.account(), size: int32(c.size), charge: c.charge, offer: c.offer}) {
+		in.gate.Hold(c.gateway.Number, c.charge)
+		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge, offer: c.offer}) {
 			in.Wake()
 		}
 		if s.order != nil {

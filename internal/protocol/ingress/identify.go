@@ -8,6 +8,10 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+// retiredKey is the only answer that such a key gets, since it may have leaked and IDs can be guessed.
+var retiredKey = invalid(api.RetiredKey, "key_version",
+	"this key has been retired or revoked; an earlier attempt may have committed, so send the same ID under the gateway's newest key")
+
 // identify checks each write's form and finds its gateway and key.
 func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
 	refreshed, current := false, false
@@ -23,6 +27,8 @@ func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result
 			g = in.State.Gateways.ByName(w.Gateway)
 		}
 		switch {
+		case g != nil && version <= g.Retired:
+			results[i] = retiredKey
 		case w.Void && in.State.Level() < record.Level4:
 			results[i] = flow.Refusal(api.UpgradeNeeded)
 			results[i].Message = "the log takes no voids until its upgrade to release 0.5.0 is complete"

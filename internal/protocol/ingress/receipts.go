@@ -31,7 +31,7 @@ func (in *Ingress) settle(receipt *wire.Receipt) {
 // isNoDemand reports whether a write has proved to need nothing of which the cluster is short.
 func (in *Ingress) isNoDemand(verdict wire.Receipt_Verdict) bool {
 	switch verdict {
-	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_VOIDED, wire.Receipt_TOO_OLD, wire.Receipt_RETIRED_KEY:
+	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_VOIDED, wire.Receipt_TOO_OLD, wire.Receipt_NO_UUID, wire.Receipt_RETIRED_KEY:
 		return !in.gate.Strained() // it takes as much of the cores and the ceiling as a new write
 	default:
 		return verdict == wire.Receipt_LOOKUPS_BUSY
@@ -54,8 +54,10 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, w *slot
 		result := invalid(api.TooOld, "id", "the log has forgotten this gateway's IDs of that age, so the write may have committed long ago and be in the backup; if not, it never will")
 		result.Position = position
 		return result
+	case wire.Receipt_NO_UUID:
+		return invalid(api.Malformed, "id", "lacks a UUID's version and variant; derive it from a reference and a time, or give a hash those of a UUIDv8")
 	case wire.Receipt_RETIRED_KEY:
-		return invalid(api.RetiredKey, "key_version", "this key has been retired or revoked")
+		return retiredKey
 	case wire.Receipt_NOT_PROPOSED:
 		return in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
 	case wire.Receipt_NOT_CHECKED:

@@ -23,11 +23,9 @@ func TestARetiredKeyCannotUseUpItsGatewaysShare(t *testing.T) {
 	r.grant.FairRate, r.grant.HorizonMicros = 1000, 100_000
 	r.give()
 
-	var last *api.Result
 	for range 200 {
-		last = r.write(nil)
+		want(t, r.write(nil), api.Invalid, api.RetiredKey)
 	}
-	want(t, last, api.Refused, api.OverShare)
 	want(t, r.write(func(w *api.Write) { w.KeyVersion = 2 }), "", "")
 }
 

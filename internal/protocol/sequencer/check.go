@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -16,9 +17,14 @@ const maxTwins = 4
 // check routes a write by its ID. The pending set comes first, and is entered
 // before any lookup, so two attempts at one ID can never both be new.
 func (s *Sequencer) check(w *write) {
+	g := s.State.Gateways.OnLoop(w.key.Gateway)
+	if g != nil && w.keyVersion <= g.Retired { // which its ingress has yet to learn
+		w.refuse(wire.Receipt_RETIRED_KEY)
+		return
+	}
 	switch first := s.pending.add(w); {
 	case first == nil:
-		if s.Index.IsNew(w.key) && !s.underLimit(w.key) {
+		if s.Index.IsNew(w.key) && (g == nil || !ids.UnderLimit(w.key, g.IDLimit)) {
 			s.gather(w)
 		} else {
 			s.lookUp(w)
@@ -30,9 +36,6 @@ func (s *Sequencer) check(w *write) {
 		s.retries[w.key] = append(s.retries[w.key], w)
 	default:
 		w.repeats(ids.Match{Position: first.position, SamePayload: w.void == first.void && bytes.Equal(w.payload(), first.payload()), Void: first.void})
-		if first.keyVersion > w.keyVersion && s.retiredFrom(w) != 0 {
-			w.hide()
-		}
 		if first.index <= s.commit {
 			w.settle()
 			return
@@ -47,6 +50,8 @@ func (s *Sequencer) gather(w *write) {
 	switch {
 	case w.void && s.State.Level() < record.Level4: // its ingress has applied more than the leader
 		s.drop(w, wire.Receipt_NOT_CHECKED)
+	case api.IsRawHash(w.key.ID) && s.State.Level() >= record.Level4:
+		s.drop(w, wire.Receipt_NO_UUID)
 	case w.chain != nil:
 		s.holdForOrder(w)
 	default:

@@ -1,9 +1,11 @@
 package sequencer
 
 import (
+	"crypto/sha256"
 	"testing"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func TestARetryIsAnsweredOnlyOnceItsOriginalCommits(t *testing.T) {
@@ -72,20 +74,6 @@ func TestADroppedProposalUsesNoPositionAndNoID(t *testing.T) {
 	c.expect("a", "#1 committed at 1")
 }
 
-func TestARetiredKeyStillGetsItsOriginalReceipt(t *testing.T) {
-	c := newScript(t)
-	c.send("a", writeOf(1, 1, "in time"))
-	c.applyAll()
-	c.expect("a", "#0 committed at 1")
-	c.command(api.Command{RevokeGateway: &api.Named{Name: "shop-1"}})
-
-	c.send("a", writeOf(1, 1, "in time"), writeOf(1, 2, "too late"))
-	c.endLookups()
-	c.expect("a", "#1 duplicate at 1")
-	c.commitAll() // only a commit shows that this leader may still say so
-	c.expect("a", "#2 retired_key")
-}
-
 func TestWritesAreRefusedWhileTheirKeyMayChange(t *testing.T) {
 	c := newScript(t)
 	c.send("b", writeOf(2, 1, "stands for the command"))
@@ -96,4 +84,26 @@ func TestWritesAreRefusedWhileTheirKeyMayChange(t *testing.T) {
 	c.send("a", writeOf(1, 1, "afterwards"))
 	c.commitAll()
 	c.expect("a", "#1 committed at 2")
+}
+
+func TestARawHashIsRefusedAtLevel4UnlessTheLogHoldsIt(t *testing.T) {
+	hashed := func(payload string) record.Record {
+		w, sum := writeOf(1, 0, payload), sha256.Sum256([]byte(payload))
+		w.ID = api.ID(sum[:16])
+		w.ID[8] &= 0x7f // one hash in eight is a UUID by chance
+		return w
+	}
+	c := newScriptAt(t, record.Level3)
+	c.send("a", hashed("early"))
+	c.applyAll()
+	c.s.State.Cluster().RaisedLevel = uint32(record.Level4)
+
+	versioned := hashed("versioned")
+	versioned.ID[6], versioned.ID[8] = 0x80, 0x80
+	c.send("b", hashed("late"), hashed("early"), versioned, writeOf(1, 7, "counter"))
+	c.endLookups()
+	c.commitAll()
+	c.expect("b", "#0 no_uuid", "#1 duplicate at 1", "#2 committed at 2", "#3 committed at 3")
+	c.expectLog("early", "versioned", "counter")
+	c.expectDrained()
 }

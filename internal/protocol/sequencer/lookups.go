@@ -52,9 +52,7 @@ type lookupJob struct {
 
 type lookupResult struct {
 	match ids.Match
-	// hidden is set if the write's key must not learn of the match. See retired.go.
-	hidden bool
-	err    error
+	err   error
 }
 
 // LookupsFailing is how long lookups have kept failing, with no success among them.
@@ -128,10 +126,8 @@ func (s *Sequencer) dropOverdue(now time.Time) {
 func (s *Sequencer) startJob(now time.Time) {
 	l := &s.lookups
 	writes := make([]*write, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
-	var retiredFrom [mostInOneJob]uint64
 	for i := range writes {
 		writes[i] = l.queue.pop()
-		retiredFrom[i] = s.retiredFrom(writes[i])
 	}
 	job := &lookupJob{writes: writes, began: now, results: make([]lookupResult, len(writes))}
 	l.running = append(l.running, job)
@@ -139,11 +135,7 @@ func (s *Sequencer) startJob(now time.Time) {
 		for i, w := range writes {
 			var r record.Record
 			result := &job.results[i]
-			switch _, result.err = r.Cut(w.encoded); {
-			case result.err != nil:
-			case retiredFrom[i] != 0:
-				*result = s.lookUpRetired(&r, retiredFrom[i])
-			default:
+			if _, result.err = r.Cut(w.encoded); result.err == nil {
 				result.match, result.err = s.Index.FindSigned(&r)
 			}
 		}
@@ -176,8 +168,6 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 		s.drop(w, wire.Receipt_LOOKUPS_BUSY)
 	case result.err != nil:
 		s.drop(w, wire.Receipt_NOT_CHECKED)
-	case result.hidden: // it goes the way of a new ID, as far as judge, which drops it for its key
-		s.gather(w)
 	case result.match.Position != 0:
 		w.repeats(result.match)
 		w.settle()

@@ -61,7 +61,7 @@ func TestAKeyThatIsRevokedDuringPackingSignsNothing(t *testing.T) {
 	c.endPacking()
 	c.commitAll()
 	c.expectLog(large("kept"))
-	c.expect("a", "#1 committed at 1", "#0 retired_key")
+	c.expect("a", "#0 retired_key", "#1 committed at 1")
 	c.expectDrained()
 }
 

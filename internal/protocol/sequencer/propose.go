@@ -77,15 +77,10 @@ func (s *Sequencer) proposePacked(now time.Time) {
 func (s *Sequencer) sift(p *packing) bool {
 	before := len(p.writes)
 	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool {
-		switch w.verdict = w.keepOrder(s.judge(w)); w.verdict {
-		case wire.Receipt_COMMITTED:
+		if w.verdict = w.keepOrder(s.judge(w)); !w.keptOutOfLog() {
 			return false
-		case wire.Receipt_RETIRED_KEY:
-			// A deposed leader must not say so: the ID may have committed since.
-			w.stage, p.deferred = forCommit, append(p.deferred, w)
-		default:
-			w.settle()
 		}
+		w.settle()
 		p.dropped, p.recordBytes = append(p.dropped, w), p.recordBytes-len(w.encoded)
 		return true
 	})
@@ -105,8 +100,8 @@ func (s *Sequencer) place(now time.Time, p *packing) {
 		s.date = s.date.Next(s.State.Level(), timeOfDay, agreed)
 		data = p.draft.Place(s.LastPosition+1, s.date)
 	}
-	if len(e.writes)+len(e.deferred) > 0 && (!fits || !s.append(now, data, e)) {
-		for _, w := range append(e.deferred, e.writes...) {
+	if len(e.writes) > 0 && (!fits || !s.append(now, data, e)) {
+		for _, w := range e.writes {
 			w.refuse(w.keepOrder(refusal))
 		}
 		p.dropped, e.writes = append(p.dropped, e.writes...), nil

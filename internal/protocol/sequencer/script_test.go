@@ -79,7 +79,7 @@ func newScriptAt(t *testing.T, level record.Level) *script {
 	cluster := &state.State{}
 	cluster.Restore(snapshot)
 	c.s = New(c.now, Options{
-		State: cluster, Index: c, KeyVersionAt: c.keyVersionAt, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
+		State: cluster, Index: c, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
 		Distances: oneHost{}, SyncGap: func() (gap, sync time.Duration) { return 0, 0 },
 		Go:        func(_ host.Worker, work, done func()) { c.jobs = append(c.jobs, func() { work(); done() }) },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now.Add(c.clockOffset), !c.clocksDisagree },
@@ -104,9 +104,6 @@ func (c *script) command(command api.Command) {
 	c.must(err)
 	data, err := proto.Marshal(encoded)
 	c.must(err)
-	snapshot := c.s.State.Snapshot()
-	snapshot.Checkpoint.NextPosition = uint64(len(c.indexed) + 1) // the state is given no batches
-	c.s.State.Restore(snapshot)
 	applied, err := c.s.State.Apply(&raftpb.Entry{Index: new(c.s.State.Index() + 1), Data: record.CommandData(data)})
 	c.must(errors.Join(err, applied.Err))
 }
@@ -123,14 +120,6 @@ func (c *script) IsNew(key record.Key) bool { return !c.doubtful && c.indexed[ke
 func (c *script) FindSigned(r *record.Record) (ids.Match, error) {
 	found := c.indexed[r.Key]
 	return ids.Match{Position: found.position, SamePayload: found.void == r.Void && found.payload == string(r.Payload), Void: found.void}, c.lookupErr
-}
-
-// keyVersionAt takes a record that is only in the index for a trimmed one.
-func (c *script) keyVersionAt(position uint64) (uint32, error) {
-	if all := slices.Concat(c.log...); position <= uint64(len(all)) {
-		return all[position-1].KeyVersion, nil
-	}
-	return 0, nil
 }
 
 func (c *script) propose(data []byte) (index uint64, ok bool) {

@@ -33,8 +33,6 @@ type Distances interface {
 type Options struct {
 	State *state.State
 	Index IDIndex
-	// KeyVersionAt reads which key signed an applied record, or zero if that is trimmed. Workers call it.
-	KeyVersionAt func(position uint64) (uint32, error)
 	// Propose appends an entry and returns its index, unless Raft drops it.
 	Propose func(data []byte) (index uint64, ok bool)
 	Send    func(peer string, lane wire.Lane, m *wire.Message)

@@ -44,12 +44,8 @@ func TestARevokedGatewaysRepeatsHoldNoCreditForLong(t *testing.T) {
 	c := newScript(t)
 	c.command(api.Command{RevokeGateway: &api.Named{Name: "shop-1"}})
 	c.send("a", slices.Repeat([]record.Record{writeOf(1, 1, "too late")}, 256)...)
-	if held := c.s.backlog().Writes; held > 1+maxTwins {
-		t.Errorf("%d attempts at one ID hold credit", held)
-	}
-	c.commitAll()
 	c.expectDrained()
-	c.expectCounts("a", map[string]int{"retired_key": 1 + maxTwins, "lookups_busy": 255 - maxTwins})
+	c.expectCounts("a", map[string]int{"retired_key": 256})
 }
 
 func TestTheWaitForALimitOnIDsEnds(t *testing.T) {

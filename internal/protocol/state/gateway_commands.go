@@ -51,9 +51,6 @@ func (s *State) changeGateway(name string, change func(*Gateway) (api.CommandRes
 	if err != nil {
 		return result, err
 	}
-	if undated := int(changed.Retired) - len(changed.retiredFrom); undated > 0 && s.next != 0 {
-		changed.retiredFrom = slices.Concat(changed.retiredFrom, slices.Repeat([]uint64{s.next}, undated))
-	}
 	s.Gateways.put(s.index, changed)
 	return result, nil
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,16 +26,6 @@ type Gateway struct {
 	// IDLimit, unless empty, is the highest UUIDv7 that may have been answered too_old.
 	IDLimit string
 	keys    []byte
-	// retiredFrom is as in wire.GatewayPage_Gateway.
-	retiredFrom []uint64
-}
-
-// SignsBefore returns a position from which no record has the key of a version.
-func (g *Gateway) SignsBefore(version uint32) uint64 {
-	if version == 0 || int(version) > len(g.retiredFrom) {
-		return math.MaxUint64
-	}
-	return g.retiredFrom[version-1]
 }
 
 // Versions is how many keys the gateway has had.
@@ -73,7 +62,7 @@ func (p *Page) EncodePart(from uint32) *wire.GatewayPage {
 	rest := p.gateways[min(int(from-1), len(p.gateways)):]
 	count := 0
 	for size := 0; count < len(rest) && size < partBytes; count++ {
-		size += len(rest[count].Name) + len(rest[count].keys) + 8*len(rest[count].retiredFrom)
+		size += len(rest[count].Name) + len(rest[count].keys)
 	}
 	part := p.encode(rest[:count])
 	part.PartFrom, part.More = from, count < len(rest)
@@ -84,7 +73,7 @@ func (p *Page) encode(gateways []Gateway) *wire.GatewayPage {
 	encoded := &wire.GatewayPage{Version: p.Version, LimitsOnlySince: p.limitsOnlySince}
 	for _, g := range gateways {
 		encoded.Gateways = append(encoded.Gateways, &wire.GatewayPage_Gateway{
-			Name: g.Name, Weight: g.Weight, Keys: g.keys, Retired: g.Retired, RetiredFrom: g.retiredFrom, IdLimit: []byte(g.IDLimit),
+			Name: g.Name, Weight: g.Weight, Keys: g.keys, Retired: g.Retired, IdLimit: []byte(g.IDLimit),
 		})
 	}
 	return encoded
@@ -99,7 +88,7 @@ func DecodePage(number int, encoded *wire.GatewayPage) (*Page, error) {
 	for i, g := range encoded.Gateways {
 		page.gateways[i] = Gateway{
 			Name: g.Name, Number: uint32(number*pageGateways + i + 1),
-			Retired: g.Retired, Weight: g.Weight, IDLimit: string(g.IdLimit), keys: g.Keys, retiredFrom: g.RetiredFrom,
+			Retired: g.Retired, Weight: g.Weight, IDLimit: string(g.IdLimit), keys: g.Keys,
 		}
 	}
 	return page, nil

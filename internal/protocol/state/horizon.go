@@ -44,6 +44,14 @@ func setRemember(draft *wire.Cluster, seconds int64) {
 	}
 }
 
+// rememberByDefault begins level 4. Derived IDs arrive out of order, and one that came
+// behind a forgotten ID of its gateway could never commit.
+func rememberByDefault(draft *wire.Cluster) {
+	if draft.ForgetsIds {
+		draft.RememberSeconds = max(draft.RememberSeconds, int64(api.RememberIDs.Seconds()))
+	}
+}
+
 // MoveHorizon takes the horizon of a draft as far as its setting allows, given the date of the last batch.
 func MoveHorizon(draft *wire.Cluster, date record.Date) {
 	if trim := draft.Trim.GetPosition(); RememberSeconds(draft) == 0 && trim > draft.Horizon.GetPosition() {

@@ -41,6 +41,30 @@ func TestAnUpgradedLogRemembersIDsForEver(t *testing.T) {
 	}
 }
 
+func TestLevel4BeginsWithIDsRememberedForAtLeastSevenDays(t *testing.T) {
+	const week = 7 * 24 * 3600
+	founded := func(level record.Level) *State {
+		snapshot, err := Found(Founding{Level: level, Members: []*wire.Member{{Name: "a", Voter: 1}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := &State{}
+		s.Restore(snapshot)
+		return s
+	}
+	if c := founded(record.Level4).Cluster(); RememberSeconds(c) != week || c.UpgradedUnixMilli != 0 {
+		t.Errorf("a new log has %v", c)
+	}
+	for before, want := range map[int64]int64{0: week, 60: week, 2 * week: 2 * week, api.Forever: api.Forever} {
+		s := founded(record.Level3)
+		mustRun(t, s, api.Command{SetRetention: &api.RetentionChange{RememberIDSeconds: &before}})
+		mustApply(t, s, &wire.Command{RaiseLevel: uint32(record.Level4), RaisedUnixMilli: 77})
+		if c := s.Cluster(); RememberSeconds(c) != want || c.UpgradedUnixMilli != 77 {
+			t.Errorf("a log that remembered IDs for %d s now has %v", before, c)
+		}
+	}
+}
+
 func TestTheHorizonFollowsTheTrimsAfterTheirTime(t *testing.T) {
 	const remember = 1600
 	s := founded(t)

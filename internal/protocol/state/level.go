@@ -19,6 +19,7 @@ func (s *State) raiseLevel(level record.Level, unixMilli int64) error {
 		draft := s.draft()
 		if s.Level() < record.Level4 && level >= record.Level4 {
 			draft.UpgradedUnixMilli = max(unixMilli, s.Date().UnixMilli)
+			rememberByDefault(draft)
 		}
 		draft.RaisedLevel = uint32(level)
 		s.cluster.Store(draft)

@@ -44,6 +44,9 @@ func Found(f Founding) (Snapshot, error) {
 		MaxBacklogBytes: cmp.Or(f.Bound.MaxBacklogBytes, api.DefaultMaxBacklogBytes),
 	}
 	cluster.ForgetsIds = cluster.Level() >= record.Level3
+	if cluster.Level() >= record.Level4 {
+		rememberByDefault(cluster)
+	}
 	for _, m := range cluster.Roster.Members {
 		cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 	}

@@ -18,6 +18,7 @@ def expire(cluster, record, *flags):
 
 
 cluster = Cluster(3).found()
+cluster.must("retention", "--remember-ids", "0", "--yes")
 need(cluster.whole(), "the cluster did not come up")
 cluster.fill(1)
 cluster.must("backup", ROOT / "backup")
