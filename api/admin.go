@@ -31,6 +31,9 @@ type Command struct {
 	// Trim lets go of the records up to a position, rounded down to a batch.
 	Trim         *Through      `json:"trim,omitempty"`
 	ReportBackup *BackupReport `json:"report_backup,omitempty"`
+
+	// RaiseLevel takes the log to a level that every validator reads, although clients hold it back.
+	RaiseLevel uint32 `json:"raise_level,omitempty"`
 }
 
 // CommandResult answers a Command that took effect.
@@ -126,7 +129,6 @@ type Retention struct {
 	// in a log with no backup, and true from the first.
 	OnlyBackedUp *bool `json:"only_backed_up,omitempty"`
 	// RememberIDSeconds is how long an ID is remembered after its record is trimmed, or Forever.
-	// It is nil while any validator runs release 0.2.0.
 	RememberIDSeconds *int64 `json:"remember_id_seconds,omitempty"`
 }
 

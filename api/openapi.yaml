@@ -634,6 +634,15 @@ components:
         level: {type: integer, description: Says which stored formats the log may hold.}
         newest: {type: integer, description: The highest level that any validator in reach reads.}
         upgrade_complete: {type: boolean, description: The level is the newest.}
+        held_by:
+          type: array
+          description: Requests of the last day that the next level would refuse.
+          items:
+            type: object
+            properties:
+              what: {type: string, enum: [id_is_no_uuid, no_epoch]}
+              gateway: {type: string}
+              validator: {type: string}
         waits_for: {type: array, description: Validators that run an older release or are out of reach., items: {type: string}}
     FlowStatus:
       type: object
@@ -738,6 +747,7 @@ components:
           properties: {name: *name, address: {type: string}, replica: {type: boolean, description: "If left out, a listed validator stays as it is."}}
         remove_validator: {$ref: "#/components/schemas/Named"}
         move_leader: {$ref: "#/components/schemas/Named"}
+        raise_level: {type: integer, description: "Takes the log to this level, although clients hold it back. It needs no ticket."}
         set_bound: {$ref: "#/components/schemas/Bound"}
         set_retention: {$ref: "#/components/schemas/Retention"}
         preview_retention: {$ref: "#/components/schemas/Retention"}

@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newValidatorCommand(),
 		newLeaderCommand(),
+		newUpgradeCommand(),
 		newBoundCommand(),
 		newRetentionCommand(),
 		newTrimCommand(),

@@ -8,7 +8,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/operator/cli"
-	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newRetentionCommand() *cobra.Command {
@@ -37,7 +36,6 @@ A change that would delete records or IDs at once says how many, and asks.`,
 				return err
 			}
 			change, changed := api.RetentionChange{}, cmd.Flags().Changed
-			upgraded := overview.Retention.RememberIDSeconds != nil
 			if changed("max-bytes") {
 				change.MaxBytes, overview.Retention.MaxBytes = &wanted.MaxBytes, wanted.MaxBytes
 			}
@@ -48,19 +46,12 @@ A change that would delete records or IDs at once says how many, and asks.`,
 				change.OnlyBackedUp, overview.Retention.OnlyBackedUp = &onlyBackedUp, &onlyBackedUp
 			}
 			if changed("remember-ids") {
-				if !upgraded { // a validator of release 0.2.0 would call it an unknown field
-					return state.ErrCannotForget
-				}
 				change.RememberIDSeconds = new(int64(remember.Age))
 				overview.Retention.RememberIDSeconds = change.RememberIDSeconds
 			}
 			if change != (api.RetentionChange{}) {
-				// Such a validator removes a limit that is left out, and one that was read first may be out of date.
-				if !upgraded && (change.MaxBytes == nil || change.MaxSeconds == nil) {
-					return cli.Usagef("until every validator has left release 0.2.0, give both --max-bytes and --max-age, with 0 for no limit")
-				}
 				previewed := change
-				if change.MaxBytes != nil || change.MaxSeconds != nil { // a preview that repeats only one is refused
+				if change.MaxBytes != nil || change.MaxSeconds != nil { // release 0.4.0 refuses a preview that repeats only one
 					previewed.MaxBytes, previewed.MaxSeconds = &overview.Retention.MaxBytes, &overview.Retention.MaxSeconds
 				}
 				if err := a.confirmRetention(cmd, &confirm, &previewed); err != nil {

@@ -224,6 +224,9 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	if report := outboxOf(ctx); report.Given {
 		request.Header.Set(api.HeaderOutbox, string(report.AppendHeader(nil)))
 	}
+	if strings.HasPrefix(target, api.PathAdmin) {
+		request.Header.Set(api.HeaderVersion, api.Version)
+	}
 	if e.sendsToken(target) {
 		request.Header.Set("Authorization", "Bearer "+e.Token)
 	}

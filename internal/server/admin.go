@@ -23,14 +23,7 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 	if err != nil {
 		return api.CommandResult{}, err
 	}
-	respelled, err := state.Respell(stored, command, v.node.State.Cluster())
-	if err != nil {
-		return api.CommandResult{}, err
-	}
 	result, err := v.await(ctx, func(done commandDone) { v.node.Command(stored, done) })
-	if respelled && api.ReasonOf(err) == api.Unauthorized {
-		return result, hint.Errorf(api.CatchingUp, hint.Moment, "the upgrade ended, or the token was removed, before the command could take effect; repeat it")
-	}
 	if err == nil && command.MoveLeader == nil {
 		v.refresh() // so that the caller's next request here sees the change
 	}
@@ -43,8 +36,10 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	if state.AloneAfterRecovery(s.Cluster()) && !worksAlone(command) {
 		return nil, errAlone
 	}
-	// Below the third level the log cannot tell a token from an earlier one of its name, so only current knowledge will do.
-	if command.Trim != nil || command.ReportBackup != nil || command.PreviewRetention != nil || s.Level() < record.Level3 {
+	if s.Cluster() != nil && s.Level() < record.OldestLevelInService { // those levels read some commands differently
+		return nil, hint.Errorf(api.CatchingUp, hint.Moment, "the log has yet to leave the format of an old release")
+	}
+	if command.Trim != nil || command.ReportBackup != nil || command.PreviewRetention != nil || command.RaiseLevel != 0 {
 		if err := v.mayRead(); err != nil {
 			return nil, err
 		}
@@ -52,7 +47,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 			return nil, err
 		}
 	}
-	if err := cmp.Or(state.CheckKeys(command, v.Info().Signatures), state.CheckLeftOut(command, s.Cluster()), state.CheckRemember(command, s.Level())); err != nil {
+	if err := state.CheckKeys(command, v.Info().Signatures); err != nil {
 		return nil, err
 	}
 	var trim *wire.Mark

@@ -12,9 +12,9 @@ import (
 type release string
 
 const (
-	release010 release = "f0506b4"
 	release020 release = "62ed64f"
 	release030 release = "3f5b9a9"
+	release040 release = "c25eb83"
 )
 
 // build returns the release's program. It needs the repository's history.

@@ -44,6 +44,7 @@ func (s *oldSite) newOldOutbox(gateway string, ordered bool) *oldOutbox {
 	port, err := reserved.Reserve(0)
 	s.must(err)
 	o.listen = ports.Address(port)
+	s.oldDoes("outbox", "init", "--dir", o.config.Dir)
 	o.token, err = outboxhttp.LoadToken(filepath.Join(o.config.Dir, "token"))
 	s.must(err)
 	s.t.Cleanup(o.kill)

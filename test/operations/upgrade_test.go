@@ -20,12 +20,9 @@ import (
 	"github.com/weirlog/weir/internal/operator/folder"
 )
 
-const (
-	longestGap = 2 * time.Second
-	raised     = "the log moves to it"
-)
+const longestGap = 2 * time.Second
 
-// oldSite is a site that began on release 0.2.0.
+// oldSite is a site that began on release 0.4.0.
 type oldSite struct {
 	*site
 	old string
@@ -41,7 +38,7 @@ func startOld(t *testing.T) *oldSite {
 	}
 	s := &oldSite{
 		site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)},
-		old:  release020.build(t), installed: filepath.Join(t.TempDir(), "weir"),
+		old:  release040.build(t), installed: filepath.Join(t.TempDir(), "weir"),
 	}
 	s.install(s.old)
 	s.Cluster = clustertest.StartProgram(t, s.installed, options)
@@ -81,26 +78,16 @@ func (s *oldSite) runOld(args ...string) (output string, err error) {
 func (s *oldSite) oldDoes(args ...string) {
 	s.t.Helper()
 	if output, err := s.runOld(args...); err != nil {
-		s.t.Fatalf("release 0.2.0, weir %v: %v\n%s", args, err, output)
+		s.t.Fatalf("release 0.4.0, weir %v: %v\n%s", args, err, output)
 	}
 }
 
 func (s *oldSite) oldRefuses(args ...string) {
 	s.t.Helper()
 	output, err := s.runOld(args...)
-	if err == nil || !strings.Contains(output, "a newer release") && !strings.Contains(output, "this release reads formats 1 to 2") {
-		s.t.Fatalf("release 0.2.0, weir %v: want a refusal of the format, got %v\n%s", args, err, output)
+	if err == nil || !strings.Contains(output, "a newer release") && !strings.Contains(output, "this release reads formats 1 to 3") {
+		s.t.Fatalf("release 0.4.0, weir %v: want a refusal of the format, got %v\n%s", args, err, output)
 	}
-}
-
-func (s *oldSite) levelHasRisen() bool {
-	for i := range s.Size() {
-		text, err := os.ReadFile(s.LogPath(i))
-		if s.must(err); strings.Contains(string(text), raised) {
-			return true
-		}
-	}
-	return false
 }
 
 // overload offers more than the cluster can commit, until stop is called. That returns the
@@ -170,6 +157,7 @@ func (s *oldSite) checkRetention() {
 func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	s, backup, current := startOld(t), filepath.Join(t.TempDir(), "backup"), clustertest.Binary(t)
 	all, last := upTo(s.Size()), s.Size()-1
+	s.oldDoes("retention", "--remember-ids", "forever")
 	s.write(1500)
 	s.oldDoes("trim", "--through", "800", "--yes")
 	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition > 700 })
@@ -187,30 +175,27 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 			s.serveUnder(i, i, last)
 		}
 	}
-	// Commands pass between the two releases, and an old validator keeps the limit that one does not name.
-	s.oldDoes("retention", "--max-bytes", "1TiB", "--endpoint", s.URL(0))
-	s.refused("both --max-bytes and --max-age", "retention", "--max-age", "30d", "--endpoint", s.URL(last))
-	s.await(last, "the limit", func(status api.Status) bool { return status.Retention.MaxBytes > 0 }) // the old weir reads it there
-	s.oldDoes("retention", "--max-age", "20d", "--endpoint", s.URL(last))
+	// Commands pass between the two releases, and keep the limit that they do not name.
+	s.oldDoes("retention", "--max-bytes", "1TiB", "--max-age", "10d", "--endpoint", s.URL(0))
+	s.await(last, "the limit", func(status api.Status) bool { return status.Retention.MaxBytes > 0 })
+	s.weir("retention", "--max-age", "20d", "--endpoint", s.URL(last))
 	if r := weirJSON[api.Retention](s.site, "retention", "--endpoint", s.URL(last)); r.MaxBytes != 1<<40 || r.MaxSeconds != 20*24*60*60 {
 		t.Fatalf("the retention is now %+v", r)
 	}
 	s.weir("retention", "--max-bytes", "1TiB", "--max-age", "30d", "--endpoint", s.URL(last))
-	s.refused("remembered for ever until", "retention", "--remember-ids", "0", "--yes")
+	s.refused("not every validator", "upgrade", "finish", "--endpoint", s.URL(0))
 	s.move(0, s.old) // there is still a way back
 	s.move(0, current)
-	if s.levelHasRisen() {
-		t.Fatal("the level rose while a validator ran release 0.2.0")
+	if s.status(0).Format.UpgradeComplete {
+		t.Fatal("the level rose while a validator ran release 0.4.0")
 	}
 	s.move(last, current)
-	s.await(0, "the level to rise", func(api.Status) bool { return s.levelHasRisen() })
+	s.weir("upgrade", "finish")
+	s.await(0, "the level to rise", func(status api.Status) bool { return status.Format.UpgradeComplete })
 	s.serveUnder(last, 0)
 	s.awaitWrites(1000)
 	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
 	s.weir("bound", "--max-backlog", "100000") // the small one lets through only a hundred retries a second
-	if output, err := s.runOld("retention", "--max-bytes", "0", "--max-age", "0"); err == nil {
-		t.Fatal("release 0.2.0 cannot remove a limit, and says:", output)
-	}
 	for _, box := range s.outboxes {
 		box.upgradeAndDrain()
 	}
@@ -218,7 +203,7 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	s.checkRetries(2000)
 	s.checkRetention()
 
-	// Release 0.2.0 now stops at the folder, and leaves it fit for this one.
+	// Release 0.4.0 now stops at the folder, and leaves it fit for this one.
 	s.must(s.Stop(s.context(), last))
 	s.oldRefuses("serve", "--config", s.ConfigPath(last))
 	s.oldRefuses("verify", s.DataDir(last))
@@ -228,13 +213,7 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 
 	// Nor does it join with an empty one.
 	s.must(s.Wipe(last))
-	s.install(s.old)
-	s.must(s.Restart(last))
-	s.await(last, "a refusal of the format", func(status api.Status) bool {
-		return strings.Contains(status.Waiting, "this release reads formats 1 to 2")
-	})
-	s.install(current)
-	s.must(s.Stop(s.context(), last))
+	s.oldRefuses("serve", "--config", s.ConfigPath(last))
 	s.must(s.Restart(last))
 	s.awaitVoters(all...)
 

@@ -26,8 +26,8 @@ func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	q := newQuery(ctx, "ticket")
-	if q.err != nil {
-		return q.err
+	if err := cmp.Or(q.err, checkVersion(ctx, &command)); err != nil {
+		return err
 	}
 	result, err := s.svc.Admin(s.running, &command, service.Caller{
 		Token: bearer.Token(authorization(ctx)), Ticket: string(q.args.Peek("ticket")),
@@ -36,6 +36,20 @@ func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	return s.answerJSON(ctx, result)
+}
+
+// checkVersion refuses a command whose sender may mean something else by it.
+func checkVersion(ctx *fasthttp.RequestCtx, c *api.Command) error {
+	switch version, r := ctx.Request.Header.Peek(api.HeaderVersion), c.SetRetention; {
+	case string(version) == api.Version:
+		return nil
+	case len(version) > 0:
+		return api.Errorf(api.Malformed, "%s is %q, and this release takes %s", api.HeaderVersion, clip(version), api.Version)
+	case r != nil && (r.MaxBytes == nil || r.MaxSeconds == nil):
+		return api.Errorf(api.Rejected, "releases differ on whether a limit that is left out is kept or removed: "+
+			"use the weir of release 0.5.0 or later, or send the header %s: %s to keep it", api.HeaderVersion, api.Version)
+	}
+	return nil
 }
 
 func (s *Server) gateways(ctx *fasthttp.RequestCtx) error {

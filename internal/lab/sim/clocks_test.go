@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const maxAge = 8 * time.Second
@@ -214,26 +213,5 @@ func TestACutOffValidatorDoesNotBelieveDatesThatItsClockContradicts(t *testing.T
 		if api.ReasonOf(err) != api.CatchingUp {
 			w.failf("a read by time gave %+v and %v", page, err)
 		}
-	})
-}
-
-// At the second level no date may go back, so the log comes right with the upgrade.
-func TestDatesOfTheSecondLevelComeRightAtTheThird(t *testing.T) {
-	found := func(w *world) {
-		w.beginOnOldRelease(record.Level2)
-		w.found()
-	}
-	scheduleFrom(t, found, 3, func(w *world, _ *machine, _ []*machine) {
-		w.misled = true
-		w.setClocks(365*day, false)
-		w.pass(longSpell)
-		w.awaitService(w.members)
-		w.setClocks(0, false)
-		w.awaitService(w.members)
-		w.awaitSearches()
-		w.upgrade()
-		w.healAll()
-		w.awaitRightDate()
-		w.awaitSearches()
 	})
 }

@@ -125,7 +125,7 @@ func (m *machine) start() {
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
 		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
-		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed,
+		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed, WatchClients: time.Second,
 		BatchCacheBytes: int(2 * m.plan.segmentBytes), // so small in most runs that reads reach the disk
 	})
 	switch {

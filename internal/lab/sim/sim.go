@@ -14,8 +14,6 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
-
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // Report is what a run did.
@@ -34,7 +32,7 @@ func Run(seed uint64, story io.Writer) (Report, error) {
 	w := newWorld(random, drawPlan(random), story)
 	return w.play(func() {
 		if w.chance(1.0 / 3) {
-			w.beginOnOldRelease(pick(random, record.Level1, record.Level2))
+			w.beginOnOldRelease()
 		}
 		w.found()
 		w.upgrade()
@@ -70,7 +68,8 @@ type world struct {
 	misled     bool
 	readSpells [maxMachines]readSpell
 
-	report Report
+	report   Report
+	beganOld bool // the founders ran the last release
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x77656972)) }

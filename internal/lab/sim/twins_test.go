@@ -49,7 +49,7 @@ func TestAValidatorThatComesBackTakesItsPlaceFromATwin(t *testing.T) {
 // The ledger checks the release of whoever holds each place when the level rises.
 func TestANewTwinRaisesTheLevelOnlyOnceItHoldsThePlace(t *testing.T) {
 	foundOld := func(w *world) {
-		w.beginOnOldRelease(record.Level2)
+		w.beginOnOldRelease()
 		w.found()
 	}
 	upgrade := func(m *machine) {

@@ -11,9 +11,10 @@ import (
 )
 
 // beginOnOldRelease has the founders read only an earlier level.
-func (w *world) beginOnOldRelease(level record.Level) {
+func (w *world) beginOnOldRelease() {
+	w.beganOld = true
 	for _, m := range w.machines {
-		m.installed = level
+		m.installed = record.OldestLevelInService
 	}
 }
 
@@ -79,12 +80,12 @@ func (l *ledger) checkFormat(e *raftpb.Entry) {
 	if d.Level > l.state.Level() {
 		w.failf("entry %d needs level %d, but the log is at %d", d.Index, d.Level, l.state.Level())
 	}
-	l.checkAllRead(d.Level)
-	if d.Level == record.Level1 && l.lastBatch.Level > record.Level1 || d.Date.UnixMilli < l.lastBatch.Date.UnixMilli && !w.clocksMayMislead() {
+	l.checkAllRead(l.state.Level())
+	if d.Date.UnixMilli < l.lastBatch.Date.UnixMilli && !w.clocksMayMislead() {
 		w.failf("the batch %+v follows %+v", d, l.lastBatch)
 	}
-	if l.lastBatch.Level == record.Level1 && d.Level > record.Level1 {
-		w.reach("log with both formats")
+	if w.beganOld && l.state.Level() == record.NewestLevel {
+		w.reach("level raised")
 	}
 	l.lastBatch = d
 	if date, known := d.Date.Time(); known && !w.clocksMayMislead() {

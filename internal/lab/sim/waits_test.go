@@ -117,7 +117,7 @@ func TestSlowSyncsEverywhereCauseNoElection(t *testing.T) {
 func TestAnUpgradeHardlyInterruptsWrites(t *testing.T) {
 	t.Parallel()
 	foundOld := func(w *world) {
-		w.beginOnOldRelease(record.Level2)
+		w.beginOnOldRelease()
 		w.found()
 	}
 	var longest time.Duration

@@ -98,7 +98,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11, 0}
+	return file_peer_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Fetch_Piece int32
@@ -150,7 +150,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15, 0}
+	return file_peer_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -469,6 +469,8 @@ type Pulse struct {
 	StartCounter    uint64                 `protobuf:"varint,5,opt,name=start_counter,json=startCounter,proto3" json:"start_counter,omitempty"` // its counter when this run began
 	Notes           []*Note                `protobuf:"bytes,6,rep,name=notes,proto3" json:"notes,omitempty"`                                    // on the receiver
 	ReadsLevel      uint32                 `protobuf:"varint,40,opt,name=reads_level,json=readsLevel,proto3" json:"reads_level,omitempty"`      // see Pulse.Reads
+	HoldsLevel      bool                   `protobuf:"varint,81,opt,name=holds_level,json=holdsLevel,proto3" json:"holds_level,omitempty"`      // the log must not go to that level yet, for its clients' sake
+	Outdated        *OutdatedRequest       `protobuf:"bytes,82,opt,name=outdated,proto3" json:"outdated,omitempty"`                             // why, unless it has only run too briefly to tell
 	RosterIndex     uint64                 `protobuf:"varint,7,opt,name=roster_index,json=rosterIndex,proto3" json:"roster_index,omitempty"`
 	Roster          *Roster                `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"` // only if the receiver's is older
 	Phase           string                 `protobuf:"bytes,9,opt,name=phase,proto3" json:"phase,omitempty"`
@@ -577,6 +579,20 @@ func (x *Pulse) GetReadsLevel() uint32 {
 		return x.ReadsLevel
 	}
 	return 0
+}
+
+func (x *Pulse) GetHoldsLevel() bool {
+	if x != nil {
+		return x.HoldsLevel
+	}
+	return false
+}
+
+func (x *Pulse) GetOutdated() *OutdatedRequest {
+	if x != nil {
+		return x.Outdated
+	}
+	return nil
 }
 
 func (x *Pulse) GetRosterIndex() uint64 {
@@ -761,6 +777,59 @@ func (x *Pulse) GetTakesWrites() bool {
 	return false
 }
 
+// OutdatedRequest is an api.OutdatedRequest.
+type OutdatedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
+	Gateway       string                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutdatedRequest) Reset() {
+	*x = OutdatedRequest{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutdatedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutdatedRequest) ProtoMessage() {}
+
+func (x *OutdatedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutdatedRequest.ProtoReflect.Descriptor instead.
+func (*OutdatedRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OutdatedRequest) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *OutdatedRequest) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
 // Expired is a voter's word that the records through a position are at least so old.
 type Expired struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +841,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +853,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +866,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Expired) GetSeconds() int64 {
@@ -825,7 +894,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +906,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +919,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Open) GetSession() uint64 {
@@ -877,7 +946,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +958,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +971,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Close) GetSession() uint64 {
@@ -936,7 +1005,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1017,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1030,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Forward) GetSession() uint64 {
@@ -1075,7 +1144,7 @@ type Chain struct {
 
 func (x *Chain) Reset() {
 	*x = Chain{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1156,7 @@ func (x *Chain) String() string {
 func (*Chain) ProtoMessage() {}
 
 func (x *Chain) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1169,7 @@ func (x *Chain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chain.ProtoReflect.Descriptor instead.
 func (*Chain) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chain) GetAt() uint32 {
@@ -1142,7 +1211,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1223,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1236,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Amount) GetWrites() int64 {
@@ -1220,7 +1289,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1301,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1314,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetSession() uint64 {
@@ -1429,7 +1498,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1510,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1523,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -1496,7 +1565,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1577,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1590,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -1549,7 +1618,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1630,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1643,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -1602,7 +1671,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1683,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1696,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -1660,7 +1729,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1741,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1754,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1740,7 +1809,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1821,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1834,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1835,7 +1904,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1916,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1929,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -1893,7 +1962,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1974,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1987,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -2006,7 +2075,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
 	"echoMicros\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x9a\b\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xf3\b\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -2015,7 +2084,10 @@ const file_peer_proto_rawDesc = "" +
 	"\rstart_counter\x18\x05 \x01(\x04R\fstartCounter\x12%\n" +
 	"\x05notes\x18\x06 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x1f\n" +
 	"\vreads_level\x18( \x01(\rR\n" +
-	"readsLevel\x12!\n" +
+	"readsLevel\x12\x1f\n" +
+	"\vholds_level\x18Q \x01(\bR\n" +
+	"holdsLevel\x126\n" +
+	"\boutdated\x18R \x01(\v2\x1a.weir.wire.OutdatedRequestR\boutdated\x12!\n" +
 	"\froster_index\x18\a \x01(\x04R\vrosterIndex\x12)\n" +
 	"\x06roster\x18\b \x01(\v2\x11.weir.wire.RosterR\x06roster\x12\x14\n" +
 	"\x05phase\x18\t \x01(\tR\x05phase\x12\x19\n" +
@@ -2046,6 +2118,9 @@ const file_peer_proto_rawDesc = "" +
 	"\aexpired\x18= \x01(\v2\x12.weir.wire.ExpiredR\aexpired\x12\x16\n" +
 	"\x06forked\x18F \x01(\bR\x06forked\x12!\n" +
 	"\ftakes_writes\x18P \x01(\bR\vtakesWrites\"?\n" +
+	"\x0fOutdatedRequest\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\"?\n" +
 	"\aExpired\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"4\n" +
@@ -2188,81 +2263,83 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_peer_proto_goTypes = []any{
-	(Receipt_Verdict)(0),   // 0: weir.wire.Receipt.Verdict
-	(Fetch_Piece)(0),       // 1: weir.wire.Fetch.Piece
-	(*Message)(nil),        // 2: weir.wire.Message
-	(*Outboxes)(nil),       // 3: weir.wire.Outboxes
-	(*Beat)(nil),           // 4: weir.wire.Beat
-	(*Pulse)(nil),          // 5: weir.wire.Pulse
-	(*Expired)(nil),        // 6: weir.wire.Expired
-	(*Open)(nil),           // 7: weir.wire.Open
-	(*Close)(nil),          // 8: weir.wire.Close
-	(*Forward)(nil),        // 9: weir.wire.Forward
-	(*Chain)(nil),          // 10: weir.wire.Chain
-	(*Amount)(nil),         // 11: weir.wire.Amount
-	(*Grant)(nil),          // 12: weir.wire.Grant
-	(*Receipt)(nil),        // 13: weir.wire.Receipt
-	(*ThinAppend)(nil),     // 14: weir.wire.ThinAppend
-	(*Relayed)(nil),        // 15: weir.wire.Relayed
-	(*Missing)(nil),        // 16: weir.wire.Missing
-	(*Fetch)(nil),          // 17: weir.wire.Fetch
-	(*Fetched)(nil),        // 18: weir.wire.Fetched
-	(*CommandRequest)(nil), // 19: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),  // 20: weir.wire.CommandAnswer
-	(*raftpb.Message)(nil), // 21: raftpb.Message
-	(*Note)(nil),           // 22: weir.wire.Note
-	(*Roster)(nil),         // 23: weir.wire.Roster
-	(*Mark)(nil),           // 24: weir.wire.Mark
-	(*raftpb.Entry)(nil),   // 25: raftpb.Entry
-	(*Checkpoint)(nil),     // 26: weir.wire.Checkpoint
-	(*GatewayPage)(nil),    // 27: weir.wire.GatewayPage
-	(*Command)(nil),        // 28: weir.wire.Command
+	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
+	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
+	(*Message)(nil),         // 2: weir.wire.Message
+	(*Outboxes)(nil),        // 3: weir.wire.Outboxes
+	(*Beat)(nil),            // 4: weir.wire.Beat
+	(*Pulse)(nil),           // 5: weir.wire.Pulse
+	(*OutdatedRequest)(nil), // 6: weir.wire.OutdatedRequest
+	(*Expired)(nil),         // 7: weir.wire.Expired
+	(*Open)(nil),            // 8: weir.wire.Open
+	(*Close)(nil),           // 9: weir.wire.Close
+	(*Forward)(nil),         // 10: weir.wire.Forward
+	(*Chain)(nil),           // 11: weir.wire.Chain
+	(*Amount)(nil),          // 12: weir.wire.Amount
+	(*Grant)(nil),           // 13: weir.wire.Grant
+	(*Receipt)(nil),         // 14: weir.wire.Receipt
+	(*ThinAppend)(nil),      // 15: weir.wire.ThinAppend
+	(*Relayed)(nil),         // 16: weir.wire.Relayed
+	(*Missing)(nil),         // 17: weir.wire.Missing
+	(*Fetch)(nil),           // 18: weir.wire.Fetch
+	(*Fetched)(nil),         // 19: weir.wire.Fetched
+	(*CommandRequest)(nil),  // 20: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),   // 21: weir.wire.CommandAnswer
+	(*raftpb.Message)(nil),  // 22: raftpb.Message
+	(*Note)(nil),            // 23: weir.wire.Note
+	(*Roster)(nil),          // 24: weir.wire.Roster
+	(*Mark)(nil),            // 25: weir.wire.Mark
+	(*raftpb.Entry)(nil),    // 26: raftpb.Entry
+	(*Checkpoint)(nil),      // 27: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 28: weir.wire.GatewayPage
+	(*Command)(nil),         // 29: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	21, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	22, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
-	7,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
-	9,  // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
-	12, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
-	8,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	17, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	18, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	19, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	20, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	14, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	15, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	16, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	8,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
+	10, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
+	13, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
+	9,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
+	18, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	19, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	20, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	21, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	15, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	16, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	17, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
 	4,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 14: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
-	22, // 15: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	23, // 16: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	24, // 17: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	24, // 18: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	24, // 19: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	6,  // 20: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	11, // 21: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	10, // 22: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 23: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	11, // 24: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	11, // 25: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	11, // 26: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 27: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	21, // 28: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	25, // 29: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 30: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	26, // 31: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	24, // 32: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	24, // 33: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	27, // 34: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	25, // 35: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	28, // 36: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 15: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	6,  // 16: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
+	24, // 17: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	25, // 18: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	25, // 19: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	25, // 20: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	7,  // 21: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	12, // 22: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	11, // 23: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	14, // 24: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	12, // 25: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	12, // 26: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	12, // 27: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 28: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	22, // 29: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	26, // 30: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 31: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	27, // 32: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	25, // 33: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	25, // 34: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	28, // 35: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	26, // 36: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	29, // 37: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2277,7 +2354,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -84,8 +85,17 @@ func describeFormat(f *api.FormatStatus) string {
 		return text + "; no upgrade is under way"
 	}
 	text += fmt.Sprintf("; UPGRADE INCOMPLETE: it rises to level %d", f.Newest)
-	if len(f.WaitsFor) == 0 {
-		return text + " as soon as the leader can commit that"
+	if len(f.WaitsFor) > 0 {
+		text += " once these run the newer release and are in reach: " + strings.Join(f.WaitsFor, ", ")
+	} else if len(f.HeldBy) == 0 {
+		text += " once every validator has run for a minute"
 	}
-	return text + " once these run the newer release and are in reach: " + strings.Join(f.WaitsFor, ", ")
+	if len(f.HeldBy) == 0 {
+		return text
+	}
+	var requests []string
+	for _, r := range f.HeldBy {
+		requests = append(requests, fmt.Sprintf("%s from %s at %s", r.What, cmp.Or(r.Gateway, "a reader"), r.Validator))
+	}
+	return text + "; it is held back by requests that it would refuse (" + strings.Join(requests, ", ") + "), so mend those clients and run `weir upgrade finish`"
 }

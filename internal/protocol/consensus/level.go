@@ -11,8 +11,8 @@ import (
 // readableAt returns the entries before the first that needs a higher level.
 //
 // A member can go back to an older release just after the log's level has risen.
-// Release 0.1.0 would store a packed batch as if it held no records, and so spoil
-// its folder. It is sent the entry that raised the level, at which it stops.
+// It must store no batch that it would misread. It is sent the entry that raised
+// the level, at which it stops.
 func readableAt(level record.Level, entries []*raftpb.Entry) []*raftpb.Entry {
 	if level >= record.NewestLevel {
 		return entries

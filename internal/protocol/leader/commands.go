@@ -50,7 +50,7 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.refuse(c, err)
 	case l.options.State.Cluster().Roster.Member(from) == nil:
 		l.options.Send(from, wire.Control, NotLeading(m))
-	case c.previews(), guard.GetTicket() == nil:
+	case c.previews(), c.raisesLevel(), guard.GetTicket() == nil:
 		l.ask(now, c)
 	case guard.Ticket.Term == l.term && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
 		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))

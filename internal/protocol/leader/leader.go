@@ -194,7 +194,7 @@ func (l *Leader) decide(v *View) {
 		l.stop, l.promoting = api.NoLeader, false
 	} else if v.Sequencing {
 		l.changeMembers(v)
-		l.raiseLevel(v)
+		l.raiseLevel(v, v.levelDue())
 		l.ageIDs(v)
 		l.trim(v)
 	}

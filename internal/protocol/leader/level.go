@@ -1,24 +1,51 @@
 package leader
 
 import (
+	"fmt"
+	"slices"
+
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// raiseLevel proposes the highest level that every member reads, if the log is below it.
-func (l *Leader) raiseLevel(v *View) {
-	level := v.levelOfAll()
+// raiseLevel proposes a level, if the log is below it.
+func (l *Leader) raiseLevel(v *View, level record.Level) {
 	if level <= v.Cluster.Level() || v.Applied < l.levelChange {
 		return
 	}
-	command := &wire.Command{RaiseLevel: uint32(level)}
-	if level >= record.Level4 {
-		command.RaisedUnixMilli = v.TimeOfDay.UnixMilli()
-	}
-	if index, ok := l.propose(command); ok {
+	if index, ok := l.propose(&wire.Command{RaiseLevel: uint32(level)}); ok {
 		l.levelChange = index
-		l.options.Log.Info("every member reads a newer format, so the log moves to it; older releases can no longer read the log", "level", level)
+		l.options.Log.Info("the log moves to a newer format, which older releases cannot read", "level", level)
 	}
+}
+
+// raiseOnRequest works on an operator's request for a level, which no client holds back.
+// It answers once the log is there, and reports whether it has answered.
+func (l *Leader) raiseOnRequest(v *View, q *question) bool {
+	switch level := record.Level(q.decoded.RaiseLevel); {
+	case v.Cluster.Level() >= level:
+		l.answer(q.command, api.CommandResult{Message: fmt.Sprintf("the log is at level %d", v.Cluster.Level())}, nil)
+	case v.levelOfAll() < level:
+		l.refuse(q.command, api.Errorf(api.Rejected, "not every validator is in reach and reads level %d; `weir status` names them", level))
+	case v.Now.Sub(q.askedAt) >= confirmWait:
+		l.refuse(q.command, api.Errorf(api.TimedOut, "the new level has not committed yet; it is safe to repeat the command"))
+	default:
+		if v.Sequencing {
+			l.raiseLevel(v, level)
+		}
+		return false
+	}
+	return true
+}
+
+// levelDue is the level to which the log goes by itself.
+func (v *View) levelDue() record.Level {
+	holds := func(p Peer) bool { return p.HoldsLevel && v.Cluster.Roster.Member(p.Name) != nil }
+	if v.HoldsLevel || slices.ContainsFunc(v.Peers, holds) {
+		return record.OldestLevelInService
+	}
+	return v.levelOfAll()
 }
 
 // levelOfAll is the highest level that every member reads, voter or not. A member out
@@ -33,7 +60,7 @@ func (v *View) levelOfAll() record.Level {
 		}
 		p := v.peer(m.Name)
 		if p == nil || m.Voter != 0 && m.Voter != p.RaftId || m.Learner != 0 && m.Learner != p.RaftId {
-			return record.Level1
+			return record.OldestLevelInService
 		}
 		level = min(level, p.Reads())
 	}

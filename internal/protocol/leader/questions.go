@@ -41,6 +41,8 @@ func (l *Leader) answerQuestions(now time.Time) {
 			l.refuse(q.command, errUnconfirmed)
 		case q.previews():
 			l.answer(q.command, l.options.PreviewRetention(q.decoded.PreviewRetention), nil)
+		case q.raisesLevel():
+			return l.raiseOnRequest(l.view(now), q)
 		case q.stored.GetGuard().GetTicket() == nil:
 			l.refuse(q.command, l.ticketFor(now, q.decoded))
 		case now.Sub(q.askedAt) < confirmWait && l.awaitsSuccessor(now, q.decoded.MoveLeader.Name):
@@ -64,3 +66,5 @@ func (l *Leader) ticketFor(now time.Time, c *api.Command) error {
 }
 
 func (c *command) previews() bool { return c.decoded != nil && c.decoded.PreviewRetention != nil }
+
+func (c *command) raisesLevel() bool { return c.decoded != nil && c.decoded.RaiseLevel != 0 }

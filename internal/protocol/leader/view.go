@@ -28,6 +28,8 @@ type View struct {
 	Base uint64
 	// Reads is the highest level of the log that it reads.
 	Reads record.Level
+	// HoldsLevel is set while that level might shut out one of its clients.
+	HoldsLevel bool
 
 	Votes, Stopping, ShortOfSpace bool
 	// MembersUnsaved is set while a restart would forget the last change of members.

@@ -16,14 +16,14 @@ import (
 func healthy() *View {
 	roster, conf := &wire.Roster{Index: 7}, &raftpb.ConfState{}
 	v := &View{
-		Name: "a", Roster: roster, Cluster: &wire.Cluster{Roster: roster, Conf: conf, RaisedLevel: uint32(record.Level2)},
-		Timeout: 400 * time.Millisecond, Last: 100, Durable: 90, Applied: 90, Reads: record.Level2, Votes: true, Links: 4,
+		Name: "a", Roster: roster, Cluster: &wire.Cluster{Roster: roster, Conf: conf, RaisedLevel: uint32(record.Level4)},
+		Timeout: 400 * time.Millisecond, Last: 100, Durable: 90, Applied: 90, Reads: record.Level4, Votes: true, Links: 4,
 		Tenure: Tenure{Length: time.Minute, Established: true, Sequencing: true},
 	}
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
 		id := uint64(i + 1)
 		roster.Members, conf.Voters = append(roster.Members, &wire.Member{Name: name, Voter: id}), append(conf.Voters, id)
-		pulse := &wire.Pulse{RaftId: id, CanLead: true, Trusts: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level2), Applied: &wire.Mark{Index: 90}}
+		pulse := &wire.Pulse{RaftId: id, CanLead: true, Trusts: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level4), Applied: &wire.Mark{Index: 90}}
 		v.Peers = append(v.Peers, Peer{Name: name, Pulse: pulse, Voter: true, Current: true, Match: 95})
 	}
 	v.Peers = v.Peers[1:]
@@ -153,12 +153,14 @@ func TestAMembersNextStep(t *testing.T) {
 }
 
 func TestTheLevelThatAllRead(t *testing.T) {
-	table(t, func(v *View) string { return fmt.Sprint(uint32(v.levelOfAll())) }, []row{
-		{"all are new", func(*View) {}, "2"},
-		{"one is old", func(v *View) { v.peer("d").ReadsLevel = 0 }, "1"},
-		{"one is out of reach", func(v *View) { v.Peers = v.Peers[1:] }, "1"},
-		{"one has not taken its place", func(v *View) { v.peer("d").RaftId = 9 }, "1"},
-		{"another process is learning in one's place", func(v *View) { v.Roster.Member("d").Learner = 9 }, "1"},
+	table(t, func(v *View) string { return fmt.Sprint(uint32(v.levelDue())) }, []row{
+		{"all are new", func(*View) {}, "4"},
+		{"one is old", func(v *View) { v.peer("d").ReadsLevel = 3 }, "3"},
+		{"a client of the leader holds it back", func(v *View) { v.HoldsLevel = true }, "3"},
+		{"a client of a follower does", func(v *View) { v.peer("d").HoldsLevel = true }, "3"},
+		{"one is out of reach", func(v *View) { v.Peers = v.Peers[1:] }, "3"},
+		{"one has not taken its place", func(v *View) { v.peer("d").RaftId = 9 }, "3"},
+		{"another process is learning in one's place", func(v *View) { v.Roster.Member("d").Learner = 9 }, "3"},
 	})
 }
 

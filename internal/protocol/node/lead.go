@@ -62,7 +62,8 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Wanted(),
 		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),
 		IndexFull: n.upkeep.IndexFullFor(now), LogDamaged: max(n.upkeep.LogDamagedFor(now), n.transfers.LackedStartFor(now)),
-		Links: n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),
+		HoldsLevel: n.holdsLevel(),
+		Links:      n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),
 	}
 	matches := n.raft.Matches()
 	for _, p := range n.peers.Linked() {

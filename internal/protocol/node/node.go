@@ -90,6 +90,8 @@ type Options struct {
 	AheadBytes int
 	// Reads is the level that the validator says it reads. Tests lower it to play an older release.
 	Reads record.Level
+	// WatchClients is how long it must have run before the log's level may rise.
+	WatchClients time.Duration
 }
 
 // Node is driven by one goroutine, its loop. Ingress.Submit, the Reader and
@@ -123,6 +125,7 @@ type Node struct {
 	retention  *retention.Keeper
 	progress   progress
 	congestion flow.Congestion
+	levelHold  levelHold
 	outboxes   *outboxes.Table
 
 	// Decided at each tick.
@@ -149,6 +152,7 @@ func Open(o Options) (*Node, error) {
 	o.ReplayBytes = cmp.Or(o.ReplayBytes, defaultReplayBytes)
 	o.AheadBytes = cmp.Or(o.AheadBytes, consensus.DefaultAheadBytes)
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
+	o.WatchClients = cmp.Or(o.WatchClients, defaultWatchClients)
 	o.Reads = cmp.Or(o.Reads, record.NewestLevel)
 	if o.TimeOfDay == nil {
 		o.TimeOfDay = o.Now

@@ -85,5 +85,8 @@ func (n *Node) pulse() *wire.Pulse {
 		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
+	if n.holdsLevel() {
+		pulse.HoldsLevel, pulse.Outdated = true, n.levelHold.cause
+	}
 	return pulse
 }

@@ -27,17 +27,6 @@ func RememberSeconds(c *wire.Cluster) int64 {
 	return c.RememberSeconds
 }
 
-// ErrCannotForget answers a command that sets RememberIDSeconds before record.Level3.
-var ErrCannotForget = api.Errorf(api.Rejected, "IDs are remembered for ever until every validator runs release 0.3.0")
-
-// CheckRemember refuses a setting that some validator could not apply.
-func CheckRemember(c *api.Command, level record.Level) error {
-	if r := cmp.Or(c.SetRetention, c.PreviewRetention); r != nil && r.RememberIDSeconds != nil && level < record.Level3 {
-		return ErrCannotForget
-	}
-	return nil
-}
-
 func setRemember(draft *wire.Cluster, seconds int64) {
 	if draft.ForgetsIds, draft.RememberSeconds = seconds != api.Forever, max(seconds, 0); seconds <= 0 {
 		draft.Remembered = nil

@@ -79,7 +79,7 @@ const newlyListed = ", and joins once it runs with an empty folder"
 func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, error) {
 	roster, replica := draft.Roster, valueOr(r.Replica, false)
 	if m := roster.Member(r.Name); m != nil {
-		if r.Replica == nil && draft.Level() >= record.Level2 { // see CheckLeftOut
+		if r.Replica == nil && draft.Level() >= record.Level2 {
 			replica = m.Replica
 		}
 		if m.Voter != 0 && replica {

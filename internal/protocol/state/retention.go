@@ -36,7 +36,7 @@ func Retention(c *wire.Cluster) api.Retention {
 
 // SetRetention changes a draft of the cluster.
 func SetRetention(draft *wire.Cluster, r *api.RetentionChange) {
-	if draft.Level() < record.Level3 { // see CheckLeftOut
+	if draft.Level() < record.Level3 { // stored commands of those levels remove a limit that they leave out
 		draft.RetainBytes, draft.RetainSeconds = 0, 0
 	}
 	draft.RetainBytes, draft.RetainSeconds = valueOr(r.MaxBytes, draft.RetainBytes), valueOr(r.MaxSeconds, draft.RetainSeconds)

@@ -10,8 +10,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// Stored commands of the lower levels clear what they leave out, so no new one may.
-func TestACommandNeverClearsASettingThatItLeavesOut(t *testing.T) {
+// Old logs must replay alike. No new command is taken at those levels.
+func TestOnlyStoredCommandsOfLowLevelsClearWhatTheyLeaveOut(t *testing.T) {
 	size, age, waits := new(int64(9)), new(int64(8)), new(true)
 	for name, c := range map[string]struct {
 		command  api.Command
@@ -31,19 +31,9 @@ func TestACommandNeverClearsASettingThatItLeavesOut(t *testing.T) {
 			if _, err := new(State).changeCluster(draft, &c.command); err != nil {
 				t.Fatal(err)
 			}
-			if kept, allowed := proto.Equal(draft, cluster), CheckLeftOut(&c.command, cluster) == nil; kept != (level >= c.keptFrom) || allowed != kept {
-				t.Errorf("%s at level %d: kept is %v, and allowed %v", name, level, kept, allowed)
+			if kept := proto.Equal(draft, cluster); kept != (level >= c.keptFrom) || !kept && level >= record.OldestLevelInService {
+				t.Errorf("%s at level %d: kept is %v", name, level, kept)
 			}
-		}
-	}
-}
-
-// Release 0.2.0 sends this for `weir retention --max-age 0`, and would say that every record is kept.
-func TestARetentionThatNamesNothingIsRefusedWhileThereIsALimit(t *testing.T) {
-	for _, limit := range []int64{0, 8} {
-		cluster := &wire.Cluster{RaisedLevel: uint32(record.Level3), RetainSeconds: limit}
-		if err := CheckLeftOut(&api.Command{SetRetention: &api.RetentionChange{}}, cluster); (err == nil) != (limit == 0) {
-			t.Errorf("with a limit of %d s, the command gets %v", limit, err)
 		}
 	}
 }

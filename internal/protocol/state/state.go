@@ -28,6 +28,7 @@ type State struct {
 	date      atomic.Int64
 	leaps     atomic.Pointer[[]*wire.DateStep]
 	cluster   atomic.Pointer[wire.Cluster]
+	tolerated atomic.Pointer[api.OutdatedRequest] // is this validator's own, and not replicated
 	// recoveries is converted once, since every answer to a client looks at the epoch.
 	recoveries atomic.Pointer[[]api.Recovery]
 }

@@ -123,3 +123,11 @@ func validateWeight(field string, weight float64) error {
 func malformed(field, format string, args ...any) error {
 	return api.FieldErrorf(api.Malformed, field, format, args...)
 }
+
+// valueOr reads a field that a command may leave out.
+func valueOr[T any](field *T, leftOut T) T {
+	if field == nil {
+		return leftOut
+	}
+	return *field
+}

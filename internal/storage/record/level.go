@@ -14,6 +14,9 @@ const (
 	Level3 Level = 3
 	// Level4 is what release 0.5.0 adds. docs/format-entries.md lists it.
 	Level4 Level = 4
+	// OldestLevelInService is that of the oldest release that may run beside this one.
+	// A stored log of a lower level is raised to it as soon as it has a leader.
+	OldestLevelInService = Level3
 	// NewestLevel is the highest that this release reads.
 	NewestLevel = Level4
 )

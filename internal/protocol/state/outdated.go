@@ -1,0 +1,24 @@
+package state
+
+import (
+	"strings"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Tolerates reports whether a request that record.Level4 refuses may still pass. If it may,
+// the request holds the level back, so call this only once its signature or token has been
+// checked. sender names its gateway, if it has one. Any goroutine may call it.
+func (s *State) Tolerates(what api.Outdated, sender string) bool {
+	if s.Level() >= record.Level4 {
+		return false
+	}
+	if s.tolerated.Load() == nil {
+		s.tolerated.Store(&api.OutdatedRequest{What: what, Gateway: strings.Clone(sender)})
+	}
+	return true
+}
+
+// TakeTolerated returns one request that Tolerates has passed since the last call, or nil.
+func (s *State) TakeTolerated() *api.OutdatedRequest { return s.tolerated.Swap(nil) }
