@@ -1,31 +1,55 @@
 package api
 
-import (
-	"encoding/binary"
-	"math"
-)
+import "encoding/binary"
 
-// checkInMark ends the ID of a check-in, whose other bytes are a report.
-const checkInMark = "\xff\xfe" + OutboxMark
+// PathCheckIn needs no token: POST CheckIn, answered by CheckInResult.
+const PathCheckIn = "/v1/check-in"
 
-// CheckIn returns the OwnLookup with which a gateway that has nothing to send reports its outbox.
-// The report lies in the ID, so the signature covers it. The answer is a Record with the log's last
-// position and the validator's time of day. It is NotFound if the log is empty, and from
-// releases before 0.4.0, which take it for a search past the end of the log.
-func CheckIn(report OutboxReport) OwnLookup {
-	request := OwnLookup{LaterFrom: math.MaxInt64}
-	binary.BigEndian.PutUint32(request.ID[0:], report.Waiting)
-	binary.BigEndian.PutUint32(request.ID[4:], report.OldestMS)
-	binary.BigEndian.PutUint32(request.ID[8:], report.Source)
-	copy(request.ID[12:], checkInMark)
-	return request
+// CheckIn is an OutboxReport that comes with no write. It is signed, and a
+// validator keeps only the latest, so one that is repeated or held up does no harm.
+type CheckIn struct {
+	Gateway  string `json:"gateway"`
+	Waiting  uint32 `json:"waiting"`
+	OldestMS uint32 `json:"oldest_ms,omitempty"`
+	Source   uint32 `json:"source,omitempty"`
+	TimeUS   int64  `json:"time_us"`
+	// Signature covers the bytes that Signed returns.
+	Signature []byte `json:"signature"`
+	// KeyVersion names the key that signed, which must not be retired. Zero means 1.
+	KeyVersion uint32 `json:"key_version,omitempty"`
 }
 
-// Report undoes CheckIn. It is no report for any other lookup.
-func (r *OwnLookup) Report() OutboxReport {
-	if r.LaterFrom != math.MaxInt64 || string(r.ID[12:]) != checkInMark {
-		return OutboxReport{}
+const checkInDomain = "weir-check-in-v1\x00"
+
+// NewCheckIn returns a check-in that has yet to be signed.
+func NewCheckIn(gateway string, r OutboxReport) CheckIn {
+	return CheckIn{Gateway: gateway, Waiting: r.Waiting, OldestMS: r.OldestMS, Source: r.Source, TimeUS: r.TimeUS}
+}
+
+// Report is the inverse of NewCheckIn.
+func (c *CheckIn) Report() OutboxReport {
+	return OutboxReport{Given: true, Waiting: c.Waiting, OldestMS: c.OldestMS, Source: c.Source, TimeUS: c.TimeUS}
+}
+
+// Signed returns the bytes that the signature covers.
+func (c *CheckIn) Signed(log LogID) []byte {
+	signed := append([]byte(checkInDomain), log[:]...)
+	signed = append(append(signed, byte(len(c.Gateway))), c.Gateway...)
+	for _, n := range [...]uint32{c.Waiting, c.OldestMS, c.Source} {
+		signed = binary.BigEndian.AppendUint32(signed, n)
 	}
-	number := binary.BigEndian.Uint32
-	return OutboxReport{Given: true, Waiting: number(r.ID[0:]), OldestMS: number(r.ID[4:]), Source: number(r.ID[8:])}
+	return binary.BigEndian.AppendUint64(signed, uint64(c.TimeUS))
+}
+
+// CheckInResult comes only from a validator that has confirmed that it is current.
+type CheckInResult struct {
+	// Time is the validators' time of day.
+	Time Time `json:"time"`
+	// Last is the log's last position.
+	Last uint64 `json:"last"`
+	// LatestUS is the TimeUS of this outbox's latest report, which the next must exceed.
+	// It is above the check-in's own if that was overtaken, or the outbox's clock was set back.
+	LatestUS int64 `json:"latest_us"`
+	// Epoch is the one in which the Go client got the answer.
+	Epoch uint64 `json:"-"`
 }

@@ -194,6 +194,43 @@ paths:
           description: No gateway of this name is registered.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/Later"}
+  /v1/check-in:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    post:
+      operationId: checkIn
+      summary: Report what waits in an outbox, with a signature in place of a token
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CheckIn"}}}
+      responses:
+        "200":
+          description: The report counts, unless the outbox has made a later one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CheckInResult"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Failed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/Failed"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/admin/forget-outbox:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    post:
+      operationId: forgetOutbox
+      summary: Drop the last report of an outbox that is gone for good (admin token)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ForgetOutbox"}}}
+      responses:
+        "200":
+          description: The gateway's other reports.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GatewayOutbox"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Failed"}
+        "404": {$ref: "#/components/responses/Failed"}
+        "503": {$ref: "#/components/responses/Later"}
   /v1/info:
     get:
       operationId: info
@@ -623,11 +660,45 @@ components:
       type: object
       properties:
         name: {type: string}
-        reported: {type: boolean, description: False if this validator has heard no report of the gateway since it started.}
+        reported: {type: boolean, description: False if no validator in reach has heard a report of the gateway since it started.}
         waiting: {$ref: "#/components/schemas/Count"}
         oldest_seconds: {type: number}
         report_age_seconds: {type: number}
-        silent: {type: boolean, description: It had writes waiting and then stopped sending. The totals leave it out.}
+        silent: {type: boolean, description: Writes were waiting and all of these outboxes have stopped sending.}
+        outboxes:
+          type: array
+          description: Each outbox's latest report. Only the answer about one gateway has it.
+          items:
+            type: object
+            properties:
+              source: {type: integer, format: int64, description: 0 stands for all writers that name none.}
+              waiting: {$ref: "#/components/schemas/Count"}
+              oldest_seconds: {type: number}
+              report_age_seconds: {type: number}
+              silent: {type: boolean, description: It had writes waiting and then stopped sending. The cluster's totals leave it out.}
+    CheckIn:
+      type: object
+      required: [gateway, waiting, time_us, signature]
+      properties:
+        gateway: {$ref: "#/components/schemas/Name"}
+        waiting: {$ref: "#/components/schemas/Count"}
+        oldest_ms: {$ref: "#/components/schemas/Count"}
+        source: {$ref: "#/components/schemas/Count"}
+        time_us: {type: integer, format: int64, minimum: 1, description: "When the outbox counted, in microseconds since 1970."}
+        signature: {type: string, format: byte}
+        key_version: {type: integer, minimum: 0}
+    CheckInResult:
+      type: object
+      properties:
+        time: {type: string, format: date-time, description: The validators' time of day.}
+        last: {$ref: "#/components/schemas/Count"}
+        latest_us: {type: integer, format: int64, description: "The time of this outbox's latest report, which the next must exceed."}
+    ForgetOutbox:
+      type: object
+      required: [gateway, source]
+      properties:
+        gateway: {$ref: "#/components/schemas/Name"}
+        source: {$ref: "#/components/schemas/Count"}
     FormatStatus:
       type: object
       properties:

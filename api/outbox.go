@@ -9,7 +9,7 @@ import (
 
 const (
 	// HeaderOutbox carries the OutboxReport of a request's first write, as in
-	// "waiting=120, oldest_ms=3400". It is a header so that release 0.1.0 ignores it.
+	// "waiting=120, oldest_ms=3400, time_us=1893456000000000".
 	HeaderOutbox = "Weir-Outbox"
 	// HeaderOutboxError is on the answer to a request whose report could not be read.
 	// The writes are handled as usual.
@@ -17,6 +17,11 @@ const (
 
 	// PathOutbox needs a read token: GET ?gateway=, answered by GatewayOutbox.
 	PathOutbox = "/v1/status/outbox"
+	// PathForgetOutbox needs an admin token: POST ForgetOutbox, answered by GatewayOutbox.
+	PathForgetOutbox = "/v1/admin/forget-outbox"
+
+	// MaxReportTimeUS is in the year 2112. It leaves room to count on in any language's numbers.
+	MaxReportTimeUS = 1 << 52
 )
 
 // OutboxReport is a gateway's word on the writes that it has yet to send. It rides with
@@ -32,6 +37,9 @@ type OutboxReport struct {
 	OldestMS uint32
 	// Source, unless it is zero, tells the outbox from others of its gateway.
 	Source uint32
+	// TimeUS is when the outbox counted, in microseconds since 1970. It rises with each
+	// report. A report with none is taken to have been made when it arrives.
+	TimeUS int64
 }
 
 // NewOutboxReport holds both figures to what a report can carry.
@@ -47,6 +55,9 @@ func (r OutboxReport) AppendHeader(dst []byte) []byte {
 	if r.Source != 0 {
 		dst = strconv.AppendUint(append(dst, ", source="...), uint64(r.Source), 10)
 	}
+	if r.TimeUS > 0 {
+		dst = strconv.AppendInt(append(dst, ", time_us="...), r.TimeUS, 10)
+	}
 	return dst
 }
 
@@ -55,7 +66,8 @@ func (r OutboxReport) AppendHeader(dst []byte) []byte {
 func ParseOutboxHeader(text []byte) (r OutboxReport, problem string) {
 	for member := range bytes.SplitSeq(text, []byte(",")) {
 		name, value, _ := bytes.Cut(member, []byte("="))
-		number, ok := saturated(bytes.TrimSpace(value))
+		wide, ok := saturated(bytes.TrimSpace(value))
+		number := uint32(min(wide, math.MaxUint32))
 		switch string(bytes.TrimSpace(name)) {
 		case "waiting":
 			r.Waiting, r.Given = number, true
@@ -63,11 +75,13 @@ func ParseOutboxHeader(text []byte) (r OutboxReport, problem string) {
 			r.OldestMS = number
 		case "source":
 			r.Source = number
+		case "time_us":
+			r.TimeUS = wide
 		default:
 			continue
 		}
 		if !ok {
-			return OutboxReport{}, "waiting, oldest_ms and source must be whole numbers from 0, as in: waiting=120, oldest_ms=3400"
+			return OutboxReport{}, "waiting, oldest_ms, source and time_us must be whole numbers from 0, as in: waiting=120, oldest_ms=3400"
 		}
 	}
 	if !r.Given {
@@ -77,12 +91,12 @@ func ParseOutboxHeader(text []byte) (r OutboxReport, problem string) {
 }
 
 // saturated is strconv.ParseUint without the errors that it would allocate.
-func saturated(digits []byte) (n uint32, ok bool) {
+func saturated(digits []byte) (n int64, ok bool) {
 	for _, c := range digits {
 		if c < '0' || c > '9' {
 			return 0, false
 		}
-		n = uint32(min(10*uint64(n)+uint64(c-'0'), math.MaxUint32))
+		n = min(10*n+int64(c-'0'), MaxReportTimeUS)
 	}
 	return n, len(digits) > 0
 }
@@ -94,7 +108,7 @@ type OutboxStatus struct {
 	WithoutLargest OutboxTotals `json:"without_largest"`
 	// Largest are the gateways with the most writes waiting, in falling order.
 	Largest []GatewayOutbox `json:"largest,omitempty"`
-	// SilentGateways counts those that had writes waiting and then stopped sending, which
+	// SilentGateways counts those with an outbox that had writes waiting and then stopped sending, which
 	// the totals leave out. Silent are those of them that had most, in falling order.
 	SilentGateways int             `json:"silent_gateways,omitempty"`
 	Silent         []GatewayOutbox `json:"silent,omitempty"`
@@ -112,15 +126,33 @@ type OutboxTotals struct {
 	ClearSeconds float64 `json:"clear_seconds,omitempty"`
 }
 
-// GatewayOutbox is a gateway's latest report, or the sum of those of its outboxes.
+// GatewayOutbox is the sum of the latest reports of a gateway's outboxes.
 type GatewayOutbox struct {
 	Name string `json:"name"`
-	// Reported is false if the validator has heard none since it started.
-	Reported         bool    `json:"reported"`
+	// Reported is false if no validator in reach has heard a report since it started.
+	Reported      bool    `json:"reported"`
+	Waiting       int64   `json:"waiting"`
+	OldestSeconds float64 `json:"oldest_seconds"`
+	// ReportAgeSeconds is that of the earliest report with writes waiting, or else of the latest.
+	ReportAgeSeconds float64 `json:"report_age_seconds"`
+	// Silent says that writes were waiting, and all of these outboxes have stopped sending.
+	Silent bool `json:"silent,omitempty"`
+	// Outboxes is in the answer about one gateway only.
+	Outboxes []SourceOutbox `json:"outboxes,omitempty"`
+}
+
+// SourceOutbox is one outbox's latest report. Source zero stands for all writers that name none.
+type SourceOutbox struct {
+	Source           uint32  `json:"source"`
 	Waiting          int64   `json:"waiting"`
 	OldestSeconds    float64 `json:"oldest_seconds"`
 	ReportAgeSeconds float64 `json:"report_age_seconds"`
-	// Silent says that the gateway had writes waiting and then stopped sending.
-	// The totals leave it out.
+	// Silent says that it had writes waiting and then stopped sending. The cluster's totals leave it out.
 	Silent bool `json:"silent,omitempty"`
+}
+
+// ForgetOutbox drops the last report of an outbox that is gone for good.
+type ForgetOutbox struct {
+	Gateway string `json:"gateway"`
+	Source  uint32 `json:"source"`
 }

@@ -37,8 +37,42 @@ func (g *Gateway) checkInIfDrained(ctx context.Context) {
 
 // checkInOnce ignores the answer, which is no reason to leave an endpoint or to tell of a recovery.
 func (g *Gateway) checkInOnce(ctx context.Context, report api.OutboxReport) {
-	request, data := g.signed(api.CheckIn(report)), g.client.data
+	data := g.client.data
 	ctx, cancel := context.WithTimeout(data.naming(context.WithoutCancel(ctx)), checkInPatience)
 	defer cancel()
-	_, _, _ = data.at(data.turn.Load()).LookupOwn(ctx, request)
+	_, _, _ = g.checkInAt(ctx, data.at(data.turn.Load()), report)
+}
+
+// CheckIn reports the outbox with no write. It fails like any lookup after a recovery.
+func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
+	c := g.client
+	result, epoch, err := read(ctx, c, &reading{epoch: c.Epoch(), told: &c.toldOthers}, 0, func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
+		report := g.report()
+		result, epoch, err := g.checkInAt(ctx, t, report)
+		if err == nil && result.LatestUS > report.TimeUS { // it did not count, but the next will
+			return g.checkInAt(ctx, t, g.report())
+		}
+		return result, epoch, err
+	})
+	result.Epoch = epoch
+	return result, err
+}
+
+func (g *Gateway) checkInAt(ctx context.Context, t Transport, report api.OutboxReport) (api.CheckInResult, uint64, error) {
+	request := api.NewCheckIn(g.key.Gateway, report)
+	signature := g.signer.Sign(request.Signed(g.client.logID()))
+	request.Signature, request.KeyVersion = signature[:], g.key.Version
+	result, epoch, err := t.CheckIn(ctx, request)
+	if old, ok := t.(packing); ok && HasReason(err, api.Malformed) {
+		result, epoch, err = g.checkInPacked(ctx, old, report)
+	}
+	if err == nil {
+		g.reportClock.follow(result)
+	}
+	return result, epoch, err
+}
+
+func (t *httpTransport) CheckIn(ctx context.Context, request api.CheckIn) (result api.CheckInResult, epoch uint64, err error) {
+	epoch, err = t.Call(ctx, api.PathCheckIn, request, &result)
+	return result, epoch, t.unlessBlank(err, uint64(result.Time.Milliseconds()))
 }

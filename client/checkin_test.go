@@ -11,13 +11,17 @@ import (
 	"github.com/weirlog/weir/client"
 )
 
-func (f *fake) LookupOwn(_ context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+func (f *fake) LookupOwn(context.Context, api.OwnLookup) (api.Record, uint64, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if report := request.Report(); report.Given {
-		f.checkIns = append(f.checkIns, report)
-	}
 	return api.Record{}, f.epoch, api.Errorf(api.NotFound, "the log is empty")
+}
+
+func (f *fake) CheckIn(_ context.Context, request api.CheckIn) (api.CheckInResult, uint64, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.checkIns = append(f.checkIns, request.Report())
+	return api.CheckInResult{Time: api.Time{Time: time.Now()}, LatestUS: request.TimeUS}, f.epoch, nil
 }
 
 func TestAGatewayThatARushPausesReportsItsGrowingOutbox(t *testing.T) {

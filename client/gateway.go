@@ -26,6 +26,8 @@ type Gateway struct {
 	trials   trials
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 	source   atomic.Uint32                                 // see NameOutbox
+
+	reportClock reportClock
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
 	orderEpoch atomic.Uint64
 }

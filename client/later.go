@@ -22,7 +22,7 @@ func (g *Gateway) FindLater(ctx context.Context, id api.ID, from uint64) (api.Re
 		case cause.Reason == api.NotFound && cause.FirstPosition > request.LaterFrom:
 			if end == 0 {
 				last, _ := g.CheckIn(ctx) // a validator of release 0.3.0 does not tell
-				end = cmp.Or(last.Position, math.MaxUint64)
+				end = cmp.Or(last.Last, math.MaxUint64)
 			}
 			if request.LaterFrom = cause.FirstPosition; request.LaterFrom <= end {
 				continue

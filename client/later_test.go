@@ -15,13 +15,14 @@ type outrun struct {
 }
 
 func (v outrun) LookupOwn(_ context.Context, request api.OwnLookup) (api.Record, uint64, error) {
-	switch {
-	case request.Report().Given:
-		return api.Record{Position: 1000}, 1, nil
-	case request.LaterFrom > 1000:
+	if request.LaterFrom > 1000 {
 		v.t.Fatal("the search has passed the log's end as of its start")
 	}
 	return api.Record{}, 1, &api.Error{Reason: api.NotFound, FirstPosition: request.LaterFrom + 100}
+}
+
+func (outrun) CheckIn(context.Context, api.CheckIn) (api.CheckInResult, uint64, error) {
+	return api.CheckInResult{Last: 1000}, 1, nil
 }
 
 func TestASearchForALaterIDDoesNotChaseTheEndOfTheLog(t *testing.T) {

@@ -21,17 +21,15 @@ func (g *Gateway) ReportOutbox(measure func() (uncommitted int64, oldest time.Du
 // other outboxes. It must not be zero, and must be the same at each start of this outbox.
 func (g *Gateway) NameOutbox(source uint32) { g.source.Store(source) }
 
-// CheckIn reports the outbox with no write. It returns the log's last position and a validator's
-// time of day, and fails like any lookup after a recovery. The error is api.NotFound if
-// the log is empty, or the validator is of a release before 0.4.0.
-func (g *Gateway) CheckIn(ctx context.Context) (api.Record, error) {
-	return g.lookUp(ctx, api.CheckIn(g.report()))
-}
-
 // Outbox returns a gateway's latest report of the writes that wait with it, or an
 // api.NotFound error if no gateway has that name.
 func (c *Client) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {
 	return control[api.GatewayOutbox](ctx, c, withQuery(api.PathOutbox, "gateway", gateway), nil)
+}
+
+// ForgetOutbox drops the last report of an outbox that is gone for good, and returns the gateway's others.
+func (c *Client) ForgetOutbox(ctx context.Context, gateway string, source uint32) (api.GatewayOutbox, error) {
+	return control[api.GatewayOutbox](ctx, c, api.PathForgetOutbox, api.ForgetOutbox{Gateway: gateway, Source: source})
 }
 
 // report is for a request that the throttle has let through.
@@ -40,10 +38,12 @@ func (g *Gateway) report() api.OutboxReport {
 	if own := g.measure.Load(); own != nil && *own != nil {
 		measure = *own
 	}
-	uncommitted, oldest := measure()
-	report := api.NewOutboxReport(uncommitted-int64(g.throttle.inFlight()), oldest)
-	report.Source = g.source.Load()
-	return report
+	return g.reportClock.date(func() api.OutboxReport {
+		uncommitted, oldest := measure()
+		report := api.NewOutboxReport(uncommitted-int64(g.throttle.inFlight()), oldest)
+		report.Source = g.source.Load()
+		return report
+	})
 }
 
 // calls counts the unsettled entries of a gateway's calls in progress.

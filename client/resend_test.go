@@ -70,8 +70,8 @@ func TestOnlyTheLogsEndClearsAnEntryThatWasRelayed(t *testing.T) {
 	} {
 		var attempts atomic.Int64
 		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == api.PathOwnLookup {
-				reply(200, fmt.Sprintf(`{"position": %d}`, c.end+int(attempts.Load())))(w, r)
+			if r.URL.Path == api.PathCheckIn {
+				reply(200, fmt.Sprintf(`{"time": "2030-01-01T00:00:00Z", "last": %d}`, c.end+int(attempts.Load())))(w, r)
 			} else {
 				reply(200, `{"results": [{"outcome": `+c.results[attempts.Add(1)-1]+`}]}`)(w, r)
 			}
@@ -105,7 +105,7 @@ func TestAGatewayThatAsksFirstIsHeldBackForGoodOnlyForLackOfALeader(t *testing.T
 				asked atomic.Int64
 			)
 			server := serve(t, func(w http.ResponseWriter, r *http.Request) {
-				if r.URL.Path == api.PathOwnLookup {
+				if r.URL.Path == api.PathCheckIn {
 					asked.Add(1)
 					reply(c.status, c.body)(w, r)
 					return

@@ -179,20 +179,12 @@ func (g *Gateway) answer(ctx context.Context, q *question, call uint64, first ap
 // findEnd returns the highest position that a validator will tell of in the call's epoch, or zero.
 func (g *Gateway) findEnd(ctx context.Context, t Transport, call uint64, first api.ID) (uint64, error) {
 	before := g.client.newestEpoch()
-	end, epoch, err := t.LookupOwn(ctx, g.signed(api.CheckIn(g.report())))
-	if HasReason(err, api.NotFound) { // a validator of release 0.3.0 tells only how far it has forgotten
-		end, epoch, err = t.LookupOwn(ctx, g.signed(api.OwnLookup{ID: first}))
-		if cause, _ := errors.AsType[*api.Error](err); cause != nil && cause.Reason == api.TooOld {
-			end, err = api.Record{Position: max(cause.FirstPosition, 1) - 1}, nil
-		}
-	}
-	if HasReason(err, api.NotFound) {
-		return 0, nil
-	} else if err != nil {
+	end, epoch, err := g.checkInAt(ctx, t, g.report())
+	if err != nil {
 		return 0, err
 	}
 	if epoch, err = g.client.answeredIn(ctx, t, before, epoch); err != nil || epoch != call {
 		return 0, err
 	}
-	return end.Position, nil
+	return end.Last, nil
 }

@@ -18,6 +18,7 @@ type Transport interface {
 	Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error)
 	Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, epoch uint64, err error)
 	LookupOwn(ctx context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error)
+	CheckIn(ctx context.Context, request api.CheckIn) (result api.CheckInResult, epoch uint64, err error)
 	// Tail delivers pages until something fails, deliver included, and returns that
 	// error. Without a filter, a page need only have its Records.
 	Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(page api.Page, epoch uint64) error) error

@@ -22,10 +22,10 @@ type leftBehind struct {
 
 func (v leftBehind) Info(context.Context) (api.Info, error) { return v.info, nil }
 
-func (v leftBehind) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
-	record, epoch, err := v.Transport.LookupOwn(ctx, request)
+func (v leftBehind) CheckIn(ctx context.Context, request api.CheckIn) (api.CheckInResult, uint64, error) {
+	record, epoch, err := v.Transport.CheckIn(ctx, request)
 	if epoch != v.info.Epoch {
-		return api.Record{}, v.info.Epoch, api.Errorf(api.NoLeader, "it is alone")
+		return api.CheckInResult{}, v.info.Epoch, api.Errorf(api.NoLeader, "it is alone")
 	}
 	return record, epoch, err
 }

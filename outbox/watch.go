@@ -57,7 +57,7 @@ func (s *sender) checkIn(ctx context.Context) error {
 	s.logClock.set(end.Time.Time)
 	return s.store.do(func(t *tx) {
 		if t.unsure() == nil && t.Epoch == end.Epoch {
-			t.Lineage.Seen = max(t.Lineage.Seen, end.Position)
+			t.Lineage.Seen = max(t.Lineage.Seen, end.Last)
 		}
 		if !end.Time.IsZero() {
 			t.noteLogTime(end.Time.Time)

@@ -317,6 +317,8 @@ type Write struct {
 	OutboxOldestMs uint32 `protobuf:"varint,7,opt,name=outbox_oldest_ms,json=outboxOldestMs,proto3" json:"outbox_oldest_ms,omitempty"`
 	// Unless it is zero, it tells this outbox from others of its gateway.
 	OutboxSource uint32 `protobuf:"varint,8,opt,name=outbox_source,json=outboxSource,proto3" json:"outbox_source,omitempty"`
+	// When the outbox counted, in microseconds since 1970. It rises with each report.
+	OutboxTimeUs int64 `protobuf:"varint,9,opt,name=outbox_time_us,json=outboxTimeUs,proto3" json:"outbox_time_us,omitempty"`
 	// Makes the write a cancellation, which has no payload and is signed under its own prefix.
 	Void          bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -405,6 +407,13 @@ func (x *Write) GetOutboxOldestMs() uint32 {
 func (x *Write) GetOutboxSource() uint32 {
 	if x != nil {
 		return x.OutboxSource
+	}
+	return 0
+}
+
+func (x *Write) GetOutboxTimeUs() int64 {
+	if x != nil {
+		return x.OutboxTimeUs
 	}
 	return 0
 }
@@ -948,6 +957,164 @@ func (x *OwnLookupRequest) GetLaterFrom() uint64 {
 	return 0
 }
 
+type CheckInRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// As in a Write's report, but the time is required.
+	Waiting  uint32 `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	OldestMs uint32 `protobuf:"varint,3,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	Source   uint32 `protobuf:"varint,4,opt,name=source,proto3" json:"source,omitempty"`
+	TimeUs   int64  `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// 64 bytes, over the bytes that docs/api.md gives for a check-in.
+	Signature []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Names the gateway key that signed, which must not be retired. Zero means 1.
+	KeyVersion    uint32 `protobuf:"varint,7,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckInRequest) Reset() {
+	*x = CheckInRequest{}
+	mi := &file_weir_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckInRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckInRequest) ProtoMessage() {}
+
+func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
+func (*CheckInRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckInRequest) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *CheckInRequest) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *CheckInRequest) GetOldestMs() uint32 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
+func (x *CheckInRequest) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *CheckInRequest) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *CheckInRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *CheckInRequest) GetKeyVersion() uint32 {
+	if x != nil {
+		return x.KeyVersion
+	}
+	return 0
+}
+
+type CheckInResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The validators' time of day.
+	TimeUnixMs int64 `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// The log's last position.
+	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The time of this outbox's latest report, which the next must exceed.
+	LatestUs      int64 `protobuf:"varint,3,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckInResponse) Reset() {
+	*x = CheckInResponse{}
+	mi := &file_weir_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckInResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckInResponse) ProtoMessage() {}
+
+func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
+func (*CheckInResponse) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckInResponse) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetLatestUs() int64 {
+	if x != nil {
+		return x.LatestUs
+	}
+	return 0
+}
+
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the oldest record held.
@@ -959,7 +1126,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1138,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1151,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{11}
+	return file_weir_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -1015,7 +1182,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1194,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1207,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{12}
+	return file_weir_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Filter) GetSince() string {
@@ -1077,7 +1244,7 @@ type FilteredReadRequest struct {
 
 func (x *FilteredReadRequest) Reset() {
 	*x = FilteredReadRequest{}
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1256,7 @@ func (x *FilteredReadRequest) String() string {
 func (*FilteredReadRequest) ProtoMessage() {}
 
 func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1269,7 @@ func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredReadRequest.ProtoReflect.Descriptor instead.
 func (*FilteredReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{13}
+	return file_weir_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FilteredReadRequest) GetFrom() uint64 {
@@ -1145,7 +1312,7 @@ type FilteredTailRequest struct {
 
 func (x *FilteredTailRequest) Reset() {
 	*x = FilteredTailRequest{}
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1324,7 @@ func (x *FilteredTailRequest) String() string {
 func (*FilteredTailRequest) ProtoMessage() {}
 
 func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1337,7 @@ func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredTailRequest.ProtoReflect.Descriptor instead.
 func (*FilteredTailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{14}
+	return file_weir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FilteredTailRequest) GetFrom() uint64 {
@@ -1218,7 +1385,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1397,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1410,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{15}
+	return file_weir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -1333,7 +1500,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1512,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1525,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{16}
+	return file_weir_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -1411,7 +1578,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1590,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1603,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{17}
+	return file_weir_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Error) GetReason() string {
@@ -1499,7 +1666,7 @@ const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
 	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\x12\x10\n" +
-	"\x03cut\x18\x04 \x01(\bR\x03cut\"\xac\x02\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\"\xd2\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -1509,7 +1676,8 @@ const file_weir_proto_rawDesc = "" +
 	"keyVersion\x12*\n" +
 	"\x0eoutbox_waiting\x18\x06 \x01(\rH\x00R\routboxWaiting\x88\x01\x01\x12(\n" +
 	"\x10outbox_oldest_ms\x18\a \x01(\rR\x0eoutboxOldestMs\x12#\n" +
-	"\routbox_source\x18\b \x01(\rR\foutboxSource\x12\x12\n" +
+	"\routbox_source\x18\b \x01(\rR\foutboxSource\x12$\n" +
+	"\x0eoutbox_time_us\x18\t \x01(\x03R\foutboxTimeUs\x12\x12\n" +
 	"\x04void\x18( \x01(\bR\x04voidB\x11\n" +
 	"\x0f_outbox_waiting\"^\n" +
 	"\fWriteRequest\x12\x10\n" +
@@ -1552,7 +1720,21 @@ const file_weir_proto_rawDesc = "" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x1d\n" +
 	"\n" +
-	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"D\n" +
+	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xd1\x01\n" +
+	"\x0eCheckInRequest\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
+	"\awaiting\x18\x02 \x01(\rR\awaiting\x12\x1b\n" +
+	"\toldest_ms\x18\x03 \x01(\rR\boldestMs\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\rR\x06source\x12\x17\n" +
+	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vkey_version\x18\a \x01(\rR\n" +
+	"keyVersion\"d\n" +
+	"\x0fCheckInResponse\x12 \n" +
+	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
+	"timeUnixMs\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1b\n" +
+	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\"D\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"N\n" +
@@ -1601,7 +1783,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_INVALID\x10\x042\xbf\x04\n" +
+	"\x0fOUTCOME_INVALID\x10\x042\xfd\x04\n" +
 	"\x04Weir\x123\n" +
 	"\x04Info\x12\x14.weir.v1.InfoRequest\x1a\x15.weir.v1.InfoResponse\x126\n" +
 	"\x05Write\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse\x12@\n" +
@@ -1609,7 +1791,8 @@ const file_weir_proto_rawDesc = "" +
 	"\fWriteOrdered\x12\x1c.weir.v1.OrderedWriteRequest\x1a\x16.weir.v1.WriteResponse\x12+\n" +
 	"\x04Read\x12\x14.weir.v1.ReadRequest\x1a\r.weir.v1.Page\x121\n" +
 	"\x06Lookup\x12\x16.weir.v1.LookupRequest\x1a\x0f.weir.v1.Record\x127\n" +
-	"\tLookupOwn\x12\x19.weir.v1.OwnLookupRequest\x1a\x0f.weir.v1.Record\x12-\n" +
+	"\tLookupOwn\x12\x19.weir.v1.OwnLookupRequest\x1a\x0f.weir.v1.Record\x12<\n" +
+	"\aCheckIn\x12\x17.weir.v1.CheckInRequest\x1a\x18.weir.v1.CheckInResponse\x12-\n" +
 	"\x04Tail\x12\x14.weir.v1.TailRequest\x1a\r.weir.v1.Page0\x01\x12;\n" +
 	"\fReadFiltered\x12\x1c.weir.v1.FilteredReadRequest\x1a\r.weir.v1.Page\x12=\n" +
 	"\fTailFiltered\x12\x1c.weir.v1.FilteredTailRequest\x1a\r.weir.v1.Page0\x01BL\n" +
@@ -1628,7 +1811,7 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_weir_proto_goTypes = []any{
 	(Outcome)(0),                // 0: weir.v1.Outcome
 	(*InfoRequest)(nil),         // 1: weir.v1.InfoRequest
@@ -1642,13 +1825,15 @@ var file_weir_proto_goTypes = []any{
 	(*ReadRequest)(nil),         // 9: weir.v1.ReadRequest
 	(*LookupRequest)(nil),       // 10: weir.v1.LookupRequest
 	(*OwnLookupRequest)(nil),    // 11: weir.v1.OwnLookupRequest
-	(*TailRequest)(nil),         // 12: weir.v1.TailRequest
-	(*Filter)(nil),              // 13: weir.v1.Filter
-	(*FilteredReadRequest)(nil), // 14: weir.v1.FilteredReadRequest
-	(*FilteredTailRequest)(nil), // 15: weir.v1.FilteredTailRequest
-	(*Record)(nil),              // 16: weir.v1.Record
-	(*Page)(nil),                // 17: weir.v1.Page
-	(*Error)(nil),               // 18: weir.v1.Error
+	(*CheckInRequest)(nil),      // 12: weir.v1.CheckInRequest
+	(*CheckInResponse)(nil),     // 13: weir.v1.CheckInResponse
+	(*TailRequest)(nil),         // 14: weir.v1.TailRequest
+	(*Filter)(nil),              // 15: weir.v1.Filter
+	(*FilteredReadRequest)(nil), // 16: weir.v1.FilteredReadRequest
+	(*FilteredTailRequest)(nil), // 17: weir.v1.FilteredTailRequest
+	(*Record)(nil),              // 18: weir.v1.Record
+	(*Page)(nil),                // 19: weir.v1.Page
+	(*Error)(nil),               // 20: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
 	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
@@ -1656,9 +1841,9 @@ var file_weir_proto_depIdxs = []int32{
 	4,  // 2: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
 	8,  // 3: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
 	0,  // 4: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
-	13, // 5: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
-	13, // 6: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
-	16, // 7: weir.v1.Page.records:type_name -> weir.v1.Record
+	15, // 5: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
+	15, // 6: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
+	18, // 7: weir.v1.Page.records:type_name -> weir.v1.Record
 	1,  // 8: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
 	5,  // 9: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
 	5,  // 10: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
@@ -1666,21 +1851,23 @@ var file_weir_proto_depIdxs = []int32{
 	9,  // 12: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
 	10, // 13: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
 	11, // 14: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
-	12, // 15: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	14, // 16: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
-	15, // 17: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
-	2,  // 18: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	7,  // 19: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	7,  // 20: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	7,  // 21: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
-	17, // 22: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	16, // 23: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	16, // 24: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
-	17, // 25: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	17, // 26: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
-	17, // 27: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
+	12, // 15: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
+	14, // 16: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	16, // 17: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
+	17, // 18: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
+	2,  // 19: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	7,  // 20: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	7,  // 21: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	7,  // 22: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	19, // 23: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	18, // 24: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	18, // 25: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	13, // 26: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
+	19, // 27: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	19, // 28: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
+	19, // 29: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
+	19, // [19:30] is the sub-list for method output_type
+	8,  // [8:19] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1692,14 +1879,14 @@ func file_weir_proto_init() {
 		return
 	}
 	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
-	file_weir_proto_msgTypes[15].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

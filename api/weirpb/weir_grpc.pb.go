@@ -29,6 +29,7 @@ const (
 	Weir_Read_FullMethodName         = "/weir.v1.Weir/Read"
 	Weir_Lookup_FullMethodName       = "/weir.v1.Weir/Lookup"
 	Weir_LookupOwn_FullMethodName    = "/weir.v1.Weir/LookupOwn"
+	Weir_CheckIn_FullMethodName      = "/weir.v1.Weir/CheckIn"
 	Weir_Tail_FullMethodName         = "/weir.v1.Weir/Tail"
 	Weir_ReadFiltered_FullMethodName = "/weir.v1.Weir/ReadFiltered"
 	Weir_TailFiltered_FullMethodName = "/weir.v1.Weir/TailFiltered"
@@ -60,6 +61,8 @@ type WeirClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*Record, error)
 	// LookupOwn is Lookup for the gateway itself. It needs no token.
 	LookupOwn(ctx context.Context, in *OwnLookupRequest, opts ...grpc.CallOption) (*Record, error)
+	// CheckIn reports what waits in an outbox, with no write. It needs no token.
+	CheckIn(ctx context.Context, in *CheckInRequest, opts ...grpc.CallOption) (*CheckInResponse, error)
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
 	// call it again from the last page's next.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
@@ -152,6 +155,16 @@ func (c *weirClient) LookupOwn(ctx context.Context, in *OwnLookupRequest, opts .
 	return out, nil
 }
 
+func (c *weirClient) CheckIn(ctx context.Context, in *CheckInRequest, opts ...grpc.CallOption) (*CheckInResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckInResponse)
+	err := c.cc.Invoke(ctx, Weir_CheckIn_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *weirClient) Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Weir_ServiceDesc.Streams[1], Weir_Tail_FullMethodName, cOpts...)
@@ -226,6 +239,8 @@ type WeirServer interface {
 	Lookup(context.Context, *LookupRequest) (*Record, error)
 	// LookupOwn is Lookup for the gateway itself. It needs no token.
 	LookupOwn(context.Context, *OwnLookupRequest) (*Record, error)
+	// CheckIn reports what waits in an outbox, with no write. It needs no token.
+	CheckIn(context.Context, *CheckInRequest) (*CheckInResponse, error)
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
 	// call it again from the last page's next.
 	Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error
@@ -265,6 +280,9 @@ func (UnimplementedWeirServer) Lookup(context.Context, *LookupRequest) (*Record,
 }
 func (UnimplementedWeirServer) LookupOwn(context.Context, *OwnLookupRequest) (*Record, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookupOwn not implemented")
+}
+func (UnimplementedWeirServer) CheckIn(context.Context, *CheckInRequest) (*CheckInResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckIn not implemented")
 }
 func (UnimplementedWeirServer) Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error {
 	return status.Error(codes.Unimplemented, "method Tail not implemented")
@@ -411,6 +429,24 @@ func _Weir_LookupOwn_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Weir_CheckIn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckInRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WeirServer).CheckIn(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Weir_CheckIn_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WeirServer).CheckIn(ctx, req.(*CheckInRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Weir_Tail_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(TailRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -481,6 +517,10 @@ var Weir_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookupOwn",
 			Handler:    _Weir_LookupOwn_Handler,
+		},
+		{
+			MethodName: "CheckIn",
+			Handler:    _Weir_CheckIn_Handler,
 		},
 		{
 			MethodName: "ReadFiltered",

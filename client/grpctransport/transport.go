@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -225,10 +224,7 @@ func (t *transport) lookUp(ctx context.Context, method string, request any) (api
 	var trailer metadata.MD
 	answer := new(weirpb.Record)
 	err := t.fetch(ctx, method, request, answer, grpc.Trailer(&trailer))
-	var epoch uint64
-	if stated := trailer.Get(api.HeaderEpoch); len(stated) == 1 {
-		epoch, _ = strconv.ParseUint(stated[0], 10, 64)
-	}
+	epoch := epochOf(trailer)
 	if err != nil {
 		return api.Record{}, epoch, weirpb.APIError(err)
 	}

@@ -2,32 +2,76 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
+func (v *validator) CheckIn(ctx context.Context, request *api.CheckIn) (api.CheckInResult, error) {
+	switch {
+	case !api.ValidName(request.Gateway):
+		return api.CheckInResult{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
+	case request.TimeUS <= 0:
+		return api.CheckInResult{}, &api.Error{Reason: api.Malformed, Field: "time_us", Message: "must be when the outbox counted, in microseconds since 1970"}
+	case len(request.Signature) != api.SignatureBytes:
+		return api.CheckInResult{}, &api.Error{Reason: api.BadSignature, Field: "signature", Message: fmt.Sprintf("must be %d bytes", api.SignatureBytes)}
+	}
+	// The key is judged on current knowledge, and an idle outbox learns here of a restore.
+	if err := v.Await(ctx, 0); err != nil {
+		return api.CheckInResult{}, err
+	}
+	g := v.node.State.Gateways.ByName(request.Gateway)
+	if err := v.checkProof(g, request.KeyVersion, request.Signed, request.Signature); err != nil {
+		return api.CheckInResult{}, err
+	}
+	result, ok := ask(ctx, v.loop, func(answer func(api.CheckInResult)) { answer(v.node.CheckIn(g.Number, request.Report())) })
+	if !ok {
+		return api.CheckInResult{}, errStopping
+	}
+	return result, nil
+}
+
 func (v *validator) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {
-	if err := v.mayRead(); err != nil {
+	return v.withReports(ctx, gateway, func(*outboxes.Table, uint32) error { return nil })
+}
+
+func (v *validator) ForgetOutbox(ctx context.Context, request api.ForgetOutbox) (api.GatewayOutbox, error) {
+	return v.withReports(ctx, request.Gateway, func(table *outboxes.Table, gateway uint32) error {
+		if !table.Forget(gateway, request.Source) {
+			return api.FieldErrorf(api.NotFound, "source", "this gateway has no report from an outbox %d", request.Source)
+		}
+		return nil
+	})
+}
+
+// withReports gathers a gateway's reports from all validators, calls change on the loop, and describes them.
+func (v *validator) withReports(ctx context.Context, gateway string, change func(*outboxes.Table, uint32) error) (api.GatewayOutbox, error) {
+	// A validator that is cut off would answer from its own part of the reports.
+	if err := v.Await(ctx, 0); err != nil {
 		return api.GatewayOutbox{}, err
 	}
-	// The gateway may be new, so only current knowledge may call it unknown.
-	if v.node.State.Gateways.ByName(gateway) == nil {
-		if err := v.Await(ctx, 0); err != nil {
-			return api.GatewayOutbox{}, err
-		}
-	}
-	found, ok := ask(ctx, v.loop, func(answer func(*api.GatewayOutbox)) {
-		if report, registered := v.node.Outbox(gateway); registered {
-			answer(&report)
-		} else {
-			answer(nil)
-		}
-	})
-	switch {
-	case !ok:
-		return api.GatewayOutbox{}, errStopping
-	case found == nil:
+	g := v.node.State.Gateways.ByName(gateway)
+	if g == nil {
 		return api.GatewayOutbox{}, api.Errorf(api.NotFound, "no gateway of this name is registered")
 	}
-	return *found, nil
+	type outcome struct {
+		api.GatewayOutbox
+		err error
+	}
+	got, ok := ask(ctx, v.loop, func(answer func(outcome)) {
+		v.node.GatherReports(g.Number, func(now time.Time, table *outboxes.Table) {
+			if table == nil {
+				answer(outcome{err: errLookupsBusy})
+				return
+			}
+			err := change(table, g.Number)
+			answer(outcome{table.Gateway(now, g.Number, g.Name), err})
+		})
+	})
+	if !ok {
+		return api.GatewayOutbox{}, errStopping
+	}
+	return got.GatewayOutbox, got.err
 }

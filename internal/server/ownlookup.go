@@ -18,7 +18,7 @@ var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator
 // LookupOwn judges the key only on current knowledge, so a key opens nothing from
 // the moment that its retirement is acknowledged. A live key opens all of its
 // gateway's writes, whichever key signed them.
-func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup, resent bool) (api.Record, error) {
+func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
 	switch {
 	case !api.ValidName(request.Gateway):
 		return api.Record{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
@@ -31,11 +31,8 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup, resen
 		return api.Record{}, err
 	}
 	g := v.node.State.Gateways.ByName(request.Gateway)
-	if err := v.checkProof(g, request); err != nil {
+	if err := v.checkProof(g, request.KeyVersion, request.Signed, request.Signature); err != nil {
 		return api.Record{}, err
-	}
-	if report := request.Report(); report.Given {
-		return v.checkIn(ctx, g, request.ID, report, resent)
 	}
 	turn := lookupTurn{g.Number, request.ID}
 	if !v.ownLookups.begin(time.Now(), turn) {
@@ -52,30 +49,17 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup, resen
 	return found, err
 }
 
-// checkIn serves api.CheckIn, which reads nothing from the disk.
-func (v *validator) checkIn(ctx context.Context, g *state.Gateway, id api.ID, report api.OutboxReport, resent bool) (api.Record, error) {
-	now, ok := ask(ctx, v.loop, func(answer func(time.Time)) { answer(v.node.CheckIn(g.Number, report, resent)) })
-	if !ok {
-		return api.Record{}, errStopping
-	}
-	last, _ := v.Applied()
-	if last == 0 {
-		return api.Record{}, api.Errorf(api.NotFound, "the report is taken, and the log is empty")
-	}
-	return api.Record{Position: last, Time: api.Time{Time: now}, Gateway: g.Name, ID: id, Payload: []byte{}, Signature: []byte{}}, nil
-}
-
-func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {
+func (v *validator) checkProof(g *state.Gateway, keyVersion uint32, signed func(api.LogID) []byte, proof []byte) error {
 	if g == nil {
 		return reader.ErrUnknownGateway
 	}
-	version := max(request.KeyVersion, 1)
+	version := max(keyVersion, 1)
 	key := g.Key(version)
 	if key == nil {
 		return &api.Error{Reason: api.UnknownKey, Field: "key_version", Message: fmt.Sprintf("the gateway's newest key is version %d", g.Versions())}
 	}
 	info, fullness := v.Info(), 0.0
-	claim := signature.Claim{Key: key, Head: request.Signed(info.LogID), Signature: request.Signature}
+	claim := signature.Claim{Key: key, Head: signed(info.LogID), Signature: proof}
 	if info.Signatures == api.Synthetic {
 		claim.Genuine = api.Verify(api.Synthetic, key, claim.Head, claim.Signature)
 	} else {
@@ -86,7 +70,7 @@ func (v *validator) checkProof(g *state.Gateway, request *api.OwnLookup) error {
 		return errLookupsBusy
 	case !claim.Genuine:
 		return &api.Error{Reason: api.BadSignature, Field: "signature",
-			Message: "is not that of a lookup of this ID, by this gateway in this log, under that key version"}
+			Message: "is not that of this request, by this gateway in this log, under that key version"}
 	case version <= g.Retired:
 		return &api.Error{Reason: api.RetiredKey, Field: "key_version", Message: "this key has been retired or revoked; sign with the gateway's newest"}
 	}

@@ -134,4 +134,4 @@ func (r *rig) failOver(limit time.Duration, strike func(leader int) error) (depo
 }
 
 // CheckIn implements part of load.Observer. No fault test judges the count of waiting writes.
-func (*traffic) CheckIn(api.OwnLookup) {}
+func (*traffic) CheckIn(api.CheckIn) {}

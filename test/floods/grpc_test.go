@@ -63,6 +63,7 @@ func (s *site) grpcFloods() (floods []flood) {
 		{"Lookup", weir + "Lookup", lookup, shared},
 		{"Lookup,apart", weir + "Lookup", lookup, callers},
 		{"LookupOwn", weir + "LookupOwn", &weirpb.OwnLookupRequest{Gateway: gateway, Id: own.ID[:], Signature: own.Signature}, shared},
+		{"CheckIn", weir + "CheckIn", weirpb.FromCheckIn(s.checkIn()), shared},
 		{"Check", health + "Check", &grpc_health_v1.HealthCheckRequest{}, shared},
 		{"List", health + "List", &grpc_health_v1.HealthListRequest{}, shared},
 		{"Watch", health + "Watch", &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("a", 4000)}, shared},

@@ -48,7 +48,7 @@ func (s *site) httpFloods() (floods []flood) {
 		{"lookup", api.PathLookup + "?gateway=" + gateway + "&id=" + s.large.String(), ""},
 		{"lookup-own", api.PathOwnLookup, asJSON(s.ownLookup(api.OwnLookup{ID: s.large}))},
 		{"lookup-own,later", api.PathOwnLookup, asJSON(s.ownLookup(api.OwnLookup{ID: s.large, LaterFrom: 1}))},
-		{"lookup-own,check-in", api.PathOwnLookup, asJSON(s.ownLookup(api.CheckIn(api.NewOutboxReport(5, 0))))},
+		{"check-in", api.PathCheckIn, asJSON(s.checkIn())},
 		{"lookup-own,large", api.PathOwnLookup, filled(most, `{"gateway":"`, "a", `"}`)},
 		{"lookup-own,few", api.PathOwnLookup, filled(most, `{"gateway":"`, "a", `"}`)},
 		{"lookup-own,free", api.PathOwnLookup, filled(free/2, `{"gateway":"`, "a", `"}`)},

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -79,4 +80,11 @@ func must(b *testing.B, err error) {
 	if err != nil {
 		b.Fatal(err)
 	}
+}
+
+func (s *site) checkIn() *api.CheckIn {
+	request := &api.CheckIn{Gateway: gateway, Waiting: 5, TimeUS: time.Now().UnixMicro()}
+	signature := s.signer.Sign(request.Signed(s.LogID()))
+	request.Signature = signature[:]
+	return request
 }

@@ -81,7 +81,7 @@ func (c *cluster) boot() {
 			c.fromLeader(i, func() { c.ingresses[i].OnGrant(c.time(), "a", m.Grant) })
 		},
 	})
-	c.reports = outboxes.New(c.time())
+	c.reports = outboxes.New(c.time(), func(now time.Time) time.Time { return now })
 	c.ingresses = make([]*ingress.Ingress, c.validators)
 	for i := range c.ingresses {
 		c.ingresses[i] = ingress.New(ingress.Options{

@@ -3,6 +3,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Sender } from "./flight.js";
+import type { Report } from "./outbox.js";
 
 /** The least age of a report that a check-in replaces. */
 const STALE_AFTER_MS = 400;
@@ -13,8 +14,6 @@ const GROWTH_PARTS = 10;
 const PATIENCE_MS = 1000;
 /** How long a call waits for the check-in that follows it, since the program may then exit. */
 const LAST_WAIT_MS = 250;
-const LATER_FROM = 2n ** 63n - 1n;
-const MARK = "fffe0b0c";
 
 export class CheckIns {
   #at = 0;
@@ -54,14 +53,15 @@ export class CheckIns {
   }
 
   /** Ignores the answer, which is no reason to leave an endpoint or to tell of a recovery. */
-  async #send({ cluster, key }: Sender, report: { waiting: number; oldestMs: number }): Promise<void> {
+  async #send({ cluster, key }: Sender, { waiting, oldestMs, timeUs }: Report): Promise<void> {
     const { logId } = cluster;
     if (!logId) return;
-    const hex = [report.waiting, report.oldestMs, 0].map((n) => n.toString(16).padStart(8, "0")).join("") + MARK;
-    const id = hex.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
-    const signature = key.signLookup(logId, id, LATER_FROM).toString("base64");
-    // JSON.stringify has no number so large.
-    const body = `{"later_from":${LATER_FROM},${JSON.stringify({ gateway: key.gateway, id, signature, key_version: key.version }).slice(1)}`;
-    await cluster.ring.round()[0]!.endpoint.call({ path: "/v1/lookup/own", body, logId, timeoutMs: PATIENCE_MS }).catch(() => {});
+    const numbers = Buffer.alloc(20); // the third is the source, which this client leaves zero
+    numbers.writeUInt32BE(waiting, 0);
+    numbers.writeUInt32BE(oldestMs, 4);
+    numbers.writeBigUInt64BE(BigInt(timeUs), 12);
+    const signature = key.signCheckIn(logId, numbers).toString("base64");
+    const body = JSON.stringify({ gateway: key.gateway, waiting, oldest_ms: oldestMs, time_us: timeUs, signature, key_version: key.version });
+    await cluster.ring.round()[0]!.endpoint.call({ path: "/v1/check-in", body, logId, timeoutMs: PATIENCE_MS }).catch(() => {});
   }
 }

@@ -62,7 +62,7 @@ export async function send(
   const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
   const began = performance.now();
   const report = outbox.report(throttle.inFlight);
-  const header = report && `waiting=${report.waiting}, oldest_ms=${report.oldestMs}`;
+  const header = report && `waiting=${report.waiting}, oldest_ms=${report.oldestMs}, time_us=${report.timeUs}`;
   const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, epoch, order, outbox: header }, signal);
   const [first] = attempt.results;
   if (report && first?.outcome === "committed") checkIns.committed(performance.now() - began, report.waiting, Boolean(first.duplicate));

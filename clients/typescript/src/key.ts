@@ -14,6 +14,7 @@ export interface KeyName {
 }
 
 const SECRET_BYTES = 32;
+const CHECK_IN_DOMAIN = Buffer.from("weir-check-in-v1\0");
 const LOOKUP_DOMAIN = Buffer.from("weir-lookup-v1\0");
 const SIGNING_DOMAIN = Buffer.from("weir-write-v1\0");
 /** What comes before an Ed25519 seed in PKCS#8 (RFC 8410). */
@@ -97,20 +98,23 @@ export class Key {
     return this.#sign(SIGNING_DOMAIN, logId, id, payload);
   }
 
-  /** Signs a lookup of one of the gateway's own writes, with its later_from if it has one. */
-  signLookup(logId: string, id: string, laterFrom = 0n): Buffer {
-    const from = Buffer.alloc(laterFrom === 0n ? 0 : 8);
-    if (from.length > 0) from.writeBigUInt64BE(laterFrom);
-    return this.#sign(LOOKUP_DOMAIN, logId, id, from);
+  /** Signs a lookup of one of the gateway's own writes. */
+  signLookup(logId: string, id: string): Buffer {
+    return this.#sign(LOOKUP_DOMAIN, logId, id, Buffer.of());
   }
 
-  #sign(domain: Buffer, logId: string, id: string, payload: Uint8Array): Buffer {
+  /** Signs the numbers of a check-in. */
+  signCheckIn(logId: string, numbers: Uint8Array): Buffer {
+    return this.#sign(CHECK_IN_DOMAIN, logId, undefined, numbers);
+  }
+
+  #sign(domain: Buffer, logId: string, id: string | undefined, payload: Uint8Array): Buffer {
     const signed = Buffer.concat([
       domain,
       uuidBytes(logId),
       Buffer.of(this.gateway.length),
       Buffer.from(this.gateway),
-      uuidBytes(id),
+      id === undefined ? Buffer.of() : uuidBytes(id),
       payload,
     ]);
     if (!Buffer.isBuffer(this.#secret)) return sign(null, signed, this.#secret);

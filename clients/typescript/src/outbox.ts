@@ -9,6 +9,13 @@ export interface OutboxSize {
   oldestMs: number;
 }
 
+export interface Report {
+  waiting: number;
+  oldestMs: number;
+  /** Rises with each report, so that the cluster can tell the latest. */
+  timeUs: number;
+}
+
 interface Call {
   began: number;
   unsettled: number;
@@ -27,6 +34,7 @@ export class OutboxReporter {
   readonly #calls = new Set<Call>(); // oldest first
   readonly #callOf = new WeakMap<Entry, Call>();
   #unsettled = 0;
+  #timeUs = 0;
 
   /** Counts a call's entries until each settles, or until the call ends. */
   async during(entries: Entry[], work: () => Promise<void>): Promise<void> {
@@ -52,10 +60,11 @@ export class OutboxReporter {
   }
 
   /** A measure that throws costs the report, and not the writes. */
-  report(inFlight: number): { waiting: number; oldestMs: number } | undefined {
+  report(inFlight: number): Report | undefined {
     try {
       const { uncommitted, oldestMs } = this.measure();
-      return { waiting: fit(uncommitted - inFlight), oldestMs: fit(oldestMs) };
+      this.#timeUs = Math.max(this.#timeUs + 1, 1000 * Date.now());
+      return { waiting: fit(uncommitted - inFlight), oldestMs: fit(oldestMs), timeUs: this.#timeUs };
     } catch {
       return undefined;
     }

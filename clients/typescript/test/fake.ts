@@ -34,7 +34,7 @@ export async function fake(t: TestContext, script: Script): Promise<{ url: strin
     const body = await text(request).catch(() => "");
     let answer: unknown = { log_id: LOG_ID, epoch: 1, signatures: "ed25519", validator: "v1", version: "test" };
     response.setHeader("Weir-Epoch", 1);
-    if (body.includes('fffe0b0c"')) {
+    if (url.pathname === "/v1/check-in") {
       checkIns.push(body);
     } else if (url.pathname !== "/v1/info") {
       const now = { url, headers: request.headers, bytes: body.length, writes: body ? JSON.parse(body).writes : [] };

@@ -5,7 +5,7 @@ import { Entry } from "../src/index.js";
 import { commitAll, connect, type Seen } from "./fake.js";
 
 const entries = (count: number) => Array.from({ length: count }, () => new Entry("x"));
-const waiting = ({ headers }: Seen) => Number(/^waiting=(\d+), oldest_ms=\d+$/.exec(String(headers["weir-outbox"]))?.[1]);
+const waiting = ({ headers }: Seen) => Number(/^waiting=(\d+), oldest_ms=\d+, time_us=\d{16}$/.exec(String(headers["weir-outbox"]))?.[1]);
 
 for (const method of ["write", "writeOrdered"] as const) {
   test(`${method} reports the entries that have yet to leave`, async (t) => {
@@ -27,7 +27,7 @@ test("a program's own outbox is reported, and cannot cost a write", async (t) =>
     await gateway.write(entries(2));
   }
   assert.deepEqual(
-    seen.map(({ headers }) => headers["weir-outbox"]),
+    seen.map(({ headers }) => (headers["weir-outbox"] as string | undefined)?.replace(/, time_us=.*/, "")),
     ["waiting=4998, oldest_ms=1234", "waiting=4294967295, oldest_ms=0", undefined],
   );
 });
@@ -42,7 +42,7 @@ test("a gateway that a rush pauses reports its growing outbox", async (t) => {
   gateway.reportOutbox(() => ({ uncommitted: refused ? 300 : 1, oldestMs: 16 }));
   await gateway.write(entries(1));
   assert.equal(checkIns.length, 1);
-  assert.match(checkIns[0]!, /^\{"later_from":9223372036854775807,"gateway":"shop","id":"0000012c-0000-0010-0000-0000fffe0b0c",/);
+  assert.match(checkIns[0]!, /^\{"gateway":"shop","waiting":300,"oldest_ms":16,"time_us":\d{16},/);
 });
 
 for (const duplicate of [true, false]) {
@@ -54,8 +54,8 @@ for (const duplicate of [true, false]) {
     await gateway.write(entries(65));
     while (duplicate && checkIns.length === 0) await sleep(10, undefined, { signal: t.signal });
     assert.deepEqual(
-      checkIns.map((body) => JSON.parse(body).id.slice(0, 8)),
-      duplicate ? ["00000000"] : [],
+      checkIns.map((body) => JSON.parse(body).waiting),
+      duplicate ? [0] : [],
     );
   });
 }

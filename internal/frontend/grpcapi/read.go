@@ -59,7 +59,7 @@ func (c *call) lookupOwn() error {
 	record, err := c.svc.LookupOwn(ctx, &api.OwnLookup{
 		Gateway: request.GetGateway(), ID: id, Signature: request.GetSignature(), KeyVersion: request.GetKeyVersion(),
 		LaterFrom: request.GetLaterFrom(),
-	}, false)
+	})
 	if err != nil {
 		return err
 	}

@@ -95,6 +95,7 @@ func New(svc service.Service, o Options) *Server {
 			{StreamName: "Read", Handler: s.handler((*call).read)},
 			{StreamName: "Lookup", Handler: s.handler((*call).lookup)},
 			{StreamName: "LookupOwn", Handler: s.handler((*call).lookupOwn)},
+			{StreamName: "CheckIn", Handler: s.handler((*call).checkIn)},
 			{StreamName: "Tail", Handler: s.handler((*call).tail), ServerStreams: true},
 			{StreamName: "ReadFiltered", Handler: s.handler((*call).read)},
 			{StreamName: "TailFiltered", Handler: s.handler((*call).tail), ServerStreams: true},

@@ -20,8 +20,8 @@ const (
 	// An OrderedWriteRequest has these as well.
 	orderSequence, orderOffset = 3, 4
 
-	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion = 1, 2, 3, 4, 5
-	writeOutboxWaiting, writeOutboxOldest, writeOutboxSource             = 6, 7, 8
+	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion      = 1, 2, 3, 4, 5
+	writeOutboxWaiting, writeOutboxOldest, writeOutboxSource, writeOutboxTime = 6, 7, 8, 9
 
 	responseTag, responseResults, responseEpoch = 1, 2, 3
 
@@ -117,6 +117,8 @@ func parseWrite(message []byte, w *api.Write) (cause *api.Error) {
 			w.Outbox.OldestMS = uint32(f.Varint)
 		case f.IsVarint(writeOutboxSource):
 			w.Outbox.Source = uint32(f.Varint)
+		case f.IsVarint(writeOutboxTime):
+			w.Outbox.TimeUS = int64(f.Varint)
 		}
 	}
 	if f.Broken {

@@ -27,3 +27,34 @@ func (s *Server) outbox(ctx *fasthttp.RequestCtx) error {
 	}
 	return s.answerJSON(ctx, report)
 }
+
+func (s *Server) checkIn(ctx *fasthttp.RequestCtx) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
+	var request api.CheckIn
+	if err := decodeBody(ctx, &lease, &request); err != nil {
+		return err
+	}
+	result, err := s.svc.CheckIn(s.running, &request)
+	if err != nil {
+		return err
+	}
+	return s.answerJSON(ctx, result)
+}
+
+func (s *Server) forgetOutbox(ctx *fasthttp.RequestCtx) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
+	var request api.ForgetOutbox
+	if err := decodeBody(ctx, &lease, &request); err != nil {
+		return err
+	}
+	if !api.ValidName(request.Gateway) {
+		return malformed("gateway", "must be "+api.NameRule)
+	}
+	report, err := s.svc.ForgetOutbox(s.running, request)
+	if err != nil {
+		return err
+	}
+	return s.answerJSON(ctx, report)
+}

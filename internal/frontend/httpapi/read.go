@@ -42,7 +42,7 @@ func (s *Server) lookupOwn(ctx *fasthttp.RequestCtx) error {
 	if err := decodeBody(ctx, &lease, &request); err != nil {
 		return err
 	}
-	record, err := s.svc.LookupOwn(s.running, &request, proxyOf(&ctx.Request.Header).resent)
+	record, err := s.svc.LookupOwn(s.running, &request)
 	if err != nil {
 		return err
 	}

@@ -95,6 +95,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: get, path: api.PathRecords, handle: s.records, role: api.RoleRead},
 		{method: get, path: api.PathLookup, handle: s.lookup, role: api.RoleRead},
 		{method: post, path: api.PathOwnLookup, handle: s.lookupOwn, bare: true},
+		{method: post, path: api.PathCheckIn, handle: s.checkIn, bare: true},
 		{method: get, path: api.PathTail, handle: s.tail, role: api.RoleRead},
 		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead, bare: true},
 		{method: get, path: api.PathOutbox, handle: s.outbox, role: api.RoleRead},
@@ -105,6 +106,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleAdmin},
 		{method: get, path: api.PathGateways, handle: s.gateways, role: api.RoleAdmin},
 		{method: post, path: api.PathMatch, handle: s.matchGateways, role: api.RoleAdmin, bare: true},
+		{method: post, path: api.PathForgetOutbox, handle: s.forgetOutbox, role: api.RoleAdmin, bare: true},
 		{method: post, path: api.PathFetch, handle: s.fetch, role: api.RoleAdmin, bare: true},
 		{method: post, path: api.PathLab, handle: s.setFaults, role: api.RoleAdmin, bare: true},
 	} {

@@ -14,7 +14,10 @@ type Service interface {
 	// Info returns a zero LogID until the validator has a log.
 	Info() api.Info
 	Status() api.Status
-	// Outbox returns a gateway's latest report of the writes that wait with it.
+	// CheckIn checks every field of the request, and its signature in place of a token.
+	CheckIn(ctx context.Context, request *api.CheckIn) (api.CheckInResult, error)
+	ForgetOutbox(ctx context.Context, request api.ForgetOutbox) (api.GatewayOutbox, error)
+	// Outbox returns a gateway's latest reports of the writes that wait with it, whichever validators took them.
 	Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error)
 	// Healthy is false while the validator is stuck, and should be restarted.
 	Healthy() bool
@@ -51,8 +54,8 @@ type Service interface {
 	// a linearizable read.
 	Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error)
 	// LookupOwn is a linearizable Lookup that checks every field of the request, and
-	// its signature in place of a token. resent says that a proxy has sent it again.
-	LookupOwn(ctx context.Context, request *api.OwnLookup, resent bool) (api.Record, error)
+	// its signature in place of a token.
+	LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error)
 	// Applied returns the last position applied, and a channel that is closed once
 	// there is a later one.
 	Applied() (last uint64, more <-chan struct{})

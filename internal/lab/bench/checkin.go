@@ -15,15 +15,15 @@ const (
 // checkIns sends the reports of gateways that are held back.
 type checkIns struct {
 	site  *site
-	queue chan api.OwnLookup
+	queue chan api.CheckIn
 }
 
 func newCheckIns(s *site) *checkIns {
-	return &checkIns{site: s, queue: make(chan api.OwnLookup, checkInQueue)}
+	return &checkIns{site: s, queue: make(chan api.CheckIn, checkInQueue)}
 }
 
 // CheckIn implements part of load.Observer.
-func (c *checkIns) CheckIn(request api.OwnLookup) {
+func (c *checkIns) CheckIn(request api.CheckIn) {
 	select {
 	case c.queue <- request:
 	default: // a later report makes up for it
@@ -38,7 +38,7 @@ func (c *checkIns) run(ctx context.Context) {
 				select {
 				case request := <-c.queue:
 					patient, cancel := context.WithTimeout(ctx, answerTimeout)
-					_, _ = c.site.validators.at(turn).Call(patient, api.PathOwnLookup, request, new(api.Record))
+					_, _ = c.site.validators.at(turn).Call(patient, api.PathCheckIn, request, new(api.CheckInResult))
 					cancel()
 				case <-ctx.Done():
 					return

@@ -95,6 +95,7 @@ func (s *shard) pump(gw *gateway, now time.Duration) {
 			w.due, w.returning = max(w.due, allowed), gw.told
 			if !gw.group.NoReports {
 				w.outbox = api.NewOutboxReport(int64(waiting-count), now-w.arrived)
+				w.outbox.TimeUS = s.start.Add(now).UnixMicro()
 			}
 			s.pack(gw.lane, &w)
 		}
@@ -118,8 +119,8 @@ func (s *shard) checkIn(gw *gateway, now time.Duration) {
 	if len(gw.again) > 0 {
 		oldest = gw.again[0].arrived
 	}
-	request := api.CheckIn(api.NewOutboxReport(int64(gw.waiting()), now-oldest))
-	request.Gateway = gw.name
+	request := api.NewCheckIn(gw.name, api.NewOutboxReport(int64(gw.waiting()), now-oldest))
+	request.TimeUS = s.start.Add(now).UnixMicro()
 	signature := gw.signer.Sign(request.Signed(s.options.LogID))
 	request.Signature = signature[:]
 	s.options.Observer.CheckIn(request)

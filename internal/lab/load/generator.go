@@ -33,7 +33,7 @@ type Observer interface {
 	Acked(position uint64, at time.Time)
 	ReadBack(Receipt)
 	// CheckIn sends a signed request, and ignores its answer.
-	CheckIn(api.OwnLookup)
+	CheckIn(api.CheckIn)
 }
 
 // Options configures a Generator.

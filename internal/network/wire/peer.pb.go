@@ -321,12 +321,20 @@ func (x *Message) GetOutboxes() *Outboxes {
 // Outboxes passes on gateways' reports of the writes that wait with them. The lists
 // are columns of one length.
 type Outboxes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gateways      []uint32               `protobuf:"varint,1,rep,packed,name=gateways,proto3" json:"gateways,omitempty"`
-	Waiting       []uint32               `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
-	OldestMs      []uint32               `protobuf:"varint,3,rep,packed,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
-	AgeMs         []uint32               `protobuf:"varint,4,rep,packed,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"` // of the report, so that clocks need not agree
-	Sources       []uint32               `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`          // empty from release 0.3.0
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Gateways []uint32               `protobuf:"varint,1,rep,packed,name=gateways,proto3" json:"gateways,omitempty"`
+	Waiting  []uint32               `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	OldestMs []uint32               `protobuf:"varint,3,rep,packed,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	AgeMs    []uint32               `protobuf:"varint,4,rep,packed,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"` // since a validator took the report
+	Sources  []uint32               `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	MadeUs   []int64                `protobuf:"varint,65,rep,packed,name=made_us,json=madeUs,proto3" json:"made_us,omitempty"` // by the outbox's clock
+	Flags    []uint32               `protobuf:"varint,66,rep,packed,name=flags,proto3" json:"flags,omitempty"`
+	// The reports that other validators took. Release 0.4.0, which cannot order them, passes them over.
+	Relayed *Outboxes `protobuf:"bytes,67,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// A question asks for all reports about a gateway. Its answer repeats its number.
+	Question      uint64 `protobuf:"varint,68,opt,name=question,proto3" json:"question,omitempty"`
+	About         uint32 `protobuf:"varint,69,opt,name=about,proto3" json:"about,omitempty"`
+	Answers       uint64 `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +402,48 @@ func (x *Outboxes) GetSources() []uint32 {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *Outboxes) GetMadeUs() []int64 {
+	if x != nil {
+		return x.MadeUs
+	}
+	return nil
+}
+
+func (x *Outboxes) GetFlags() []uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return nil
+}
+
+func (x *Outboxes) GetRelayed() *Outboxes {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+func (x *Outboxes) GetQuestion() uint64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
+func (x *Outboxes) GetAbout() uint32 {
+	if x != nil {
+		return x.About
+	}
+	return 0
+}
+
+func (x *Outboxes) GetAnswers() uint64 {
+	if x != nil {
+		return x.Answers
+	}
+	return 0
 }
 
 // Beat measures the delay of the bulk lane. It holds the sender's clock, and the
@@ -2064,13 +2114,19 @@ const file_peer_proto_rawDesc = "" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
-	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\"\x8e\x01\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\"\xb8\x02\n" +
 	"\bOutboxes\x12\x1a\n" +
 	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
 	"\toldest_ms\x18\x03 \x03(\rR\boldestMs\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x03(\rR\x05ageMs\x12\x18\n" +
-	"\asources\x18\x05 \x03(\rR\asources\"o\n" +
+	"\asources\x18\x05 \x03(\rR\asources\x12\x17\n" +
+	"\amade_us\x18A \x03(\x03R\x06madeUs\x12\x14\n" +
+	"\x05flags\x18B \x03(\rR\x05flags\x12-\n" +
+	"\arelayed\x18C \x01(\v2\x13.weir.wire.OutboxesR\arelayed\x12\x1a\n" +
+	"\bquestion\x18D \x01(\x04R\bquestion\x12\x14\n" +
+	"\x05about\x18E \x01(\rR\x05about\x12\x18\n" +
+	"\aanswers\x18\x06 \x01(\x04R\aanswers\"o\n" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
@@ -2312,34 +2368,35 @@ var file_peer_proto_depIdxs = []int32{
 	17, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
 	4,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 14: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
-	23, // 15: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	6,  // 16: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	24, // 17: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	25, // 18: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	25, // 19: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	25, // 20: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	7,  // 21: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	12, // 22: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	11, // 23: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	14, // 24: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	12, // 25: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	12, // 26: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	12, // 27: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 28: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	22, // 29: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	26, // 30: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 31: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	27, // 32: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	25, // 33: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	25, // 34: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	28, // 35: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	26, // 36: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	29, // 37: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	3,  // 15: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
+	23, // 16: weir.wire.Pulse.notes:type_name -> weir.wire.Note
+	6,  // 17: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
+	24, // 18: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	25, // 19: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	25, // 20: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	25, // 21: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	7,  // 22: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	12, // 23: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	11, // 24: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	14, // 25: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	12, // 26: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	12, // 27: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	12, // 28: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 29: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	22, // 30: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	26, // 31: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 32: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	27, // 33: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	25, // 34: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	25, // 35: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	28, // 36: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	26, // 37: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	29, // 38: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

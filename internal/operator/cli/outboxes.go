@@ -28,7 +28,7 @@ func printOutboxes(o *api.OutboxStatus, row func(label, text string)) {
 		silent = append(silent, fmt.Sprintf("%s (%s, %v ago)", g.Name, Number(g.Waiting), wholeSeconds(g.ReportAgeSeconds)))
 	}
 	if len(silent) > 0 {
-		row("Silent", fmt.Sprintf("%s stopped sending with writes waiting: %s", Count(o.SilentGateways, "gateway"), strings.Join(silent, ", ")))
+		row("Silent", fmt.Sprintf("outboxes of %s stopped sending with writes waiting: %s", Count(o.SilentGateways, "gateway"), strings.Join(silent, ", ")))
 	}
 }
 
@@ -59,18 +59,35 @@ func describeTotals(t api.OutboxTotals) string {
 	}
 }
 
-// DescribeOutbox puts one gateway's report into words.
+// DescribeOutbox puts one gateway's reports into words.
 func DescribeOutbox(g api.GatewayOutbox) string {
-	ago := wholeSeconds(g.ReportAgeSeconds)
-	switch {
-	case !g.Reported:
-		return fmt.Sprintf("The validator that answered has heard no report from %s since it started.", g.Name)
-	case g.Waiting == 0:
-		return fmt.Sprintf("%s had nothing waiting %v ago.", g.Name, ago)
+	if !g.Reported {
+		return fmt.Sprintf("No validator in reach has heard a report from %s since it started.", g.Name)
 	}
-	text := fmt.Sprintf("%s had %s waiting %v ago, the oldest for %v.", g.Name, Count(g.Waiting, "write"), ago, wholeSeconds(g.OldestSeconds))
-	if g.Silent {
-		text += " It has been silent since, so the totals leave it out."
+	text := describeReport(g.Name, api.SourceOutbox{Waiting: g.Waiting, OldestSeconds: g.OldestSeconds, ReportAgeSeconds: g.ReportAgeSeconds, Silent: g.Silent})
+	for _, o := range g.Outboxes {
+		if len(g.Outboxes) > 1 {
+			name := fmt.Sprint("Outbox ", o.Source)
+			if o.Source == 0 {
+				name = "A writer with no outbox"
+			}
+			text += "\n  " + describeReport(name, o)
+		}
+		if o.Silent {
+			text += fmt.Sprintf("\n  If it is gone for good, have its writes sent again, and then run: weir gateway forget-outbox %s %d", g.Name, o.Source)
+		}
+	}
+	return text
+}
+
+func describeReport(name string, o api.SourceOutbox) string {
+	ago := wholeSeconds(o.ReportAgeSeconds)
+	if o.Waiting == 0 {
+		return fmt.Sprintf("%s had nothing waiting %v ago.", name, ago)
+	}
+	text := fmt.Sprintf("%s had %s waiting %v ago, the oldest for %v.", name, Count(o.Waiting, "write"), ago, wholeSeconds(o.OldestSeconds))
+	if o.Silent {
+		text += " It has been silent since, so the cluster's totals leave it out."
 	}
 	return text
 }

@@ -42,6 +42,14 @@ func (c *timeOfDay) shown() (time.Time, bool) {
 	return span.Latest, true
 }
 
+// best is the time that a majority's clocks show, or failing that this machine's.
+func (c *timeOfDay) best(now time.Time) time.Time {
+	if span, ok := c.Shown(now); ok {
+		return span.Latest
+	}
+	return c.options.TimeOfDay().Add(now.Sub(c.options.Now()))
+}
+
 // compare is told whether the state is recent enough to judge the clocks by.
 func (c *timeOfDay) compare(now time.Time, caughtUp bool) {
 	if caughtUp {

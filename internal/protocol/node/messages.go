@@ -49,7 +49,7 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	case n.running() && (m.Raft != nil || spread.Carries(m)):
 		n.raft.Receive(now, from, m)
 	case m.Outboxes != nil:
-		n.outboxes.OnPeerReports(now, m.Outboxes, n.State.Gateways.Count())
+		n.onOutboxes(now, peer, m.Outboxes)
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:

@@ -171,7 +171,7 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	now := o.Now()
-	n.log, n.outboxes, n.openedAt, n.tickedAt = log, outboxes.New(now), now, now
+	n.log, n.outboxes, n.openedAt, n.tickedAt = log, outboxes.New(now, func(at time.Time) time.Time { return n.clock.best(at) }), now, now
 	n.recall.through = found.State.Commit
 	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}

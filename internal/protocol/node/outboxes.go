@@ -6,6 +6,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // tendOutboxes passes gateways' reports on to the peers, and adds them up.
@@ -15,6 +16,7 @@ func (n *Node) tendOutboxes(now time.Time) {
 			n.peers.Send(p.Name, wire.Bulk, &wire.Message{Outboxes: reports})
 		}
 	}
+	n.outboxes.Inquiries.Finish(now)
 	if n.outboxes.Due(now) {
 		_, flow := n.Ingress.Status()
 		situation := outboxes.Situation{Taking: n.Ingress.Ready() && flow.Stopped == "", OverCapacity: flow.OverCapacity}
@@ -30,21 +32,40 @@ func (n *Node) gatewayName(number uint32) string {
 	return ""
 }
 
-// Outbox returns a gateway's latest report, if the gateway is registered.
-func (n *Node) Outbox(name string) (report api.GatewayOutbox, registered bool) {
-	g := n.State.Gateways.ByName(name)
-	if g == nil {
-		return report, false
+func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {
+	n.outboxes.OnPeerReports(now, m, n.State.Gateways.Count())
+	switch {
+	case m.Question != 0:
+		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: n.outboxes.Answer(now, m, n.State.Gateways.Count())})
+	case m.Answers != 0:
+		n.outboxes.Inquiries.OnAnswer(peer, m.Answers)
 	}
-	return n.outboxes.Gateway(n.options.Now(), g.Number, g.Name), true
 }
 
-// CheckIn takes a report that came with no write, and returns the time of day.
-func (n *Node) CheckIn(gateway uint32, report api.OutboxReport, resent bool) time.Time {
-	if resent {
-		n.outboxes.TakeResent(n.options.Now(), gateway, report)
-	} else {
-		n.outboxes.Take(n.options.Now(), gateway, report)
+// GatherReports calls done once the table holds all that the peers in reach know of a
+// gateway. If too many callers wait already, it calls done at once with no table.
+func (n *Node) GatherReports(gateway uint32, done func(now time.Time, table *outboxes.Table)) {
+	now := n.options.Now()
+	var asked []string
+	for _, p := range n.peers.Members(now) {
+		if p.Pulse.Reads() >= record.Level4 { // release 0.4.0 would not answer
+			asked = append(asked, p.Name)
+		}
 	}
-	return n.options.TimeOfDay().UTC()
+	question := n.outboxes.Inquiries.Begin(now, gateway, asked, func() { done(n.options.Now(), n.outboxes) })
+	if question == nil {
+		done(now, nil)
+		return
+	}
+	for _, peer := range asked {
+		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: question})
+	}
+}
+
+// CheckIn takes a report that came with no write.
+func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) api.CheckInResult {
+	now := n.options.Now()
+	n.outboxes.Take(now, gateway, report)
+	last, _ := n.Reader.Applied()
+	return api.CheckInResult{Time: api.TimeOf(n.clock.best(now).UnixMilli()), Last: last, LatestUS: n.outboxes.LatestUS(gateway, report.Source)}
 }

@@ -23,6 +23,8 @@ var (
 
 func name(gateway uint32) string { return strconv.Itoa(int(gateway)) }
 
+func wallClock(now time.Time) time.Time { return now }
+
 // rig is three validators' tables.
 type rig struct {
 	now      time.Time
@@ -33,7 +35,7 @@ type rig struct {
 func newRig() *rig {
 	r := &rig{now: time.Unix(1e9, 0)}
 	for i := range r.tables {
-		r.tables[i] = New(r.now.Add(-time.Duration(i) * time.Hour))
+		r.tables[i] = New(r.now.Add(-time.Duration(i)*time.Hour), wallClock)
 	}
 	return r
 }
@@ -185,7 +187,7 @@ func TestAPeersOddMessageMakesNoRows(t *testing.T) {
 }
 
 func fill(now time.Time) *Table {
-	table := New(now)
+	table := New(now, wallClock)
 	for i := range uint32(3 * registered) {
 		table.Take(now, 1+i%registered, api.NewOutboxReport(int64(1+i%1000), time.Hour))
 	}
@@ -201,10 +203,10 @@ func TestAMillionGatewaysTakeBoundedMemoryAndTraffic(t *testing.T) {
 	}
 	now, before := time.Unix(1e9, 0), heap()
 	table := fill(now)
-	if used := heap() - before; used > 36<<20 {
+	if used := heap() - before; used > 44<<20 {
 		t.Errorf("the table takes %d bytes", used)
 	}
-	if size := proto.Size(table.Outgoing(now)); size == 0 || size > 32<<10 || table.Outgoing(now.Add(sendEvery/2)) != nil {
+	if size := proto.Size(table.Outgoing(now)); size == 0 || size > 52<<10 || table.Outgoing(now.Add(sendEvery/2)) != nil {
 		t.Errorf("a message takes %d bytes, or the next came early", size)
 	}
 	steps := 0
@@ -244,13 +246,28 @@ func TestTheOutboxesOfOneGatewayAddUp(t *testing.T) {
 	}
 }
 
-func TestAGatewayWithEndlessSourcesTakesBoundedRoom(t *testing.T) {
+func TestEndlessOutboxesTakeBoundedRoomAndHideNoBacklog(t *testing.T) {
 	r := newRig()
-	for source := range uint32(1000) {
-		r.tables[0].Take(r.now, 7, api.OutboxReport{Given: true, Waiting: 1, Source: source})
+	take := func(source, waiting uint32) {
+		r.now = r.now.Add(time.Millisecond)
+		r.tables[0].Take(r.now, 7, api.OutboxReport{Given: true, Waiting: waiting, Source: source})
 	}
-	if rows := len(r.tables[0].others[7]); rows != maxOthers {
-		t.Errorf("it has %d other rows", rows)
+	take(1, 500)
+	for source := range uint32(1000) {
+		take(2+source, 0)
+	}
+	if got := r.tables[0].Gateway(r.now, 7, "shop"); got.Waiting != 500 || len(got.Outboxes) != maxOutboxes {
+		t.Errorf("among idle outboxes, %d wait in %d rows", got.Waiting, len(got.Outboxes))
+	}
+	for source := range uint32(maxOutboxes) {
+		take(1+source, 1)
+	}
+	take(5000, 9)
+	for source := range uint32(maxOutboxes) {
+		take(1+source, 0)
+	}
+	if got := r.tables[0].Gateway(r.now, 7, "shop"); got.Waiting != 9 {
+		t.Errorf("the outbox that found no row shows as %d waiting", got.Waiting)
 	}
 }
 

@@ -2,7 +2,6 @@ package outboxes
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -50,16 +49,11 @@ type summary struct {
 // pass is one walk over the counted gateways, which may take many steps.
 type pass struct {
 	next    int
-	largest []entry // in falling order
+	largest []sum // in falling order
 	rest    api.OutboxTotals
 	// silent is as largest, for the gateways that the totals leave out.
-	silent         []entry
+	silent         []sum
 	silentGateways int
-}
-
-type entry struct {
-	gateway uint32
-	row
 }
 
 // trend is a total's recent values, oldest first.
@@ -73,50 +67,13 @@ type point struct {
 // Status returns the latest summary.
 func (t *Table) Status() api.OutboxStatus { return t.summary.status }
 
-// Gateway adds up the latest reports of one gateway's outboxes.
-func (t *Table) Gateway(now time.Time, gateway uint32, name string) api.GatewayOutbox {
-	var sum row
-	for r := range t.rows(gateway) {
-		sum.add(r)
-	}
-	return sum.describe(now.Sub(t.origin), name)
-}
-
-// add makes r the sum of two outboxes' reports. That is as old as the earlier of those with writes waiting.
-func (r *row) add(other *row) {
-	switch {
-	case r.waiting == 0:
-		*r = *other
-	case other.waiting > 0:
-		r.waiting += min(other.waiting, math.MaxUint32-r.waiting)
-		r.at, r.oldestMS, r.silent = min(r.at, other.at), max(r.oldestMS, other.oldestMS), r.silent || other.silent
-	}
-}
-
-func (r *row) describe(at time.Duration, name string) api.GatewayOutbox {
-	if r.at == 0 {
-		return api.GatewayOutbox{Name: name}
-	}
-	return api.GatewayOutbox{
-		Name: name, Reported: true, Waiting: int64(r.waiting), OldestSeconds: r.oldestSeconds(),
-		ReportAgeSeconds: float64((at - r.at).Milliseconds()) / 1000,
-		Silent:           r.waiting > 0 && r.silent,
-	}
-}
-
-func (r *row) oldestSeconds() float64 {
-	if r.waiting == 0 {
-		return 0
-	}
-	return float64(r.oldestMS) / 1000
-}
-
 // Due reports whether it is time to call Summarize.
 func (t *Table) Due(now time.Time) bool { return !now.Before(t.summary.due) }
 
 // Summarize takes one step in adding up the gateways. It drops those that have emptied.
 func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
-	s, p, at := &t.summary, &t.summary.pass, now.Sub(t.origin)
+	s, p, present := &t.summary, &t.summary.pass, t.moment(now)
+	at := present.sinceOrigin
 	if !situation.Taking || s.stoppedAt == 0 {
 		s.stoppedAt = at
 	}
@@ -128,54 +85,57 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 			return
 		}
 		gateway, last := t.counted[p.next], len(t.counted)-1
-		var sending, silent row
+		sending, stopped := sum{gateway: gateway}, sum{gateway: gateway}
 		for r := range t.rows(gateway) {
-			if r.silent = r.silent || at-max(r.at, s.pausedAt) > silentAfter || at-max(r.at, s.stoppedAt) > silentAfterPause; r.silent {
-				silent.add(r)
+			if s.isSilent(r, at) {
+				r.flags |= silent
+				stopped.add(r, present)
 			} else {
-				sending.add(r)
+				sending.add(r, present)
 			}
 		}
-		if sending.waiting > 0 || silent.waiting > 0 {
-			p.add(at, entry{gateway, sending})
-			p.add(at, entry{gateway, silent})
+		if sending.waiting > 0 || stopped.waiting > 0 {
+			p.add(sending, stopped)
 			p.next++
 		} else {
-			t.row(gateway).counted = false
+			t.first(gateway).counted = false
 			t.counted[p.next], t.counted = t.counted[last], t.counted[:last]
 		}
 	}
 	status := api.OutboxStatus{OutboxTotals: p.rest, WithoutLargest: p.rest, SilentGateways: p.silentGateways}
 	for _, e := range p.silent {
-		status.Silent = append(status.Silent, e.describe(at, name(e.gateway)))
+		status.Silent = append(status.Silent, e.describe(name(e.gateway), true))
 	}
 	for i, e := range p.largest {
-		status.Largest = append(status.Largest, e.describe(at, name(e.gateway)))
-		if e.addTo(at, &status.OutboxTotals); i > 0 {
-			e.addTo(at, &status.WithoutLargest)
+		status.Largest = append(status.Largest, e.describe(name(e.gateway), false))
+		if e.addTo(&status.OutboxTotals); i > 0 {
+			e.addTo(&status.WithoutLargest)
 		}
 	}
 	s.follow(at, &status)
 	s.status, s.pass, s.due = status, pass{}, now.Add(summarizeEvery)
 }
 
-func (p *pass) add(at time.Duration, e entry) {
-	if e.waiting == 0 {
-		return
-	}
-	if e.silent {
+func (s *summary) isSilent(r *row, at time.Duration) bool {
+	return r.flags&silent != 0 || at-max(r.heard, s.pausedAt) > silentAfter || at-max(r.heard, s.stoppedAt) > silentAfterPause
+}
+
+// add takes the sums of a gateway's outboxes that are sending, and of those that have stopped.
+func (p *pass) add(sending, stopped sum) {
+	if stopped.waiting > 0 {
 		p.silentGateways++
-		p.silent, _ = rank(p.silent, e)
-		return
+		p.silent, _ = rank(p.silent, stopped)
 	}
-	var others []entry
-	if p.largest, others = rank(p.largest, e); len(others) > 0 {
-		others[0].addTo(at, &p.rest)
+	if sending.waiting > 0 {
+		var others []sum
+		if p.largest, others = rank(p.largest, sending); len(others) > 0 {
+			others[0].addTo(&p.rest)
+		}
 	}
 }
 
-// rank puts an entry among the largest, and returns the one that no longer fits, if any.
-func rank(largest []entry, e entry) (kept, others []entry) {
+// rank puts a sum among the largest, and returns the one that no longer fits, if any.
+func rank(largest []sum, e sum) (kept, others []sum) {
 	place := len(largest)
 	for place > 0 && e.waiting > largest[place-1].waiting {
 		place--
@@ -183,12 +143,6 @@ func rank(largest []entry, e entry) (kept, others []entry) {
 	largest = slices.Insert(largest, place, e)
 	n := min(len(largest), largestShown)
 	return largest[:n], largest[n:]
-}
-
-func (r *row) addTo(at time.Duration, totals *api.OutboxTotals) {
-	totals.Waiting += int64(r.waiting)
-	totals.Gateways++
-	totals.OldestSeconds = max(totals.OldestSeconds, r.oldestSeconds()+float64((at-r.at).Milliseconds())/1000)
 }
 
 // follow adds the totals to their trends, and fills in what those say.

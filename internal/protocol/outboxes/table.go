@@ -1,64 +1,78 @@
 // Package outboxes adds up what gateways report of the writes that wait with them.
 //
-// A gateway's writes enter by any validator, so each validator passes the reports that
-// it takes to all the others, and each holds every gateway's latest. None of this is
-// stored, and admission reads none of it. A lost message is made good by the next report.
+// A report carries the time at which its outbox made it, and every validator keeps each
+// outbox's latest. So the order in which reports arrive does not matter, and validators that
+// have seen the same ones agree. None of this is stored, and admission reads none of it.
 package outboxes
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/network/wire"
 )
 
 const (
-	// sendEvery and maxSent hold a link's traffic to about 80 KB a second.
-	sendEvery = 250 * time.Millisecond
-	maxSent   = 2048
-
-	pageRows  = 1024
-	maxOthers = 15
-
-	// proxyHolds is how long the shipped nginx waits for a paused validator before it resends a check-in.
-	proxyHolds = 6 * time.Second
+	pageRows = 1024
+	// A gateway has rows for at most maxOutboxes, and all of them for maxOthers beyond their first.
+	maxOutboxes = 256
+	maxOthers   = 1 << 20
 )
 
-// row is one gateway's latest report, or that of one of its other outboxes.
+// row is one outbox's latest report.
 type row struct {
-	at                        time.Duration // since the table's origin; zero if there is none
+	// madeUS is the outbox's own time of day, which orders its reports.
+	madeUS int64
+	// heard is when a validator took it, since the table's origin. It is zero in an unused row.
+	heard                     time.Duration
 	waiting, oldestMS, source uint32
-	own                       bool // this validator took it
-	silent                    bool // the outbox has sent nothing for too long since
-	counted, queued           bool // the gateway is in Table.counted, or Table.unsent
+	flags                     flags
+	// These are in a gateway's first row: it is in Table.counted, or Table.unsent.
+	counted, queued bool
 }
 
-// Table is driven by the validator's loop. It holds at most one row, and one place in
-// each list, for each registered gateway: 32 bytes in all. A gateway with several outboxes may have maxOthers more rows.
+type flags uint8
+
+// Peers exchange the first two.
+const (
+	silent    flags = 1 << iota // the outbox has sent nothing for too long since
+	forgotten                   // an operator has said that it is gone
+	own                         // this validator took the report
+)
+
+// compare orders two reports of one outbox. Of two with the same time, the one that hides less wins.
+func (r *row) compare(other *row) int {
+	return cmp.Or(cmp.Compare(r.madeUS, other.madeUS), cmp.Compare(r.waiting, other.waiting), cmp.Compare(r.oldestMS, other.oldestMS))
+}
+
+// Table is driven by the validator's loop. It takes 40 bytes for each gateway that reports.
 type Table struct {
-	origin time.Time
-	pages  []*[pageRows]row // by gateway number
-	// others holds the rows of the outboxes that have not made their gateway's latest report.
-	others map[uint32][]row
+	Inquiries Inquiries
+
+	origin    time.Time
+	timeOfDay func(now time.Time) time.Time
+	pages     []*[pageRows]row // each gateway's first row, by its number
+	// others holds the further rows of gateways with several outboxes.
+	others     map[uint32][]row
+	otherCount int
 	// counted holds the gateways that had writes waiting at the last summary, or since.
 	counted []uint32
-	unsent  []uint32
-	sentAt  time.Time
 
+	gossip
 	summary summary
 }
 
-// New returns an empty table.
-func New(now time.Time) *Table {
+// New returns an empty table. timeOfDay converts a reading of the validator's monotonic clock.
+func New(now time.Time, timeOfDay func(now time.Time) time.Time) *Table {
 	// A peer's report may be older than this process.
-	return &Table{origin: now.Add(-math.MaxUint32*time.Millisecond - 1), others: map[uint32][]row{}}
+	return &Table{origin: now.Add(-math.MaxUint32*time.Millisecond - 1), timeOfDay: timeOfDay, others: map[uint32][]row{}}
 }
 
-// row makes room for a gateway if there is none.
-func (t *Table) row(gateway uint32) *row {
+// first makes room for a gateway if there is none.
+func (t *Table) first(gateway uint32) *row {
 	page := int(gateway / pageRows)
 	for len(t.pages) <= page {
 		t.pages = append(t.pages, nil)
@@ -69,134 +83,106 @@ func (t *Table) row(gateway uint32) *row {
 	return &t.pages[page][gateway%pageRows]
 }
 
-// rows yields all of a gateway's, with the latest last.
 func (t *Table) rows(gateway uint32) iter.Seq[*row] {
 	return func(yield func(*row) bool) {
-		for i := range t.others[gateway] {
-			if !yield(&t.others[gateway][i]) {
+		if first := t.first(gateway); first.heard == 0 || !yield(first) {
+			return
+		}
+		others := t.others[gateway]
+		for i := range others {
+			if !yield(&others[i]) {
 				return
 			}
 		}
-		yield(t.row(gateway))
+	}
+}
+
+// find returns an outbox's row, or nil.
+func (t *Table) find(gateway, source uint32) *row {
+	for r := range t.rows(gateway) {
+		if r.source == source {
+			return r
+		}
+	}
+	return nil
+}
+
+// place returns an outbox's row, which it makes if need be. Short of room, it takes that of the
+// outbox which has been empty for longest. It returns nil if all have writes waiting.
+func (t *Table) place(gateway, source uint32) *row {
+	if r := t.find(gateway, source); r != nil {
+		return r
+	}
+	r, others := t.first(gateway), t.others[gateway]
+	switch {
+	case r.heard == 0:
+	case source == 0 || 1+len(others) < maxOutboxes && t.otherCount < maxOthers:
+		t.others[gateway], t.otherCount = append(others, row{}), t.otherCount+1
+		r = &t.others[gateway][len(others)]
+	default:
+		r = slices.MinFunc(slices.Collect(t.rows(gateway)), func(a, b *row) int {
+			return cmp.Or(cmp.Compare(a.waiting, b.waiting), cmp.Compare(a.heard, b.heard))
+		})
+		if r.waiting > 0 {
+			return nil
+		}
+	}
+	t.set(gateway, r, row{source: source})
+	return r
+}
+
+func (t *Table) set(gateway uint32, r *row, next row) {
+	next.counted, next.queued = r.counted, r.queued
+	*r = next
+	if first := t.first(gateway); next.waiting > 0 && !first.counted {
+		first.counted, t.counted = true, append(t.counted, gateway)
 	}
 }
 
 // Take notes a report that entered here at a given time.
 func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
-	// Most reports say that nothing waits, as the last one did. Those are not news.
-	news := t.replacedBy(gateway, report.Source).waiting > 0 || report.Waiting > 0
-	next := row{at: at.Sub(t.origin), waiting: report.Waiting, oldestMS: report.OldestMS, source: report.Source, own: true}
-	if report.AtLeast && !t.raise(gateway, &next) {
+	r := t.place(gateway, report.Source)
+	if r == nil { // it must still show that writes wait
+		r, report.Source, report.AtLeast = t.place(gateway, 0), 0, true
+	}
+	next := row{
+		madeUS: min(report.TimeUS, api.MaxReportTimeUS), heard: at.Sub(t.origin),
+		waiting: report.Waiting, oldestMS: report.OldestMS, source: report.Source, flags: own,
+	}
+	// Writers that name no source share a row, so one with a fast clock must not shut out the rest.
+	if next.madeUS <= 0 || report.Source == 0 || report.AtLeast {
+		if present := t.timeOfDay(at).UnixMicro(); next.madeUS <= 0 || next.madeUS > present {
+			next.madeUS = present
+		}
+	}
+	if report.AtLeast {
+		next.madeUS, next.waiting, next.oldestMS = max(next.madeUS, r.madeUS), max(next.waiting, r.waiting), max(next.oldestMS, r.oldestMS)
+	}
+	if next.compare(r) <= 0 {
 		return
 	}
-	if t.update(gateway, next) && news {
+	// Most reports say that nothing waits, as the last one did. Peers get those only when they ask.
+	if r.waiting > 0 || next.waiting > 0 {
 		t.queue(gateway)
 	}
+	t.set(gateway, r, next)
 }
 
-// TakeResent is Take for a check-in that a proxy has held up. Its count is out of date, and any
-// report that has come meanwhile is newer. But no other may follow one that says that nothing waits.
-func (t *Table) TakeResent(at time.Time, gateway uint32, report api.OutboxReport) {
-	if report.Waiting == 0 && at.Sub(t.origin)-t.replacedBy(gateway, report.Source).at >= proxyHolds {
-		t.Take(at, gateway, report)
+// LatestUS returns the time of an outbox's latest report, or zero.
+func (t *Table) LatestUS(gateway, source uint32) int64 {
+	if r := t.find(gateway, source); r != nil {
+		return r.madeUS
 	}
+	return 0
 }
 
-// raise keeps a report from hiding any other. It reports false if the report would need another's place.
-func (t *Table) raise(gateway uint32, next *row) (fits bool) {
-	fits = len(t.others[gateway]) < maxOthers/2
-	for r := range t.rows(gateway) {
-		if fits = fits || r.source == next.source; r.waiting > 0 && (r.source == next.source || r.source == 0) {
-			next.waiting, next.oldestMS = max(next.waiting, r.waiting), max(next.oldestMS, r.oldestMS)
-		}
+// Forget drops an outbox's latest report at every validator, and says whether there was one.
+// A later report counts as usual.
+func (t *Table) Forget(gateway, source uint32) bool {
+	r := t.find(gateway, source)
+	if r != nil {
+		t.set(gateway, r, row{madeUS: r.madeUS + 1, heard: r.heard, source: source, flags: forgotten})
+		t.queue(gateway)
 	}
-	return fits
-}
-
-// replacedBy returns the last report of a source, or else any that names none. It is empty if there is neither.
-func (t *Table) replacedBy(gateway, source uint32) row {
-	if i := slices.IndexFunc(t.others[gateway], func(r row) bool { return r.source == source }); i >= 0 {
-		return t.others[gateway][i]
-	}
-	if r := t.row(gateway); r.source == source || r.source == 0 {
-		return *r
-	}
-	return row{}
-}
-
-// update reports false if the table has a later report in its place.
-func (t *Table) update(gateway uint32, next row) bool {
-	r := t.row(gateway)
-	if next.at < t.replacedBy(gateway, next.source).at {
-		return false
-	}
-	if next.waiting > 0 && !r.counted {
-		r.counted, t.counted = true, append(t.counted, gateway)
-	}
-	source, aside := next.source, next
-	if next.at >= r.at {
-		next.counted, next.queued = r.counted, r.queued
-		if aside, *r = *r, next; aside.source == source {
-			return true
-		}
-	}
-	others := slices.DeleteFunc(t.others[gateway], func(other row) bool { return other.source == source })
-	if aside.source != 0 {
-		others = append(others, aside)
-	}
-	if len(others) > maxOthers { // one that has emptied makes room, or else the first
-		i := max(slices.IndexFunc(others, func(other row) bool { return other.waiting == 0 }), 0)
-		others = slices.Delete(others, i, i+1)
-	}
-	if t.others[gateway] = others; len(others) == 0 {
-		delete(t.others, gateway)
-	}
-	return true
-}
-
-func (t *Table) queue(gateway uint32) {
-	if r := t.row(gateway); !r.queued {
-		r.queued, t.unsent = true, append(t.unsent, gateway)
-	}
-}
-
-// Outgoing returns what to send to every peer now, or nil.
-func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
-	if len(t.unsent) == 0 || now.Sub(t.sentAt) < sendEvery {
-		return nil
-	}
-	t.sentAt = now
-	m := &wire.Outboxes{}
-	for ; len(t.unsent) > 0 && len(m.Gateways) < maxSent; t.unsent = t.unsent[1:] {
-		gateway := t.unsent[0]
-		t.row(gateway).queued = false
-		for r := range t.rows(gateway) {
-			if r.own { // unless a peer has had a later one
-				m.Gateways, m.Waiting = append(m.Gateways, gateway), append(m.Waiting, r.waiting)
-				m.OldestMs, m.Sources = append(m.OldestMs, r.oldestMS), append(m.Sources, r.source)
-				m.AgeMs = append(m.AgeMs, uint32(min((now.Sub(t.origin)-r.at).Milliseconds(), math.MaxUint32)))
-			}
-		}
-	}
-	if len(m.Gateways) == 0 {
-		return nil
-	}
-	return m
-}
-
-// OnPeerReports takes a peer's reports. It passes over gateways that are not registered here yet.
-func (t *Table) OnPeerReports(now time.Time, m *wire.Outboxes, registered int) {
-	for i := range min(len(m.Gateways), len(m.Waiting), len(m.OldestMs), len(m.AgeMs)) {
-		gateway := m.Gateways[i]
-		if gateway == 0 || int64(gateway) > int64(registered) {
-			continue
-		}
-		next := row{at: now.Sub(t.origin) - time.Duration(m.AgeMs[i])*time.Millisecond, waiting: m.Waiting[i], oldestMS: m.OldestMs[i]}
-		if i < len(m.Sources) { // release 0.3.0 sends none
-			next.source = m.Sources[i]
-		}
-		if r := t.replacedBy(gateway, next.source); !t.update(gateway, next) && r.own && r.waiting == 0 && next.waiting > 0 {
-			t.queue(gateway) // that the outbox has emptied is news after all
-		}
-	}
+	return r != nil
 }

@@ -170,15 +170,17 @@ func (k link) Info(context.Context) (info api.Info, err error) {
 	return info, err
 }
 
+func (k link) CheckIn(_ context.Context, request api.CheckIn) (result api.CheckInResult, epoch uint64, err error) {
+	epoch, err = k.reach(func(l *Log) error {
+		l.CheckedIn.Store(new(request.Report()))
+		result = api.CheckInResult{Last: uint64(len(l.Records())), Time: api.Time{Time: time.Now().Add(l.ahead)}}
+		return nil
+	})
+	return result, epoch, err
+}
+
 func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.Record, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) (err error) {
-		if report := request.Report(); report.Given {
-			l.CheckedIn.Store(&report)
-			if found = (api.Record{Position: uint64(len(l.Records())), Time: api.Time{Time: time.Now().Add(l.ahead)}}); found.Position > 0 {
-				return nil
-			}
-			return api.Errorf(api.NotFound, "the log is empty")
-		}
 		if request.LaterFrom == 0 {
 			l.lookups++
 			if l.forgetAtLookup {
@@ -188,7 +190,7 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 			if l.forgotten > 0 && slices.ContainsFunc(l.Records()[:l.forgotten], covers) {
 				return &api.Error{Reason: api.TooOld, FirstPosition: l.forgotten + 1}
 			}
-			found, err = l.LookupOwn(ctx, &request, false)
+			found, err = l.LookupOwn(ctx, &request)
 			return err
 		}
 		l.Searches.Add(1)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -153,6 +154,17 @@ func (f *Fake) Status() api.Status {
 
 var shop = api.GatewayOutbox{Name: "shop-17", Reported: true, Waiting: 120, OldestSeconds: 3.4}
 
+// CheckIn implements service.Service.
+func (f *Fake) CheckIn(_ context.Context, request *api.CheckIn) (api.CheckInResult, error) {
+	last, _ := f.Applied()
+	return api.CheckInResult{Time: api.TimeOf(time.Now().UnixMilli()), Last: last, LatestUS: request.TimeUS}, nil
+}
+
+// ForgetOutbox implements service.Service.
+func (f *Fake) ForgetOutbox(ctx context.Context, request api.ForgetOutbox) (api.GatewayOutbox, error) {
+	return f.Outbox(ctx, request.Gateway)
+}
+
 // Outbox implements service.Service.
 func (f *Fake) Outbox(_ context.Context, gateway string) (api.GatewayOutbox, error) {
 	if gateway != shop.Name {
@@ -221,7 +233,7 @@ func (f *Fake) Lookup(ctx context.Context, gateway string, id api.ID, minPositio
 }
 
 // LookupOwn implements service.Service.
-func (f *Fake) LookupOwn(ctx context.Context, request *api.OwnLookup, _ bool) (api.Record, error) {
+func (f *Fake) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
 	return f.Lookup(ctx, request.Gateway, request.ID, 0)
 }
 

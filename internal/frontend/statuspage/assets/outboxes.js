@@ -29,15 +29,14 @@ export function describeDominant({ waiting, without_largest: others, largest }) 
   return `Most of that is the report of ${largest[0].name}. Without it, ${count(others.waiting)} at ${describeTotals(others)}`;
 }
 
-/** Behind a proxy, a poll may reach a validator of release 0.1.0, which gives no outboxes. */
 export function showOutboxes(outboxes) {
-  const largest = outboxes?.largest ?? [];
-  let note = outboxes ? "No gateway reports any writes waiting." : "This validator's release does not count them.";
+  const largest = outboxes.largest ?? [];
+  let note = "No gateway reports any writes waiting.";
   if (largest.length > 0) note = [`At ${describeTotals(outboxes)}`, describeDominant(outboxes)].filter(Boolean).join(". ") + ".";
-  if (outboxes?.silent) {
+  if (outboxes.silent) {
     note += ` ${many(outboxes.silent_gateways, "gateway")} stopped sending with writes waiting: ${outboxes.silent.map(({ name }) => name).join(", ")}.`;
   }
-  setText("waiting", outboxes ? count(outboxes.waiting) : "–");
+  setText("waiting", count(outboxes.waiting));
   setText("waiting-note", note);
 
   byId("gateways").hidden = largest.length === 0;
@@ -49,7 +48,7 @@ export function showOutboxes(outboxes) {
 }
 
 export function describeGateway({ name, reported, waiting, oldest_seconds: oldest, report_age_seconds: ago, silent }) {
-  if (!reported) return `This validator has heard no report from ${name} since it started.`;
+  if (!reported) return `No validator in reach has heard a report from ${name} since it started.`;
   const when = ago < 1 ? "just now" : `${seconds(ago)} ago`;
   if (waiting === 0) return `${name} had nothing waiting ${when}.`;
   return `${name} had ${many(waiting, "write")} waiting ${when}, the oldest for ${seconds(oldest)}.` +

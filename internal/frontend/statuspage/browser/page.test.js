@@ -155,14 +155,6 @@ test("it says when the total rests on one gateway's word, and when the rest will
   await sees(page, "#found", "no gateway of this name is registered");
 });
 
-test("it copes with the status of release 0.1.0", async (t) => {
-  const page = await open(t);
-  await editAnswers(page, (status) => Object.assign(status, { outboxes: undefined, format: undefined }));
-  await signIn(page);
-  await sees(page, "#waiting-note", "does not count them");
-  await sees(page, "#facts", "Format–");
-});
-
 test("behind a proxy it never subtracts one validator's counter from another's", async (t) => {
   const page = await open(t);
   let polls = 0;

@@ -1,0 +1,29 @@
+package weirpb
+
+import "github.com/weirlog/weir/api"
+
+// FromCheckIn builds a request.
+func FromCheckIn(c *api.CheckIn) *CheckInRequest {
+	return &CheckInRequest{
+		Gateway: c.Gateway, Waiting: c.Waiting, OldestMs: c.OldestMS, Source: c.Source, TimeUs: c.TimeUS,
+		Signature: c.Signature, KeyVersion: c.KeyVersion,
+	}
+}
+
+// API converts x.
+func (x *CheckInRequest) API() *api.CheckIn {
+	return &api.CheckIn{
+		Gateway: x.GetGateway(), Waiting: x.GetWaiting(), OldestMS: x.GetOldestMs(), Source: x.GetSource(), TimeUS: x.GetTimeUs(),
+		Signature: x.GetSignature(), KeyVersion: x.GetKeyVersion(),
+	}
+}
+
+// FromCheckInResult builds an answer.
+func FromCheckInResult(r api.CheckInResult) *CheckInResponse {
+	return &CheckInResponse{TimeUnixMs: r.Time.Milliseconds(), Last: r.Last, LatestUs: r.LatestUS}
+}
+
+// API converts x.
+func (x *CheckInResponse) API() api.CheckInResult {
+	return api.CheckInResult{Time: api.TimeOf(x.GetTimeUnixMs()), Last: x.GetLast(), LatestUS: x.GetLatestUs()}
+}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// reportClock dates a gateway's reports. Its times always rise. Once a check-in
+// has told it the validators' time, it follows that and not this machine's.
+type reportClock struct {
+	mu     sync.Mutex
+	lastUS int64
+	// told was the validators' time of day at toldAt.
+	told, toldAt time.Time
+}
+
+// date holds its lock while it measures, so that a later time goes with a later count.
+func (c *reportClock) date(measure func() api.OutboxReport) api.OutboxReport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if !c.told.IsZero() {
+		now = c.told.Add(now.Sub(c.toldAt))
+	}
+	report := measure()
+	c.lastUS = max(c.lastUS+1, now.UnixMicro())
+	report.TimeUS = c.lastUS
+	return report
+}
+
+func (c *reportClock) follow(answer api.CheckInResult) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastUS, c.told, c.toldAt = max(c.lastUS, answer.LatestUS), answer.Time.Time, time.Now()
+}

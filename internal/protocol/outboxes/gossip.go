@@ -1,0 +1,95 @@
+package outboxes
+
+import (
+	"math"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+const (
+	// sendEvery and maxSent hold a link's traffic to about 200 KB a second.
+	sendEvery = 250 * time.Millisecond
+	maxSent   = 2048
+	// maxRepeated is how many gateways with writes waiting each message repeats, in turn. That
+	// makes good a lost message, and tells a new process of outboxes that have gone silent.
+	maxRepeated = 256
+)
+
+// gossip is what the peers have yet to be told.
+type gossip struct {
+	unsent   []uint32
+	sentAt   time.Time
+	repeated int // a place in Table.counted
+}
+
+func (t *Table) queue(gateway uint32) {
+	if r := t.first(gateway); !r.queued {
+		r.queued, t.unsent = true, append(t.unsent, gateway)
+	}
+}
+
+// Outgoing returns what to send to every peer now, or nil.
+func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
+	if len(t.unsent)+len(t.counted) == 0 || now.Sub(t.sentAt) < sendEvery {
+		return nil
+	}
+	t.sentAt = now
+	for range min(len(t.counted), maxRepeated) {
+		t.repeated = (t.repeated + 1) % len(t.counted)
+		t.queue(t.counted[t.repeated])
+	}
+	m := &wire.Outboxes{Relayed: &wire.Outboxes{}}
+	for ; len(t.unsent) > 0 && len(m.Gateways)+len(m.Relayed.Gateways) < maxSent; t.unsent = t.unsent[1:] {
+		t.first(t.unsent[0]).queued = false
+		t.appendRows(m, now, t.unsent[0])
+	}
+	return m
+}
+
+func (t *Table) appendRows(all *wire.Outboxes, now time.Time, gateway uint32) {
+	for r := range t.rows(gateway) {
+		m := all
+		if r.flags&own == 0 {
+			m = all.Relayed
+		}
+		m.Gateways, m.Sources = append(m.Gateways, gateway), append(m.Sources, r.source)
+		m.Waiting, m.OldestMs = append(m.Waiting, r.waiting), append(m.OldestMs, r.oldestMS)
+		m.MadeUs, m.Flags = append(m.MadeUs, r.madeUS), append(m.Flags, uint32(r.flags&^own))
+		m.AgeMs = append(m.AgeMs, uint32(min((now.Sub(t.origin)-r.heard).Milliseconds(), math.MaxUint32)))
+	}
+}
+
+// OnPeerReports takes a peer's reports. It passes over gateways that are not registered here yet.
+func (t *Table) OnPeerReports(now time.Time, all *wire.Outboxes, registered int) {
+	for _, m := range [...]*wire.Outboxes{all, all.GetRelayed()} {
+		for i := range min(len(m.GetGateways()), len(m.GetSources()), len(m.GetWaiting()), len(m.GetOldestMs()), len(m.GetAgeMs())) {
+			if m.Gateways[i] == 0 || int64(m.Gateways[i]) > int64(registered) {
+				continue
+			}
+			heard := now.Add(-time.Duration(m.AgeMs[i]) * time.Millisecond)
+			next := row{heard: heard.Sub(t.origin), waiting: m.Waiting[i], oldestMS: m.OldestMs[i], source: m.Sources[i]}
+			if i < min(len(m.MadeUs), len(m.Flags)) {
+				next.madeUS, next.flags = m.MadeUs[i], flags(m.Flags[i])&(silent|forgotten)
+			} else { // from release 0.4.0
+				next.madeUS = t.timeOfDay(heard).UnixMicro()
+			}
+			t.merge(m.Gateways[i], next)
+		}
+	}
+}
+
+func (t *Table) merge(gateway uint32, next row) {
+	r := t.place(gateway, next.source)
+	if r == nil {
+		return
+	}
+	switch order := next.compare(r); {
+	case order > 0 || r.heard == 0:
+		t.set(gateway, r, next)
+	case order == 0: // a message that was held up makes a report look younger
+		r.heard, r.flags = min(r.heard, next.heard), r.flags|next.flags
+	case next.waiting > 0 && r.waiting == 0:
+		t.queue(gateway) // the peer has missed that the outbox has emptied
+	}
+}
