@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -70,15 +71,58 @@ func FormatTime(t time.Time) string {
 	return t.UTC().Format(time.RFC3339Nano)
 }
 
-// Filter picks records. A field that is zero leaves none out.
-//
-// A record with no Time is picked if it may belong to the range, which is when no
-// later record is dated before Since, and no earlier one at or after Until. So is
-// one whose Time came from wrong clocks, as the times around it show.
+// Range includes Since, and stops just before Until. A bound that is zero leaves nothing out.
+type Range struct{ Since, Until time.Time }
+
+// IsZero reports whether the range has no bound.
+func (r Range) IsZero() bool { return r.Since.IsZero() && r.Until.IsZero() }
+
+// Holds reports whether a time is in the range.
+func (r Range) Holds(t time.Time) bool {
+	return !t.Before(r.Since) && (r.Until.IsZero() || t.Before(r.Until))
+}
+
+// Milliseconds returns the first and the last millisecond since 1970 that the range holds.
+func (r Range) Milliseconds() (first, last int64) {
+	roundedUp := func(t time.Time) int64 { return t.Add(time.Millisecond - 1).UnixMilli() }
+	if r.Until.IsZero() {
+		return roundedUp(r.Since), math.MaxInt64
+	}
+	return roundedUp(r.Since), roundedUp(r.Until) - 1
+}
+
+// Filter is a test of one record. A field that is zero leaves none out.
 type Filter struct {
-	// The range of times includes Since, and does not include Until.
+	// Since and Until are a Range for the record's Time, which validators' clocks gave it.
 	Since, Until time.Time
-	Gateway      string
+	// CreatedSince and CreatedUntil are a Range for the IDTime of its ID, which its gateway signed.
+	CreatedSince, CreatedUntil time.Time
+	// IncludeUndated picks a record that lacks a time which is tested. Otherwise it counts in Page.Undated.
+	IncludeUndated bool
+	Gateway        string
+}
+
+// TimeRange is Since and Until.
+func (f Filter) TimeRange() Range { return Range{f.Since, f.Until} }
+
+// CreatedRange is CreatedSince and CreatedUntil.
+func (f Filter) CreatedRange() Range { return Range{f.CreatedSince, f.CreatedUntil} }
+
+// TestTimes says whether a record of the right gateway is picked, and if not, whether only for lack of a time.
+func (f Filter) TestTimes(committed Time, id ID) (picked, undated bool) {
+	if r := f.TimeRange(); !r.IsZero() {
+		if undated = committed.IsZero(); !undated && !r.Holds(committed.Time) {
+			return false, false
+		}
+	}
+	if r := f.CreatedRange(); !r.IsZero() {
+		created, dated := IDTime(id)
+		if undated = undated || !dated; dated && !r.Holds(created) {
+			return false, false
+		}
+	}
+	undated = undated && !f.IncludeUndated
+	return !undated, undated
 }
 
 // ParseFilter reads and checks a filter's parameters, of which "" is absent.

@@ -58,7 +58,7 @@ func TestEveryValidatorKnowsAHealthyOutboxAndOneThatWasDeletedHoldsNothingUp(t *
 
 func TestACheckInThatWasHeldUpHidesNoLaterBacklog(t *testing.T) {
 	t.Parallel()
-	s := start(t, cluster.Options{})
+	s := start(t, cluster.Options{GRPC: true})
 	s.awaitVoters(0, 1, 2)
 	var held []api.CheckIn
 	transports, err := grpctransport.DialPlain(s.GRPCAddrs()[:1], "")

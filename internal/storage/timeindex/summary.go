@@ -1,0 +1,142 @@
+// Package timeindex says which parts of the log a range of times cannot be in, so that
+// a read need not visit them. All of it derives from the records, and can be made again.
+package timeindex
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// A summary that is made record by record has few intervals, since there are many such.
+	addedIntervals, mergedIntervals = 8, 32
+
+	summaryVersion = 1
+)
+
+var errUnreadable = errors.New("a summary of times is damaged, or of a newer release")
+
+// Summary covers the times of some records, and the times in their IDs. The zero value
+// covers no record. A copy shares its memory, so Merge into a zero value to get one that does not.
+type Summary struct{ time, created cover }
+
+// Unknown returns the Summary of records of which nothing is known, but that no time is after a given one.
+func Unknown(latestUnixMilli int64) Summary {
+	s := Summary{cover{nil, 1, ^uint64(0)}, cover{[]interval{allTime}, 1, ^uint64(0)}}
+	if latestUnixMilli > 0 {
+		s.time.intervals = []interval{{0, min(latestUnixMilli, allTime.last)}}
+	}
+	return s
+}
+
+// Add takes some records of one batch.
+func (s *Summary) Add(heads []record.Head, date record.Date) {
+	if date.Known && len(heads) > 0 {
+		s.time.add(interval{date.UnixMilli, date.UnixMilli}, addedIntervals)
+	}
+	for i := range heads {
+		if !date.Known {
+			s.time.addUndated(heads[i].Gateway)
+		}
+		if created, ok := api.IDTime(heads[i].ID); ok {
+			s.created.add(interval{created.UnixMilli(), created.UnixMilli()}, addedIntervals)
+		} else {
+			s.created.addUndated(heads[i].Gateway)
+		}
+	}
+}
+
+// Merge takes the records of another summary.
+func (s *Summary) Merge(other *Summary) {
+	s.time.merge(&other.time)
+	s.created.merge(&other.created)
+}
+
+// MayMatch reports whether a filter may pick any of the records.
+func (s *Summary) MayMatch(f *api.Filter, gateway uint32) bool {
+	may := func(c *cover, r api.Range) bool { return c.mayPass(r) || f.IncludeUndated && c.mayLack(r, gateway) }
+	return may(&s.time, f.TimeRange()) && may(&s.created, f.CreatedRange())
+}
+
+// Skippable reports whether a read with a filter can do without the records, and if so what
+// they add to its count of undated ones. The gateway is the filter's number, or zero if that is not known.
+func (s *Summary) Skippable(f *api.Filter, gateway uint32) (undated uint64, ok bool) {
+	byTime, byID := f.TimeRange(), f.CreatedRange()
+	noTime, noCreated := s.time.mayLack(byTime, gateway), s.created.mayLack(byID, gateway)
+	switch {
+	case s.MayMatch(f, gateway):
+		return 0, false
+	case !noTime && !s.time.mayPass(byTime), !noCreated && !s.created.mayPass(byID):
+		return 0, true
+	case f.Gateway == "" && byID.IsZero():
+		return s.time.undated, true
+	case f.Gateway == "" && byTime.IsZero():
+		return s.created.undated, true
+	}
+	return 0, false
+}
+
+// Append encodes the summary, as docs/format-times.md describes.
+func (s *Summary) Append(dst []byte) []byte {
+	dst = append(dst, summaryVersion)
+	for _, c := range [...]*cover{&s.time, &s.created} {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, c.undated), c.undatedOf)
+		dst = binary.AppendUvarint(dst, uint64(len(c.intervals)))
+		var before int64
+		for _, v := range c.intervals {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(v.first-before)), uint64(v.last-v.first))
+			before = v.last
+		}
+	}
+	return dst
+}
+
+// ParseSummary is the inverse of Append.
+func ParseSummary(data []byte) (Summary, error) {
+	d := decoder{rest: data}
+	s := d.summary()
+	return s, d.end()
+}
+
+// decoder gives zeros after the first flaw.
+type decoder struct {
+	rest   []byte
+	flawed bool
+}
+
+func (d *decoder) number(most uint64) uint64 {
+	n, size := binary.Uvarint(d.rest)
+	if d.flawed = d.flawed || size <= 0 || n > most; d.flawed {
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return n
+}
+
+func (d *decoder) any() uint64 { return d.number(^uint64(0)) }
+
+func (d *decoder) expect(n uint64) { d.flawed = d.any() != n || d.flawed }
+
+func (d *decoder) summary() (s Summary) {
+	d.expect(summaryVersion)
+	for _, c := range [...]*cover{&s.time, &s.created} {
+		c.undated, c.undatedOf = d.any(), d.any()
+		c.intervals = make([]interval, d.number(mergedIntervals))
+		var at int64
+		step := func() int64 { at += int64(d.number(uint64(allTime.last - at))); return at }
+		for i := range c.intervals {
+			c.intervals[i] = interval{step(), step()}
+		}
+	}
+	return s
+}
+
+func (d *decoder) end() error {
+	if d.flawed || len(d.rest) > 0 {
+		return errUnreadable
+	}
+	return nil
+}
