@@ -101,7 +101,9 @@ func (e *Entry) invalid() bool { return e.Result.Outcome == api.Invalid }
 
 func refuseAll(group []outgoing, result api.Result) {
 	for _, o := range group {
-		o.record(result)
+		if o.Result.Reason != api.TooOld { // which is final, and may be said of many in one answer
+			o.record(result)
+		}
 	}
 }
 

@@ -19,7 +19,7 @@ func deferUnknownVoids(ctx context.Context, t Transport, writes []api.Write, res
 	for i := range writes {
 		r := &results[i]
 		if writes[i].Void && (r.Reason == api.Malformed && r.Field == "void" || r.Reason == api.BadSignature && predatesVoids()) {
-			*r = api.Result{Outcome: api.Refused, Reason: api.UpgradeNeeded, Message: "this validator's release knows no voids"}
+			*r = api.Result{Outcome: api.Refused, Reason: api.UpgradeNeeded, RetryAfterMS: 1000, Message: "this validator's release knows no voids"}
 		}
 	}
 }

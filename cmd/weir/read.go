@@ -63,14 +63,15 @@ func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.R
 
 func newReadCommand() *cobra.Command {
 	var (
-		reader      readerFlags
-		signing     cli.Signing
-		id, backup  string
-		minPosition uint64
+		reader             readerFlags
+		signing            cli.Signing
+		id, backup         string
+		reference, created string
+		minPosition        uint64
 	)
 	cmd := &cobra.Command{
 		Use:   "read",
-		Short: "Print records, or look one up by its ID",
+		Short: "Print records, or look one up by its ID or its reference",
 		Long: `Print records in the log's order, up to its present end. Every write acknowledged
 before the command began is there. The columns are position, time, gateway, ID and
 payload.
@@ -79,20 +80,29 @@ payload.
 The command fails if the search may reach into records that have been trimmed, or if
 no record is yet dated at or after --until.
 
-With --id it looks up one write. That needs no token if you have the gateway's key.
+With --id it looks up one write, and with --reference and --created the transfer that
+was put under them. That needs no token if you have the gateway's key.
 With --backup it reads a backup folder, and needs no cluster.`,
 		Example: `  weir read
   weir read --last 10
   weir read --from 5000 --limit 100 --json
   weir read --since 2030-01-01 --until 2030-02-01 --gateway shop-17
   weir read --backup /mnt/backups/weir --since 2029-06-01 --until 2029-07-01
+  weir read --gateway shop-17 --reference order-1042 --created 2030-01-31T18:04:05.120Z
   weir read --gateway shop-17 --id 019a3f5e-7c20-7000-8000-000000000001
   weir read --key shop-17.key --id 019a3f5e-7c20-7000-8000-000000000001`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			flags := cmd.Flags()
+			if reference != "" || created != "" {
+				derived, err := cli.TransferID(reference, created)
+				if err != nil {
+					return err
+				}
+				id = derived.String()
+			}
 			if (flags.Changed("key") || flags.Changed("key-version")) && id == "" {
-				return cli.Usagef("--key and --key-version go with --id")
+				return cli.Usagef("--key and --key-version go with --id or --reference")
 			}
 			if flags.Changed("last") && reader.last == 0 {
 				return nil // and not the whole log
@@ -111,12 +121,14 @@ With --backup it reads a backup folder, and needs no cluster.`,
 	reader.declare(cmd, "0")
 	flags := cmd.Flags()
 	flags.StringVar(&id, "id", "", "look up the write with this `UUID`")
+	flags.StringVar(&reference, "reference", "", "look up the transfer with this `reference`")
+	flags.StringVar(&created, "created", "", "the transfer's `time` of creation, unless its reference is a UUIDv7 or a ULID")
 	signing.Flags(flags)
 	flags.Lookup("gateway").Usage = "print only the records of the gateway of this `name`"
 	flags.StringVar(&backup, "backup", "", "read this backup `folder`, and not the cluster")
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
 	for _, other := range []string{"from", "last", "limit", "min-position", "epoch", "rewind", "since", "until"} {
-		cmd.MarkFlagsMutuallyExclusive("id", other)
+		cmd.MarkFlagsMutuallyExclusive("id", "reference", other)
 	}
 	for _, other := range []string{"min-position", "epoch", "rewind", "key", "key-version"} {
 		cmd.MarkFlagsMutuallyExclusive("backup", other)

@@ -39,13 +39,18 @@ the whole of a file or of standard input. Sending the same body twice writes it 
 				return err
 			}
 			defer input.Close()
-			payload, err := bulk.ReadWhole(input)
-			if err != nil {
-				return cli.Usagef("%s: %w", name, err)
+			var payload []byte
+			if !writer.void {
+				if payload, err = bulk.ReadWhole(input); err != nil {
+					return cli.Usagef("%s: %w", name, err)
+				}
 			}
 			log, err := logToSignFor(cmd, &writer.connection, logID)
 			if err != nil {
 				return err
+			}
+			if writer.void {
+				return cli.PrintJSON(cmd.OutOrStdout(), key.SignVoid(log, id))
 			}
 			return cli.PrintJSON(cmd.OutOrStdout(), key.Sign(log, cmp.Or(id, client.NewID()), payload))
 		},

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -19,81 +16,86 @@ import (
 
 func newWriteCommand() *cobra.Command {
 	var (
-		writer writerFlags
-		asJSON bool
-		forget idList
-		job    = bulk.Job{Format: bulk.Lines, StateDir: bulk.StateDir(), SignalWait: 100 * time.Millisecond}
+		writer        writerFlags
+		name, created string
+		asJSON        bool
+		job           = bulk.Job{Format: bulk.Lines}
 	)
 	cmd := &cobra.Command{
 		Use:   "write [TEXT]",
 		Short: "Write a record, or one for each line of a file",
 		Long: `Write TEXT, or each line of a file or of standard input, obeying the cluster's hints.
+Lines commit in the input's order, and none commits after one that fails.
 
-If a run is interrupted, run the same command on the same input: it takes up the
-same IDs, so nothing is written twice. If that is over an hour later, or the input
-is another file, or has only some lines in common with the unfinished run, the command
-stops and asks for --resume or --apart-from. It also stops at a line that a run which
-is still going has sent. Once a run has finished, the same input is new writes. Equal
-lines are always separate writes.
+A job has a name and a time, from which its IDs follow. With the same --job and
+--created, a repeat on any host writes only the lines that are missing, and stops at
+a line that has changed. Another name or time is another job.
 
-Lines may commit in any order unless you give --ordered.`,
+Without them the command is always a new job, even on the same input. It then makes
+both and prints them before it sends anything. A script that may run twice must give
+its own.`,
 		Example: `  weir write hello
-  weir write --file transfers.txt --key shop-17.key
+  weir write --job payroll --created 2030-01-31T18:00:00Z --file transfers.txt --key shop-17.key
   seq 1000000 | weir write
   weir write --format whole --file receipt.pdf
-  echo '{"id": "019a3f5e-7c20-7000-8000-000000000001", "text": "hello"}' | weir write --format jsonl`,
+  echo '{"id": "019a3f5e-7c20-7000-8000-000000000001", "text": "hello"}' | weir write --format jsonl
+  weir write --void --id 019a3f5e-7c20-7000-8000-000000000002`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if job.FirstID, err = writer.parseID(); err != nil {
+			if job.IDs, err = writer.lineIDs(name, created); err != nil {
 				return err
 			}
-			if job.OwnIDs() && len(job.Resume)+len(job.ApartFrom) > 0 {
-				return cli.Usagef("with IDs of your own a rerun is always harmless, so --resume and --apart-from do not apply")
-			}
-			if job.Format == bulk.JSONLines && writer.id != "" {
-				return cli.Usagef("JSON lines carry their own IDs, so --id does not apply")
-			}
-			if len(forget) > 0 && len(args) > 0 {
-				return cli.Usagef("--forget writes nothing, so it takes no TEXT")
+			if job.Format == bulk.JSONLines && job.IDs != nil {
+				return cli.Usagef("JSON lines carry their own IDs, so --job and --id do not apply")
 			}
 			if job.Patience < 0 {
 				return cli.Usagef("--wait must not be negative")
 			}
-			if len(forget) > 0 {
-				return writer.connect(cmd, &job, func() error { return forgetRuns(cmd, &job, forget) })
-			}
-			input, name, err := writer.openInput(cmd, args)
+			input, inputName, err := writer.openInput(cmd, args)
 			if err != nil {
 				return err
 			}
 			defer input.Close()
-			if len(args) == 1 && job.Format == bulk.Lines {
+			if writer.void {
+				job.Format = bulk.Void
+			} else if len(args) == 1 && job.Format == bulk.Lines {
 				job.Format = bulk.Whole
 			}
-			job.Input, job.InputName, job.Notes = input, name, cmd.ErrOrStderr()
-			if writer.namesFile() {
-				if job.Path, err = filepath.Abs(writer.file); err != nil {
-					return err
-				}
-			}
-			err = writer.connect(cmd, &job, func() error { return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON) })
-			return errors.Join(err, job.Close())
+			job.Input, job.InputName, job.Remarks = input, inputName, cmd.ErrOrStderr()
+			return writer.connect(cmd, &job, func() error { return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON) })
 		},
 	}
 	flags := cmd.Flags()
-	writer.declare(cmd, "`UUID` of the first write; later ones count up from it, and repeating it is harmless")
+	writer.declare(cmd, "`UUID` of the first write, in place of --job; later ones count up from it")
 	writer.connection.GRPCFlag(flags)
+	flags.StringVar(&name, "job", "", "the job's `name` (default a new one)")
+	flags.StringVar(&created, "created", "", "the `time` at which the job was made, the same in every repeat; with no zone it is UTC")
 	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")
-	flags.BoolVar(&job.Ordered, "ordered", false, "commit the lines in the input's order, and none after one that fails")
-	flags.Var((*idList)(&job.Resume), "resume", "continue this unfinished `run`, even if the input has changed")
-	flags.Var((*idList)(&job.ApartFrom), "apart-from", "this is another job than this unfinished `run`, so lines that they share are new")
-	flags.Var(&forget, "forget", "give up this unfinished `run`, and write nothing")
 	flags.DurationVar(&job.Patience, "wait", time.Minute, "give up when nothing commits for this long; 0 tries each write once")
 	flags.BoolVar(&asJSON, "json", false, "print each write's result as a line of JSON")
-	for _, other := range []string{"file", "id", "resume", "apart-from"} {
-		cmd.MarkFlagsMutuallyExclusive("forget", other)
-	}
+	flags.Bool("ordered", true, "has no effect, since lines always commit in order")
+	flags.Lookup("ordered").Hidden = true
+	cmd.MarkFlagsMutuallyExclusive("job", "id")
+	cmd.MarkFlagsMutuallyExclusive("void", "format")
 	return cmd
+}
+
+// lineIDs returns nil if the flags leave it to the job to make a name.
+func (w *writerFlags) lineIDs(name, created string) (func(before uint64) api.ID, error) {
+	at, err := cli.ParseCreated(created)
+	switch {
+	case err != nil:
+		return nil, err
+	case name != "":
+		named, err := bulk.NameOf(name, at)
+		return named.ID, cli.BadFlag(err)
+	case created != "":
+		return nil, cli.Usagef("--created goes with --job")
+	case w.id != "":
+		first, err := w.parseID()
+		return bulk.CountFrom(first), err
+	}
+	return nil, nil
 }
 
 // connect gives the job its gateway and its log for as long as use runs.
@@ -107,48 +109,17 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 		if err != nil {
 			return err
 		}
-		job.Gateway, job.GatewayName = gateway, key.Gateway
+		job.Gateway = gateway
 		info, err := job.Identify(cmd.Context(), c)
-		if err != nil && job.MayRepeat() {
+		if err != nil && job.MayHaveLeft() {
 			return cli.InDoubt(err)
 		} else if err != nil {
 			return err
 		}
-		if c.Relayed() { // only then, since a validator that is behind takes writes at once, and is slow to answer this
-			gateway.AskBeforeSending(job.Patience > 0 && job.MayRepeat()) // a new run's IDs are not old
-		}
-		job.Log = info.LogID
 		c.AcceptEpoch(info.Epoch) // a run keeps no positions, and its rerun sends every line again
 		return use()
 	})
 }
-
-func forgetRuns(cmd *cobra.Command, job *bulk.Job, runs []api.ID) error {
-	for _, run := range runs {
-		if err := job.Forget(cmd.Context(), run); err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "forgot run %s; what it wrote stays in the log\n", run)
-	}
-	return nil
-}
-
-// idList is a flag that takes IDs with commas between, and may be repeated.
-type idList []api.ID
-
-func (l *idList) Set(text string) error {
-	for part := range strings.SplitSeq(text, ",") {
-		id, err := bulk.ParseID(part)
-		if err != nil {
-			return err
-		}
-		*l = append(*l, id)
-	}
-	return nil
-}
-
-func (*idList) String() string { return "" }
-func (*idList) Type() string   { return "runs" }
 
 // writerFlags is what `weir write` and `weir sign` share.
 type writerFlags struct {
@@ -156,6 +127,7 @@ type writerFlags struct {
 	signing    cli.Signing
 	file       string
 	id         string
+	void       bool
 }
 
 func (w *writerFlags) declare(cmd *cobra.Command, idUsage string) {
@@ -164,6 +136,7 @@ func (w *writerFlags) declare(cmd *cobra.Command, idUsage string) {
 	w.signing.Flags(flags)
 	flags.StringVarP(&w.file, "file", "f", "", "read this `file`; - is standard input")
 	flags.StringVar(&w.id, "id", "", idUsage)
+	flags.BoolVar(&w.void, "void", false, "give up the write with this --id: send a void, and whichever commits first wins")
 }
 
 // parseID returns the zero ID if none was given.
@@ -180,15 +153,17 @@ type textInput struct{ *strings.Reader }
 
 func (textInput) Close() error { return nil }
 
-func (w *writerFlags) namesFile() bool { return w.file != "" && w.file != "-" }
-
 func (w *writerFlags) openInput(cmd *cobra.Command, args []string) (input io.ReadCloser, name string, err error) {
 	switch {
+	case w.void && (w.id == "" || len(args) == 1 || w.file != ""):
+		return nil, "", cli.Usagef("--void needs the --id of the write to give up, and takes no TEXT or --file")
+	case w.void:
+		return textInput{strings.NewReader("")}, "the void", nil
 	case len(args) == 1 && w.file != "":
 		return nil, "", cli.Usagef("give either TEXT or --file, not both")
 	case len(args) == 1:
 		return textInput{strings.NewReader(args[0])}, "the text", nil
-	case w.namesFile():
+	case w.file != "" && w.file != "-":
 		input, err = os.Open(w.file)
 		return input, w.file, cli.Usage(err)
 	case cli.IsTerminal(os.Stdin):

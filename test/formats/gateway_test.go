@@ -6,15 +6,12 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -24,13 +21,10 @@ var sampleStates = []outbox.State{outbox.Committed, outbox.Waiting, outbox.Cance
 // journalled is one more, which the sample has only in its journal, as after a kill.
 const journalled = "in the journal"
 
-// writeGatewayFiles saves an outbox and a run's note, whose writes the set's backup lacks.
+// writeGatewayFiles saves an outbox, whose writes the set's backup lacks.
 func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 	must(t, c.Restart(0))
 	must(t, c.WaitReady(t.Context(), 0))
-	if output, err := writeLines(t, c, filepath.Join(set, "notes"), "first\nbad\rline\n"); err == nil {
-		t.Fatal("the run has finished:", output)
-	}
 	dir := t.TempDir()
 	must(t, outbox.Create(dir))
 	for _, state := range sampleStates { // each opening moves the earlier ones into the store's books
@@ -39,7 +33,7 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 		must(t, err)
 		switch state {
 		case outbox.Committed:
-			awaitPosition(t, box, state, records+2)
+			awaitPosition(t, box, state, records+1)
 			err = c.Stop(t.Context(), 0)
 		case outbox.Cancelled:
 			_, err = box.Cancel(string(state))
@@ -78,30 +72,6 @@ func TestSampleOutboxesStillOpen(t *testing.T) {
 			t.Fatalf("%s: the outbox wrote %+v", set, added)
 		}
 	}
-}
-
-func TestSampleRunsStillResume(t *testing.T) {
-	for _, set := range setsWith(t, "notes") {
-		c, notes := restored(t, set), copyOf(t, set, "notes")
-		must(t, c.Restart(0))
-		must(t, c.WaitReady(t.Context(), 0))
-		paths, err := filepath.Glob(filepath.Join(notes, "*", "*.run"))
-		must(t, err)
-		run := strings.TrimSuffix(filepath.Base(paths[0]), ".run") // which is also its first line's ID
-		if output, err := writeLines(t, c, notes, "first\n", "--resume", run); err != nil || !strings.Contains(output, "with ID "+run) {
-			t.Fatalf("%s: resuming run %s gave %v:\n%s", set, run, err, output)
-		}
-	}
-}
-
-// writeLines pipes text to `weir write`.
-func writeLines(t *testing.T, c *cluster.Cluster, notes, text string, flags ...string) (output string, err error) {
-	key := filepath.Join(t.TempDir(), "shop.key")
-	must(t, client.SaveKey(key, keyAt(records)))
-	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"write", "--endpoint", c.URL(0), "--key", key}, flags...)...)
-	cmd.Env, cmd.Stdin = append(os.Environ(), "WEIR_STATE_DIR="+notes, "WEIR_PROFILE="), strings.NewReader(text)
-	printed, err := cmd.CombinedOutput()
-	return string(printed), err
 }
 
 func openOutbox(t *testing.T, c *cluster.Cluster, dir string) *outbox.Outbox {

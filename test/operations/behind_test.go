@@ -3,21 +3,14 @@
 package operations
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -32,7 +25,7 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 		return payloads
 	}
 
-	// Two outboxes take transfers while they are cut off, and a pipe opens its run.
+	// Two outboxes take transfers while they are cut off.
 	outboxes := map[string]outbox.Config{"ordered": {}, "unordered": {Unordered: true}}
 	// They drain as they were made, since an unused folder doubts itself if another outbox has sent later transfers.
 	writers := []string{"ordered", "unordered"}
@@ -50,25 +43,13 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 		}
 		s.must(box.Close())
 	}
-	key := filepath.Join(t.TempDir(), "key")
-	s.must(client.SaveKey(key, s.key))
-	cmd := exec.CommandContext(s.context(), clustertest.Binary(t), "write", "--ordered", "--key", key, "--profile", s.ProfilePath())
-	cmd.Env, cmd.Stderr = append(os.Environ(), "XDG_STATE_HOME="+t.TempDir()), t.Output()
-	pipe, err := cmd.StdinPipe()
-	s.must(err)
-	s.must(cmd.Start())
-	_, err = io.WriteString(pipe, "first\n")
-	s.must(err)
-	s.await(0, "the pipe's first line", func(status api.Status) bool { return status.LastPosition == 1 })
 
 	time.Sleep(2 * time.Millisecond) // IDs are dated to the millisecond
 	later := datedID(0)
-	s.expectAt(2, later)
-	s.weir("trim", "--through", "2", "--yes")
-	s.awaitTooOld(2, later)
+	s.expectAt(1, later)
+	s.weir("trim", "--through", "1", "--yes")
+	s.awaitTooOld(1, later)
 
-	_, err = io.WriteString(pipe, strings.Join(named("pipe"), "\n")+"\n")
-	s.must(errors.Join(err, pipe.Close(), cmd.Wait()))
 	for _, writer := range writers {
 		box, err := outbox.Open(outboxes[writer])
 		s.must(err)
@@ -80,7 +61,7 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 		s.must(box.Close())
 	}
 
-	page, err := s.client().Read(s.context(), client.Query{From: 3, Limit: 4 * transfers})
+	page, err := s.client().Read(s.context(), client.Query{From: 2, Limit: 4 * transfers})
 	s.must(err)
 	written := map[string][]string{}
 	for _, record := range page.Records {
@@ -88,7 +69,7 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 		written[writer] = append(written[writer], string(record.Payload))
 	}
 	slices.Sort(written["unordered"])
-	for _, writer := range []string{"pipe", "ordered", "unordered"} {
+	for _, writer := range writers {
 		if !slices.Equal(written[writer], named(writer)) {
 			t.Errorf("of the %s writer, the log holds %q", writer, written[writer])
 		}

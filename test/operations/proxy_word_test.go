@@ -36,7 +36,6 @@ func (s *site) forbidding() string {
 }
 
 func TestAProxysRefusalNeitherCancelsNorDoublesAWrite(t *testing.T) {
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	s := start(t, cluster.Options{Validators: 1})
 	proxy := s.forbidding()
 	box, err := outbox.Open(outbox.Config{Dir: s.newOutbox(), Cluster: client.Config{Endpoints: []string{proxy}}, Key: s.key})
@@ -53,10 +52,11 @@ func TestAProxysRefusalNeitherCancelsNorDoublesAWrite(t *testing.T) {
 
 	key := filepath.Join(t.TempDir(), "key")
 	s.must(client.SaveKey(key, s.key))
-	if output, code := s.run("write", "refund", "--key", key, "--wait", "0", "--endpoint", proxy); code != cli.ExitUnknown {
+	job := client.NewID().String()
+	if output, code := s.run("write", "refund", "--job", job, "--key", key, "--wait", "0", "--endpoint", proxy); code != cli.ExitUnknown {
 		t.Errorf("behind the proxy, the command ended with %d:\n%s", code, output)
 	}
-	s.weir("write", "refund", "--key", key)
+	s.weir("write", "refund", "--job", job, "--key", key)
 	if last := s.status(0).LastPosition; last != 2 {
 		t.Errorf("two writes have made %d records", last)
 	}

@@ -5,7 +5,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"os"
 	"runtime"
 	"testing"
@@ -32,6 +31,9 @@ func BenchmarkOrder(b *testing.B) {
 	} {
 		for _, way := range []int{clientHTTP, clientGRPC, commandLine} {
 			for _, ordered := range []bool{false, true} {
+				if way == commandLine && !ordered { // which it always is
+					continue
+				}
 				name := setting.name + "/" + wayNames[way] + map[bool]string{false: "/any", true: "/ordered"}[ordered]
 				b.Run(name, func(b *testing.B) { timeOrder(b, setting.cluster, way, ordered, load{setting.writes, 160}) })
 			}
@@ -46,7 +48,7 @@ func timeOrder(b *testing.B, options cluster.Options, way int, ordered bool, l l
 		b.Fatal(err)
 	}
 	defer s.close()
-	write := s.weir(1, "write", "--file", s.path("records.txt"), fmt.Sprint("--ordered=", ordered))
+	write := s.weir(1, "write", "--file", s.path("records.txt"))
 	if way != commandLine {
 		write = func(ctx context.Context) error {
 			gateway, err := s.clients[way].Gateway(s.key)

@@ -125,7 +125,7 @@ func (s *site) weir(lines int, args ...any) job {
 		var printed lineCounter
 		var complaints bytes.Buffer
 		cmd := exec.CommandContext(ctx, s.binary, words...)
-		cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN=", "WEIR_KEY="+s.path("shop.key"), "WEIR_STATE_DIR="+s.path("notes"))
+		cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN=", "WEIR_KEY="+s.path("shop.key"))
 		cmd.Stdout, cmd.Stderr = &printed, &complaints
 		if err := cmd.Run(); err != nil {
 			return fmt.Errorf("%w: %s", err, &complaints)

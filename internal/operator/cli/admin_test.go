@@ -199,8 +199,8 @@ func TestStatusFollowsTheValidators(t *testing.T) {
 	}
 	u.eventually("NOT TAKING WRITES", "status")
 	u.expect(cli.ExitTryLater, "", "status")
-	u.fails(cli.ExitTryLater, "refused: no_leader", "write", "--wait", "0", "hello")
-	u.fails(cli.ExitTryLater, "nothing committed for 1s", "write", "--wait", "1s", "hello")
+	u.fails(cli.ExitUnknown, "no_leader", "write", "--wait", "0", "hello")
+	u.fails(cli.ExitUnknown, "nothing committed for 1s", "write", "--wait", "1s", "hello")
 }
 
 func TestACommandThatCannotCommitSaysSoAndEndsInDoubt(t *testing.T) {

@@ -32,7 +32,7 @@ const ExitCodes = `Exit codes:
   1    any other failure
   2    bad flags, arguments or files
   3    the cluster refused or could not be reached, or a range is incomplete; try again later
-  4    the outcome is unknown; run the same command again
+  4    the outcome is unknown; run the same command again, and a write with its --job and --created
   5    the cluster rejected it; trying again cannot help
   6    not found, or trimmed
   7    the token is missing, wrong or of too low a role
@@ -127,8 +127,9 @@ var advice = map[api.Reason]string{
 	api.UnknownKey:     "Check the key's version against `weir gateway list NAME`.",
 	api.RetiredKey:     "Sign with the gateway's newest key, or register one with `weir gateway rotate`.",
 	api.BadSignature:   "Check the key file and its version against `weir gateway list NAME`.",
-	api.Conflict:       "The ID already belongs to another payload; `weir read --id ID` shows it.",
+	api.Conflict:       "The ID already belongs to another payload, or to a void; `weir read --id ID` shows it.",
 	api.TooOld:         "The log has forgotten IDs that old. If a write had this one, `weir read --backup DIR` shows it.",
+	client.ProxyLimit:  "Raise the proxy's limit on a request's size, or name a validator with --endpoint.",
 	api.NoLeader:       seeStatus,
 	api.CatchingUp:     seeStatus,
 	api.TimedOut:       seeStatus,

@@ -11,16 +11,16 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
-func TestOrderedLinesKeepTheirOrderAndEndAtAFailure(t *testing.T) {
+func TestLinesKeepTheirOrderAndEndAtAFailure(t *testing.T) {
 	u := newOperator(t, cluster.Options{GRPC: true})
 	var lines strings.Builder
 	for i := range 3000 {
 		fmt.Fprintln(&lines, i)
 	}
-	u.expect(0, lines.String(), "write", "--ordered")
-	u.expect(0, lines.String(), "write", "--ordered", "--grpc")
-	u.expect(0, "a\nb\n", "write", "--ordered", "--wait", "0", "--id", someID)
-	u.expect(cli.ExitRejected, "a\nnot b\n"+lines.String(), "write", "--ordered", "--id", someID)
+	u.expect(0, lines.String(), "write")
+	u.expect(0, lines.String(), "write", "--grpc", "--ordered") // as scripts for release 0.4.0 say
+	u.expect(0, "a\nb\n", "write", "--wait", "0", "--id", someID)
+	u.expect(cli.ExitRejected, "a\nnot b\n"+lines.String(), "write", "--id", someID)
 	if got := u.ok("read", "--raw"); got != lines.String()+lines.String()+"a\nb\n" {
 		t.Fatalf("the log's %d lines are not the input's, in order", strings.Count(got, "\n"))
 	}

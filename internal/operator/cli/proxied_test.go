@@ -26,18 +26,18 @@ func TestAProxyWithNoValidatorBehindItMeansTryLater(t *testing.T) {
 	u.expect(cli.ExitUnknown, "", append(way, "write", "pay", "--id", someID)...)
 }
 
-func TestAWriteThatIsTriedOnceGetsThroughAProxyThatFailsLookups(t *testing.T) {
+// A follower that is behind takes writes at once, and is slow to answer anything else.
+func TestAWriteThroughAProxyWaitsForNoOtherAnswer(t *testing.T) {
 	u := newOperator(t, cluster.Options{Validators: 1})
 	target, err := url.Parse(u.cluster.URL(0))
 	if err != nil {
 		t.Fatal(err)
 	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == api.PathOwnLookup {
-			w.WriteHeader(http.StatusBadGateway)
-		} else {
-			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		if r.URL.Path != api.PathInfo && r.URL.Path != api.PathWrites {
+			t.Error("the command asked for", r.URL.Path)
 		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 	}))
 	defer proxy.Close()
 	u.ok("write", "first") // which shows that the validator takes writes

@@ -95,7 +95,7 @@ class Cluster(list):
     def __init__(self, count=3, lab=None, name="a", host="127.0.0.1"):
         self.folder, self.lab, self.acked = ROOT / name, lab, {}
         self.profile, self.key = self.folder / "profile.yaml", ROOT / "shop.key"
-        self.env = os.environ | {"WEIR_PROFILE": str(self.profile), "WEIR_KEY": str(self.key), "WEIR_STATE_DIR": str(ROOT / "notes")}
+        self.env = os.environ | {"WEIR_PROFILE": str(self.profile), "WEIR_KEY": str(self.key)}
         super().__init__(Validator(self, f"v{i + 1}", next(ports)) for i in range(count))
         self.must("init", "--dir", self.folder, "--no-client-tls", *(f"{v.name}={host.format(v.name)}:{v.port}" for v in self))
         self.token = yaml.safe_load(self.profile.read_text())["token"]

@@ -1,5 +1,3 @@
-// Package bulk writes the contents of a file or a pipe to a cluster, so that a
-// run that was interrupted can be repeated without doubling anything.
 package bulk
 
 import (
@@ -9,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -27,9 +26,12 @@ type Format string
 // The formats.
 const (
 	Lines     Format = "lines" // each line that is not blank is a payload
-	JSONLines Format = "jsonl" // each is an object with an id, and a text or a payload
+	JSONLines Format = "jsonl" // each is an object with an id, and a text, a payload or a void
 	Whole     Format = "whole" // the input is one payload, byte for byte
+	Void      Format = "void"  // there is no input, and the one write is a void
 )
+
+func (f Format) hasLines() bool { return f == Lines || f == JSONLines }
 
 // Set checks and stores a format's name.
 func (f *Format) Set(name string) error {
@@ -50,6 +52,7 @@ const maxJSONLine = 7 * api.MaxPayloadBytes
 
 var (
 	errTooLarge       = fmt.Errorf("over %d bytes, the most that a payload holds", api.MaxPayloadBytes)
+	errEmpty          = errors.New("it is empty, as when the program that makes it has failed; for a record with no payload, use --format jsonl")
 	errBrokenUTF16    = errors.New("this UTF-16 text has half of a character, or the U+FFFD that stands for one; mend it, or save the file as UTF-8")
 	errCarriageReturn = errors.New("a carriage return here could end a line or be part of one; " +
 		"save the file with LF or CRLF line ends, or keep it in a payload with --format jsonl or whole")
@@ -64,25 +67,33 @@ type item struct {
 	line    int
 	id      api.ID // zero unless the input names it
 	payload []byte
+	void    bool
 }
 
 // items yields an input's writes, and ends with an error at the first bad one. A file
 // may lack its last line break, but a pipe may not.
 func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 	return func(yield func(item, error) bool) {
+		if f == Void {
+			yield(item{line: 1, void: true}, nil)
+			return
+		}
 		if f == Whole {
 			payload, err := ReadWhole(r)
 			yield(item{line: 1, payload: payload}, err)
 			return
 		}
 		raw := bufio.NewReaderSize(r, 1<<20)
-		mark, err := raw.Peek(2)
+		mark, err := peekMark(raw)
 		if err != nil && !errors.Is(err, io.EOF) {
 			yield(item{}, err)
 			return
 		}
-		isUTF16 := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
-		lines := bufio.NewScanner(withoutZeros(transform.NewReader(raw, unicode.BOMOverride(transform.Nop))))
+		text, isUTF16 := io.Reader(raw), len(mark) == 2
+		if mark != "" {
+			text = transform.NewReader(raw, unicode.BOMOverride(transform.Nop))
+		}
+		lines := bufio.NewScanner(withoutZeros(text))
 		lines.Buffer(make([]byte, 64<<10), maxJSONLine)
 		number, unended := 1, false
 		lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
@@ -116,6 +127,21 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 	}
 }
 
+// peekMark returns the byte-order mark with which the input begins, or "". It waits for no byte
+// that it does not need, as the decoder would: a pipe's writer may be waiting for its first result.
+func peekMark(r *bufio.Reader) (string, error) {
+	marks := []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"}
+	for n := 1; ; n++ {
+		head, err := r.Peek(n)
+		if err != nil || !slices.ContainsFunc(marks, func(mark string) bool { return strings.HasPrefix(mark, string(head)) }) {
+			return "", err
+		}
+		if slices.Contains(marks, string(head)) {
+			return string(head), nil
+		}
+	}
+}
+
 // withoutZeros fails the whole of a read that brings a zero byte. Text in wide characters
 // can have what looks like a line before its first zero.
 func withoutZeros(r io.Reader) io.Reader {
@@ -135,6 +161,9 @@ func ReadWhole(r io.Reader) ([]byte, error) {
 	payload, err := io.ReadAll(io.LimitReader(r, api.MaxPayloadBytes+1))
 	if len(payload) > api.MaxPayloadBytes {
 		return nil, errTooLarge
+	}
+	if len(payload) == 0 && err == nil {
+		return nil, errEmpty
 	}
 	return payload, err
 }
@@ -160,6 +189,7 @@ func parseJSON(line []byte) (item, error) {
 		ID      string
 		Text    *string
 		Payload *[]byte
+		Void    bool
 		Trimmed bool
 	}
 	if !utf8.Valid(line) {
@@ -175,6 +205,13 @@ func parseJSON(line []byte) (item, error) {
 		return item{}, fmt.Errorf("the value of %.40q does not fit; %s", wrong.JSONPointer.LastToken(), shape)
 	} else if err != nil {
 		return item{}, errors.New(shape)
+	}
+	if fields.Void {
+		if fields.Text != nil && *fields.Text != "" || fields.Payload != nil && len(*fields.Payload) > 0 {
+			return item{}, errors.New("a void has no text or payload")
+		}
+		id, err := ParseID(fields.ID)
+		return item{id: id, void: true}, err
 	}
 	if fields.Trimmed {
 		return item{}, errors.New("this record was trimmed, so the line lacks its payload")

@@ -20,6 +20,9 @@ func describe(format Format, input io.Reader) string {
 		if err != nil {
 			return strings.Join(append(parts, err.Error()), " | ")
 		}
+		if next.void {
+			next.payload = []byte("(void)")
+		}
 		parts = append(parts, fmt.Sprintf("%d:%s", next.line, next.payload))
 	}
 	return strings.Join(parts, " | ")
@@ -37,6 +40,8 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		{Lines, "caf\xe9\n", "1:caf\xe9"},
 		{Lines, "a\nb\rc\r", "1:a | line 2: " + errCarriageReturn.Error()},
 		{Whole, "\ufeffa\r\n\r\n", "1:\ufeffa\r\n\r\n"},
+		{Whole, "", errEmpty.Error()},
+		{JSONLines, "{" + id + `, "payload": "", "void": true}` + "\n{" + id + `, "void": true}`, "1:(void) | 2:(void)"},
 		{JSONLines, "\ufeff{" + id + `, "text": ""}` + "\r\n\r\n{" + id + `, "payload": "aGk=", "position": 7}`, "1: | 3:hi"},
 		{JSONLines, "{" + id + `, "text": "\uD83D\ude00 \ufffd \\ud800"}`, "1:😀 \ufffd \\ud800"},
 	} {
@@ -45,6 +50,7 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		}
 	}
 	for input, want := range map[string]string{
+		"{" + id + `, "text": "a", "void": true}`:       "a void has no",
 		"{" + id + `, "txt": "a"}`:                      "line 1: want",
 		"{" + id + `, "text": "a", "payload": "aGk="}`:  "line 1: want",
 		"\n{" + id + `, "payload": "not base64"}`:       `line 2: the value of "payload"`,
@@ -120,7 +126,7 @@ func TestAFailedReadYieldsNoHalfLine(t *testing.T) {
 func TestIDsCountUpWithCarry(t *testing.T) {
 	first := uuid.MustParse("019a3f5e-7c20-7000-ffff-fffffffffffe")
 	for n, want := range map[uint64]api.ID{0: first, 3: uuid.MustParse("019a3f5e-7c20-7001-0000-000000000001")} {
-		if got := nthID(first, n); got != want {
+		if got := CountFrom(first)(n); got != want {
 			t.Errorf("ID %d is %s, want %s", n, got, want)
 		}
 	}

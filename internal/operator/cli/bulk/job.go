@@ -1,73 +1,49 @@
+// Package bulk writes the contents of a file or a pipe to a cluster, in order. It keeps
+// nothing on disk: a job's IDs follow from its name, so the log tells a repeat from a new job.
 package bulk
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 // Writer is what a job needs of a client.Gateway.
 type Writer interface {
-	Write(context.Context, ...*client.Entry) error
-	TryWrite(context.Context, ...*client.Entry) error
 	WriteOrdered(context.Context, ...*client.Entry) error
 	TryWriteOrdered(context.Context, ...*client.Entry) error
-	Lookup(context.Context, api.ID) (api.Record, error)
 	Stats() client.Stats
 }
 
 // Job is one input to write.
 type Job struct {
-	Gateway     Writer
-	GatewayName string
-	Log         api.LogID
+	Gateway Writer
 
 	// Input is checked whole before anything is sent, if it can seek, and must then stay as it was.
 	Input     io.Reader
 	InputName string
-	// Path is the Input's absolute one, if it was named.
-	Path   string
-	Format Format
+	Format    Format
 
-	// FirstID, if set, is the first write's ID, and no note is kept.
-	FirstID api.ID
-	// Resume names unfinished runs that this job continues, and ApartFrom those
-	// that it has nothing to do with.
-	Resume, ApartFrom []api.ID
-	StateDir          string
-
-	// Ordered commits the writes in the order of the input.
-	Ordered bool
+	// IDs gives the ID of the write that has so many before it, unless the Format has its own. If it
+	// is nil, the job is a new one: it makes a Name, and prints that before it sends anything.
+	IDs func(before uint64) api.ID
 	// Patience is how long to go on while nothing commits. Zero means one attempt.
 	Patience time.Duration
-
-	// SignalWait is how long after the end of a pipe an interruption still counts. Ctrl-C also
-	// kills what writes to the pipe, and its end may be seen before the signal is.
-	SignalWait time.Duration
-
-	// Notes takes progress and remarks.
-	Notes io.Writer
+	// Remarks takes progress and a new job's name.
+	Remarks io.Writer
 
 	// report hears of each write that was tried, in the input's order.
-	report      func(line int, entry *client.Entry) error
-	file        *steadyFile   // the Input, unless that is a pipe
-	fingerprint fingerprint   // of a file
-	held        []*os.File    // what has been read ahead from a pipe
-	inputEnded  time.Time     // set before the reader closes its channel
-	waited      time.Duration // in Identify, which counts against the first commit
-	lookedUp    atomic.Uint64 // the renewed IDs that the log has told of
-	expired     []*note       // of a run that is over
-	run         *run          // nil if the IDs are the caller's
+	report func(line int, entry *client.Entry) error
+	pipe   bool
+	writes int           // in the Input, if that is a file
+	waited time.Duration // in Identify, which counts against the first commit
+	made   *Name         // by this run, once it is about to send
 }
 
 // Summary counts a job's writes.
@@ -75,101 +51,71 @@ type Summary struct {
 	Committed int // including Duplicates
 	// Duplicates were in the log already: from an earlier run, or an earlier attempt.
 	Duplicates int
-	InDoubt    int
-	// TooOld are those in doubt whose IDs the log may have forgotten.
-	TooOld, firstTooOld int
-	// TooLarge are those in doubt that a proxy would not take even alone.
-	TooLarge, firstTooLarge int
 	// First and Last are the lowest and highest positions.
 	First, Last uint64
 }
 
-// OwnIDs reports whether the caller gives the IDs, so that no note is kept.
-func (j *Job) OwnIDs() bool { return j.Format == JSONLines || j.FirstID != api.ID{} }
-
-// Close removes the notes of a run that is over. It should be a command's last act, since the
-// repeat of one that is killed between this and its exit is taken for a new job.
-func (j *Job) Close() (err error) {
-	for _, n := range j.expired {
-		err = errors.Join(err, n.remove())
+func (s *Summary) add(e *client.Entry) {
+	if !e.Committed() {
+		return
 	}
-	j.expired = nil
-	return err
+	s.Committed++
+	if e.Result.Duplicate {
+		s.Duplicates++
+	}
+	s.First = min(cmp.Or(s.First, e.Result.Position), e.Result.Position)
+	s.Last = max(s.Last, e.Result.Position)
 }
 
-// execute calls conclude with the summary before it ends a finished run, so
-// that being killed before that is said is still an interruption.
-func (j *Job) execute(ctx context.Context, conclude func(Summary) error) (err error) {
-	if file := seekable(j.Input); file != nil {
-		steady := newSteadyFile(file)
-		j.Input, j.file = steady, steady
-	}
-	defer func() {
-		for _, file := range j.held {
-			file.Close()
-		}
-	}()
-	if j.OwnIDs() {
-		_, err = j.recognize(ctx, nil)
-	} else if j.run, err = j.beginRun(ctx); err != nil {
-		if errors.As(err, new(lockError)) && j.MayRepeat() {
-			err = cli.InDoubt(err)
-		}
-		err = errors.Join(err, j.run.end(false))
-	}
-	if err != nil {
-		return err
-	}
-	summary, err := j.pump(ctx)
-	if j.file == nil && err == nil {
-		pause.For(ctx, time.Until(j.inputEnded.Add(j.SignalWait)))
-		err = ctx.Err()
-	}
-	if err == nil && summary.TooLarge > 0 {
-		err = j.tooLargeError(summary)
-	}
-	if err == nil && summary.TooOld > 0 {
-		err = j.tooOldError(summary)
-	}
-	if err == nil || summary.Committed > 0 {
-		err = cmp.Or(err, conclude(summary))
-	}
-	return j.settle(summary, err)
-}
+// MayHaveLeft reports whether this run or any other may have sent some of the job. No failure then
+// shows that it has not committed, since a refusal speaks only of one attempt.
+func (j *Job) MayHaveLeft() bool { return j.IDs != nil || j.Format == JSONLines }
 
-// settle keeps or removes the notes, and tells a failure what to do next.
-func (j *Job) settle(summary Summary, err error) error {
-	resumed := j.run != nil && len(j.run.resumed) > 0
-	if summary.InDoubt > 0 || resumed {
-		err = cli.InDoubt(err)
-	}
-	untouched := summary.Committed+summary.InDoubt == 0 && !resumed
+// explain gives a failure its exit code, and says what to do next.
+func (j *Job) explain(err error) error {
 	switch {
-	case j.run == nil && (err == nil || untouched || errors.Is(err, errTooOld)):
+	case err == nil, !j.MayHaveLeft():
 		return err
-	case errors.Is(err, errTooOld): // the note stays, or the same command would write those lines anew
-		err = fmt.Errorf("%w\nThen end this run with: weir write --forget %s", err, j.run.own.First)
-	case j.run == nil:
-		return fmt.Errorf("%w\n%s", err, "The same IDs can safely be sent again.")
-	case err == nil:
-		err = j.run.checkWhole()
-	case !untouched && !errors.As(err, new(*unfinishedError)):
-		err = fmt.Errorf("%w\nTo finish, run the same command on the same input; nothing will be written twice.\n"+
-			"To give up instead: weir write --forget %s", err, j.run.own.First)
+	case client.HasReason(err, api.TooOld):
+		return cli.WithCode(cli.ExitUnknown, fmt.Errorf("%w\n%s", err, "It may have committed long ago, so nothing behind it was written now."))
+	case client.HasReason(err, api.Conflict) && j.Format.hasLines():
+		return fmt.Errorf("%w\n%s", err, "Nothing behind it was written now. A repeat needs the same lines in the same order; another job needs its own name or IDs.")
+	case client.HasReason(err, api.Conflict):
+		return err
+	case j.made != nil:
+		return fmt.Errorf("%w\nWhat was sent may have committed, and the same command would be a new job. To finish this one, add:\n%s", cli.InDoubt(err), j.made.flags())
 	}
-	return errors.Join(err, j.run.end(err == nil || untouched))
+	return fmt.Errorf("%w\n%s", cli.InDoubt(err), "What was sent may have committed. To finish, repeat the command; nothing will be written twice.")
 }
 
 func (j *Job) badInput(err error) error { return cli.Usagef("%s: %w", j.InputName, err) }
 
-// entries gives IDs to the input's next lines, which follow so many others.
-func (j *Job) entries(ctx context.Context, items []item, before uint64) ([]*client.Entry, error) {
-	if j.run != nil {
-		return j.run.entries(ctx, items)
+// entries gives IDs to the input's next writes, which follow so many others.
+func (j *Job) entries(items []item, before int) ([]*client.Entry, error) {
+	if !j.MayHaveLeft() {
+		if err := j.makeName(); err != nil {
+			return nil, err
+		}
 	}
 	entries := make([]*client.Entry, len(items))
 	for i, next := range items {
-		entries[i] = &client.Entry{ID: cmp.Or(next.id, nthID(j.FirstID, before+uint64(i))), Payload: next.payload}
+		if j.Format != JSONLines {
+			next.id = j.IDs(uint64(before + i))
+		}
+		entries[i] = &client.Entry{ID: next.id, Payload: next.payload, Void: next.void, SkipIfTooLarge: true}
 	}
 	return entries, nil
+}
+
+// makeName fails if the name cannot be printed, since nobody could then finish the job.
+func (j *Job) makeName() error {
+	name, err := newName()
+	if err == nil {
+		_, err = fmt.Fprintln(j.Remarks, "a new job; to repeat it harmlessly, add", name.flags())
+	}
+	if err != nil {
+		return fmt.Errorf("naming the job: %w", err)
+	}
+	j.IDs, j.made = name.ID, &name
+	return nil
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,14 +12,14 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
-// Run writes the input, and prints a summary, or each result in JSON. The caller then calls Close.
+// Run writes the input, and prints a summary, or each result in JSON.
 func (j *Job) Run(ctx context.Context, w io.Writer, asJSON bool) error {
 	out := cli.NewLines(w)
 	results := json.NewEncoder(out)
-	var only *client.Entry
+	var last *client.Entry
 	j.report = func(line int, entry *client.Entry) error {
 		if entry.Committed() {
-			only = entry
+			last = entry
 		}
 		if !asJSON {
 			return nil
@@ -30,23 +31,28 @@ func (j *Job) Run(ctx context.Context, w io.Writer, asJSON bool) error {
 			Epoch uint64 `json:"epoch,omitempty"`
 		}{line, entry.ID, entry.Result, entry.Epoch})
 	}
-	defer out.Flush()
-	return j.execute(ctx, func(s Summary) error {
-		switch {
-		case asJSON:
-		case s.Committed == 0:
-			fmt.Fprintln(out, "nothing to write")
-		case s.Committed == 1 && s.Duplicates == 1:
-			fmt.Fprintf(out, "already at position %d, with ID %s\n", s.First, only.ID)
-		case s.Committed == 1:
-			fmt.Fprintf(out, "committed at position %d, with ID %s\n", s.First, only.ID)
-		default:
-			fmt.Fprintf(out, "committed %s writes between positions %d and %d", cli.Number(s.Committed), s.First, s.Last)
-			if s.Duplicates > 0 {
-				fmt.Fprintf(out, "; %s of them had been committed already", cli.Number(s.Duplicates))
-			}
-			fmt.Fprintln(out)
-		}
-		return out.Flush()
-	})
+	summary, err := j.send(ctx)
+	if !asJSON && (err == nil || summary.Committed > 0) {
+		fmt.Fprintln(out, summary.describe(last))
+	}
+	return j.explain(cmp.Or(err, out.Flush()))
+}
+
+// describe takes the last entry that has committed.
+func (s *Summary) describe(last *client.Entry) string {
+	switch {
+	case s.Committed == 0:
+		return "nothing to write"
+	case s.Committed == 1 && last.Void:
+		return fmt.Sprintf("cancelled by the void at position %d, with ID %s", s.First, last.ID)
+	case s.Committed == 1 && s.Duplicates == 1:
+		return fmt.Sprintf("already at position %d, with ID %s", s.First, last.ID)
+	case s.Committed == 1:
+		return fmt.Sprintf("committed at position %d, with ID %s", s.First, last.ID)
+	}
+	text := fmt.Sprintf("committed %s writes between positions %d and %d", cli.Number(s.Committed), s.First, s.Last)
+	if s.Duplicates > 0 {
+		text += fmt.Sprintf("; %s of them had been committed already", cli.Number(s.Duplicates))
+	}
+	return text
 }
