@@ -27,12 +27,12 @@ const (
 	PathLab      = "/v1/lab"                  // admin: POST Faults; only in a cluster founded as a lab
 )
 
-// HeaderEpoch is on every answer of a founded cluster. The epoch rises only
-// when an operator forces a recovery, which may have lost acknowledged writes.
-// On a request of writes it names the epoch that is meant, and a later one gives WrongEpoch.
+// HeaderEpoch is on every answer of a founded cluster. The epoch changes only when an operator
+// does something that may lose acknowledged writes. On a request it names the epoch of the writes
+// or of the positions, which is FirstEpoch if it is left out.
 const HeaderEpoch = "Weir-Epoch"
 
-// ParamEpoch is HeaderEpoch as a query parameter of writes, which passes a proxy that drops headers.
+// ParamEpoch is HeaderEpoch as a query parameter, which passes a proxy that drops headers.
 const ParamEpoch = "epoch"
 
 // Limits on what a client may send or ask for.
@@ -58,8 +58,10 @@ type Info struct {
 	// UpgradedAt is when a log that was founded below level 4 reached it. A transfer that was created
 	// before then may have been paid under an ID that was not derived from its reference.
 	UpgradedAt Time `json:"upgraded_at"`
-	// Recoveries are the latest that led to this epoch, oldest first. Before them come
-	// any that kept less, and were given up for a later one. See KeptSince and KeptAlways.
+	// Unconfirmed says that the validator is in no cluster that takes writes just now. Its epoch may then be one
+	// that has ended, or one that a restore began by mistake, so no client should move to it.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Recoveries say how this epoch and its ancestors began, oldest first. See KeptSince.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }
 

@@ -5,60 +5,78 @@ import (
 	"slices"
 )
 
-// MaxRecoveries is how many forced recoveries a log remembers.
-const MaxRecoveries = 64
+// FirstEpoch is the one in which a log is founded. A write or a position that names no epoch
+// means this one. Every other epoch is a random number, so none is higher or later by its size.
+const FirstEpoch = 1
 
-// Recovery is a restore or a forced recovery, with which an epoch began.
+// MaxRecoveries is how many of its ancestors an epoch remembers. An older one counts as unrelated.
+const MaxRecoveries = 1024
+
+// Recovery is how an epoch began: with a restore, a forced recovery, or by going on without a voter.
 type Recovery struct {
 	Epoch uint64 `json:"epoch"`
-	// FromEpoch is the epoch of the folder or backup that it was made from.
+	// FromEpoch is its parent.
 	FromEpoch uint64 `json:"from_epoch"`
 	// KeptThrough is the last position that is surely unchanged. Later ones may hold other records.
 	KeptThrough uint64 `json:"kept_through"`
 	// Cut says that the log ended at KeptThrough. Otherwise it may have kept later records too, as a salvage does.
 	Cut bool `json:"cut,omitempty"`
+	// LastTerm and LastPosition, unless zero, are the end of the Raft log that it kept whole. A log holds
+	// all that had committed by its last term, as far as it reaches, even if it has not heard so.
+	LastTerm     uint64 `json:"last_term,omitempty"`
+	LastPosition uint64 `json:"last_position,omitempty"`
+	// InLog says that the running cluster began it, to go on without a voter.
+	InLog bool `json:"in_log,omitempty"`
+}
+
+// kept is the last position that is unchanged for one who read only what had committed by a term.
+func (r Recovery) kept(term uint64) uint64 {
+	if term != 0 && term <= r.LastTerm {
+		return max(r.KeptThrough, r.LastPosition)
+	}
+	return r.KeptThrough
 }
 
 // KeptSince returns the last position that holds the same record now as it did in
-// an earlier epoch, or math.MaxUint64 for the present one. A reader of that epoch
-// undoes what it read past this position, and a gateway sends again what was
-// acknowledged past it.
+// another epoch, or math.MaxUint64 for the present one. A gateway sends again what
+// was acknowledged past it.
 //
-// If known is false, the position is zero and any record may differ. That is so
-// across a recovery made by release 0.1.0, and for an epoch that this log does not
-// descend from, as when one backup has been restored twice.
-func (i Info) KeptSince(epoch uint64) (position uint64, known bool) {
-	position, known, _ = i.since(epoch)
-	return position, known
+// If the log does not descend from that epoch, as when one backup has been restored
+// twice, the position is zero and any record may differ.
+func (i Info) KeptSince(epoch uint64) (position uint64, descends bool) {
+	position, descends, _ = i.since(epoch, 0)
+	return position, descends
 }
 
-// KeptAlways is KeptSince for a position whose epoch is not known. It returns the last position that has held
-// one record in every epoch that the log knows of, and an epoch in which the next may have held another.
+// KeptAlways is KeptSince for the first epoch.
 func (i Info) KeptAlways() (position, epoch uint64) {
-	epoch = 1
-	position, _ = i.KeptSince(epoch)
-	for _, r := range i.Recoveries {
-		if r.KeptThrough < position { // so the log does not descend from it
-			position, epoch = r.KeptThrough, r.Epoch
-		}
-	}
-	return position, epoch
+	position, _ = i.KeptSince(FirstEpoch)
+	return position, FirstEpoch
 }
 
 // CutSince reports that the log has kept no record of an earlier epoch past the position that KeptSince gives.
 func (i Info) CutSince(epoch uint64) bool {
-	_, _, cut := i.since(epoch)
+	_, _, cut := i.since(epoch, 0)
 	return cut
 }
 
-func (i Info) since(epoch uint64) (position uint64, known, cut bool) {
+// Keeps reports whether no change of epoch has undone a record at or before a cursor.
+func (i Info) Keeps(c Cursor) bool { return c.Log == i.LogID && i.Rewind(c).Position == c.Position }
+
+// Rewind moves a cursor of this log into the present epoch, and back to the last record that is surely unchanged.
+func (i Info) Rewind(c Cursor) Cursor {
+	kept, _, _ := i.since(c.Epoch, c.Term)
+	return Cursor{Log: i.LogID, Epoch: i.Epoch, Position: min(c.Position, kept)}
+}
+
+func (i Info) since(epoch, term uint64) (position uint64, descends, cut bool) {
 	at := i.Epoch
 	position, cut = math.MaxUint64, true
 	for _, r := range slices.Backward(i.Recoveries) {
 		if at == epoch || r.Epoch != at {
 			break
 		}
-		at, position, cut = r.FromEpoch, min(position, r.KeptThrough), cut && r.Cut
+		at, position, cut = r.FromEpoch, min(position, r.kept(term)), cut && r.Cut
 	}
 	if at != epoch {
 		return 0, false, false

@@ -19,16 +19,11 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
-// maxEpoch leaves an epoch exact in every language's JSON numbers.
-const maxEpoch = 1 << 52
-
 // offline is what the commands that change a stopped validator's folder share.
 type offline struct {
 	config                               cli.ConfigFile
-	backup                               string // the absolute path of the one that is restored
 	rights                               folder.Rights
 	gone                                 []string
-	epochAbove                           uint64
 	admitToken, newAddresses, newMembers bool
 	drill, acceptTooOld                  bool
 }
@@ -36,7 +31,6 @@ type offline struct {
 // epochFlags declares the flags of a command that begins an epoch.
 func (o *offline) epochFlags(cmd *cobra.Command) {
 	o.config.Flags(cmd.Flags())
-	cmd.Flags().Uint64Var(&o.epochAbove, "epoch-above", 0, "an `epoch` to exceed, if this machine's clock may be behind that of an earlier recovery")
 	cmd.Flags().BoolVar(&o.admitToken, "admit-token", false, "make the configuration's founding token an admin token; of the others, only those in --keep-tokens stay")
 	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
 	cmd.Flags().StringSliceVar(&o.rights.KeepTokens, "keep-tokens", nil, "the `names` of the tokens that are still valid, if there are several; the others are removed")
@@ -46,9 +40,6 @@ func (o *offline) epochFlags(cmd *cobra.Command) {
 }
 
 func (o *offline) load() (*config.Validator, folder.Founder, error) {
-	if o.epochAbove > maxEpoch {
-		return nil, folder.Founder{}, cli.Usagef("--epoch-above must be at most %d", maxEpoch)
-	}
 	cfg, err := o.config.Load()
 	if err != nil {
 		return nil, folder.Founder{}, err
@@ -57,10 +48,7 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	if _, err := pki.PeerConfig(cfg.Name, cfg.PeerTLS); err != nil {
 		return nil, folder.Founder{}, cli.Usagef("peer_tls: %w", err)
 	}
-	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), EpochAbove: o.epochAbove, AcceptTooOld: o.acceptTooOld}
-	if err := o.readEpochNotes(&founder); err != nil {
-		return nil, folder.Founder{}, err
-	}
+	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), AcceptTooOld: o.acceptTooOld}
 	if !o.drill {
 		o.rights.InUse = tokenInUse()
 		founder.Rights, founder.Gone = &o.rights, o.gone
@@ -90,7 +78,7 @@ func advise(err error) error {
 	if !errors.Is(err, folder.ErrLive) {
 		return err
 	}
-	return fmt.Errorf("%w. A new epoch would stop it, and lose its latest writes. "+
+	return fmt.Errorf("%w. A new epoch would lack its latest writes, and make a second log beside it. "+
 		"To rehearse, run `weir restore BACKUP --drill DIR`. To replace one validator, start that with an empty folder. "+
 		"To replace the cluster, stop every validator first. If another cluster has taken that address, keep this host from reaching it", err)
 }

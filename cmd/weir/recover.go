@@ -20,7 +20,7 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Start the cluster again from one validator, after losing a majority",
 		Long: `Force a recovery from one stopped validator's folder. This is the last resort, and may
-lose acknowledged writes: only what this folder holds is kept. The epoch rises, so that
+lose acknowledged writes: only what this folder holds is kept. A new epoch begins, so that
 clients notice. The other validators then join with empty folders.
 
 It refuses while any validator of the cluster runs. Stop them all first.
@@ -58,7 +58,6 @@ and choose the one with the highest last term, and then the highest last entry.`
 				if err := recovery.Carry(cmd.Context()); err != nil {
 					return advise(err)
 				}
-				o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster)
 				return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 			})
 		},

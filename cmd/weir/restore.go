@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -39,14 +38,10 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 			if cmd.Flags().Changed("drill") {
 				return advise(drill(cmd, backup, drillDir, options, o.acceptTooOld))
 			}
-			if o.backup, err = filepath.Abs(args[0]); err != nil {
-				return err
-			}
 			recovery, err := restore(cmd, backup, &o, options)
 			if err != nil {
 				return advise(err)
 			}
-			o.noteEpoch(cmd.ErrOrStderr(), recovery.Cluster)
 			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
 		},
 	}

@@ -19,6 +19,9 @@ type Validator struct {
 	// Peers maps names to peer addresses, this validator's included. It is the
 	// founding list, and later only a way to find the cluster.
 	Peers map[string]string `yaml:"peers"`
+	// JoinEpoch, as `weir restore` or `weir recover` printed it, is the only epoch that an empty folder may take up.
+	// It is needed only while that epoch takes no writes yet, and some of the Peers are away or in another.
+	JoinEpoch uint64 `yaml:"join_epoch,omitempty"`
 
 	PeerTLS PeerTLS `yaml:"peer_tls"`
 	// ClientTLS may be left out when the client ports are on loopback.

@@ -85,7 +85,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	options := node.Options{
-		Name: cfg.Name, Seeds: cfg.Peers, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
+		Name: cfg.Name, Seeds: cfg.Peers, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, Refresh: l.refresh, RunChecks: checks.Run, CoreWait: door.Wait,
 		Linking: l.links.Linking, AwaitsCallers: l.links.AwaitsCallers,

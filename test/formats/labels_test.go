@@ -75,10 +75,10 @@ func TestSampleLabelsOfInterruptedJobsStillOpen(t *testing.T) {
 	}
 }
 
-func TestASampleOfALocalStateStillSaysThatItsEpochWasOutlived(t *testing.T) {
+func TestASampleOfALocalStateWhoseEpochWasOutlivedStillOpens(t *testing.T) {
 	stored, err := os.ReadFile("testdata/v4/local-outlived")
 	must(t, err)
-	if local, err := wire.DecodeLocal(stored); err != nil || !local.Outlived || local.Name != "v1" {
+	if local, err := wire.DecodeLocal(stored); err != nil || local.Name != "v1" {
 		t.Errorf("it is %v, %v", local, err)
 	}
 }

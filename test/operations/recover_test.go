@@ -4,12 +4,9 @@ package operations
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -84,6 +81,7 @@ func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {
 	s.refused("after position 1000 will be lost", "recover", "--config", s.ConfigPath(4))
 	s.weir("recover", "--config", s.ConfigPath(4), "--yes")
 	s.ledger = s.through(1000)
+	s.nameEpochOf(4)
 	s.must(s.Restart(4, 3))
 	s.await(4, "two voters", func(status api.Status) bool {
 		return status.Leader != "" && status.Validators[3].Voter && strings.Contains(status.Waiting, "until a majority")
@@ -94,7 +92,8 @@ func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {
 	}
 	s.checkLog(4)
 
-	s.refused("recovered by force", "serve", "--config", s.ConfigPath(0))
+	s.must(s.Restart(0))
+	s.awaitWordOf(0, 4)
 	s.must(s.Wipe(0))
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVoters(upTo(5)...)
@@ -155,6 +154,7 @@ func TestForcedRecoveryOfADamagedFolder(t *testing.T) {
 	s.ledger = s.through(intact)
 
 	// With v3 gone for good, the operator removes it.
+	s.nameEpochOf(0)
 	s.must(s.Restart(0, 1))
 	s.must(s.RemoveValidator(s.context(), 2))
 	s.awaitVoters(0, 1)
@@ -163,17 +163,4 @@ func TestForcedRecoveryOfADamagedFolder(t *testing.T) {
 	s.write(1000, 0, 1)
 	s.checkRetries(s.last(), 0, 1)
 	s.checkLog(0, 1)
-}
-
-func TestASecondRestoreGetsAHigherEpochWhateverTheClockShows(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.write(20)
-	s.backUp(dir)
-	s.restore(dir, s.ledger, "--epoch-above", fmt.Sprint(time.Now().Add(time.Hour).UnixMilli()))
-	first := s.status(0).Epoch
-	s.restore(dir, s.ledger)
-	if second := s.status(0).Epoch; second <= first {
-		t.Fatalf("epoch %d was followed by %d", first, second)
-	}
 }

@@ -50,6 +50,7 @@ func restoreFive(t *testing.T, started int) *site {
 	s.backUp(dir)
 	s.must(s.Wipe(upTo(5)...))
 	s.weir("restore", dir, "--config", s.ConfigPath(0))
+	s.nameEpochOf(0)
 	s.must(s.Restart(upTo(started)...))
 	s.awaitVotes(started)
 	return s
@@ -258,6 +259,7 @@ func (s *site) recoverAlone(flags ...string) {
 	s.t.Helper()
 	s.must(s.Stop(s.context(), 0, 1, 2))
 	s.weir(append([]string{"recover", "--config", s.ConfigPath(0), "--yes"}, flags...)...)
+	s.nameEpochOf(0)
 	s.must(s.Restart(0))
 	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
 }
@@ -279,6 +281,7 @@ func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
 	s.backUp(dir)
 	s.must(s.Wipe(upTo(5)...))
 	s.restoreBy030(dir)
+	s.nameEpochOf(0)
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVotes(3)
 	s.write(batchWrites, 0)

@@ -40,6 +40,7 @@ type Cluster struct {
 	folder     *layout.Folder
 	nodes      []*node
 	isolations []isolation
+	joinEpoch  uint64
 	closed     bool
 }
 

@@ -58,11 +58,19 @@ func (c *Cluster) writeConfig(n *node) (config.Validator, error) {
 		return config.Validator{}, errors.New("the cluster is closed")
 	}
 	cfg := c.folder.Config(n.Member)
+	cfg.JoinEpoch = c.joinEpoch
 	cfg.TargetDelay, cfg.Limits, cfg.LogLevel = c.options.TargetDelay, c.options.Limits, c.options.LogLevel
 	if c.options.Lab {
 		cfg.Lab = c.labConfig(n)
 	}
 	return cfg, c.folder.WriteConfig(cfg)
+}
+
+// JoinEpoch puts an epoch in the configuration of every validator that starts from now on.
+func (c *Cluster) JoinEpoch(epoch uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.joinEpoch = epoch
 }
 
 // Pause sends SIGSTOP to the validators, and waits until they have stopped.

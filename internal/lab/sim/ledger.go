@@ -62,6 +62,9 @@ type content struct {
 // ledger is the truth: the one log, as far as any validator has applied it or
 // any receipt has claimed, and all that the gateways have sent.
 type ledger struct {
+	// joinEpoch is what the operator has put in the configurations.
+	joinEpoch uint64
+
 	w        *world
 	contents []*content
 	voids    voids

@@ -282,7 +282,7 @@ func (w *world) readLatest(p *process, done func(served bool)) {
 // readOnceShown waits, as a server does, for records that too few validators may hold.
 func (w *world) readOnceShown(p *process, floor, committed uint64, deadline time.Duration, done func(served bool)) {
 	if shown, _ := p.node.Reader.Applied(); shown < committed {
-		if len(p.node.State.Recoveries()) == 0 {
+		if p.node.Info().Epoch == api.FirstEpoch {
 			w.failf("%s shows only position %d of %d, and its log was never recovered", p, shown, committed)
 		}
 		if w.now >= deadline {

@@ -120,7 +120,7 @@ func (m *machine) start() {
 	m.process, p.run = p, m.runs
 	var err error
 	p.node, err = node.Open(node.Options{
-		Name: m.name, Seeds: seeds, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
+		Name: m.name, Seeds: seeds, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
@@ -242,8 +242,7 @@ func (p *process) turn() {
 		p.ledger.observe(p)
 	}
 	switch err := p.node.Err(); {
-	case errors.Is(err, node.ErrSuperseded):
-		p.emptySuperseded(err)
+	case p.emptyIfSuperseded():
 	case errors.Is(err, node.ErrForked):
 		p.emptyForked(err)
 	case err != nil && !p.diskFailed && !p.stoppedByRead(err) && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):

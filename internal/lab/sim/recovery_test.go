@@ -216,6 +216,7 @@ func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit 
 		if err := recovery.Carry(context.Background()); err != nil {
 			w.failf("recovering %s: %v", m, err)
 		}
+		w.ledger.joinEpoch = recovery.Cluster.Epoch
 		w.tell("%s is recovered by force, through %+v", m, recovery.End)
 		for _, other := range w.machines {
 			if other.past.backups = nil; other != m {

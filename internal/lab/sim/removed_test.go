@@ -161,7 +161,7 @@ func TestAReplicaUnderANameThatIsBackCanReplaceADeadLeader(t *testing.T) {
 }
 
 // The member was down during the removal, and hears the removed validator first.
-func TestAStartingMemberHearsItsOwnEpochBeforeItYields(t *testing.T) {
+func TestAStartingMemberYieldsToNoOtherEpoch(t *testing.T) {
 	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
 		removed, late := followers[0], followers[1]
 		late.losePower(never)

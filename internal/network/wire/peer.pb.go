@@ -452,7 +452,7 @@ type Beat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClockMicros   int64                  `protobuf:"varint,1,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	EchoMicros    int64                  `protobuf:"varint,2,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
-	WeighsEpochs  bool                   `protobuf:"varint,3,opt,name=weighs_epochs,json=weighsEpochs,proto3" json:"weighs_epochs,omitempty"` // unset by release 0.3.0, which exits at any pulse of a higher epoch
+	WeighsEpochs  bool                   `protobuf:"varint,3,opt,name=weighs_epochs,json=weighsEpochs,proto3" json:"weighs_epochs,omitempty"` // always set, or release 0.4.0 would take the sender for 0.3.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -149,8 +149,6 @@ type Local struct {
 	MovedId uint64 `protobuf:"varint,5,opt,name=moved_id,json=movedId,proto3" json:"moved_id,omitempty"`
 	// Set if the folder may hold entries that it committed alone, after a rollback.
 	Forked bool `protobuf:"varint,6,opt,name=forked,proto3" json:"forked,omitempty"`
-	// Set if its epoch was to replace one that went on taking writes.
-	Outlived bool `protobuf:"varint,7,opt,name=outlived,proto3" json:"outlived,omitempty"`
 	// What its entries belong to, in case the checkpoint is lost.
 	LogId            []byte `protobuf:"bytes,20,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	Epoch            uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -227,13 +225,6 @@ func (x *Local) GetMovedId() uint64 {
 func (x *Local) GetForked() bool {
 	if x != nil {
 		return x.Forked
-	}
-	return false
-}
-
-func (x *Local) GetOutlived() bool {
-	if x != nil {
-		return x.Outlived
 	}
 	return false
 }
@@ -585,10 +576,9 @@ type Cluster struct {
 	PastCommands      []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"`                   // the latest that had tickets, oldest first
 	RaisedLevel       uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`                     // see Cluster.Level
 	UpgradedUnixMilli int64          `protobuf:"varint,41,opt,name=upgraded_unix_milli,json=upgradedUnixMilli,proto3" json:"upgraded_unix_milli,omitempty"` // see api.Info.UpgradedAt
-	// Oldest first. Only a forced recovery changes them, so a release that does
-	// not know the field carries it along unread.
-	Recoveries []*Recovery `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	Backup     *Backup     `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
+	Recoveries        []*Recovery    `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                                           // how this epoch and its ancestors began, oldest first
+	InLogFrom         uint64         `protobuf:"varint,55,opt,name=in_log_from,json=inLogFrom,proto3" json:"in_log_from,omitempty"`                         // see Cluster.BaseEpoch; zero unless this epoch began inside the log
+	Backup            *Backup        `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
 	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
@@ -800,6 +790,13 @@ func (x *Cluster) GetRecoveries() []*Recovery {
 		return x.Recoveries
 	}
 	return nil
+}
+
+func (x *Cluster) GetInLogFrom() uint64 {
+	if x != nil {
+		return x.InLogFrom
+	}
+	return 0
 }
 
 func (x *Cluster) GetBackup() *Backup {
@@ -1054,12 +1051,14 @@ func (x *Backup) GetFolder() string {
 
 // Recovery is an api.Recovery.
 type Recovery struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FromEpoch   uint64                 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
-	KeptThrough uint64                 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
-	// The log then ended at kept_through. A release that does not know the field carries it along unread.
-	Cut           bool `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FromEpoch     uint64                 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	KeptThrough   uint64                 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	Cut           bool                   `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,55,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastPosition  uint64                 `protobuf:"varint,56,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	InLog         bool                   `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1117,27 @@ func (x *Recovery) GetKeptThrough() uint64 {
 func (x *Recovery) GetCut() bool {
 	if x != nil {
 		return x.Cut
+	}
+	return false
+}
+
+func (x *Recovery) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Recovery) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *Recovery) GetInLog() bool {
+	if x != nil {
+		return x.InLog
 	}
 	return false
 }
@@ -1305,6 +1325,7 @@ type Command struct {
 	// From level 3 on.
 	AgeIdsSeconds int64      `protobuf:"varint,16,opt,name=age_ids_seconds,json=ageIdsSeconds,proto3" json:"age_ids_seconds,omitempty"`
 	IdLimits      []*IDLimit `protobuf:"bytes,17,rep,name=id_limits,json=idLimits,proto3" json:"id_limits,omitempty"`
+	BeginEpoch    *Recovery  `protobuf:"bytes,55,opt,name=begin_epoch,json=beginEpoch,proto3" json:"begin_epoch,omitempty"` // from level 4 on; its parent is the epoch in which it is applied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1409,13 @@ func (x *Command) GetIdLimits() []*IDLimit {
 	return nil
 }
 
+func (x *Command) GetBeginEpoch() *Recovery {
+	if x != nil {
+		return x.BeginEpoch
+	}
+	return nil
+}
+
 // Guard keeps an operator's command from running twice, late or for a removed token.
 type Guard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1395,7 +1423,7 @@ type Guard struct {
 	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`                                             // the name of the token that sent it
 	Unticketed    bool                   `protobuf:"varint,3,opt,name=unticketed,proto3" json:"unticketed,omitempty"`                            // the caller used no ticket, so a validator of release 0.2.0 got one for it
 	TokenSha256   []byte                 `protobuf:"bytes,4,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`        // of the token that sent it; stored from level 3 on
-	MarksNewcomer bool                   `protobuf:"varint,5,opt,name=marks_newcomer,json=marksNewcomer,proto3" json:"marks_newcomer,omitempty"` // see Member.new_in_epoch; release 0.3.0 passes over it
+	MarksNewcomer bool                   `protobuf:"varint,5,opt,name=marks_newcomer,json=marksNewcomer,proto3" json:"marks_newcomer,omitempty"` // see Member.new_in_epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1775,18 +1803,17 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x9e\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x88\x02\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12%\n" +
 	"\x05notes\x18\x04 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x19\n" +
 	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\x12\x16\n" +
-	"\x06forked\x18\x06 \x01(\bR\x06forked\x12\x1a\n" +
-	"\boutlived\x18\a \x01(\bR\boutlived\x12\x15\n" +
+	"\x06forked\x18\x06 \x01(\bR\x06forked\x12\x15\n" +
 	"\x06log_id\x18\x14 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\x12-\n" +
-	"\x13age_clock_unix_nano\x18\x16 \x01(\x03R\x10ageClockUnixNano\"y\n" +
+	"\x13age_clock_unix_nano\x18\x16 \x01(\x03R\x10ageClockUnixNanoJ\x04\b\a\x10\b\"y\n" +
 	"\x04Note\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +
@@ -1809,7 +1836,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xc5\b\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe5\b\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1844,7 +1871,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x13upgraded_unix_milli\x18) \x01(\x03R\x11upgradedUnixMilli\x123\n" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
-	"recoveries\x12)\n" +
+	"recoveries\x12\x1e\n" +
+	"\vin_log_from\x187 \x01(\x04R\tinLogFrom\x12)\n" +
 	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12\x18\n" +
 	"\aremoved\x18  \x03(\tR\aremoved\x122\n" +
 	"\n" +
@@ -1864,13 +1892,16 @@ const file_stored_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\fR\x05limit\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06folder\x18\x02 \x01(\tR\x06folder\"t\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"\xcd\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
 	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\x12\x10\n" +
-	"\x03cut\x18\x04 \x01(\bR\x03cut\"\x8e\x02\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x1b\n" +
+	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
+	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
+	"\x06in_log\x189 \x01(\bR\x05inLog\"\x8e\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -1893,7 +1924,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
 	"\bid_limit\x18\x05 \x01(\fR\aidLimit\x12!\n" +
-	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\x90\x02\n" +
+	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\xc6\x02\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -1902,7 +1933,9 @@ const file_stored_proto_rawDesc = "" +
 	"raiseLevel\x12*\n" +
 	"\x11raised_unix_milli\x18( \x01(\x03R\x0fraisedUnixMilli\x12&\n" +
 	"\x0fage_ids_seconds\x18\x10 \x01(\x03R\rageIdsSeconds\x12/\n" +
-	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\"\xac\x01\n" +
+	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\x124\n" +
+	"\vbegin_epoch\x187 \x01(\v2\x13.weir.wire.RecoveryR\n" +
+	"beginEpoch\"\xac\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -1992,14 +2025,15 @@ var file_stored_proto_depIdxs = []int32{
 	1,  // 15: weir.wire.Command.trim:type_name -> weir.wire.Mark
 	16, // 16: weir.wire.Command.guard:type_name -> weir.wire.Guard
 	10, // 17: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	17, // 18: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	17, // 19: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 20: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 18: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	17, // 19: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	17, // 20: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 21: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }

@@ -7,9 +7,9 @@ import (
 
 const ticketFormat = "%d-%d-%d"
 
-// Compare orders tickets as they were issued. A nil ticket is before all others.
+// Compare orders the tickets of one epoch as they were issued. A nil ticket is before all others.
 func (t *Ticket) Compare(other *Ticket) int {
-	return cmp.Or(cmp.Compare(t.GetEpoch(), other.GetEpoch()), cmp.Compare(t.GetTerm(), other.GetTerm()), cmp.Compare(t.GetSerial(), other.GetSerial()))
+	return cmp.Or(cmp.Compare(t.GetTerm(), other.GetTerm()), cmp.Compare(t.GetSerial(), other.GetSerial()))
 }
 
 // Text is the ticket as clients see it.

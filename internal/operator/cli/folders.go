@@ -160,6 +160,7 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
 	if len(others) > 0 {
 		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until %d validators vote, or those that are gone have been removed.\n",
 			strings.Join(others, ", "), state.Copies(r.Cluster, r.Cluster.Roster, nil))
+		fmt.Fprintf(&text, "If any of them stays away, first add `join_epoch: %d` to the configurations of the rest.\n", r.Cluster.Epoch)
 	}
 	text.WriteString("Clients stop at the new epoch until they accept it. Backups need a new folder.\n")
 	_, err := io.WriteString(w, printableLines(text.String()))

@@ -22,7 +22,7 @@ func (f *Folder) checkInvariants(horizon uint64) error {
 	}
 
 	recoveries := f.cluster().GetRecoveries()
-	if len(recoveries) == 0 || f.Label.Kind == Backup {
+	if len(recoveries) == 0 || recoveries[len(recoveries)-1].InLog || f.Label.Kind == Backup {
 		return errors.Join(broken...)
 	}
 	kept := recoveries[len(recoveries)-1].KeptThrough

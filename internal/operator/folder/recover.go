@@ -39,13 +39,7 @@ type Founder struct {
 	// AcceptTooOld begins the epoch in spite of ErrBarsUndone.
 	AcceptTooOld bool
 
-	// The new epoch is Now in milliseconds since 1970, or just above EpochAbove
-	// or the folder's own if that is higher. A counter would not do, since a
-	// folder cannot know what epochs other copies of it have begun.
-	Now        time.Time
-	EpochAbove uint64
-	// Earlier has other recoveries that the operator's files tell of, by their log.
-	Earlier   map[api.LogID][]api.Recovery
+	Now       time.Time
 	Simulated Simulated
 }
 
@@ -258,9 +252,13 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 			return inPlainWords(err)
 		}
 	}
+	endTerm := r.End.Term
+	if r.label.Salvaged { // stand-ins hold the place of some records
+		endTerm = 0
+	}
 	r.snapshot, err = current.Force(state.Forcing{
-		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough, Earlier: founder.Earlier[api.LogID(old.LogId)],
-		Epoch:   max(uint64(max(founder.Now.UnixMilli(), 0)), old.Epoch+1, founder.EpochAbove+1),
+		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough,
+		Epoch: state.NewEpoch(founder.Simulated.Draw()), EndTerm: endTerm,
 		Members: founder.members(old.Roster), TokenSHA256: founder.TokenSHA256,
 	})
 	r.Cluster = r.snapshot.Checkpoint.GetCluster()

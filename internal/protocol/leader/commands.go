@@ -52,7 +52,7 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.options.Send(from, wire.Control, NotLeading(m))
 	case c.previews(), c.raisesLevel(), guard.GetTicket() == nil:
 		l.ask(now, c)
-	case guard.Ticket.Term == l.term && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
+	case l.issued(guard.Ticket) && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
 		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
 	case c.decoded != nil && c.decoded.MoveLeader != nil && l.issued(guard.Ticket):
 		l.ask(now, c)

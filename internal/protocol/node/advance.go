@@ -51,7 +51,6 @@ func (n *Node) tick(now time.Time) {
 	}
 	n.tickedAt = now
 	n.peers.Tend(now)
-	n.compareEpochs(now)
 	n.clock.tend(now, n.running() && n.raft.CaughtUp(), n.knownLeader().Name != "")
 	n.retention.Tend(now, n.applied, n.writer.Durable().Commit, !n.running())
 	n.measureProgress(now)

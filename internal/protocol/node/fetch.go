@@ -22,9 +22,9 @@ func (n *Node) newPlanner() *transfer.Planner {
 		CheckPeer: func(theirs *wire.Checkpoint) error {
 			err := state.CheckFormat(theirs)
 			if err == nil {
-				err = n.lineage.checkPeer(theirs.Cluster)
+				err = n.checkLineage(theirs.Cluster)
 			}
-			if errors.Is(err, ErrSuperseded) || errors.Is(err, state.ErrNewerFormat) { // no other peer can do better
+			if errors.Is(err, state.ErrNewerFormat) { // no other peer can do better
 				n.Fail(err)
 			}
 			return err

@@ -32,9 +32,9 @@ func (n *Node) soleVoter() bool {
 // a majority with those that are out of reach, and forgotten that.
 func (n *Node) mayFork(now time.Time) bool {
 	roster := n.peers.Roster()
-	// A leap would unseat a leader, and a follower of release 0.3.0 does not say whether it has one.
+	// A leap would unseat a leader.
 	led := slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool {
-		return p.Pulse.TakesWrites || p.In(api.PhaseLeader) || !p.WeighsEpochs()
+		return p.Pulse.TakesWrites || p.In(api.PhaseLeader)
 	})
 	return n.soleVoter() || n.votes() && !led && roster.Voters()-n.intactVoters(now)+1 >= roster.Majority()
 }

@@ -53,10 +53,8 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 	if local.Forked {
 		return ErrForked
 	}
-	if local.Outlived {
-		return ErrOutlived
-	}
 	n.lineage = lineage{local.LogId, local.Epoch}
+	n.peers.JoinOnly(cmp.Or(local.Epoch, n.options.JoinEpoch))
 	n.retention.Clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
 	n.peers.Notes.Restore(local.Notes)
 	n.peers.Self.RaftID = local.RaftId
@@ -80,7 +78,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 
 func (n *Node) local(id uint64) []byte {
 	local, err := (&wire.Local{
-		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Outlived: n.verdict == outlived, Notes: n.peers.Notes.All(),
+		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Notes: n.peers.Notes.All(),
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()),
 	}).Encode()
 	if err != nil {

@@ -3,11 +3,13 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-// lineage is the log and the epoch that a folder's entries belong to. The checkpoint
+// lineage is the log and the base epoch that a folder's entries belong to. The checkpoint
 // says so too, but may be lost while the entries are not, so the identity keeps a copy.
 // It is zero for a folder that has had no log, or that release 0.1.0 last ran on.
 type lineage struct {
@@ -15,16 +17,46 @@ type lineage struct {
 	epoch uint64
 }
 
-// checkPeer fails for a peer's state on top of which the folder's entries must not be replayed.
-func (l lineage) checkPeer(theirs *wire.Cluster) error {
+// checkLineage fails for a peer's state that the validator must not take up.
+func (n *Node) checkLineage(theirs *wire.Cluster) error {
 	switch {
-	case l.epoch == 0:
-	case !bytes.Equal(l.logID, theirs.LogId):
+	case len(n.lineage.logID) > 0 && !bytes.Equal(n.lineage.logID, theirs.LogId):
 		return errors.New("it holds another log")
-	case theirs.Epoch > l.epoch:
-		return ErrSuperseded
-	case theirs.Epoch < l.epoch:
-		return errors.New("it is in an earlier epoch")
+	case theirs.BaseEpoch() != n.peers.Epoch():
+		return errors.New("it is in another epoch")
 	}
 	return nil
 }
+
+// InOtherEpochs names the peers of other epochs, each with its own. No validator yields to another epoch,
+// since none can tell which the operator means.
+func (n *Node) InOtherEpochs() (names []string) {
+	for _, p := range n.peers.InOtherEpochs() {
+		names = append(names, fmt.Sprintf("%s is in epoch %d", p.Name, p.Pulse.Epoch))
+	}
+	return names
+}
+
+// epochObstacle says what the operator must settle, if the validator takes no writes and has met other epochs.
+func (n *Node) epochObstacle() string {
+	others := n.InOtherEpochs()
+	switch {
+	case len(others) == 0 || n.takesWrites():
+		return ""
+	case n.lineage.epoch != 0:
+		return fmt.Sprintf("its folder is of epoch %d, but %s; move aside the folders of the epoch that you do not mean, and start those validators with empty ones",
+			n.lineage.epoch, strings.Join(others, ", "))
+	case n.options.JoinEpoch != 0 && n.peers.Roster() == nil:
+		return fmt.Sprintf("its configuration has join_epoch %d, but %s", n.options.JoinEpoch, strings.Join(others, ", "))
+	case n.peers.Epoch() != 0:
+		return ""
+	}
+	for _, name := range n.peers.Unheard() {
+		others = append(others, name+" is out of reach")
+	}
+	return fmt.Sprintf("it has no log, and cannot tell which epoch to join: %s; start the others with empty folders, or set join_epoch in its configuration",
+		strings.Join(others, ", "))
+}
+
+// BaseEpoch is that of the folder, or zero if it has had no log.
+func (n *Node) BaseEpoch() uint64 { return n.lineage.epoch }

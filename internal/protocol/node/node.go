@@ -52,6 +52,8 @@ type Options struct {
 	FoundingTokenSHA256 []byte
 	Lab                 bool
 	Version             string
+	// JoinEpoch, unless zero, is the only base epoch that an empty folder may take up.
+	JoinEpoch uint64
 
 	Disk disk.FS
 	// Lost fails once the folder is known to lack a file, and never waits for the disk. It may be nil.
@@ -130,8 +132,6 @@ type Node struct {
 
 	// Decided at each tick.
 	candidacy   consensus.Candidacy
-	verdict     verdict
-	epochTimes  epochTimes
 	holdEntries bool
 	scope       api.Scope // of refusals
 
@@ -143,6 +143,8 @@ type Node struct {
 	leader   ingress.Leader // as last logged
 	stopping time.Time      // when a shutdown began
 	current  atomic.Bool
+	// confirmed is the opposite of api.Info.Unconfirmed.
+	confirmed atomic.Bool
 }
 
 // Open reads the data folder's tail. The rest of recovery happens as it advances.

@@ -20,9 +20,11 @@ func (n *Node) publish() {
 	}
 	h.index = h.indexes.Advance(cluster, n.State.Index(), func(m *wire.Member) uint64 { return n.appliedBy(m).Index })
 	shown := h.positions.Advance(cluster, n.applied.Position, func(m *wire.Member) uint64 { return n.appliedBy(m).Position })
-	if past := cluster.GetRecoveries(); len(past) > 0 {
+	if past := cluster.GetRecoveries(); len(past) > 0 && !past[len(past)-1].InLog {
 		shown = max(shown, min(n.applied.Position, past[len(past)-1].KeptThrough))
 	}
+	// An epoch may begin with a leader's first entry.
+	n.confirmed.Store(n.takesWrites() && n.applied.Term == n.knownLeader().Term)
 	n.Reader.PublishPart(n.applied, shown)
 }
 

@@ -51,8 +51,6 @@ func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	switch {
 	case n.wasRemoved(p.Name):
 		n.peers.Dismiss(now, p)
-	case n.hidesEpochFrom(now, p):
-		n.peers.KeepLink(now, p)
 	default:
 		pulse := n.pulse()
 		pulse.Forked = n.forks.proven[p.Name]

@@ -89,7 +89,7 @@ func (n *Node) install(snapshot state.Snapshot, index *ids.Index) {
 	n.upkeep.Install(snapshot, index)
 	n.Reader.SetIndex(index)
 	n.peers.SetLog(n.State.Cluster())
-	n.lineage = lineage{n.State.Cluster().LogId, n.State.Cluster().Epoch}
+	n.lineage = lineage{n.State.Cluster().LogId, n.State.Cluster().BaseEpoch()}
 }
 
 // replaceState saves and adopts a snapshot that did not come from the local log.
@@ -159,7 +159,7 @@ func (n *Node) recover(now time.Time) {
 	case !n.canApply() && n.applied.Index < commit:
 	case n.phase == replaying:
 		n.readTail(next, end, commit)
-	case n.verdict >= listening || !n.checkNotes(now):
+	case !n.checkNotes(now):
 	case n.phase == checking:
 		n.resumeAtHighestTerm(now)
 		n.enter(resuming)

@@ -7,8 +7,7 @@ import (
 
 // serveFetch works in any phase, so that validators that all start damaged can mend one another.
 func (n *Node) serveFetch(peer string, request *wire.Fetch) {
-	// An empty validator must not take up an epoch that may have ended.
-	if n.peers.Roster().Member(peer) == nil || n.verdict != goOn {
+	if n.peers.Roster().Member(peer) == nil {
 		return
 	}
 	holdings := n.holdings()

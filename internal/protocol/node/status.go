@@ -16,12 +16,9 @@ import (
 
 // Info may be called from any goroutine.
 func (n *Node) Info() api.Info {
-	info := api.Info{Validator: n.options.Name, Version: n.options.Version}
-	if cluster := n.State.Cluster(); cluster != nil {
-		info.LogID, info.Epoch, info.Signatures = api.LogID(cluster.LogId), cluster.Epoch, api.Scheme(cluster.Signatures)
-		info.Level, info.UpgradedAt = uint32(cluster.Level()), api.TimeOf(cluster.UpgradedUnixMilli)
-		info.Recoveries = n.State.Recoveries()
-	}
+	info := n.State.Info()
+	info.Validator, info.Version = n.options.Name, n.options.Version
+	info.Unconfirmed = !n.confirmed.Load()
 	return info
 }
 
@@ -142,6 +139,8 @@ func (n *Node) obstacle(now time.Time) string {
 	switch {
 	case n.peers.Self.RaftID == 0:
 		return "it is saving a new identity; if this lasts, its disk is full or stalled"
+	case n.epochObstacle() != "":
+		return n.epochObstacle()
 	case roster == nil && n.recovery.remains:
 		return "its checkpoint is damaged or missing, and it needs a peer that has one; with none, see `weir recover` and `weir restore`"
 	case roster == nil:

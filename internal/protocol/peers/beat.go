@@ -11,16 +11,6 @@ func (p *Peer) beat(clockMicros int64) *wire.Message {
 	return &wire.Message{Beat: &wire.Beat{ClockMicros: clockMicros, EchoMicros: p.lastBeat.GetClockMicros(), WeighsEpochs: true}}
 }
 
-// WeighsEpochs reports whether a peer is known not to exit at the mere word of a higher epoch.
-func (p *Peer) WeighsEpochs() bool { return p.lastBeat.GetWeighsEpochs() }
-
-// KeepLink takes the place of a pulse, for a peer that is to be told nothing yet.
-func (t *Table) KeepLink(now time.Time, p *Peer) {
-	for _, lane := range []wire.Lane{wire.Bulk, wire.Control} {
-		t.Send(p.Name, lane, p.beat(t.clockMicros(now)))
-	}
-}
-
 // clockMicros is never zero.
 func (t *Table) clockMicros(now time.Time) int64 { return now.Sub(t.origin).Microseconds() + 1 }
 

@@ -58,6 +58,7 @@ type Self struct {
 	StartCounter uint64
 	// LogID is empty until there is a log.
 	LogID []byte
+	// Epoch is the base epoch of that log.
 	Epoch uint64
 }
 
@@ -74,6 +75,7 @@ type Table struct {
 	roster    *wire.Roster
 	// rosterFrom is the last pulse that brought a newer roster.
 	rosterFrom *wire.Pulse
+	joining    joining
 	timeout    time.Duration
 }
 
@@ -114,13 +116,9 @@ func (t *Table) SetLog(cluster *wire.Cluster) {
 	if len(t.Self.LogID) == 0 {
 		t.roster = nil // it came from whichever peer spoke first
 	}
-	t.Self.LogID, t.Self.Epoch = cluster.LogId, cluster.Epoch
+	t.Self.LogID, t.Self.Epoch = cluster.LogId, cluster.BaseEpoch()
 	t.Learn(cluster.Roster)
-	for _, p := range t.linked {
-		if p.Pulse != nil {
-			t.judge(p) // its notes were acted on when the pulse came
-		}
-	}
+	t.judgeAll()
 }
 
 // Linked returns every peer with a link, by name.
@@ -256,6 +254,7 @@ func (t *Table) Ignore(now time.Time, name string, lane wire.Lane) {
 
 func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) (forgot bool) {
 	p.Pulse, p.pulseAt = pulse, now
+	t.chooseEpoch()
 	if pulse.EchoMicros > 0 {
 		// The floor is the network's part; the rest is queueing and pauses.
 		sample := max(now.Sub(t.origin)-time.Duration(pulse.EchoMicros)*time.Microsecond, time.Microsecond)
@@ -282,7 +281,7 @@ func (t *Table) judge(p *Peer) (forgot bool) {
 	case bothHaveLogs && !bytes.Equal(self.LogID, pulse.LogId):
 		p.Distrust = "it holds another log"
 		return false
-	case bothHaveLogs && pulse.Epoch != self.Epoch:
+	case t.inOtherEpoch(p):
 		p.Distrust = "it is in another epoch"
 		return false
 	}

@@ -20,8 +20,8 @@ type Forcing struct {
 	Index, Epoch uint64
 	// End is the last position before that entry, and KeptThrough the last that is surely unchanged.
 	End, KeptThrough uint64
-	// Earlier are recoveries of the same log that are known, whether or not the state descends from them.
-	Earlier []api.Recovery
+	// EndTerm is the term of the last entry before it, or zero if the log is not kept whole.
+	EndTerm uint64
 	// Members has one voter, the validator that is being recovered.
 	Members []*wire.Member
 	// TokenSHA256, unless empty, is a token that must be able to administer.
@@ -31,15 +31,12 @@ type Forcing struct {
 // Force returns the state with which a new epoch begins.
 func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	cluster := proto.CloneOf(s.Checkpoint.Cluster)
-	cluster.Recoveries = append(cluster.Recoveries, &wire.Recovery{Epoch: f.Epoch, FromEpoch: cluster.Epoch, KeptThrough: f.KeptThrough, Cut: f.End == f.KeptThrough})
-	for _, e := range f.Earlier {
-		// Its readers hold records that no listed recovery speaks for. It goes first, since clients follow the list from its end.
-		if !slices.ContainsFunc(cluster.Recoveries, func(r *wire.Recovery) bool { return r.KeptThrough <= e.KeptThrough }) {
-			cluster.Recoveries = slices.Insert(cluster.Recoveries, 0, &wire.Recovery{Epoch: e.Epoch, FromEpoch: e.FromEpoch, KeptThrough: e.KeptThrough})
-		}
+	child := &wire.Recovery{Epoch: f.Epoch, KeptThrough: f.KeptThrough, Cut: f.End == f.KeptThrough}
+	if f.EndTerm != 0 {
+		child.LastTerm, child.LastPosition = f.EndTerm, f.End
 	}
-	cluster.Recoveries = cluster.Recoveries[max(0, len(cluster.Recoveries)-api.MaxRecoveries):]
-	cluster.Epoch = f.Epoch
+	descend(cluster, child)
+	cluster.PastCommands = nil // the members and tokens that their answers speak of are replaced
 	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName)}
 	noteRemoved(cluster, s.Checkpoint.Cluster.Roster.Members)
 	cluster.Conf = &raftpb.ConfState{}
@@ -49,10 +46,6 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		}
 	}
 	cluster.Regrowing = !regrown(cluster.Roster)
-	if hasBackup(cluster) {
-		// No backup of the old epoch can be continued, so retention waits for a new one.
-		cluster.Backup, cluster.BackedUp = &wire.Backup{}, 0
-	}
 	if len(f.TokenSHA256) > 0 && !Administers(cluster, f.TokenSHA256) {
 		cluster.Tokens = slices.DeleteFunc(cluster.Tokens, func(t *wire.Token) bool {
 			return t.Name == recoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)

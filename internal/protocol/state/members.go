@@ -73,9 +73,6 @@ func checkBound(c *wire.Cluster) error {
 	return nil
 }
 
-// newlyListed ends the answer to a command that adds a name. Stored answers are known by it, so it cannot change.
-const newlyListed = ", and joins once it runs with an empty folder"
-
 func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, error) {
 	roster, replica := draft.Roster, valueOr(r.Replica, false)
 	if m := roster.Member(r.Name); m != nil {
@@ -96,7 +93,7 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 	if err := checkBound(draft); err != nil {
 		return api.CommandResult{}, err
 	}
-	return done("%s is listed at %s"+newlyListed, r.Name, r.Address)
+	return done("%s is listed at %s, and joins once it runs with an empty folder", r.Name, r.Address)
 }
 
 // noteRemoved brings the removed names up to date with the roster, which held earlier before it changed.

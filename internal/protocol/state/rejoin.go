@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
@@ -27,20 +26,23 @@ func ChangesMembers(c *api.Command) bool {
 	return c != nil && (c.AddValidator != nil || c.RemoveValidator != nil)
 }
 
-// counts is true of voters, and of validators that have yet to rejoin after a recovery.
+// surelyCounts is true of voters, and of validators that have yet to rejoin after a recovery.
 // One that was added later counts only once it votes, as in any cluster.
+func surelyCounts(m *wire.Member) bool { return m.Voter != 0 || m.Recovered && !m.Replica }
+
+// counts is also true where a log of release 0.3.0 does not say which of the two a member is.
 func counts(c *wire.Cluster, m *wire.Member) bool {
-	return m.Voter != 0 || !m.Replica && (m.Recovered || recoveredUnmarked(c) && !addedInThisEpoch(c, m))
+	return surelyCounts(m) || !m.Replica && recoveredUnmarked(c) && m.NewInEpoch != c.BaseEpoch()
 }
 
 // recoveredUnmarked reports whether the epoch may have been begun by release 0.3.0 or earlier, which marks no member.
 func recoveredUnmarked(c *wire.Cluster) bool {
-	return len(c.GetRecoveries()) > 0 && !slices.ContainsFunc(c.Roster.Members, (*wire.Member).GetRecovered)
+	return Restored(c) && !slices.ContainsFunc(c.Roster.Members, (*wire.Member).GetRecovered)
 }
 
 // MarksNewcomer reports whether a command's guard should say so. Only a recovered log has a use for the mark.
 func MarksNewcomer(c *wire.Cluster, command *api.Command) bool {
-	return command.AddValidator != nil && len(c.GetRecoveries()) > 0
+	return command.AddValidator != nil && Restored(c)
 }
 
 // addNewcomer runs an AddValidator, and marks the member unless it was already to vote.
@@ -52,28 +54,20 @@ func (s *State) addNewcomer(c *api.Command) (api.CommandResult, error) {
 		return result, err
 	}
 	if was == nil || was.Replica {
-		draft.Roster.Member(c.AddValidator.Name).NewInEpoch = draft.Epoch
+		draft.Roster.Member(c.AddValidator.Name).NewInEpoch = draft.BaseEpoch()
 	}
 	s.cluster.Store(draft)
 	return result, nil
 }
 
-// addedInThisEpoch goes by the mark, or for what release 0.3.0 added, by the remembered commands. A validator
-// with neither counts although it has never voted, which can hold writes up but loses none.
-func addedInThisEpoch(c *wire.Cluster, m *wire.Member) bool {
-	return m.NewInEpoch == c.Epoch || slices.ContainsFunc(c.PastCommands, func(p *wire.PastCommand) bool {
-		return p.Ticket.GetEpoch() == c.Epoch && strings.HasSuffix(p.Message, newlyListed) && p.Subject == validatorSubject(m.Name)
-	})
-}
-
-// Copies is a majority of the Counted. So many must hold a write before
-// anyone is told of it. While some have not rejoined, Raft commits on fewer.
+// Copies is how many must hold a write before anyone is told of it. While some have not rejoined, Raft commits
+// on fewer. It is a majority of those that surely count, and more than any minority of all the Counted.
 func Copies(c *wire.Cluster, roster *wire.Roster, leaving *wire.Member) int {
-	return Counted(c, roster, leaving)/2 + 1
+	return max(Counted(nil, roster, leaving)/2+1, (Counted(c, roster, leaving)+1)/2)
 }
 
 // Counted is the voters and those that have yet to rejoin after a recovery, but for
-// one that may be leaving. The roster may be newer than the cluster's.
+// one that may be leaving. The roster may be newer than the cluster's. With no cluster, it is those that surely count.
 func Counted(c *wire.Cluster, roster *wire.Roster, leaving *wire.Member) (validators int) {
 	for _, m := range roster.GetMembers() {
 		if m != leaving && counts(c, m) {

@@ -52,31 +52,14 @@ func TestWhatHasItsCopiesAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestWhoCountsAfterARecoveryThatMarkedNobody(t *testing.T) {
-	founded, err := Found(Founding{LogID: api.LogID{1}, Members: []*wire.Member{{Name: "a", Voter: 1}}, TokenSHA256: key(9)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var s State
-	s.Restore(founded)
-	add := func(ticket, name string) {
-		attempt{ticket: ticket, command: api.Command{AddValidator: &api.AddValidator{Name: name, Address: "host:1"}}, want: "ran"}.check(t, &s)
-	}
-	add("1-2-1", "b")
-	forced, err := s.Snapshot().Force(Forcing{Index: 2, Epoch: 2, Members: []*wire.Member{{Name: "a", Voter: 2}, {Name: "b"}, {Name: "c"}, {Name: "r", Replica: true}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, m := range forced.Checkpoint.Cluster.Roster.Members {
-		m.Recovered = false
-	}
-	s.Restore(forced)
-	add("2-2-1", "c") // only a new address
-	add("2-2-2", "d")
-	for name, want := range map[string]bool{"a": true, "b": true, "c": true, "d": false, "r": false} {
-		if got := counts(s.Cluster(), s.Cluster().Roster.Member(name)); got != want {
-			t.Errorf("%s counts: %t", name, got)
+func TestCopiesAfterARecoveryThatMarkedNobody(t *testing.T) {
+	cluster := &wire.Cluster{Epoch: 2, Roster: &wire.Roster{Members: []*wire.Member{{Name: "a", Voter: 1}, {Name: "b", Voter: 2}, {Name: "c", Voter: 3}}}}
+	// Two voters of three take writes beside one absentee, and every write outlives any minority of all.
+	for absent, want := range []int{2, 2, 3, 3, 4} {
+		if got := Copies(cluster, cluster.Roster, nil); got != want {
+			t.Errorf("with %d absent, a write needs %d copies, want %d", absent, got, want)
 		}
+		cluster.Roster.Members = append(cluster.Roster.Members, &wire.Member{Name: fmt.Sprint("d", absent)})
 	}
 }
 

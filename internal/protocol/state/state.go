@@ -14,7 +14,7 @@ import (
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
-// Cluster, Date, Leaps, Recoveries, TokenOf, RoleOf and the methods of Gateways that say so.
+// Cluster, Date, Leaps, Info, TokenOf, RoleOf and the methods of Gateways that say so.
 //
 // It may be ahead of the local log, since a joining validator starts from a
 // peer's checkpoint and fills its log afterwards.
@@ -29,8 +29,7 @@ type State struct {
 	leaps     atomic.Pointer[[]*wire.DateStep]
 	cluster   atomic.Pointer[wire.Cluster]
 	tolerated atomic.Pointer[api.OutdatedRequest] // is this validator's own, and not replicated
-	// recoveries is converted once, since every answer to a client looks at the epoch.
-	recoveries atomic.Pointer[[]api.Recovery]
+	described atomic.Pointer[described]
 }
 
 // Index is the last entry that the state includes.
@@ -44,9 +43,6 @@ func (s *State) Commanded() uint64 { return s.commanded }
 
 // Cluster returns a value that never changes, or nil if there is no log yet.
 func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
-
-// Recoveries must not be changed. There must be a Cluster.
-func (s *State) Recoveries() []api.Recovery { return *s.recoveries.Load() }
 
 func (s *State) draft() *wire.Cluster { return proto.CloneOf(s.Cluster()) }
 
@@ -90,11 +86,6 @@ func (s *State) Restore(snapshot Snapshot) {
 	s.index, s.next = snapshot.Checkpoint.Index, snapshot.Checkpoint.NextPosition
 	s.commanded = s.index // a checkpoint does not say
 	s.Gateways.restore(snapshot.Pages)
-	var recoveries []api.Recovery
-	for _, r := range snapshot.Checkpoint.Cluster.GetRecoveries() {
-		recoveries = append(recoveries, api.Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut})
-	}
-	s.recoveries.Store(&recoveries)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
 	s.leaps.Store(new(snapshot.Checkpoint.DateLeaps))
 	s.date.Store(snapshot.Checkpoint.DateUnixMilli)

@@ -53,7 +53,13 @@ func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run f
 	digest := sha256.Sum256(stored.Json)
 	this := &wire.PastCommand{Ticket: guard.Ticket, Digest: digest[:digestBytes], Subject: clip(subject(c))}
 	past := cluster.PastCommands
-	at, used := slices.BinarySearchFunc(past, this.Ticket, func(p *wire.PastCommand, t *wire.Ticket) int { return p.Ticket.Compare(t) })
+	at := slices.IndexFunc(past, func(p *wire.PastCommand) bool {
+		return p.Ticket.GetEpoch() == this.Ticket.GetEpoch() && p.Ticket.Compare(this.Ticket) >= 0
+	})
+	used := at >= 0 && past[at].Ticket.Compare(this.Ticket) == 0
+	if at < 0 {
+		at = len(past)
+	}
 
 	switch {
 	case used && bytes.Equal(past[at].Digest, this.Digest):

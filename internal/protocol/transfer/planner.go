@@ -151,6 +151,10 @@ func (p *Planner) askForState(now time.Time, s Situation) {
 			}
 		})
 	} else if snapshot := p.assembly.Take(); s.Index == nil || snapshot.Checkpoint.Index > p.State.Index() {
+		if err := p.CheckPeer(snapshot.Checkpoint); err != nil { // an empty validator may have met another epoch meanwhile
+			p.Done(err)
+			return
+		}
 		p.ReplaceState(snapshot, p.Done)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // A log that has lost its oldest files looks like one that was trimmed. It starts past the
@@ -88,7 +89,7 @@ func (p *Planner) mayStartAfter(now time.Time, index uint64) bool {
 	for _, m := range roster.Members {
 		heardAll = heardAll && (m.Voter == 0 || m.Name == p.Peers.Self.Name || p.Peers.Reachable(now, p.Peers.Named(m.Name)))
 	}
-	restored := p.State.Cluster().GetEpoch() > 1
+	restored := state.Restored(p.State.Cluster())
 	may := (heardAll || restored && p.votersWithout(now, index) >= roster.Majority()) && !p.heldElsewhere(now, index)
 	p.start.awaited = !may
 	return may
