@@ -124,7 +124,7 @@ func (e *Entry) settled() bool { return settles(e.Result) }
 
 // adopt makes the entry g's. Whatever it was told elsewhere does not hold here.
 func (e *Entry) adopt(g *Gateway) {
-	if e.ID == (api.ID{}) {
+	if e.ID == (api.ID{}) && !e.Void {
 		e.ID, e.NeverSent = NewID(), true
 	}
 	if now := (subject{g, e.ID, e.Void}); e.subject != now {

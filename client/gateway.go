@@ -194,6 +194,8 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 				Outcome: api.Invalid, Reason: api.TooLarge, Field: "payload",
 				Message: fmt.Sprintf("%d bytes, and the most is %d", len(e.Payload), api.MaxPayloadBytes),
 			})
+		case e.ID == api.ID{}:
+			e.record(api.Result{Outcome: api.Invalid, Reason: api.Malformed, Field: "id", Message: "a void needs the ID of the write to give up"})
 		default:
 			e.record(api.Result{Outcome: api.Refused, Reason: Paused})
 			fresh = append(fresh, outgoing{Entry: e})

@@ -2,7 +2,11 @@
 
 package conformance
 
-import "github.com/weirlog/weir/api"
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
 
 // A driver holds one client. It answers one request at a time, the first of
 // which is opOpen. Outside Go, both travel as one line of JSON each. An entry with
@@ -64,6 +68,12 @@ type entry struct {
 	NeverSent bool       `json:"never_sent,omitempty"`
 	Epoch     uint64     `json:"epoch,omitempty"`
 	Result    api.Result `json:"result,omitzero"`
+	// Void is for requests, and Voided for answers.
+	Void   bool `json:"void,omitempty"`
+	Voided bool `json:"voided,omitempty"`
+	// A request may give these in place of the ID.
+	Reference string    `json:"reference,omitempty"`
+	Created   time.Time `json:"created,omitzero"`
 }
 
 type response struct {

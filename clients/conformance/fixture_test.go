@@ -130,7 +130,7 @@ func (f *fixture) wantRecords(records []api.Record, entries []entry) {
 		if e.Result.Outcome != api.Committed || e.InDoubt || at < 1 || at > uint64(len(records)) {
 			f.Fatalf("write %s ended as %+v, in doubt: %v", e.ID, e.Result, e.InDoubt)
 		}
-		if r := records[at-1]; r.Position != at || r.Gateway != gatewayName || r.ID != e.ID || !bytes.Equal(r.Payload, e.Payload) {
+		if r := records[at-1]; r.Position != at || r.Gateway != gatewayName || r.ID != e.ID || !bytes.Equal(r.Payload, e.Payload) || r.Void != e.Voided {
 			f.Fatalf("write %s was told position %d, but record %d of the read is %s at %d", e.ID, at, at, r.ID, r.Position)
 		}
 	}

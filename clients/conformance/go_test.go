@@ -153,16 +153,23 @@ func (d *goDriver) open(r request) error {
 func (d *goDriver) write(ctx context.Context, call func(context.Context, ...*client.Entry) error, r request, answer *response) error {
 	var entries []*client.Entry
 	for _, e := range r.Entries {
+		if e.Reference != "" {
+			var err error
+			if e.ID, err = client.DeriveID(e.Reference, e.Created); err != nil {
+				return err
+			}
+		}
 		known := d.entries[e.ID]
 		if known == nil || !bytes.Equal(known.Payload, e.Payload) {
 			known = &client.Entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, NeverSent: e.NeverSent}
 		}
+		known.Void = e.Void
 		entries = append(entries, known)
 	}
 	err := call(ctx, entries...)
 	for _, e := range entries {
 		d.entries[e.ID] = e
-		answer.Entries = append(answer.Entries, entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, Epoch: e.Epoch, Result: e.Result})
+		answer.Entries = append(answer.Entries, entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, Epoch: e.Epoch, Result: e.Result, Voided: e.Voided()})
 	}
 	return err
 }

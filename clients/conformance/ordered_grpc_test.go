@@ -19,3 +19,9 @@ func TestOrderAndOwnLookupsOverGRPC(t *testing.T) {
 	f.wantRecords(s.want(none, request{Op: opLookupOwn, ID: entries[0].ID}).Records, entries[:1])
 	s.want(failure(api.NotFound), request{Op: opLookupOwn, ID: client.NewID()})
 }
+
+func TestVoidsOverGRPC(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newGoDriver, cluster.Options{Validators: 1, GRPC: true}, client.GenerateKey())
+	voids(f, request{GRPC: f.cluster.GRPCAddrs()})
+}

@@ -1,7 +1,5 @@
 // What travels between Weir and its clients, and its spelling in JSON.
 
-import type { Scheme } from "./key.js";
-
 export const MAX_PAYLOAD_BYTES = 256 << 10;
 
 /** The log ID of a validator that has no log yet. */
@@ -9,6 +7,9 @@ export const NO_LOG = "00000000-0000-0000-0000-000000000000";
 
 /** Whether a log ID is the one that a restore drill gives for its copy of a log. */
 export const isDrill = (logId: string): boolean => logId.startsWith("6472696c-6c00-");
+
+/** How a log's writes are signed. Only a cluster founded as a lab takes synthetic signatures. */
+export type Scheme = "ed25519" | "synthetic";
 
 export interface Info {
   logId: string;
@@ -50,7 +51,7 @@ export function keptAlways(info: Info): [position: number, epoch: number] {
 
 /**
  * - committed: durable on a majority
- * - refused: will never commit
+ * - refused: this attempt will never commit; only a void gives a write up
  * - unknown: may commit; retry with the same ID
  * - invalid: retrying cannot help
  */
@@ -61,6 +62,8 @@ export interface Result {
   /** The write's place in the log. With a conflict, that of the write that holds the ID. */
   position?: number;
   duplicate?: boolean;
+  /** With a conflict: the write that holds the ID is a void. */
+  void?: boolean;
   /** One of the API's reasons, or the client's own: paused, unreachable, no_answer or proxy_limit. */
   reason?: string;
   /** How long the whole gateway should send nothing. */
@@ -83,6 +86,8 @@ export interface LogRecord {
   keyVersion: number;
   payload: Buffer;
   signature: Buffer;
+  /** Marks a cancellation, which has no payload and moves no money. */
+  void: boolean;
   /** Marks a lookup of a write whose bytes the log no longer holds. */
   trimmed: boolean;
   /** In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup. */
@@ -122,6 +127,7 @@ export interface WriteJson {
   payload: string;
   signature: string;
   key_version?: number;
+  void?: boolean;
 }
 
 export interface RecordJson extends Omit<WriteJson, "payload" | "signature"> {
@@ -154,6 +160,8 @@ export function toInfo({ log_id, recoveries = [], ...rest }: InfoJson): Info {
 }
 
 export function toResult({ retry_after_ms, ...rest }: ResultJson): Result {
+  // A validator of release 0.4.0 does not know the field. Its successor refuses voids until the upgrade is over.
+  if (rest.reason === "malformed" && rest.field === "void") return { outcome: "refused", reason: "upgrade_needed", retryAfterMs: 1000 };
   const result: Result = retry_after_ms ? { ...rest, retryAfterMs: retry_after_ms } : rest;
   // An outcome from a later version promises nothing.
   if (!["committed", "refused", "invalid"].includes(result.outcome)) result.outcome = "unknown";
@@ -170,6 +178,7 @@ export function toRecord(json: RecordJson, epoch: number): LogRecord {
     keyVersion: json.key_version || 1,
     payload: Buffer.from(json.payload ?? "", "base64"),
     signature: Buffer.from(json.signature ?? "", "base64"),
+    void: json.void ?? false,
     trimmed: json.trimmed ?? false,
     epoch,
     ...(json.backed_up !== undefined && { backedUp: json.backed_up }),

@@ -2,8 +2,18 @@
 // longest pauses. So one that a rush holds back reports with no write. It is client/pace/checkins.go.
 
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Sender } from "./flight.js";
-import type { Report } from "./outbox.js";
+import type { Cluster } from "./cluster.js";
+import type { Key } from "./key.js";
+import type { OutboxReporter, Report } from "./outbox.js";
+import type { Throttle } from "./throttle.js";
+
+/** The parts of a gateway that a check-in needs. */
+export interface Reporter {
+  cluster: Cluster;
+  key: Key;
+  throttle: Throttle;
+  outbox: OutboxReporter;
+}
 
 /** The least age of a report that a check-in replaces. */
 const STALE_AFTER_MS = 400;
@@ -29,7 +39,7 @@ export class CheckIns {
   }
 
   /** Is for a gateway that is held back. */
-  sendIfDue(sender: Sender): void {
+  sendIfDue(sender: Reporter): void {
     if (performance.now() - this.#at < STALE_AFTER_MS) return;
     const report = sender.outbox.report(sender.throttle.inFlight);
     if (!report || report.waiting - this.#waiting < Math.max(LEAST_GROWTH, Math.floor(this.#waiting / GROWTH_PARTS))) return;
@@ -38,7 +48,7 @@ export class CheckIns {
   }
 
   /** Keeps the cluster from counting writes that have all committed. */
-  async sendIfDrained(sender: Sender): Promise<void> {
+  async sendIfDrained(sender: Reporter): Promise<void> {
     const report = sender.throttle.inFlight === 0 ? sender.outbox.report(0) : undefined;
     if (report?.waiting !== 0) return;
     const due = this.#raised && this.#doubted;
@@ -53,7 +63,7 @@ export class CheckIns {
   }
 
   /** Ignores the answer, which is no reason to leave an endpoint or to tell of a recovery. */
-  async #send({ cluster, key }: Sender, { waiting, oldestMs, timeUs }: Report): Promise<void> {
+  async #send({ cluster, key }: Reporter, { waiting, oldestMs, timeUs }: Report): Promise<void> {
     const { logId } = cluster;
     if (!logId) return;
     const numbers = Buffer.alloc(20); // the third is the source, which this client leaves zero

@@ -25,6 +25,7 @@ export class Entry {
   readonly id: string;
   /** Leave its bytes alone until the entry is committed. */
   readonly payload: Buffer;
+  #void = false;
   #inDoubt: boolean;
   #epoch = 0;
   /** The calls that have the entry, and may yet commit it. */
@@ -53,8 +54,28 @@ export class Entry {
   }
 
   /**
-   * The last attempt's result, with one change: while the entry is in doubt, a
-   * refusal reads "unknown". So "refused" means that nothing has committed or ever will.
+   * Makes a void, which is the only way to give a write up: once it has committed, no payload
+   * can under its ID. If one got there first, the void is a "conflict", with the payload's position.
+   */
+  static void(id: string): Entry {
+    const entry = new Entry("", { id: parseUuid(id) });
+    entry.#void = true;
+    return entry;
+  }
+
+  /** Whether this entry is a void. */
+  get void(): boolean {
+    return this.#void;
+  }
+
+  /** Whether the log holds a void under the entry's ID, at result.position, whoever has sent that. */
+  get voided(): boolean {
+    return this.committed ? this.#void : this.#result.void === true;
+  }
+
+  /**
+   * The last attempt's result, with one change: while the entry is in doubt, a refusal reads "unknown".
+   * Even "refused" speaks only of the attempts that this client saw, and a proxy may have made others.
    */
   get result(): Readonly<Result> {
     return this.#calls > 0 && this.#result.outcome === "refused" ? { ...this.#result, outcome: "unknown" } : this.#result;
@@ -65,7 +86,7 @@ export class Entry {
     return this.#inDoubt || (this.#calls > 0 && !this.settled);
   }
 
-  /** The epoch in which the entry committed. Store it with the position. */
+  /** The epoch in which the entry committed, or met its conflict. Store it with the position. */
   get epoch(): number {
     return this.#epoch;
   }
@@ -106,10 +127,10 @@ export class Entry {
   /** @internal */
   record(result: Result, epoch = 0): void {
     if (this.committed) return; // by another call that was given the same entry
-    if (result.outcome === "committed") this.#epoch = epoch;
-    // The ID is another payload's for good, or there is no position at which it can have committed.
-    const ruledOut = result.reason === "conflict" || (result.reason === "too_old" && !result.position);
-    if (result.outcome === "committed" || ruledOut) this.#inDoubt = false;
+    if (result.outcome === "committed" || result.reason === "conflict") {
+      this.#epoch = epoch;
+      this.#inDoubt = false;
+    }
     if (result.outcome === "unknown") this.#inDoubt = true;
     this.#result = this.#inDoubt && result.outcome === "refused" ? { ...result, outcome: "unknown" } : result;
   }

@@ -70,13 +70,15 @@ export class EpochError extends Error {
   }
 }
 
-/** The first entry that a call left uncommitted. The cause is what ended the call early, if anything did. */
+/**
+ * The first entry that a call did not see commit. Only a "conflict" shows that it is not in the log and
+ * never will be. The cause is what ended the call early, if anything did.
+ */
 export class WriteError extends Error {
   override readonly name = "WriteError";
 
   constructor(
     readonly id: string,
-    /** The entry's result, whose outcome speaks for every attempt. */
     readonly result: Result,
     cause?: unknown,
   ) {

@@ -1,14 +1,12 @@
 import type { OrderJson, Result, WriteJson } from "./api.js";
-import type { CheckIns } from "./checkins.js";
-import type { Cluster } from "./cluster.js";
+import type { CheckIns, Reporter } from "./checkins.js";
 import type { Entry } from "./entry.js";
 import { ApiError, EpochError } from "./errors.js";
 import type { Key } from "./key.js";
-import type { OutboxReporter } from "./outbox.js";
 import { waitAloneMs } from "./pacer.js";
 import { MAX_REQUEST_WRITES, wireSize, within } from "./sizes.js";
 import { type Attempt, submit } from "./submit.js";
-import type { Permit, Throttle } from "./throttle.js";
+import type { Permit } from "./throttle.js";
 
 // What one call may have in flight.
 export const MAX_REQUESTS_IN_FLIGHT = 256;
@@ -26,11 +24,7 @@ export interface Outgoing {
   due: number;
 }
 
-export interface Sender {
-  cluster: Cluster;
-  key: Key;
-  throttle: Throttle;
-  outbox: OutboxReporter;
+export interface Sender extends Reporter {
   checkIns: CheckIns;
 }
 
@@ -70,13 +64,15 @@ export async function send(
   return attempt;
 }
 
-function sign(key: Key, logId: string, { id, payload }: Entry): string {
+function sign(key: Key, logId: string, entry: Entry): string {
+  const { id, payload } = entry;
   return JSON.stringify({
     gateway: key.gateway,
     id,
     payload: payload.toString("base64"),
-    signature: key.sign(logId, id, payload).toString("base64"),
+    signature: (entry.void ? key.signVoid(logId, id) : key.sign(logId, id, payload)).toString("base64"),
     key_version: key.version,
+    ...(entry.void && { void: true }),
   } satisfies WriteJson);
 }
 

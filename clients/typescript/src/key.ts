@@ -1,10 +1,7 @@
-import { createHash, createPrivateKey, createPublicKey, type KeyObject, sign } from "node:crypto";
+import { createHash, createPrivateKey, createPublicKey, type KeyObject, sign, verify } from "node:crypto";
 import { readFile } from "node:fs/promises";
-import { parseUuid } from "./api.js";
+import { type LogRecord, parseUuid, type Scheme } from "./api.js";
 import { messageOf } from "./errors.js";
-
-/** How a log's writes are signed. Only a cluster founded as a lab takes synthetic signatures. */
-export type Scheme = "ed25519" | "synthetic";
 
 /** What a key is registered as. */
 export interface KeyName {
@@ -13,10 +10,11 @@ export interface KeyName {
   version?: number;
 }
 
-const SECRET_BYTES = 32;
+const KEY_BYTES = 32;
 const CHECK_IN_DOMAIN = Buffer.from("weir-check-in-v1\0");
 const LOOKUP_DOMAIN = Buffer.from("weir-lookup-v1\0");
 const SIGNING_DOMAIN = Buffer.from("weir-write-v1\0");
+const VOID_DOMAIN = Buffer.from("weir-void-v1\0");
 /** What comes before an Ed25519 seed in PKCS#8 (RFC 8410). */
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
 
@@ -44,7 +42,7 @@ export class Key {
 
   /** Makes a key from its 32-byte secret, the Ed25519 seed. */
   static fromSecret(secret: Uint8Array, name: KeyName, scheme: Scheme = "ed25519"): Key {
-    if (secret.length !== SECRET_BYTES) throw new TypeError(`a secret has ${SECRET_BYTES} bytes, not ${secret.length}`);
+    if (secret.length !== KEY_BYTES) throw new TypeError(`a secret has ${KEY_BYTES} bytes, not ${secret.length}`);
     if (scheme === "synthetic") return new Key(name, Buffer.from(secret));
     return new Key(name, createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, secret]), format: "der", type: "pkcs8" }));
   }
@@ -90,12 +88,17 @@ export class Key {
   /** The 32 bytes to register with the cluster. */
   publicKey(): Buffer {
     if (Buffer.isBuffer(this.#secret)) return Buffer.from(this.#secret);
-    return createPublicKey(this.#secret).export({ format: "der", type: "spki" }).subarray(-SECRET_BYTES);
+    return createPublicKey(this.#secret).export({ format: "der", type: "spki" }).subarray(-KEY_BYTES);
   }
 
   /** Signs one write for one log. */
   sign(logId: string, id: string, payload: Uint8Array): Buffer {
     return this.#sign(SIGNING_DOMAIN, logId, id, payload);
+  }
+
+  /** Signs a void, which takes an ID so that no payload can commit under it. */
+  signVoid(logId: string, id: string): Buffer {
+    return this.#sign(VOID_DOMAIN, logId, id, Buffer.of());
   }
 
   /** Signs a lookup of one of the gateway's own writes. */
@@ -109,18 +112,36 @@ export class Key {
   }
 
   #sign(domain: Buffer, logId: string, id: string | undefined, payload: Uint8Array): Buffer {
-    const signed = Buffer.concat([
-      domain,
-      uuidBytes(logId),
-      Buffer.of(this.gateway.length),
-      Buffer.from(this.gateway),
-      id === undefined ? Buffer.of() : uuidBytes(id),
-      payload,
-    ]);
-    if (!Buffer.isBuffer(this.#secret)) return sign(null, signed, this.#secret);
-    const first = sha256(this.#secret, sha256(signed));
-    return Buffer.concat([first, sha256(this.#secret, first)]);
+    const signed = signedBytes(domain, logId, this.gateway, id, payload);
+    return Buffer.isBuffer(this.#secret) ? syntheticSignature(this.#secret, signed) : sign(null, signed, this.#secret);
   }
+}
+
+/**
+ * Whether the gateway with this public key, as registered, signed the record for this log. A void is
+ * signed apart, so an empty payload cannot pass for one, nor the reverse. A trimmed record has no signature.
+ */
+export function verifyRecord(
+  record: Pick<LogRecord, "gateway" | "id" | "payload" | "signature" | "void">,
+  logId: string,
+  publicKey: Uint8Array,
+  scheme: Scheme = "ed25519",
+): boolean {
+  if (publicKey.length !== KEY_BYTES) throw new TypeError(`a public key has ${KEY_BYTES} bytes, not ${publicKey.length}`);
+  const key = Buffer.from(publicKey);
+  const signed = signedBytes(record.void ? VOID_DOMAIN : SIGNING_DOMAIN, logId, record.gateway, record.id, record.payload);
+  if (scheme === "synthetic") return syntheticSignature(key, signed).equals(record.signature);
+  return verify(null, signed, { format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: key.toString("base64url") } }, record.signature);
+}
+
+function signedBytes(domain: Buffer, logId: string, gateway: string, id: string | undefined, payload: Uint8Array): Buffer {
+  const name = [Buffer.of(gateway.length), Buffer.from(gateway), id === undefined ? Buffer.of() : uuidBytes(id)];
+  return Buffer.concat([domain, uuidBytes(logId), ...name, payload]);
+}
+
+function syntheticSignature(secret: Buffer, signed: Buffer): Buffer {
+  const first = sha256(secret, sha256(signed));
+  return Buffer.concat([first, sha256(secret, first)]);
 }
 
 const uuidBytes = (uuid: string) => Buffer.from(parseUuid(uuid).replaceAll("-", ""), "hex");

@@ -22,6 +22,11 @@ import { onAbort, sleep } from "./wait.js";
 export const OUT_OF_ORDER: Result = Object.freeze({ outcome: "refused", reason: "out_of_order" });
 const UNANSWERED: Result = Object.freeze({ outcome: "unknown", reason: "no_answer" });
 
+/** Leaves "too_old" alone, which is final, and may be said of many in one answer. */
+function refuseAll(group: Outgoing[], result: Result): void {
+  for (const { entry } of group) if (entry.result.reason !== "too_old") entry.record(result);
+}
+
 /** One call of writeOrdered or tryWriteOrdered. */
 export class OrderedCall {
   readonly #outgoing: Outgoing[];
@@ -42,8 +47,7 @@ export class OrderedCall {
   async run(): Promise<void> {
     for (let next = this.#outgoing[0]; next; next = this.#outgoing[this.#committed]) {
       if (next.entry.settled) {
-        for (const { entry } of this.#outgoing.slice(this.#committed + 1)) entry.record(OUT_OF_ORDER);
-        return;
+        return refuseAll(this.#outgoing.slice(this.#committed + 1), OUT_OF_ORDER);
       }
       this.sender.cluster.checkEpoch(this.target.epoch, 0);
       this.signal?.throwIfAborted();
@@ -67,7 +71,7 @@ export class OrderedCall {
     // The requests behind a failure share its fate, so nobody waits for their answers.
     const collect = async (group: Outgoing[], answer: Promise<Attempt>) => {
       if (behind) {
-        for (const { entry } of group) entry.record(behind);
+        refuseAll(group, behind);
         return throttle.skip(group.length);
       }
       const attempt = await answer;

@@ -45,7 +45,7 @@ const LONGEST_ALONE_MS = 8000;
  * otherwise zero. The caller keeps that write aside, and tells the Pacer skip in place of answer.
  */
 export function waitAloneMs({ reason, retryAfterMs = 0 }: Result, earlierAttempts = 0): number {
-  if (reason !== "lookups_busy" && reason !== "proxy_limit") return 0;
+  if (reason !== "lookups_busy" && reason !== "proxy_limit" && reason !== "upgrade_needed") return 0;
   const hint = Math.min(Math.max(retryAfterMs, 1), LONGEST_PAUSE_MS);
   return Math.min(hint * 2 ** Math.min(earlierAttempts, MAX_DOUBLINGS_ALONE), Math.max(hint, LONGEST_ALONE_MS));
 }

@@ -8,6 +8,9 @@ import { Crowd } from "./crowd.js";
 interface EntryJson {
   id?: string;
   payload: string | null;
+  void?: boolean;
+  reference?: string;
+  created?: string;
   in_doubt?: boolean;
   never_sent?: boolean;
 }
@@ -50,7 +53,9 @@ let gateway: weir.Gateway;
 let crowd: Crowd;
 const known = new Map<string | undefined, weir.Entry>();
 
-function toEntry({ id, payload, in_doubt, never_sent }: EntryJson): weir.Entry {
+function toEntry({ id, payload, in_doubt, never_sent, reference, created, void: isVoid }: EntryJson): weir.Entry {
+  if (reference) id = weir.deriveId(reference, new Date(created!));
+  if (isVoid) return weir.Entry.void(id!);
   const bytes = Buffer.from(payload ?? "", "base64");
   let entry = known.get(id);
   if (!entry?.payload.equals(bytes)) entry = new weir.Entry(bytes, { id, inDoubt: never_sent ? false : in_doubt });
@@ -114,8 +119,9 @@ async function call(request: Request, response: Response): Promise<void> {
   }
 }
 
-const entryJson = ({ id, payload, inDoubt, epoch, result }: weir.Entry) => ({
+const entryJson = ({ id, payload, inDoubt, epoch, result, voided }: weir.Entry) => ({
   id,
+  voided,
   epoch,
   payload: payload.toString("base64"),
   in_doubt: inDoubt,

@@ -3,8 +3,8 @@ import { generateKeyPairSync } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { inspect } from "node:util";
-import type { WriteJson } from "../src/api.js";
-import { Key, type Scheme } from "../src/index.js";
+import { toRecord, type WriteJson } from "../src/api.js";
+import { Key, type Scheme, verifyRecord } from "../src/index.js";
 
 interface Vector {
   name: string;
@@ -16,14 +16,19 @@ interface Vector {
 }
 
 const vectorFile = new URL("../../../../api/testdata/signing-vectors.json", import.meta.url);
-const { vectors } = JSON.parse(readFileSync(vectorFile, "utf8")) as { vectors: Vector[] };
-assert.notEqual(vectors.length, 0);
+const { vectors, voids } = JSON.parse(readFileSync(vectorFile, "utf8")) as Record<"vectors" | "voids", Vector[]>;
+assert.ok(vectors.length > 0 && voids.length > 0);
 
-for (const { name, scheme, secret_hex, public_key_hex, log_id, write } of vectors) {
+for (const { name, scheme, secret_hex, public_key_hex, log_id, write } of [...vectors, ...voids]) {
   test(`signing vector: ${name}`, () => {
     const key = Key.fromSecret(Buffer.from(secret_hex, "hex"), { gateway: write.gateway }, scheme);
     assert.equal(key.publicKey().toString("hex"), public_key_hex);
-    assert.equal(key.sign(log_id, write.id, Buffer.from(write.payload, "base64")).toString("base64"), write.signature);
+    const record = toRecord({ ...write, position: 1 }, 1);
+    assert.deepEqual(record.void ? key.signVoid(log_id, record.id) : key.sign(log_id, record.id, record.payload), record.signature);
+    assert.ok(verifyRecord(record, log_id, key.publicKey(), scheme));
+    for (const change of [{ void: !record.void }, { payload: Buffer.from("more") }, { gateway: "other" }, { id: log_id }]) {
+      assert.ok(!verifyRecord({ ...record, ...change }, log_id, key.publicKey(), scheme), JSON.stringify(change));
+    }
   });
 }
 

@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { deriveId } from "../src/index.js";
+
+interface Vector {
+  name: string;
+  reference: string;
+  created?: string;
+  id?: string;
+  field?: string;
+}
+
+const vectorFile = new URL("../../../../api/testdata/derivation-vectors.json", import.meta.url);
+const { vectors, invalid } = JSON.parse(readFileSync(vectorFile, "utf8")) as Record<"vectors" | "invalid", Vector[]>;
+assert.ok(vectors.length > 0 && invalid.length > 0);
+
+const derive = ({ reference, created }: Vector) => deriveId(reference, created === undefined ? undefined : new Date(created));
+
+for (const vector of vectors) {
+  test(`derivation vector: ${vector.name}`, () => assert.equal(derive(vector), vector.id));
+}
+for (const vector of invalid) {
+  test(`invalid derivation: ${vector.name}`, () => assert.throws(() => derive(vector), new RegExp(`Error: ${vector.field}: `)));
+}
+
+test("what JavaScript would quietly convert derives no ID", () => {
+  for (const created of [1896091200, "2030-01-31T12:00:00", null, new Date("never")]) {
+    assert.throws(() => deriveId("order-1001", created as Date), /created: /);
+  }
+  for (const reference of [undefined, 1001, "order-\ud83d"]) {
+    assert.throws(() => deriveId(reference as string, new Date()), /reference: /);
+  }
+});
