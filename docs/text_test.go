@@ -77,9 +77,10 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 
 // snippetFrame has what the Go blocks take for granted.
 const snippetFrame = `package snippet
-import ("context"; "crypto/tls"; "errors"; "fmt"; "github.com/weirlog/weir/api"; "github.com/weirlog/weir/client"; "github.com/weirlog/weir/client/grpctransport"; "github.com/weirlog/weir/outbox")
+import ("context"; "crypto/tls"; "errors"; "fmt"; "time"; "github.com/weirlog/weir/api"; "github.com/weirlog/weir/client"; "github.com/weirlog/weir/client/grpctransport"; "github.com/weirlog/weir/outbox")
 var (ctx context.Context; tlsConfig *tls.Config; urls []string; token string; payload []byte)
 var (weir *client.Client; id api.ID; logID api.LogID; err error; saved struct{Position uint64}; apply func(api.Record))
+var (gateway *client.Gateway; transfer *client.Entry; order struct{Reference string; Created time.Time})
 func _() error {
 %s
 return nil }`
