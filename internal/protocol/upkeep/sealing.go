@@ -37,12 +37,15 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 	}
 	plan := ids.Plan{
 		Horizon: min(s.Horizon, s.Applied.Position), HorizonMilli: cluster.GetHorizon().GetUnixMilli(),
-		Hold:       now.Sub(u.rushedAt) < holdAfterRush && cluster.Level() >= record.Level3, // release 0.2.0 would leave outlines behind in a recovery
+		Hold:       now.Sub(u.rushedAt) < holdAfterRush,
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
 	}
 	if s.Horizon > cluster.GetHorizon().GetPosition() { // a peer has told of it
 		plan.HorizonMilli = u.options.State.Date().UnixMilli
+	}
+	if cluster.Level() < record.Level4 { // gateways may still send raw hashes, some of which would become limits
+		plan.Horizon, plan.Tombstones = min(plan.Horizon, u.index.Forgotten()), false
 	}
 
 	bytes, age := cluster.GetRetainBytes(), cluster.GetRetainSeconds()

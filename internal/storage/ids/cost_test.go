@@ -114,7 +114,7 @@ func TestRunsStayFewAtSixtyBillionKeys(t *testing.T) {
 	for rng := seeded(1); n.history.last() < spans; n.settle(Idle) {
 		n.history.grow(rng, 8)
 	}
-	if files := len(n.files(filePrefix)); files > 256 {
+	if files := len(n.files(filePrefix)); files > spans/(mergeRatio-1) {
 		t.Fatalf("%d files", files)
 	}
 }

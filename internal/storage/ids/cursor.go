@@ -3,6 +3,7 @@ package ids
 import (
 	"encoding/binary"
 	"io/fs"
+	"math"
 	"sort"
 )
 
@@ -17,7 +18,11 @@ type cursor struct {
 	number uint32 // of the page after the current one
 	leaf   leafReader
 	err    error
+	// sought is the range of keys under the lowest links that seek went through.
+	sought keyRange
 }
+
+var allKeys = keyRange{high: limitKey(math.MaxUint32)}
 
 func (s *store) newCursor(p piece, pagesAhead int) *cursor {
 	return &cursor{store: s, piece: p, buffer: make([]byte, min(pagesAhead, int(p.run.pages)+1)*pageBytes)}
@@ -88,6 +93,7 @@ func (c *cursor) seek(key sortKey) bool {
 		c.err = r.readError(fs.ErrNotExist)
 		return false
 	}
+	c.sought = allKeys
 	for links, parent := r.root, r.pages; ; {
 		above := sort.Search(len(links)/linkBytes, func(i int) bool {
 			return sortKeyFrom(links[i*linkBytes:]).compare(key) >= 0
@@ -105,6 +111,12 @@ func (c *cursor) seek(key sortKey) bool {
 		if p.height() == 0 {
 			c.leaf = r.leafReader(p.body(), p.count())
 			break
+		}
+		if above > 0 {
+			c.sought.low = sortKeyFrom(links[(above-1)*linkBytes:])
+		}
+		if next := max(above, 1) * linkBytes; next < len(links) {
+			c.sought.high = sortKeyFrom(links[next:])
 		}
 		links = p.body()[:p.count()*linkBytes]
 	}

@@ -123,15 +123,15 @@ func (l *lookup) inPiece(p piece) (match Match) {
 		l.inOutline(p)
 		return Match{}
 	}
+	if l.sectionRulesOut(p.run, l.probe) {
+		return Match{}
+	}
 	buffer := pagePool.Get().(*[pageBytes]byte)
 	defer pagePool.Put(buffer)
 	c := cursor{store: &l.store, piece: p, buffer: buffer[:]}
 	defer c.release()
 
-	key := l.probe.sortKey
-	if !p.run.kind.primary() {
-		key = sortKey{high: l.probe.hash}
-	}
+	key := l.probe.keyIn(p.run)
 	for ok := c.seek(key); ok && c.entry().sortKey == key && !c.entry().isLimit(); ok = c.next() {
 		e := c.entry()
 		if p.run.kind.primary() {
@@ -155,6 +155,9 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	}
 	if !p.run.held() {
 		l.vainReads.Add(1)
+	}
+	if c.err == nil && l.probe.cell < untimed {
+		l.noteVainRead(p.run, key, c.sought)
 	}
 	return Match{}
 }

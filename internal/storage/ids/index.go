@@ -88,6 +88,7 @@ type Index struct {
 	active      *table                // the loop's own; nil until the next Add
 	tops        tops                  // the loop's own
 	folders     folderTops            // likewise
+	cells       recentCells           // likewise
 	spare       atomic.Pointer[table] // empty, for the next span
 	added       atomic.Uint64         // the last position put in a table
 	target      atomic.Uint64         // the highest position that Seal asked for
@@ -95,6 +96,7 @@ type Index struct {
 	aheadStatus atomic.Pointer[aheadStatus]
 	// vainReads counts the runs that Find has read for nothing since the last merge or load.
 	vainReads atomic.Uint64
+	sections  sectionMaker
 
 	updating sync.Mutex // serialises changes to view; never held across I/O
 	view     atomic.Pointer[view]
@@ -141,6 +143,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 // Add notes the keys at the positions from first on, and ignores those through Covered.
 // A gap would make its keys new again, so Add panics at one.
 func (x *Index) Add(first uint64, heads []record.Head) {
+	x.cells.follow(x.view.Load())
 	var probes [batchKeys]probe
 	for end := first + uint64(len(heads)); first < end; {
 		position := x.Covered() + 1
@@ -192,7 +195,7 @@ func (x *Index) IsNew(key record.Key) bool {
 	}
 	p := x.probeFor(key)
 	for _, g := range v.groups {
-		if x.mayHold(g, p) {
+		if x.mayHold(g, p) && !x.runsRuleOut(v, g, p) {
 			return false
 		}
 	}

@@ -141,7 +141,7 @@ func (x *Index) newScanJob(s shape, runBytes int) *job {
 	case derived:
 		into = derivedCollector{newTable(s.first, s.last)}
 	case tombstone:
-		into = &tombstoneCollector{kept: sealedCollector{first: s.first}, habits: x.worker.habits.settled()}
+		into = &tombstoneCollector{kept: sealedCollector{first: s.first}}
 	}
 	var total int
 	j.gather = func(maxBytes int) (read int, err error) {
@@ -161,11 +161,6 @@ func (x *Index) newScanJob(s shape, runBytes int) *job {
 		}
 		if total += read; runBytes > 0 && total >= runBytes {
 			j.last = j.next - 1
-		}
-		if c, ok := into.(*tombstoneCollector); ok && j.next > j.last {
-			if x.worker.habits = c.habits; c.startOver() {
-				j.next, runBytes = j.first, 0
-			}
 		}
 		if j.next > j.last {
 			into.finish(j)

@@ -104,6 +104,21 @@ func (s *secret) probeFor(key record.Key) probe {
 	return probe{k, s.hash(k), cellOf(k)}
 }
 
+// keyIn is what a run would sort the key by.
+func (p probe) keyIn(r *run) sortKey {
+	if r.kind.primary() {
+		return p.sortKey
+	}
+	return sortKey{high: p.hash}
+}
+
+func (s *secret) hashOf(e *entry, in kind) uint64 {
+	if in.primary() {
+		return s.hash(e.sortKey)
+	}
+	return e.high
+}
+
 func (s *secret) hash(k sortKey) uint64 {
 	b := k.bytes()
 	return s.hashing.sum(b[:]) >> (64 - hashBits)

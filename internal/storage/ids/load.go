@@ -76,12 +76,8 @@ func (l *loader) read(s *store, p piece, budget int) (spent int, err error) {
 			l.next, l.cursor = p.last+1, nil
 			return spent, c.err
 		}
-		switch e := c.entry(); {
-		case e.place < k.place(g.first) || e.place > k.place(g.last):
-		case !k.primary():
-			g.filter.add(e.high)
-		default:
-			g.filter.add(s.hash(e.sortKey))
+		if e := c.entry(); k.place(g.first) <= e.place && e.place <= k.place(g.last) {
+			g.filter.add(s.hashOf(e, k))
 		}
 	}
 	return spent, nil

@@ -29,7 +29,7 @@ func (c tiling) nextMerge(span uint64) tiling {
 		for i, p := range c {
 			// Stretches cannot be split, so a coarse run that is partly sealed stays out.
 			partial := p.run.kind == coarse && p.extent != p.run.extent
-			if 2*p.count() >= size || partial || p.run.kind == tombstone || p.run.kind == outline || p.run.damaged.Load() {
+			if 2*p.count() >= min(size, p.run.largest(span)) || partial || p.run.kind == tombstone || p.run.kind == outline || p.run.damaged.Load() {
 				start = i + 1
 				continue
 			}
@@ -45,6 +45,15 @@ func (c tiling) nextMerge(span uint64) tiling {
 	return nil
 }
 
+// largest is the size class at which a run's merges end. Only random IDs gain by the
+// largest derived runs, and a backlog would need a filter of the whole of one.
+func (r *run) largest(span uint64) uint64 {
+	if r.kind == derived && !r.cover.holdsUntimed() {
+		return mergeRatio * span
+	}
+	return mergeRatio * mergeRatio * span
+}
+
 // mergeDue reports that the number of runs has become harmful: there are very
 // many, or Find has wasted more on reading them than a merge would cost.
 func (x *Index) mergeDue(v *view) bool {
@@ -56,7 +65,7 @@ func (x *Index) mergeDue(v *view) bool {
 	}
 	small := 0
 	for _, p := range v.tiling {
-		if p.count() < 2*mergeRatio*x.span {
+		if 8*p.count() < p.run.largest(x.span) {
 			small++
 		}
 	}

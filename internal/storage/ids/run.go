@@ -64,6 +64,7 @@ type run struct {
 	cover             cover
 	root              []byte // links
 	damaged           atomic.Bool
+	sections          atomic.Pointer[sections]
 
 	// These are of an outline. memory is the whole run, unless that was lost in a restart.
 	// A lookup then keeps the watermarks here, and sets wanted if they do not rule its key out.

@@ -1,7 +1,6 @@
 package ids
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -13,7 +12,7 @@ import (
 // it holds a limit, which is the highest UUIDv7 forgotten. Any ID
 // that a limit should not stand for is kept whole, as in a sealed run.
 //
-// Safety needs only that every key is kept or under its gateway's limit. Dates and habits decide
+// Safety needs only that every key is kept or under its gateway's limit. Dates decide
 // which, so that a limit is never so high that the gateway's new IDs fall under it.
 
 const (
@@ -81,9 +80,6 @@ func (x *Index) misdated(r *run) bool { return datedAfter(r.highest, x.plan.Load
 type tombstoneCollector struct {
 	kept   sealedCollector
 	limits []limit // by gateway
-	habits habits
-	// again is set in a second pass, which has nothing to add to the habits.
-	again bool
 }
 
 func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
@@ -98,13 +94,10 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 			unixMilli = min(unixMilli, plan.HorizonMilli)
 		}
 		heads = append(heads, head{sortKeyOf(h.Key), unixMilli})
-		if !c.again {
-			c.habits.note(sortKeyOf(h.Key), unixMilli)
-		}
 	})
 	var keep []uint64
 	for i, h := range heads {
-		if !forgettable(h.sortKey, h.unixMilli) || !c.habits.datesIDs(h.gateway) {
+		if !forgettable(h.sortKey, h.unixMilli) {
 			keep = append(keep, e.first+uint64(i))
 			continue
 		}
@@ -124,17 +117,6 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 	})
 }
 
-// startOver reports whether the records must be collected again, because a gateway got a limit before it showed a hash.
-func (c *tombstoneCollector) startOver() bool {
-	for gateway, l := range c.limits {
-		if l != (limit{}) && !c.habits.datesIDs(uint32(gateway)) {
-			*c = tombstoneCollector{kept: sealedCollector{first: c.kept.first}, habits: c.habits, again: true}
-			return true
-		}
-	}
-	return false
-}
-
 func (c *tombstoneCollector) finish(j *job) {
 	for gateway, l := range c.limits {
 		if l != (limit{}) {
@@ -147,9 +129,6 @@ func (c *tombstoneCollector) finish(j *job) {
 // forgetter makes a tombstone's entries from those of sealed runs or of other tombstones.
 type forgetter struct {
 	stream
-	// scout gives the same entries, and is read first, for the habits.
-	scout     stream
-	habits    habits
 	unixMilli int64
 	pending   entry // the limit of the gateway that is passing, if it has one so far
 	held      entry // the next gateway's first, if holding
@@ -157,20 +136,10 @@ type forgetter struct {
 }
 
 func (x *Index) newForgetter(sources tiling, unixMilli int64) *forgetter {
-	return &forgetter{stream: x.newMerger(sources, sortKey{}), scout: x.newMerger(sources, sortKey{}), unixMilli: unixMilli}
+	return &forgetter{stream: x.newMerger(sources, sortKey{}), unixMilli: unixMilli}
 }
 
-func (f *forgetter) err() error { return cmp.Or(f.scout.err(), f.stream.err()) }
-
 func (f *forgetter) next() (e entry, wanted, ok bool) {
-	if e, wanted, ok = f.scout.next(); ok {
-		if wanted && e.isLimit() {
-			f.habits.noteLimit(e.gateway)
-		} else if wanted {
-			f.habits.note(e.sortKey, f.unixMilli)
-		}
-		return e, false, true
-	}
 	if e, wanted, ok = f.held, true, true; !f.holding {
 		e, wanted, ok = f.stream.next()
 	}
@@ -180,7 +149,7 @@ func (f *forgetter) next() (e entry, wanted, ok bool) {
 		f.held, f.holding = e, ok
 		e, f.pending = f.pending, entry{}
 		return e, true, true
-	case wanted && (e.isLimit() || forgettable(e.sortKey, f.unixMilli) && f.habits.datesIDs(e.gateway)):
+	case wanted && (e.isLimit() || forgettable(e.sortKey, f.unixMilli)):
 		f.pending = limitEntry(e.gateway, f.pending.limit.raisedTo(e.highest()))
 		return e, false, true
 	}

@@ -155,3 +155,15 @@ func TestThreeYearsComeInOneReply(t *testing.T) {
 		t.Errorf("it has sealed through %d, with %d bytes of filters", n.Sealed(), n.memory())
 	}
 }
+
+func TestNoLimitPassesTheHorizonsDate(t *testing.T) {
+	n := newNode(t, newHistory(), Options{Span: 64})
+	n.history.commitNow(1, 25_000)
+	n.sealAndTrim(1)
+	now := dateAt(1) + 16_000
+	n.SetPlan(Plan{Horizon: 1, HorizonMilli: now})
+	n.settle(Idle)
+	if n.open(); n.Forgotten() != 1 || n.doubted(record.Key{Gateway: 1, ID: timedID(uint64(now), 0, 0)}) {
+		t.Errorf("%d IDs are forgotten, or a new one is too old", n.Forgotten())
+	}
+}

@@ -11,6 +11,7 @@ import (
 type traffic struct {
 	gateways []uint32 // to draw from evenly
 	ids      idPattern
+	speed    uint64 // unless zero, the IDs' time passes this many times as fast
 	payload  [160]byte
 }
 
@@ -68,7 +69,7 @@ func (t *traffic) key(position uint64) record.Key {
 	key := record.Key{Gateway: t.gateways[a>>32*uint64(len(t.gateways))>>32]}
 	elapsed := position / writesPerMilli
 	if age := t.ids(key.Gateway, elapsed, c); age != notTimed {
-		key.ID = timedID(epochMillis+elapsed-age, a, b)
+		key.ID = timedID(epochMillis+(elapsed-age)*max(t.speed, 1), a, b)
 	} else {
 		key.ID = randomID(c, b)
 	}

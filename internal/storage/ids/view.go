@@ -202,6 +202,7 @@ func (x *Index) retire(before *view) {
 		x.worker.topsAt = t.last
 		x.saveTops(&t.tops, before.groups)
 	}
+	x.dropIdleSections()
 	groups := before.groups.absorb(t, before.tiling.forgotten(), x.span)
 	x.update(func(v *view) { v.tables, v.frozen, v.groups = slices.Clone(v.tables[1:]), v.frozen-1, groups })
 }

@@ -28,8 +28,6 @@ const pressingSpans = 4
 // worker is the work under way. Each kind has its own slot, so that a long job
 // yields to a more urgent one between steps.
 type worker struct {
-	// habits are those of the last tombstone that was made from the log.
-	habits                      habits
 	flushing, scanning, merging *job
 	topsAt                      uint64 // the position at which the tops were last due to be saved
 	scanFailed                  bool   // the last step of scanning failed
