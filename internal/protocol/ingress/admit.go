@@ -119,6 +119,9 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
 		}
 		r.unanswered++
+		if api.IsRawHash(c.record.ID) { // at level 4 the leader judges it, since it may be a retry
+			in.State.Tolerates(api.OutdatedID, c.gateway.Name)
+		}
 		r.holdOutboxReport(c, writes[c.at].Outbox)
 		in.session.demand.Accept(c.offer, c.size)
 		in.gate.Hold(c.gateway.Number, c.charge)

@@ -10,6 +10,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // rig is an ingress with an open session, and a leader played by the test.
@@ -296,5 +297,27 @@ func wantDemandOfThreeDuplicates(t *testing.T, r *rig, writes int64) {
 	}
 	if sent == 0 || wanted != writes*sent/3 {
 		t.Errorf("%d bytes of demand for %d that were sent", wanted, sent)
+	}
+}
+
+func TestBelowLevel4AVoidWaitsAndARawHashHoldsTheLevelBack(t *testing.T) {
+	r := newRig(t, 1000)
+	r.State.Cluster().RaisedLevel = uint32(record.Level3)
+	signed := func(change func(*api.Write)) *api.Result {
+		return r.write(func(w *api.Write) {
+			change(w)
+			signature := r.signer.Sign(w.AppendSigned(nil, api.LogID(r.State.Cluster().LogId)))
+			w.Signature = signature[:]
+		})
+	}
+	want(t, signed(func(w *api.Write) { w.Void, w.Payload = true, nil }), api.Refused, api.UpgradeNeeded)
+	want(t, signed(func(w *api.Write) { w.Void, w.Payload = true, []byte("pay") }), api.Invalid, api.Malformed)
+
+	hash := func(w *api.Write) { w.ID = api.ID([]byte("0123456789abcdef")) }
+	if want(t, r.write(hash), api.Invalid, api.BadSignature); r.State.TakeTolerated() != nil {
+		t.Error("a forgery holds the level back")
+	}
+	if want(t, signed(hash), "", ""); r.State.TakeTolerated() == nil {
+		t.Error("a raw hash does not hold the level back")
 	}
 }
