@@ -112,8 +112,10 @@ func check(t *testing.T, c *cluster.Cluster, first, last int) {
 	if _, known := info.KeptSince(1); !known {
 		t.Fatalf("the log has forgotten how its epoch began: %+v", info)
 	}
+	g := gatewayOf(t, reader, keyAt(last+1)) // since the first key is retired
 	for position := 1; position <= last+1; position++ {
-		if e := commit(t, reader, position, position)[0]; e.Result.Duplicate != (position <= last) {
+		e := entryAt(position)
+		if must(t, g.Write(t.Context(), e)); e.Result.Position != uint64(position) || e.Result.Duplicate != (position <= last) {
 			t.Fatalf("the write for position %d got %+v", position, e.Result)
 		}
 	}

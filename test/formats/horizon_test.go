@@ -95,6 +95,9 @@ func TestTombstonesStillOpen(t *testing.T) {
 			}
 		}
 		check(trimmed)
+		weir(t, "upgrade", "finish", "--profile", c.ProfilePath())
+		awaitStatus(t, writer, func(status api.Status) bool { return status.Format.UpgradeComplete })
+		weir(t, "retention", "--remember-ids", "0", "--yes", "--profile", c.ProfilePath())
 		weir(t, "trim", "--through", "400", "--yes", "--profile", c.ProfilePath())
 		check(records)
 		if r := resend(t, writer, records+1); r.Position != records+1 {

@@ -8,7 +8,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // SubmitOrdered is service.Service's. The ingress accepts only a prefix of the
@@ -29,8 +28,6 @@ func (in *Ingress) screenOrder(s *scratch, results []api.Result) {
 	switch cluster := in.State.Cluster(); {
 	case s.order.Offset > 0 && s.order.Sequence == uuid.Nil:
 		whole = invalid(api.Malformed, "order.sequence", "is needed with an offset")
-	case cluster.Level() < record.Level2: // the leader may be one that would ignore a chain
-		whole = in.gate.Refuse(api.UpgradeNeeded, 0, 0)
 	case s.order.Epoch != 0 && s.order.Epoch != cluster.Epoch:
 		whole = in.gate.Refuse(api.WrongEpoch, 0, 0)
 	}

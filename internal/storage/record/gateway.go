@@ -11,7 +11,7 @@ import (
 // OpenFor is Open for a reader of one gateway's records. A packed batch that holds
 // none of them comes back with no Heads, for the price of reading one column.
 func OpenFor(e *raftpb.Entry, gateway uint32) (*Batch, error) {
-	if d, err := Describe(e); err == nil && d.Level == Level2 && lacksGateway(e.Data, d.Count, gateway) {
+	if d, err := Describe(e); err == nil && d.Level >= Level2 && lacksGateway(e.Data, d.Count, gateway) {
 		return &Batch{Description: d}, nil
 	}
 	return Open(e)
