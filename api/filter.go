@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -125,39 +126,75 @@ func (f Filter) TestTimes(committed Time, id ID) (picked, undated bool) {
 	return !undated, undated
 }
 
+// The values of a filter's parameter "undated".
+const UndatedCount, UndatedInclude = "count", "include"
+
+// FilterParams names the parameters that ParseFilter reads.
+var FilterParams = []string{"since", "until", "created_since", "created_until", "undated", "gateway"}
+
 // ParseFilter reads and checks a filter's parameters, of which "" is absent.
-func ParseFilter(since, until, gateway string) (f Filter, failure *Error) {
-	bound := func(field, text string) (t time.Time) {
-		if text != "" && failure == nil {
-			var err error
-			if t, err = ParseTime(text); err != nil {
-				failure = &Error{Reason: Malformed, Field: field, Message: err.Error()}
-			}
+func ParseFilter(param func(name string) string) (f Filter, failure *Error) {
+	fail := func(field, message string) {
+		failure = cmp.Or(failure, &Error{Reason: Malformed, Field: field, Message: message})
+	}
+	bound := func(field string) time.Time {
+		t, err := ParseTime(param(field))
+		if err != nil && param(field) != "" {
+			fail(field, err.Error())
 		}
 		return t
 	}
-	f = Filter{Since: bound("since", since), Until: bound("until", until), Gateway: gateway}
-	switch {
-	case failure != nil:
-	case gateway != "" && !ValidName(gateway):
-		failure = &Error{Reason: Malformed, Field: "gateway", Message: "must be " + NameRule}
-	case since != "" && until != "" && !f.Until.After(f.Since):
-		failure = &Error{Reason: Malformed, Field: "until", Message: fmt.Sprintf(
-			"must be later than since: the range ends just before %s, and so is empty", FormatTime(f.Until))}
+	bounds := func(prefix string) (since, until time.Time) {
+		if since, until = bound(prefix+"since"), bound(prefix+"until"); !until.IsZero() && !until.After(since) {
+			fail(prefix+"until", fmt.Sprintf("must be later than the range's start: the range ends just before %s, and so is empty", FormatTime(until)))
+		}
+		return since, until
+	}
+	f.Since, f.Until = bounds("")
+	f.CreatedSince, f.CreatedUntil = bounds("created_")
+	if f.Gateway = param("gateway"); f.Gateway != "" && !ValidName(f.Gateway) {
+		fail("gateway", "must be "+NameRule)
+	}
+	switch undated := param("undated"); {
+	case undated != "" && !f.HasRange():
+		fail("undated", "goes only with a range of times")
+	case undated == UndatedInclude:
+		f.IncludeUndated = true
+	case undated != "" && undated != UndatedCount:
+		fail("undated", "must be count or include")
 	}
 	return f, failure
 }
 
+// Params is the inverse of ParseFilter. A parameter that is absent is "".
+func (f Filter) Params() map[string]string {
+	params := map[string]string{
+		"since": FormatTime(f.Since), "until": FormatTime(f.Until), "gateway": f.Gateway,
+		"created_since": FormatTime(f.CreatedSince), "created_until": FormatTime(f.CreatedUntil),
+	}
+	// Release 0.4.0 gives a range another meaning, so it must fail at this parameter.
+	if f.HasRange() && f.IncludeUndated {
+		params["undated"] = UndatedInclude
+	} else if f.HasRange() {
+		params["undated"] = UndatedCount
+	}
+	return params
+}
+
 // Check returns the error that a validator would give for a malformed filter.
 func (f Filter) Check() error {
-	if _, failure := ParseFilter(FormatTime(f.Since), FormatTime(f.Until), f.Gateway); failure != nil {
+	params := f.Params()
+	if _, failure := ParseFilter(func(name string) string { return params[name] }); failure != nil {
 		return failure
 	}
 	return nil
 }
 
 // HasRange reports whether the filter looks at times.
-func (f Filter) HasRange() bool { return !f.Since.IsZero() || !f.Until.IsZero() }
+func (f Filter) HasRange() bool { return !f.TimeRange().IsZero() || !f.CreatedRange().IsZero() }
 
 // IsZero reports whether the filter picks every record.
 func (f Filter) IsZero() bool { return !f.HasRange() && f.Gateway == "" }
+
+// ErrOldRanges is a client's word for a validator of release 0.4.0 that was asked for a range.
+var ErrOldRanges = Errorf(UpgradeNeeded, "this validator must be upgraded to release 0.5.0 before this client can read from it by time")

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"net/url"
 	"testing"
 )
 
@@ -14,16 +15,18 @@ func TestFiltersAreReadAsPeopleWriteThem(t *testing.T) {
 		"2030-01-31 17:00:00-05:00":   "2030-01-31T22:00:00Z",
 		"2030-01-31T17:00:00.000001Z": "2030-01-31T17:00:00.000001Z",
 	} {
-		if f, failure := ParseFilter(text, "", ""); failure != nil || FormatTime(f.Since) != want {
+		if f, failure := ParseFilter(url.Values{"since": {text}}.Get); failure != nil || FormatTime(f.Since) != want {
 			t.Errorf("%q gave %v and %v", text, f.Since, failure)
 		}
 	}
-	for _, c := range [][4]string{
-		{"31/01/2030", "", "", "since"}, {"2030-02-30", "", "", "since"}, {"", "0001-01-01", "", "until"},
-		{"2030-01-31", "2030-01-31", "", "until"}, {"", "", "shop 17", "gateway"},
+	for query, field := range map[string]string{
+		"since=31/01/2030": "since", "created_since=2030-02-30": "created_since", "until=0001-01-01": "until",
+		"since=2030-01-31&until=2030-01-31": "until", "created_since=2030-01-31&created_until=2030-01-01": "created_until",
+		"gateway=shop+17": "gateway", "undated=include": "undated", "since=2030-01-31&undated=yes": "undated",
 	} {
-		if _, failure := ParseFilter(c[0], c[1], c[2]); failure == nil || failure.Field != c[3] {
-			t.Errorf("%q gave %v", c, failure)
+		values, _ := url.ParseQuery(query)
+		if _, failure := ParseFilter(values.Get); failure == nil || failure.Field != field {
+			t.Errorf("%q gave %v", query, failure)
 		}
 	}
 }

@@ -65,13 +65,16 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/createdSince"
+        - $ref: "#/components/parameters/createdUntil"
+        - $ref: "#/components/parameters/undated"
         - $ref: "#/components/parameters/gateway"
         - $ref: "#/components/parameters/min_position"
       responses:
         "200":
           description: |
             A page, which may be shorter than the limit, and with a filter may be empty. The reader is current
-            once next is above last, and has the whole range once done is true.
+            once next is above last.
           content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
@@ -133,6 +136,9 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/createdSince"
+        - $ref: "#/components/parameters/createdUntil"
+        - $ref: "#/components/parameters/undated"
         - $ref: "#/components/parameters/gateway"
         - $ref: "#/components/parameters/min_position"
       responses:
@@ -140,8 +146,8 @@ paths:
           description: |
             One JSON value a line. An empty line is a keep-alive. A tail that fails ends with a line that
             holds an error. To resume, ask any validator for the position after the last whole record.
-            With a filter, lines that hold next and last say how far the validator has looked, and the tail
-            ends after one in which done is true.
+            With a filter, lines that hold next and last say how far the validator has looked, and how many
+            undated records it has passed over since the last such line.
           content:
             application/x-ndjson:
               schema:
@@ -155,7 +161,7 @@ paths:
                     properties:
                       next: {type: integer, format: int64}
                       last: {type: integer, format: int64}
-                      done: {type: boolean}
+                      undated: {$ref: "#/components/schemas/Count"}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
         "410": {$ref: "#/components/responses/Trimmed"}
@@ -397,6 +403,21 @@ components:
       in: query
       description: The first instant wanted, as a date or an RFC 3339 time. One with no zone is UTC. A record with no time is included if it may belong to the range.
       schema: {type: string, example: "2030-01-01"}
+    createdSince:
+      name: created_since
+      in: query
+      description: Like since, for the time in a record's ID.
+      schema: {type: string}
+    createdUntil:
+      name: created_until
+      in: query
+      description: Like until, for the time in a record's ID.
+      schema: {type: string}
+    undated:
+      name: undated
+      in: query
+      description: What a range does with a record that lacks the time which it tests.
+      schema: {type: string, enum: [count, include], default: count}
     until:
       name: until
       in: query
@@ -573,7 +594,7 @@ components:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: integer, format: int64, description: "The position to read from next. With a filter, it says how far the validator has looked."}
         last: {type: integer, format: int64, description: The newest position that the validator had applied.}
-        done: {type: boolean, description: "The log has passed until, so no more records will ever match."}
+        undated: {type: integer, format: int64, description: How many records this page passed over only because they lack the time that a range tests.}
     Error:
       type: object
       required: [reason, message]

@@ -33,8 +33,9 @@ type Page struct {
 	Next uint64 `json:"next"`
 	// Last is the newest position that the validator had applied.
 	Last uint64 `json:"last"`
-	// Done says that the log has passed the Filter's Until, so no more will ever match.
-	Done bool `json:"done,omitempty"`
+	// Undated counts the records before Next that a range passed over only because they lack the time
+	// which it tests. Each page of a read or a tail counts its own.
+	Undated uint64 `json:"undated,omitempty"`
 	// Epoch is the one in which the Go client read the page. Store it with Next.
 	Epoch uint64 `json:"-"`
 }

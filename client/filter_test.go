@@ -39,14 +39,16 @@ func TestAFilteredTailResumesWhereItHadLooked(t *testing.T) {
 		case 2:
 			w.WriteHeader(http.StatusBadGateway)
 		default:
-			fmt.Fprint(w, `{"next":500,"last":900}`+"\n"+`{"position":800}`+"\n"+`{"next":801,"last":900,"done":true}`+"\n")
+			fmt.Fprint(w, `{"next":500,"last":900}`+"\n"+`{"position":800}`+"\n"+`{"next":801,"last":900,"undated":2}`+"\n")
 		}
 	})
 	var got []string
 	for page, err := range c.TailFiltered(t.Context(), 0, api.Filter{Gateway: "shop"}) {
-		got = append(got, fmt.Sprint(len(page.Records), page.Next, page.Done, err))
+		if got = append(got, fmt.Sprint(len(page.Records), page.Next, page.Undated, err)); len(got) == 4 {
+			break
+		}
 	}
-	if want := []string{"1 8 false <nil>", "0 500 false <nil>", "1 801 false <nil>", "0 801 true <nil>"}; !slices.Equal(got, want) {
+	if want := []string{"1 8 0 <nil>", "0 500 0 <nil>", "1 801 0 <nil>", "0 801 2 <nil>"}; !slices.Equal(got, want) {
 		t.Errorf("it gave %q", got)
 	}
 	if asked := []string{<-starts, <-starts, <-starts}; !slices.Equal(asked, []string{"", "500", "500"}) {

@@ -60,10 +60,9 @@ func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (r
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {
-	target := withQuery(api.PathRecords, "from", query.From, "limit", query.Limit, "min_position", query.MinPosition,
-		"since", api.FormatTime(query.Filter.Since), "until", api.FormatTime(query.Filter.Until), "gateway", query.Filter.Gateway)
+	target := withFilter(api.PathRecords, query.Filter, "from", query.From, "limit", query.Limit, "min_position", query.MinPosition)
 	epoch, err = t.Call(ctx, target, nil, &page)
-	return page, epoch, t.unlessBlank(err, page.Next)
+	return page, epoch, t.unlessBlank(unlessOldRanges(err), page.Next)
 }
 
 // unlessBlank fails a 200 that lacks a position which every validator's would have.
@@ -80,10 +79,9 @@ func (t *httpTransport) Lookup(ctx context.Context, gateway string, id api.ID) (
 }
 
 func (t *httpTransport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) error {
-	body, epoch, err := t.Open(ctx, withQuery(api.PathTail, "from", from,
-		"since", api.FormatTime(filter.Since), "until", api.FormatTime(filter.Until), "gateway", filter.Gateway), nil)
+	body, epoch, err := t.Open(ctx, withFilter(api.PathTail, filter, "from", from), nil)
 	if err != nil {
-		return err
+		return unlessOldRanges(err)
 	}
 	defer body.Close()
 	lines := bufio.NewScanner(body)

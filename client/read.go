@@ -28,7 +28,7 @@ type Query struct {
 
 // Read returns one page of the log. It may be shorter than the limit even when
 // more follows: the reader is at the end once Next is past Last. With a filter, a
-// page may be empty, and the reader has the whole range once one is Done.
+// page may be empty, and a record that commits later may still be in its range.
 //
 // To go on, give the page's Next and Epoch in the next query.
 func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {

@@ -56,8 +56,7 @@ func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, er
 // It yields pages, so that a reader of rare records can store how far it has looked:
 // a page may be empty, and its Next is the position to resume from.
 //
-// If the filter has an Until, the tail ends with a page that is Done, once the log holds
-// a record dated then or later. Nothing less proves that the range is complete.
+// It never ends by itself, since a record of any time may yet commit.
 func (c *Client) TailFiltered(ctx context.Context, from uint64, filter api.Filter) iter.Seq2[api.Page, error] {
 	return c.TailIn(ctx, 0, from, filter)
 }
@@ -79,7 +78,7 @@ func (c *Client) TailIn(ctx context.Context, epoch, from uint64, filter api.Filt
 	}
 }
 
-// pages returns nil if the reader has stopped, or has its whole range.
+// pages returns nil if the reader has stopped.
 func (c *Client) pages(ctx context.Context, r *reading, from uint64, filter api.Filter, yield func(api.Page) bool) error {
 	if err := filter.Check(); err != nil {
 		return err
@@ -154,13 +153,13 @@ func (c *Client) follow(ctx context.Context, t Transport, r *reading, next *uint
 		if err = cmp.Or(c.checkEpoch(r.epoch, epoch), err); err != nil {
 			return err
 		}
-		if page.Next, err = positionAfter(&page, *next, filter); err != nil || page.Next == *next && !page.Done {
+		if page.Next, err = positionAfter(&page, *next, filter); err != nil || page.Next == *next && page.Undated == 0 {
 			return err // a keep-alive does not show that the validator is current
 		}
 		quiet.Stop() // a slow reader is not a quiet validator
 		*next = page.Next
 		setEpoch(&page, r.epoch)
-		if !yield(page) || page.Done {
+		if !yield(page) {
 			return errStopped
 		}
 		quiet.Reset(c.timeout)

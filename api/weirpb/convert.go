@@ -121,7 +121,7 @@ func (x *Record) API() (api.Record, error) {
 
 // API converts x. It fails if a record's ID is not 16 bytes.
 func (x *Page) API() (api.Page, error) {
-	page := api.Page{Records: make([]api.Record, len(x.GetRecords())), Next: x.GetNext(), Last: x.GetLast(), Done: x.GetDone()}
+	page := api.Page{Records: make([]api.Record, len(x.GetRecords())), Next: x.GetNext(), Last: x.GetLast(), Undated: x.GetUndated()}
 	for i, record := range x.GetRecords() {
 		var err error
 		if page.Records[i], err = record.API(); err != nil {
@@ -133,12 +133,27 @@ func (x *Page) API() (api.Page, error) {
 
 // FromFilter converts an api.Filter.
 func FromFilter(f api.Filter) *Filter {
-	return &Filter{Since: api.FormatTime(f.Since), Until: api.FormatTime(f.Until), Gateway: f.Gateway}
+	p := f.Params()
+	return &Filter{
+		Since: p["since"], Until: p["until"], CreatedSince: p["created_since"], CreatedUntil: p["created_until"],
+		Undated: p["undated"], Gateway: p["gateway"],
+	}
 }
 
 // API converts and checks x.
 func (x *Filter) API() (api.Filter, *api.Error) {
-	return api.ParseFilter(x.GetSince(), x.GetUntil(), x.GetGateway())
+	message := x.ProtoReflect()
+	return api.ParseFilter(func(name string) string {
+		return message.Get(message.Descriptor().Fields().ByTextName(name)).String()
+	})
+}
+
+// Answering is API for a page that was asked for with a filter.
+func (x *Page) Answering(f api.Filter) (api.Page, error) {
+	if f.HasRange() && x.Undated == nil {
+		return api.Page{}, api.ErrOldRanges
+	}
+	return x.API()
 }
 
 // ParseID converts the bytes of the named field, which must be 16.

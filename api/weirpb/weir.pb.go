@@ -1173,9 +1173,14 @@ type Filter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The range includes since, and does not include until. Each is a date, such as
 	// "2030-01-31", or an RFC 3339 time. One with no zone is UTC.
-	Since         string `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
-	Until         string `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
-	Gateway       string `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Since   string `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until   string `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	Gateway string `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// The same for the time in a record's ID.
+	CreatedSince string `protobuf:"bytes,4,opt,name=created_since,json=createdSince,proto3" json:"created_since,omitempty"`
+	CreatedUntil string `protobuf:"bytes,5,opt,name=created_until,json=createdUntil,proto3" json:"created_until,omitempty"`
+	// "include" picks the records that lack a time which is tested. By default they are counted.
+	Undated       string `protobuf:"bytes,6,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1232,27 @@ func (x *Filter) GetUntil() string {
 func (x *Filter) GetGateway() string {
 	if x != nil {
 		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Filter) GetCreatedSince() string {
+	if x != nil {
+		return x.CreatedSince
+	}
+	return ""
+}
+
+func (x *Filter) GetCreatedUntil() string {
+	if x != nil {
+		return x.CreatedUntil
+	}
+	return ""
+}
+
+func (x *Filter) GetUndated() string {
+	if x != nil {
+		return x.Undated
 	}
 	return ""
 }
@@ -1492,8 +1518,9 @@ type Page struct {
 	// The newest position that the validator had applied.
 	Last  uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The log has passed the filter's until, so no more will ever match.
-	Done          bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// How many records this page passed over only because they lack the time that the filter
+	// tests. It is present with every range, except from validators before release 0.5.0.
+	Undated       *uint64 `protobuf:"varint,65,opt,name=undated,proto3,oneof" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,11 +1583,11 @@ func (x *Page) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Page) GetDone() bool {
-	if x != nil {
-		return x.Done
+func (x *Page) GetUndated() uint64 {
+	if x != nil && x.Undated != nil {
+		return *x.Undated
 	}
-	return false
+	return 0
 }
 
 // Error is the detail of a failed call.
@@ -1737,11 +1764,14 @@ const file_weir_proto_rawDesc = "" +
 	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\"D\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
-	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"N\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\xb2\x01\n" +
 	"\x06Filter\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\tR\x05until\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\tR\agateway\"\x8b\x01\n" +
+	"\agateway\x18\x03 \x01(\tR\agateway\x12#\n" +
+	"\rcreated_since\x18\x04 \x01(\tR\fcreatedSince\x12#\n" +
+	"\rcreated_until\x18\x05 \x01(\tR\fcreatedUntil\x12\x18\n" +
+	"\aundated\x18\x06 \x01(\tR\aundated\"\x8b\x01\n" +
 	"\x13FilteredReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
@@ -1765,13 +1795,15 @@ const file_weir_proto_rawDesc = "" +
 	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01\x12\x12\n" +
 	"\x04void\x18( \x01(\bR\x04voidB\f\n" +
 	"\n" +
-	"_backed_up\"\x83\x01\n" +
+	"_backed_up\"\xa0\x01\n" +
 	"\x04Page\x12)\n" +
 	"\arecords\x18\x01 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04done\x18\x05 \x01(\bR\x04done\"\x9c\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\aundated\x18A \x01(\x04H\x00R\aundated\x88\x01\x01B\n" +
+	"\n" +
+	"\b_undatedJ\x04\b\x05\x10\x06\"\x9c\x01\n" +
 	"\x05Error\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
@@ -1880,6 +1912,7 @@ func file_weir_proto_init() {
 	}
 	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
 	file_weir_proto_msgTypes[17].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

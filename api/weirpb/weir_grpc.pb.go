@@ -67,9 +67,7 @@ type WeirClient interface {
 	// call it again from the last page's next.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
 	// ReadFiltered and TailFiltered give only the records that a filter picks. A page
-	// may have none, and its next says how far the validator has looked. TailFiltered
-	// ends after a page that is done. They are methods of their own so that a validator
-	// that knows no filters fails the call.
+	// may have none, and its next says how far the validator has looked.
 	ReadFiltered(ctx context.Context, in *FilteredReadRequest, opts ...grpc.CallOption) (*Page, error)
 	TailFiltered(ctx context.Context, in *FilteredTailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
 }
@@ -245,9 +243,7 @@ type WeirServer interface {
 	// call it again from the last page's next.
 	Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error
 	// ReadFiltered and TailFiltered give only the records that a filter picks. A page
-	// may have none, and its next says how far the validator has looked. TailFiltered
-	// ends after a page that is done. They are methods of their own so that a validator
-	// that knows no filters fails the call.
+	// may have none, and its next says how far the validator has looked.
 	ReadFiltered(context.Context, *FilteredReadRequest) (*Page, error)
 	TailFiltered(*FilteredTailRequest, grpc.ServerStreamingServer[Page]) error
 	mustEmbedUnimplementedWeirServer()

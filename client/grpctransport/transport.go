@@ -204,7 +204,7 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 	if err != nil {
 		return api.Page{}, 0, weirpb.APIError(err)
 	}
-	page, err := answer.API()
+	page, err := answer.Answering(query.Filter)
 	return page, answer.GetEpoch(), err
 }
 
@@ -244,7 +244,7 @@ func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, de
 		if err := t.arrivals.during(ctx, func() error { return pages.RecvMsg(answer) }); err != nil {
 			return weirpb.APIError(err)
 		}
-		page, err := answer.API()
+		page, err := answer.Answering(filter)
 		if err != nil {
 			return err
 		}

@@ -32,14 +32,13 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	flags.BoolVar(&r.start.Rewind, "rewind", false, "if a restore or a forced recovery has given positions out again since --epoch, go back to the first and do not stop, unless there is a filter")
 	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")
 	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records; 0 is no limit")
-	flags.String("since", "", "print only records from this `time` on; with no zone it is UTC")
-	flags.String("until", "", "print only records from before this `time`")
+	cli.DeclareRanges(flags)
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if r.filter, err = cli.ParseFilter(flags); err != nil {
 			return err
 		}
 		if flags.Changed("last") && !r.filter.IsZero() {
-			return cli.Usagef("--last counts all records, so it does not go with --since, --until or --gateway")
+			return cli.Usagef("--last counts all records, so it does not go with a range or --gateway")
 		}
 		return nil
 	}
@@ -78,7 +77,7 @@ payload.
 
 ` + cli.TimesHelp + `
 The command fails if the search may reach into records that have been trimmed, or if
-no record is yet dated at or after --until.
+it leaves out records that have no time to test.
 
 With --id it looks up one write, and with --reference and --created the transfer that
 was put under them. That needs no token if you have the gateway's key.
@@ -86,7 +85,7 @@ With --backup it reads a backup folder, and needs no cluster.`,
 		Example: `  weir read
   weir read --last 10
   weir read --from 5000 --limit 100 --json
-  weir read --since 2030-01-01 --until 2030-02-01 --gateway shop-17
+  weir read --created-since 2030-01-01 --created-until 2030-02-01 --gateway shop-17
   weir read --backup /mnt/backups/weir --since 2029-06-01 --until 2029-07-01
   weir read --gateway shop-17 --reference order-1042 --created 2030-01-31T18:04:05.120Z
   weir read --gateway shop-17 --id 019a3f5e-7c20-7000-8000-000000000001
@@ -127,7 +126,7 @@ With --backup it reads a backup folder, and needs no cluster.`,
 	flags.Lookup("gateway").Usage = "print only the records of the gateway of this `name`"
 	flags.StringVar(&backup, "backup", "", "read this backup `folder`, and not the cluster")
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
-	for _, other := range []string{"from", "last", "limit", "min-position", "epoch", "rewind", "since", "until"} {
+	for _, other := range append([]string{"from", "last", "limit", "min-position", "epoch", "rewind"}, cli.RangeFlags...) {
 		cmd.MarkFlagsMutuallyExclusive("id", "reference", other)
 	}
 	for _, other := range []string{"min-position", "epoch", "rewind", "key", "key-version"} {
@@ -161,7 +160,7 @@ func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *c
 	if query.MinPosition = minPosition; r.filter.IsZero() {
 		return cli.ReadRange(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print)
 	}
-	return cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, cmd.ErrOrStderr(), printer.Print)
+	return cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print))
 }
 
 // query returns what the flags ask for, and the most records to print.

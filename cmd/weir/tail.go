@@ -25,21 +25,24 @@ To resume later, give the next position as --from, and the last record's epoch a
 position before --from.
 
 ` + cli.TimesHelp + `
-With --since, the tail starts at that time. With --until, it ends once the log holds a
-record dated then or later, since nothing less proves that the range is complete.`,
+With a range, the tail starts at its first record. It takes no --until, since a record of
+any time may yet commit.`,
 		Example: `  weir tail
   weir tail --last 10
   weir tail --gateway shop-17 --since 2030-01-31
   weir tail --from 5000 --epoch 1 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !reader.filter.Until.IsZero() {
+				return cli.Usagef("a tail never ends, so it takes no --until; `weir read` prints a range as far as the log reaches")
+			}
 			ctx := cmd.Context()
 			warning := rate.Sometimes{Interval: 5 * time.Second}
 			reader.connection.OnFailure = func(err error) {
 				warning.Do(func() { cmd.PrintErrln("trying another validator:", cli.Printable(err.Error())) })
 			}
 			err := reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) (err error) {
-				if !cmd.Flags().Changed("from") && reader.filter.Since.IsZero() {
+				if !cmd.Flags().Changed("from") && !reader.filter.HasRange() {
 					if reader.start.From, err = cli.BeforeEnd(ctx, c.Read, reader.last); err != nil {
 						return err
 					}
@@ -47,13 +50,14 @@ record dated then or later, since nothing less proves that the range is complete
 				}
 				return cli.Follow(ctx, c, reader.start, reader.filter, reader.limit, cmd.ErrOrStderr(), printer.Print)
 			})
-			if errors.Is(err, context.Canceled) && reader.filter.Until.IsZero() {
-				return nil // the only way for such a tail to end
+			if errors.Is(err, context.Canceled) {
+				return nil // the only way for a tail to end
 			}
 			return err
 		},
 	}
 	reader.declare(cmd, "the next to commit")
+	cmd.Flags().Lookup("until").Hidden = true
 	cmd.Flags().String("gateway", "", "print only the records of the gateway of this `name`")
 	return cmd
 }

@@ -23,11 +23,15 @@ func (v *validator) CheckIn(ctx context.Context, request *api.CheckIn) (api.Chec
 		return api.CheckInResult{}, err
 	}
 	g := v.node.State.Gateways.ByName(request.Gateway)
-	if err := v.checkProof(g, request.KeyVersion, request.Signed, request.Signature); err != nil {
-		return api.CheckInResult{}, err
+	report, refusal := request.Report(), v.checkProof(g, request.KeyVersion, request.Signed, request.Signature)
+	// What waits behind a retired key must show, though the key may be in anybody's hands.
+	if report.AtLeast = api.ReasonOf(refusal) == api.RetiredKey; refusal != nil && !report.AtLeast {
+		return api.CheckInResult{}, refusal
 	}
-	result, ok := ask(ctx, v.loop, func(answer func(api.CheckInResult)) { answer(v.node.CheckIn(g.Number, request.Report())) })
-	if !ok {
+	result, ok := ask(ctx, v.loop, func(answer func(api.CheckInResult)) { answer(v.node.CheckIn(g.Number, report)) })
+	if refusal != nil {
+		return api.CheckInResult{}, refusal
+	} else if !ok {
 		return api.CheckInResult{}, errStopping
 	}
 	return result, nil

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,12 +43,12 @@ func TestWriteSamplesOfWrongDates(t *testing.T) {
 }
 
 // Release 0.2.0 went on repeating the wrong date, and later ones go back.
-func TestAReadOfTheTrueDayFindsRecordsWithWrongDates(t *testing.T) {
+func TestARangeOverWrongDatesEqualsAFullRead(t *testing.T) {
 	for _, set := range setsWith(t, "wrong-dates") {
 		backup := copyOf(t, set, "wrong-dates")
 		read := func(args ...string) (lines []string) {
-			// The exit code may say that the range is not complete.
-			output, _ := exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"read", "--json", "--backup", backup}, args...)...).Output()
+			output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"read", "--json", "--backup", backup}, args...)...).Output()
+			must(t, err)
 			return strings.Split(strings.TrimSpace(string(output)), "\n")
 		}
 		all := read()
@@ -57,8 +58,16 @@ func TestAReadOfTheTrueDayFindsRecordsWithWrongDates(t *testing.T) {
 		if middle.Time.Sub(first.Time.Time) < time.Hour {
 			t.Fatalf("%s holds no wrong date: %v, %v", set, first.Time, middle.Time)
 		}
-		if found := read("--since", api.FormatTime(first.Time.Time), "--until", api.FormatTime(first.Time.Add(time.Hour))); len(found) != 3*perSpell {
-			t.Errorf("%s: a read of that hour finds %d of %d records", set, len(found), len(all))
+		for _, since := range []time.Time{first.Time.Time, middle.Time.Time} {
+			until := since.Add(time.Hour)
+			want := slices.DeleteFunc(slices.Clone(all), func(line string) bool {
+				var r api.Record
+				must(t, json.Unmarshal([]byte(line), &r))
+				return r.Time.Before(since) || !r.Time.Before(until)
+			})
+			if found := read("--since", api.FormatTime(since), "--until", api.FormatTime(until), "--undated", "skip"); !slices.Equal(found, want) {
+				t.Errorf("%s: a read of the hour from %v finds %d records, want %d", set, since, len(found), len(want))
+			}
 		}
 	}
 }

@@ -27,7 +27,6 @@ func TestWriteSamples(t *testing.T) {
 	writePrefaces(t, set)
 	writeNotedTrim(t, set)
 	writeRetiredPage(t, set)
-	writeLeaps(t, set)
 	writeHorizon(t, set)
 	writeVoids(t, set)
 	writeOutlines(t, set)

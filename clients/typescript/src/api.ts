@@ -102,8 +102,8 @@ export interface Page {
   next: number;
   /** The newest position that the validator had applied. */
   last: number;
-  /** The log has passed the filter's until, so no more will ever match. */
-  done: boolean;
+  /** How many records it passed over only because they lack the time that a range tests. */
+  undated: number;
   /** The epoch in which it was read. Store it with next. */
   epoch: number;
 }
@@ -119,7 +119,7 @@ export type InfoJson = Omit<Info, "logId" | "recoveries"> & {
   recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];
 };
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
-export type PageJson = Omit<Page, "records" | "done" | "epoch"> & { records?: RecordJson[] | null; done?: boolean };
+export type PageJson = Omit<Page, "records" | "undated" | "epoch"> & { records?: RecordJson[] | null; undated?: number };
 
 export interface WriteJson {
   gateway: string;
@@ -185,9 +185,9 @@ export function toRecord(json: RecordJson, epoch: number): LogRecord {
   };
 }
 
-export function toPage({ records, next, last, done = false }: PageJson, epoch: number): Page {
+export function toPage({ records, next, last, undated = 0 }: PageJson, epoch: number): Page {
   if (!(next > 0)) throw new Error("the answer is not a page");
-  return { records: (records ?? []).map((record) => toRecord(record, epoch)), next, last, done, epoch };
+  return { records: (records ?? []).map((record) => toRecord(record, epoch)), next, last, undated, epoch };
 }
 
 /** Checks a UUID, and returns it as the API spells it. */

@@ -127,7 +127,7 @@ export class Client {
   /**
    * Returns one page of the log. It may be shorter than the limit even when more
    * follows: the reader is at the end once next is past last. With a filter, a page
-   * may be empty, and the reader has the whole range once one is done.
+   * may be empty, and a record that commits later may still be in its range.
    *
    * To go on, give the page's next and epoch in the next query.
    */
@@ -183,7 +183,7 @@ export class Client {
    * As tail, for the records that a filter picks. It yields pages, so that a reader of rare records can
    * store how far it has looked: a page may be empty, and its next is the position to resume from.
    *
-   * With an until, it ends with a page that is done, once the log holds a record dated then or later.
+   * It never ends by itself, since a record of any time may yet commit.
    * Nothing less proves that the range is complete.
    */
   tailFiltered(

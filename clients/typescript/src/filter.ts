@@ -1,25 +1,36 @@
-/**
- * Picks records. A record with no time is picked if it may belong to the range, which is
- * when no later record is dated before since, and no earlier one at or after until.
- */
+/** A test of one record. A range includes its first bound, and stops just before its second. */
 export interface Filter {
-  /** The first instant of the range. */
+  /** A range for the record's time, which validators' clocks gave it. */
   since?: Date;
-  /** The first instant after the range. */
   until?: Date;
+  /** A range for the time in its ID, which its gateway signed. */
+  createdSince?: Date;
+  createdUntil?: Date;
+  /** Picks a record that lacks a time which is tested. Otherwise it counts in its page's undated. */
+  includeUndated?: boolean;
   gateway?: string;
 }
 
 /** A filter as the API spells it, or undefined if it picks every record. */
-export type FilterParameters = Record<keyof Filter, string | undefined> | undefined;
+export type FilterParameters = Record<string, string | undefined> | undefined;
 
-export function toParameters({ since, until, gateway }: Filter): FilterParameters {
-  for (const [name, time] of Object.entries({ since, until })) {
+export function toParameters({ since, until, createdSince, createdUntil, includeUndated, gateway }: Filter): FilterParameters {
+  for (const [name, time] of Object.entries({ since, until, createdSince, createdUntil })) {
     if (time !== undefined && !(time instanceof Date && time.getTime() >= 0 && time.getUTCFullYear() <= 9999)) {
       throw new RangeError(`${name} must be a Date from 1970 to 9999, not ${time}`);
     }
   }
   if (since && until && until <= since) throw new RangeError("until must be later than since");
+  if (createdSince && createdUntil && createdUntil <= createdSince) throw new RangeError("createdUntil must be later than createdSince");
   if (gateway !== undefined && !/^[\w.-]{1,64}$/.test(gateway)) throw new TypeError(`${JSON.stringify(gateway)} is no gateway's name`);
-  return since || until || gateway ? { since: since?.toISOString(), until: until?.toISOString(), gateway } : undefined;
+  if (!(since || until || createdSince || createdUntil)) return gateway ? { gateway } : undefined;
+  return {
+    since: since?.toISOString(),
+    until: until?.toISOString(),
+    created_since: createdSince?.toISOString(),
+    created_until: createdUntil?.toISOString(),
+    // Release 0.4.0 gives a range another meaning, so it must fail at this parameter.
+    undated: includeUndated ? "include" : "count",
+    gateway,
+  };
 }

@@ -25,7 +25,7 @@ export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<Log
 function parseLine(line: string, epoch: number): Page {
   const json = JSON.parse(line) as RecordJson | PageJson;
   if ("next" in json) return toPage(json, epoch);
-  return { records: [toRecord(json, epoch)], next: json.position + 1, last: json.position, done: false, epoch };
+  return { records: [toRecord(json, epoch)], next: json.position + 1, last: json.position, undated: 0, epoch };
 }
 
 /** See Client.tail. */
@@ -55,7 +55,6 @@ export async function* tail(
             failures = gaps = strangers = 0;
             cluster.ring.heard(turn);
             yield page;
-            if (page.done) return;
           }
           strangers = 0;
         } catch (error) {
@@ -106,7 +105,7 @@ async function* follow(
       cluster.checkEpoch(epoch, 0); // another call may have seen a newer one
       const page = parseLine(line, epoch);
       page.next = positionAfter(page, from, filter);
-      if (page.next === from && !page.done) continue; // a keep-alive does not show that the validator is current
+      if (page.next === from && page.undated === 0) continue; // a keep-alive does not show that the validator is current
       from = page.next;
       clearTimeout(quiet); // a slow reader is not a quiet validator
       yield page;

@@ -6,13 +6,14 @@ const lines = (...values: unknown[]) => values.map((value) => `${JSON.stringify(
 
 test("a filtered page may skip positions, and its records have a time or null", async (t) => {
   const records = [{ ...recordAt(3), time: null }, { ...recordAt(9), time: "2030-01-31T17:00:00.250Z" }];
-  const { client, seen } = await connect(t, () => ({ records, next: 20, last: 30, done: true }));
-  const page = await client.read({ since: new Date("2030-01-01"), until: new Date("2030-02-01"), gateway: "shop" });
+  const { client, seen } = await connect(t, () => ({ records, next: 20, last: 30, undated: 2 }));
+  const page = await client.read({ since: new Date("2030-01-01"), createdUntil: new Date("2030-02-01"), gateway: "shop" });
   assert.deepEqual(page.records.map((record) => record.time), [null, new Date("2030-01-31T17:00:00.250Z")]);
-  assert.deepEqual([page.next, page.done], [20, true]);
+  assert.deepEqual([page.next, page.undated], [20, 2]);
   assert.deepEqual(Object.fromEntries(seen[0]!.url.searchParams), {
     since: "2030-01-01T00:00:00.000Z",
-    until: "2030-02-01T00:00:00.000Z",
+    created_until: "2030-02-01T00:00:00.000Z",
+    undated: "count",
     gateway: "shop",
   });
 });
@@ -24,14 +25,16 @@ test("a bad filter is turned down before it is sent", async (t) => {
   await assert.rejects(client.read({ since: new Date(5), until: new Date(5) }), RangeError);
 });
 
-test("a filtered tail resumes where it had looked, and ends with its range", async (t) => {
+test("a filtered tail resumes where it had looked", async (t) => {
   const { client, seen } = await connect(t, (_, response) => {
     if (seen.length === 1) response.end(lines(recordAt(7), { next: 500, last: 900 }));
     else if (seen.length === 2) response.writeHead(502).end();
-    else response.write(lines({ next: 500, last: 900 }, recordAt(800), { next: 801, last: 900, done: true }));
+    else response.write(lines({ next: 500, last: 900 }, recordAt(800), { next: 801, last: 900, undated: 2 }));
   });
   const pages = [];
-  for await (const { records, next, done } of client.tailFiltered({ gateway: "shop" })) pages.push(`${records.length} ${next} ${done}`);
-  assert.deepEqual(pages, ["1 8 false", "0 500 false", "1 801 false", "0 801 true"]);
+  for await (const { records, next, undated } of client.tailFiltered({ gateway: "shop" })) {
+    if (pages.push(`${records.length} ${next} ${undated}`) === 4) break;
+  }
+  assert.deepEqual(pages, ["1 8 0", "0 500 0", "1 801 0", "0 801 2"]);
   assert.deepEqual(seen.map(({ url }) => url.searchParams.get("from")), [null, "500", "500"]);
 });

@@ -50,14 +50,14 @@ type Request struct {
 type Reader struct {
 	// Next is the position after the last piece; Last is the newest one applied.
 	Next, Last uint64
-	// Done says that the log has passed the end of the filter's range.
-	Done bool
 
 	svc     service.Service
 	budget  *limits.Budget
 	request Request
 	// step is how many records to ask for: about what fitted in the last piece.
 	step int
+	// undated counts for the client until TakeUndated.
+	undated uint64
 	// What is left of a page.
 	recordsLeft, bytesLeft int
 	deadline               time.Time
@@ -106,6 +106,13 @@ func (r *Reader) seek(ctx context.Context) (err error) {
 // Filtered reports whether the client needs Next to know how far the reader has looked.
 func (r *Reader) Filtered() bool { return !r.request.Filter.IsZero() }
 
+// TakeUndated returns how many records a range has passed over for lack of a time since
+// the last call. It reports false if the filter has no range.
+func (r *Reader) TakeUndated() (count uint64, ranged bool) {
+	count, r.undated = r.undated, 0
+	return count, r.request.Filter.HasRange()
+}
+
 // Close frees the reader's place.
 func (r *Reader) Close() { r.budget.Readers.Give(1) }
 
@@ -128,7 +135,7 @@ func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err er
 		n, err := r.takeTurn(ctx, dst, end, r.recordsLeft)
 		r.recordsLeft -= n
 		r.bytesLeft -= len(*dst) - before
-		more = err == nil && r.Next != from && r.recordsLeft > 0 && r.bytesLeft > 0 && r.Next <= r.Last && !r.Done
+		more = err == nil && r.Next != from && r.recordsLeft > 0 && r.bytesLeft > 0 && r.Next <= r.Last
 		if !r.Filtered() {
 			return more, err
 		}
@@ -145,10 +152,10 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 	r.Last, _ = r.svc.Applied()
 	if r.Next+liveRecords > r.Last {
 		lane = r.budget.Live
-	} else if r.request.Filter.Gateway != "" {
+	} else if r.request.Filter.Gateway != "" || !r.request.Filter.CreatedRange().IsZero() {
 		lane = r.budget.Search
 	}
-	length, from := len(*dst), r.Next
+	length, from, undated := len(*dst), r.Next, r.undated
 	if lane.Run(ctx, r.Last, func() uint64 {
 		n, err = r.scan(dst, end, min(limit, r.step))
 		return max(r.Next, from) - from
@@ -156,7 +163,7 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 		return 0, ErrStopping
 	}
 	if refusal := r.authorize(); refusal != nil {
-		*dst, r.Next, r.Done = (*dst)[:length], from, false
+		*dst, r.Next, r.undated = (*dst)[:length], from, undated
 		return 0, refusal
 	}
 	return n, err
@@ -165,7 +172,7 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 // scan cannot stop the service early, so it passes over the records that do not
 // fit, and asks for fewer next time.
 func (r *Reader) scan(dst *[]byte, end, limit int) (n int, err error) {
-	full := false
+	from, length, full := r.Next, len(*dst), false
 	page, err := r.svc.Scan(r.Next, limit, r.request.Filter, func(record *api.Record) {
 		if full = len(*dst) >= end; !full {
 			*dst = r.request.Encode(*dst, record)
@@ -173,14 +180,27 @@ func (r *Reader) scan(dst *[]byte, end, limit int) (n int, err error) {
 			n++
 		}
 	})
+	if err == nil && full && page.Undated > 0 {
+		if page.Undated, err = r.recount(from, n); err != nil {
+			*dst, r.Next, n = (*dst)[:length], from, 0
+		}
+	}
 	if err != nil {
 		return n, err
 	}
-	r.Last = page.Last
+	r.Last, r.undated = page.Last, r.undated+page.Undated
 	if full {
 		r.step = n
 	} else {
-		r.Next, r.Done, r.step = page.Next, page.Done, min(pieceRecords, r.step+r.step/8+1)
+		r.Next, r.step = page.Next, min(pieceRecords, r.step+r.step/8+1)
 	}
 	return n, nil
+}
+
+// recount counts the undated records from a position to the last of so many that are picked.
+func (r *Reader) recount(from uint64, picked int) (undated uint64, err error) {
+	for page := (api.Page{Next: from}); picked > 0 && page.Next < r.Next && err == nil; undated += page.Undated {
+		page, err = r.svc.Scan(page.Next, picked, r.request.Filter, func(*api.Record) { picked-- })
+	}
+	return undated, err
 }

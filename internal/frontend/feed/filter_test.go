@@ -32,7 +32,7 @@ func TestAFilteredPageEndsInTimeAndSaysHowFarItLooked(t *testing.T) {
 	})
 }
 
-func TestAFilteredTailReportsProgressSparinglyAndEndsWithItsRange(t *testing.T) {
+func TestAFilteredTailReportsProgressSparingly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fake := servicetest.New()
 		reader := open(t, fake, 1)
@@ -49,9 +49,25 @@ func TestAFilteredTailReportsProgressSparinglyAndEndsWithItsRange(t *testing.T) 
 		if got := sent(); !slices.Equal(got, []uint64{22}) || len(ended) > 0 {
 			t.Fatalf("for a match it sent %v", got)
 		}
-		fake.Commit([]api.Write{{Gateway: "other"}})
-		if got := sent(); !slices.Equal(got, []uint64{0}) || <-ended != nil || !reader.Done {
-			t.Errorf("at the end of the range it sent %v", got)
-		}
 	})
+}
+
+func TestAnUndatedRecordIsCountedOnceWhereverAPieceEnds(t *testing.T) {
+	fake, writes := servicetest.New(), servicetest.Writes(60, pieceBytes/3)
+	for i := range writes {
+		if writes[i].ID = (api.ID{0: byte(i), 6: 0x40, 8: 0x80}); i%2 == 0 {
+			writes[i].ID[6] = 0x70
+		}
+	}
+	fake.Commit(writes)
+	reader := open(t, fake, 1)
+	reader.request.Filter = api.Filter{CreatedSince: time.UnixMilli(0)}
+	reader.request.Encode = func(piece []byte, r *api.Record) []byte { return append(piece, r.Payload...) }
+	for counted := uint64(0); reader.Next <= 60; {
+		_, err := reader.Piece(t.Context())
+		undated, _ := reader.TakeUndated()
+		if counted += undated; err != nil || counted != (reader.Next-1)/2 {
+			t.Fatalf("%d were counted before position %d, with %v", counted, reader.Next, err)
+		}
+	}
 }

@@ -31,8 +31,7 @@ func (r *Reader) Piece(ctx context.Context) (*[]byte, error) {
 	return piece, nil
 }
 
-// Follow hands each further piece to send, until something fails or ctx ends, or
-// returns nil once it has sent the piece with which the reader is Done.
+// Follow hands each further piece to send, until something fails or ctx ends.
 // An empty piece is a keep-alive. The token is checked again now and then, so
 // that removing it ends an idle tail too.
 func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) error {
@@ -40,7 +39,7 @@ func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) err
 	ticker := time.NewTicker(longestSilence / 2)
 	defer ticker.Stop()
 	silent, sentAt := false, time.Now()
-	for !r.Done {
+	for {
 		ticked := false
 		select {
 		case <-ctx.Done():
@@ -65,7 +64,7 @@ func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) err
 			return err
 		}
 		keepAlive := ticked && len(*piece) == 0
-		if len(*piece) == 0 && !keepAlive && !r.Done && time.Since(sentAt) < progressEvery {
+		if len(*piece) == 0 && !keepAlive && time.Since(sentAt) < progressEvery {
 			limits.PutBuffer(piece)
 			continue
 		}
@@ -84,7 +83,6 @@ func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) err
 			time.Sleep(min(longestPause, pausePerReader*time.Duration(r.budget.Readers.Used()-1)))
 		}
 	}
-	return nil
 }
 
 var atOnce = func() <-chan struct{} {

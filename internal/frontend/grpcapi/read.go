@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/bearer"
@@ -164,7 +166,7 @@ func (c *call) open(ctx context.Context, from, minPosition uint64, picked *weirp
 
 func (c *call) endPage(piece *[]byte, reader *feed.Reader) {
 	*piece = appendPageEnd(*piece, reader.Next, reader.Last, c.svc.Info().Epoch)
-	if reader.Done {
-		*piece = appendVarint(*piece, pageDone, 1)
+	if undated, ranged := reader.TakeUndated(); ranged {
+		*piece = protowire.AppendVarint(protowire.AppendTag(*piece, pageUndated, protowire.VarintType), undated)
 	}
 }

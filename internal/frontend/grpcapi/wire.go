@@ -37,7 +37,7 @@ const (
 	fieldVoid = 40
 
 	pageRecords, pageNext, pageLast, pageEpoch = 1, 2, 3, 4
-	pageDone                                   = 5
+	pageUndated                                = 65
 )
 
 var errNotProtobuf = api.Errorf(api.Malformed, "the message is not valid protobuf")

@@ -84,7 +84,7 @@ func (q *query) filter() api.Filter {
 		}
 		return text
 	}
-	filter, failure := api.ParseFilter(optional("since"), optional("until"), optional("gateway"))
+	filter, failure := api.ParseFilter(optional)
 	if failure == nil {
 		return filter
 	}

@@ -57,7 +57,7 @@ func (s *Server) answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) erro
 // records reads its first piece before it answers, so that a failure gets its
 // status. One that comes later only shortens the page, and meets the next read.
 func (s *Server) records(ctx *fasthttp.RequestCtx) error {
-	q := newQuery(ctx, "from", "limit", "min_position", "since", "until", "gateway")
+	q := newQuery(ctx, append([]string{"from", "limit", "min_position"}, api.FilterParams...)...)
 	request := feed.Request{Token: bearer.Token(authorization(ctx)), From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter()}
 	limit := q.number("limit", api.MaxPageRecords)
 	if q.err != nil {
@@ -113,14 +113,14 @@ func appendPageEnd(dst []byte, reader *feed.Reader) []byte {
 func appendProgress(dst []byte, reader *feed.Reader) []byte {
 	dst = strconv.AppendUint(append(dst, `"next":`...), reader.Next, 10)
 	dst = strconv.AppendUint(append(dst, `,"last":`...), reader.Last, 10)
-	if reader.Done {
-		dst = append(dst, `,"done":true`...)
+	if undated, _ := reader.TakeUndated(); undated > 0 {
+		dst = strconv.AppendUint(append(dst, `,"undated":`...), undated, 10)
 	}
 	return append(dst, "}\n"...)
 }
 
 func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
-	q := newQuery(ctx, "from", "min_position", "since", "until", "gateway")
+	q := newQuery(ctx, append([]string{"from", "min_position"}, api.FilterParams...)...)
 	request := feed.Request{
 		Token: bearer.Token(authorization(ctx)), From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter(),
 		Encode: func(piece []byte, r *api.Record) []byte { return append(appendRecord(piece, r), '\n') },

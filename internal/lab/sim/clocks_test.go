@@ -198,20 +198,3 @@ func TestReadsByTimeMissNothingJustAsTheClocksComeRight(t *testing.T) {
 		}
 	}
 }
-
-func TestACutOffValidatorDoesNotBelieveDatesThatItsClockContradicts(t *testing.T) {
-	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
-		w.write(leader, 1)
-		w.misled = true
-		w.setClocks(10*time.Minute, true)
-		w.awaitService(w.members)
-		w.separate(followers[:1], never)
-		w.pass(3 * time.Second)
-		w.setClocks(0, false)
-		w.pass(3 * time.Second)
-		page, err := followers[0].process.node.Reader.Scan(0, 100, api.Filter{Until: w.trueTime()}, func(*api.Record) {})
-		if api.ReasonOf(err) != api.CatchingUp {
-			w.failf("a read by time gave %+v and %v", page, err)
-		}
-	})
-}

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/reader"
 )
 
 const (
@@ -30,7 +33,7 @@ func drawClockSpell(random *rand.Rand) clockSpell {
 }
 
 // misleadClocks plays a spell on a healthy cluster. Afterwards new records must get right
-// dates, and a read by the true time must find every record. The ledger checks each trim.
+// dates, and a read by time must equal a full read with the same test. The ledger checks each trim.
 func (w *world) misleadClocks(spell clockSpell) {
 	w.tell("FAULT every clock: %+v", spell)
 	w.setClocks(0, false)
@@ -47,7 +50,7 @@ func (w *world) misleadClocks(spell clockSpell) {
 	}
 	w.awaitRightDate()
 	w.awaitSearches()
-	if len(w.ledger.state.Cluster().DateSteps) > 0 {
+	if w.ledger.state.Disorder() != nil {
 		w.reach("dates went back")
 	}
 }
@@ -74,30 +77,41 @@ func (w *world) awaitRightDate() {
 	}
 }
 
-// awaitSearches has every member read the range of times in which the whole run lies.
+// awaitSearches has every member read ranges of both times, which must equal a full read with the same test.
 func (w *world) awaitSearches() {
-	filter := api.Filter{Since: w.trueTime().Add(-w.now - rightWithin), Until: w.trueTime().Add(rightWithin)}
 	w.await("a read by time finds every record", func() string {
 		return firstObstacle(w.members(), func(p *process) string {
 			r := p.node.Reader
-			want := r.First()
-			for page := (api.Page{Next: want, Last: want}); page.Next <= page.Last && !page.Done; {
-				from, err := r.Seek(page.Next, filter)
-				if err == nil {
-					page, err = r.Scan(from, api.MaxPageRecords, filter, func(found *api.Record) {
-						if found.Position == want {
-							want++
-						}
+			all, err := readThrough(r, api.Filter{})
+			for i := 0; i < len(all) && err == nil; i += 1 + len(all)/4 {
+				created, _ := api.IDTime(all[i].ID)
+				for _, filter := range []api.Filter{
+					{Since: all[i].Time.Time}, {Until: all[i].Time.Time}, {CreatedSince: created}, {CreatedUntil: created},
+				} {
+					want := slices.DeleteFunc(slices.Clone(all), func(r api.Record) bool {
+						picked, _ := filter.TestTimes(r.Time, r.ID)
+						return !picked
 					})
-				}
-				if err != nil {
-					return fmt.Sprint("cannot read: ", err)
+					found, failure := readThrough(r, filter)
+					if err = cmp.Or(err, failure); err == nil && !slices.EqualFunc(found, want, func(a, b api.Record) bool { return a.Position == b.Position }) {
+						w.failf("a read of %+v on %s finds %d records, want %d", filter, p, len(found), len(want))
+					}
 				}
 			}
-			if last, _ := r.Applied(); want <= last {
-				w.failf("a read by time on %s leaves out position %d", p, want)
+			if err != nil {
+				return fmt.Sprint("cannot read: ", err)
 			}
 			return ""
 		})
 	})
+}
+
+// readThrough returns the position, time and ID of each record that a filter picks.
+func readThrough(r *reader.Reader, filter api.Filter) (found []api.Record, err error) {
+	for page := (api.Page{Next: r.First(), Last: r.First()}); page.Next <= page.Last && err == nil; {
+		page, err = r.Scan(page.Next, api.MaxPageRecords, filter, func(r *api.Record) {
+			found = append(found, api.Record{Position: r.Position, Time: r.Time, ID: r.ID})
+		})
+	}
+	return found, err
 }

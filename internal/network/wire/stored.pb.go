@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{18, 0}
+	return file_stored_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Mark is a record.Mark.
@@ -582,7 +582,7 @@ type Cluster struct {
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
 	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
-	DateSteps     []*DateStep `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"` // the latest, oldest first; from level 3 on
+	DateSteps     []*DateStep `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"` // the latest, oldest first; noted only at level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,9 +1150,9 @@ type Checkpoint struct {
 	Cluster       *Cluster               `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	PageVersions  []uint64               `protobuf:"varint,4,rep,packed,name=page_versions,json=pageVersions,proto3" json:"page_versions,omitempty"`
 	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch
-	// The largest gaps between the dates of two batches, oldest first. It may lack any, so validators can differ in it.
-	DateLeaps     []*DateStep `protobuf:"bytes,16,rep,name=date_leaps,json=dateLeaps,proto3" json:"date_leaps,omitempty"`
-	NextPosition  uint64      `protobuf:"varint,40,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"` // of the next batch, or zero if an earlier release has dropped it
+	DateDisorder  *DateDisorder          `protobuf:"bytes,65,opt,name=date_disorder,json=dateDisorder,proto3" json:"date_disorder,omitempty"`
+	TrimmedTimes  *TrimmedTimes          `protobuf:"bytes,66,opt,name=trimmed_times,json=trimmedTimes,proto3" json:"trimmed_times,omitempty"`
+	NextPosition  uint64                 `protobuf:"varint,40,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"` // of the next batch, or zero if an earlier release has dropped it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,9 +1222,16 @@ func (x *Checkpoint) GetDateUnixMilli() int64 {
 	return 0
 }
 
-func (x *Checkpoint) GetDateLeaps() []*DateStep {
+func (x *Checkpoint) GetDateDisorder() *DateDisorder {
 	if x != nil {
-		return x.DateLeaps
+		return x.DateDisorder
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetTrimmedTimes() *TrimmedTimes {
+	if x != nil {
+		return x.TrimmedTimes
 	}
 	return nil
 }
@@ -1234,6 +1241,113 @@ func (x *Checkpoint) GetNextPosition() uint64 {
 		return x.NextPosition
 	}
 	return 0
+}
+
+// DateDisorder says that the batches' dates have gone back. After a position they only rise.
+type DateDisorder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Highest       int64                  `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"` // no date through there is later
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DateDisorder) Reset() {
+	*x = DateDisorder{}
+	mi := &file_stored_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DateDisorder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DateDisorder) ProtoMessage() {}
+
+func (x *DateDisorder) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
+func (*DateDisorder) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DateDisorder) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *DateDisorder) GetHighest() int64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+// TrimmedTimes covers the times of all records through a position. Each validator works
+// it out for itself, so they may differ in how closely.
+type TrimmedTimes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Summary       []byte                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"` // a timeindex.Summary
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrimmedTimes) Reset() {
+	*x = TrimmedTimes{}
+	mi := &file_stored_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimmedTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimmedTimes) ProtoMessage() {}
+
+func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
+func (*TrimmedTimes) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TrimmedTimes) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *TrimmedTimes) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
 }
 
 // GatewayPage is a run of gateways, in the order of their numbers.
@@ -1251,7 +1365,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1377,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1390,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -1332,7 +1446,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1458,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1471,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetJson() []byte {
@@ -1430,7 +1544,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1556,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1569,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15}
+	return file_stored_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -1505,7 +1619,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1631,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1644,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{16}
+	return file_stored_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -1569,7 +1683,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1695,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1708,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{17}
+	return file_stored_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -1652,7 +1766,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1778,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1791,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{18}
+	return file_stored_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -1724,7 +1838,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1850,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1863,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13, 0}
+	return file_stored_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -1901,17 +2015,23 @@ const file_stored_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x1b\n" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
-	"\x06in_log\x189 \x01(\bR\x05inLog\"\x8e\x02\n" +
+	"\x06in_log\x189 \x01(\bR\x05inLog\"\xdc\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12,\n" +
 	"\acluster\x18\x03 \x01(\v2\x12.weir.wire.ClusterR\acluster\x12#\n" +
 	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
-	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x122\n" +
-	"\n" +
-	"date_leaps\x18\x10 \x03(\v2\x13.weir.wire.DateStepR\tdateLeaps\x12#\n" +
-	"\rnext_position\x18( \x01(\x04R\fnextPosition\"\xe4\x02\n" +
+	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x12<\n" +
+	"\rdate_disorder\x18A \x01(\v2\x17.weir.wire.DateDisorderR\fdateDisorder\x12<\n" +
+	"\rtrimmed_times\x18B \x01(\v2\x17.weir.wire.TrimmedTimesR\ftrimmedTimes\x12#\n" +
+	"\rnext_position\x18( \x01(\x04R\fnextPositionJ\x04\b\x10\x10\x11\"B\n" +
+	"\fDateDisorder\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
+	"\ahighest\x18\x02 \x01(\x03R\ahighest\"B\n" +
+	"\fTrimmedTimes\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
+	"\asummary\x18\x02 \x01(\fR\asummary\"\xe4\x02\n" +
 	"\vGatewayPage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x12*\n" +
@@ -1981,7 +2101,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -1997,43 +2117,46 @@ var file_stored_proto_goTypes = []any{
 	(*Backup)(nil),              // 11: weir.wire.Backup
 	(*Recovery)(nil),            // 12: weir.wire.Recovery
 	(*Checkpoint)(nil),          // 13: weir.wire.Checkpoint
-	(*GatewayPage)(nil),         // 14: weir.wire.GatewayPage
-	(*Command)(nil),             // 15: weir.wire.Command
-	(*Guard)(nil),               // 16: weir.wire.Guard
-	(*Ticket)(nil),              // 17: weir.wire.Ticket
-	(*PastCommand)(nil),         // 18: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 19: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 20: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 21: raftpb.ConfState
+	(*DateDisorder)(nil),        // 14: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 15: weir.wire.TrimmedTimes
+	(*GatewayPage)(nil),         // 16: weir.wire.GatewayPage
+	(*Command)(nil),             // 17: weir.wire.Command
+	(*Guard)(nil),               // 18: weir.wire.Guard
+	(*Ticket)(nil),              // 19: weir.wire.Ticket
+	(*PastCommand)(nil),         // 20: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 21: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 22: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 23: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.notes:type_name -> weir.wire.Note
 	4,  // 1: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 2: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	21, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	23, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 4: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 5: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
 	9,  // 6: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
 	9,  // 7: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	18, // 8: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	20, // 8: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
 	12, // 9: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
 	11, // 10: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
 	8,  // 11: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
 	7,  // 12: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	8,  // 13: weir.wire.Checkpoint.date_leaps:type_name -> weir.wire.DateStep
-	20, // 14: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 15: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	16, // 16: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	10, // 17: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	12, // 18: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	17, // 19: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	17, // 20: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 21: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 13: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	15, // 14: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	22, // 15: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 16: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	18, // 17: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	10, // 18: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	12, // 19: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	19, // 20: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	19, // 21: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 22: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -2047,7 +2170,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -191,6 +191,7 @@ func (r *run) catchUp(ctx context.Context) error {
 	if r.result.Summary, err = f.Summary(); err != nil {
 		return err
 	}
+	f.IndexTimes(ctx, r.progress)
 	return r.check(ctx, budget)
 }
 

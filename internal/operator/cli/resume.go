@@ -62,13 +62,14 @@ func (s *Start) lost(kept, now uint64) error {
 // Follow visits the records that a filter picks as they commit, from a start on and up to
 // a limit unless that is zero.
 func Follow(ctx context.Context, c *client.Client, start Start, filter api.Filter, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
-	visit = notingUndated(filter, notes, visit)
+	noteUndated := notingUndated(notes)
 	visited := uint64(0)
 	follow := func() error {
 		for page, err := range c.TailFiltered(ctx, start.From, filter) {
 			if err != nil {
 				return err
 			}
+			noteUndated(&page)
 			for i := range page.Records {
 				visited++
 				if err := visit(&page.Records[i]); err != nil || visited == limit {

@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -12,36 +14,77 @@ import (
 	"github.com/weirlog/weir/client"
 )
 
-// TimesHelp explains --since and --until.
-const TimesHelp = `A time is a date, such as 2030-01-31, or RFC 3339, such as 2030-01-31T17:00:00+01:00.
-One with no zone is UTC, and a date means its first instant. The range includes --since
-and stops just before --until, so January is --since 2030-01-01 --until 2030-02-01.
-A record with no time is printed, with "-" for one, if it may belong to the range.`
+// TimesHelp explains the flags for ranges.
+const TimesHelp = `--since and --until test when a record committed, by the validators' clocks.
+--created-since and --created-until test the time in its ID, which its gateway signed.
+A time is a date, such as 2030-01-31, or RFC 3339, such as 2030-01-31T17:00:00+01:00.
+One with no zone is UTC, and a date means its first instant. A range includes its start
+and stops just before its end, so January runs from 2030-01-01 until 2030-02-01.`
 
-// ParseFilter reads the flags --since, --until and --gateway.
+// RangeFlags names the flags that DeclareRanges declares.
+var RangeFlags = []string{"since", "until", "created-since", "created-until", "undated"}
+
+// undatedSkip is api.UndatedCount for a user who accepts what that leaves out.
+const undatedSkip = "skip"
+
+// DeclareRanges declares the flags that ParseFilter reads, but for --gateway.
+func DeclareRanges(flags *pflag.FlagSet) {
+	flags.String("since", "", "print only records that committed from this `time` on; with no zone it is UTC")
+	flags.String("until", "", "print only records that committed before this `time`")
+	flags.String("created-since", "", "print only records whose IDs were created from this `time` on")
+	flags.String("created-until", "", "print only records whose IDs were created before this `time`")
+	flags.String("undated", "", "`include` or skip the records that lack the time which a range tests (default: skip and report them)")
+}
+
+// ParseFilter reads the flags for ranges, and --gateway.
 func ParseFilter(flags *pflag.FlagSet) (api.Filter, error) {
-	value := func(name string) string { return flags.Lookup(name).Value.String() }
-	filter, failure := api.ParseFilter(value("since"), value("until"), value("gateway"))
+	flagOf := func(param string) string { return strings.ReplaceAll(param, "_", "-") }
+	undated, known := map[string]string{"": "", undatedSkip: api.UndatedCount, api.UndatedInclude: api.UndatedInclude}[flags.Lookup("undated").Value.String()]
+	if !known {
+		return api.Filter{}, Usagef("--undated must be include or skip")
+	}
+	filter, failure := api.ParseFilter(func(name string) string {
+		if name == "undated" {
+			return undated
+		}
+		return flags.Lookup(flagOf(name)).Value.String()
+	})
 	if failure != nil {
-		return api.Filter{}, Usagef("--%s %s", failure.Field, failure.Message)
+		return api.Filter{}, Usagef("--%s %s", flagOf(failure.Field), failure.Message)
 	}
 	return filter, nil
+}
+
+// undatedError ends a search that has passed over records which may belong to its range.
+type undatedError uint64
+
+func (e undatedError) Error() string {
+	return fmt.Sprintf("left out %s with no time to test; --undated include prints those too, and --undated skip accepts this", Count(int64(e), "record"))
+}
+
+// UnlessUndatedAreSkipped drops Search's error about undated records, if the flags accept them.
+func UnlessUndatedAreSkipped(flags *pflag.FlagSet, err error) error {
+	if errors.As(err, new(undatedError)) && flags.Lookup("undated").Value.String() == undatedSkip {
+		return nil
+	}
+	return err
 }
 
 // Pages reads a cluster or a backup.
 type Pages func(context.Context, client.Query) (api.Page, error)
 
 // Search visits up to limit of the records that a query picks, as far as the log
-// reached when it began. It fails, after the last record, if the range may be incomplete.
-func Search(ctx context.Context, read Pages, query client.Query, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
+// reached when it began. It fails, after the last record, if it has passed over undated ones.
+func Search(ctx context.Context, read Pages, query client.Query, limit uint64, visit func(*api.Record) error) error {
 	query.Limit = int(min(limit, api.MaxPageRecords))
 	page, err := read(ctx, query)
-	visit = notingUndated(query.Filter, notes, visit)
+	var undated uint64
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for end := page.Last; err == nil; {
 		limit -= min(limit, uint64(len(page.Records)))
-		more := limit > 0 && !page.Done && page.Next <= end
+		undated += page.Undated
+		more := limit > 0 && page.Next <= end
 		// The next page needs no leader, since its positions are known to be committed.
 		query.From, query.Limit, query.MinPosition = page.Next, int(min(limit, api.MaxPageRecords)), end
 		var next api.Page
@@ -62,8 +105,8 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, n
 			cancel()
 		}
 		if err = cmp.Or(err, <-fetched, ctx.Err()); !more {
-			if err == nil && limit > 0 && !query.Filter.Until.IsZero() && (!page.Done || page.Next > end+1) {
-				return WithCode(ExitTryLater, fmt.Errorf("the range may not be complete: the records end at position %d, and none is dated at or after --until", end))
+			if err == nil && undated > 0 {
+				return WithCode(ExitUnknown, undatedError(undated))
 			}
 			break
 		}
@@ -72,14 +115,13 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, n
 	return err
 }
 
-// notingUndated warns once that a record may be outside the range.
-func notingUndated(filter api.Filter, notes io.Writer, visit func(*api.Record) error) func(*api.Record) error {
-	noted := !filter.HasRange()
-	return func(r *api.Record) error {
-		if !noted && r.Time.IsZero() {
+// notingUndated returns a function that warns of the first page of a tail to pass over undated records.
+func notingUndated(notes io.Writer) func(*api.Page) {
+	noted := false
+	return func(page *api.Page) {
+		if !noted && page.Undated > 0 {
 			noted = true
-			fmt.Fprintf(notes, "position %d has no time; such records are printed if they may belong to the range\n", r.Position)
+			fmt.Fprintf(notes, "records with no time to test are left out, the first before position %d; --undated include prints them\n", page.Next)
 		}
-		return visit(r)
 	}
 }

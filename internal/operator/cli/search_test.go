@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -62,10 +63,7 @@ func TestReadsByTimeAndGatewayAgreeEverywhere(t *testing.T) {
 		u.printsOnly("shop 5,", with("--last", "1")...)
 		last := u.records(with("--last", "1")[1:]...)[0]
 		u.prints("5\t"+string(last.Time.AppendRFC3339(nil))+"\tshop\t", with("--gateway", "shop", "--id", last.ID.String())...)
-		u.fails(cli.ExitTryLater, "may not be complete", with("--until", "2999-01-01")...)
-		if _, notes := u.expect(0, "", with("--until", at[4])...); notes != "" {
-			t.Errorf("a whole range came with %q", notes)
-		}
+		u.printsOnly("cafe 4,shop 5,", with("--since", at[3], "--until", "2999-01-01")...)
 		u.fails(cli.ExitRejected, "unknown_gateway", with("--gateway", "cfae")...)
 		u.fails(cli.ExitNotFound, "not_found", with("--gateway", "cafe", "--id", last.ID.String())...)
 		u.fails(cli.ExitUsage, "no zone is UTC", with("--since", "January")...)
@@ -73,7 +71,7 @@ func TestReadsByTimeAndGatewayAgreeEverywhere(t *testing.T) {
 	}
 	for query, want := range map[string]string{
 		"gateway=": `"field":"gateway"`, "since=2030-01-31T17:00:00+01:00": "%2B", "since=2030-01-31&until=2030-01-31": `"field":"until"`,
-		"until=1999-01-01": `{"records":[],"next":1,"last":5,"done":true}`,
+		"until=1999-01-01": `{"records":[],"next":6,"last":5`,
 	} {
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, u.cluster.URL(0)+api.PathRecords+"?"+query, nil)
 		request.Header.Set("Authorization", "Bearer "+u.cluster.Token())
@@ -85,33 +83,44 @@ func TestReadsByTimeAndGatewayAgreeEverywhere(t *testing.T) {
 	}
 }
 
-func TestATailByTimeEndsWhenItsRangeIsComplete(t *testing.T) {
+func TestAMonthIsReadByTheTimesInItsIDs(t *testing.T) {
 	u := newShops(t)
-	for _, tail := range [][]string{{"tail"}, {"tail", "--grpc"}} {
-		at := u.writeInTurn("cafe 1", "shop 2", "cafe 3")
-		u.printsOnly("cafe 1,", slices.Concat(tail, []string{"--since", at[0], "--until", at[2], "--gateway", "cafe"})...)
-		u.printsOnly("", slices.Concat(tail, []string{"--until", at[2]})...)
-		u.fails(cli.ExitRejected, "unknown_gateway", slices.Concat(tail, []string{"--gateway", "cfae"})...)
-
-		until := time.Now()
-		cmd := u.command(slices.Concat(tail, []string{"--since", at[1], "--until", api.FormatTime(until), "--gateway", "cafe", "--raw"})...)
+	pay := func(created string) {
+		at, err := api.ParseTime(created)
+		u.must(err)
+		id, err := api.DeriveID("order", at)
+		u.must(err)
+		u.ok("write", "--id", id.String(), created)
+	}
+	for _, created := range []string{"2020-01-01", "2020-02-01", "2019-12-31", "2020-01-31 23:59:59.999"} {
+		pay(created)
+	}
+	u.ok("write", "--key", "cafe.key", "--id", "3b241101-e2bb-4255-8caf-4136c566a962", "undated")
+	u.ok("backup", "saved")
+	const january = "2020-01-01,2020-01-31 23:59:59.999,"
+	month := []string{"--created-since", "2020-01-01", "--created-until", "2020-02-01"}
+	for _, read := range [][]string{{"read"}, {"read", "--grpc"}, {"read", "--backup", "saved"}} {
+		with := func(args ...string) []string { return slices.Concat(read, month, args) }
+		u.printsOnly(january, with("--gateway", "shop")...)
+		u.fails(cli.ExitUnknown, "1 record", with()...)
+		u.printsOnly(january, with("--undated", "skip")...)
+		u.printsOnly(january+"undated,", with("--undated", "include")...)
+		u.fails(cli.ExitUsage, "--undated", with("--undated", "yes")...)
+	}
+	u.fails(cli.ExitUsage, "weir read", "tail", "--until", "2999-01-01")
+	u.fails(cli.ExitRejected, "unknown_gateway", "tail", "--gateway", "cfae")
+	for i, tail := range [][]string{{"tail"}, {"tail", "--grpc"}} {
+		cmd := u.command(slices.Concat(tail, month, []string{"--raw", "--limit", fmt.Sprint(3 + i)})...)
 		stdout, _ := cmd.StdoutPipe()
 		u.start(cmd)
-		lines := bufio.NewScanner(stdout)
-		if !lines.Scan() || lines.Text() != "cafe 3" {
-			t.Fatalf("it began with %q", lines.Text())
+		lines, late := bufio.NewScanner(stdout), fmt.Sprint("2020-01-1", i)
+		for range 2 + i {
+			lines.Scan()
 		}
-		if u.writeInTurn("cafe 4"); lines.Scan() || cmd.Wait() != nil {
-			t.Errorf("after its range it printed %q, and ended with %v", lines.Text(), cmd.ProcessState)
+		pay(fmt.Sprint("2020-02-1", i))
+		if pay(late); !lines.Scan() || lines.Text() != late || cmd.Wait() != nil {
+			t.Errorf("for a late transfer, weir %q printed %q and ended with %v", tail, lines.Text(), cmd.ProcessState)
 		}
-	}
-	cmd := u.command("tail", "--from", "1", "--until", "2999-01-01")
-	stdout, _ := cmd.StdoutPipe()
-	u.start(cmd)
-	bufio.NewScanner(stdout).Scan()
-	u.must(cmd.Process.Signal(os.Interrupt))
-	if _ = cmd.Wait(); cmd.ProcessState.ExitCode() != cli.ExitInterrupted {
-		t.Errorf("stopped short of its range, it ended with %v", cmd.ProcessState)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 // Archive reads a backup's records with the code that a validator reads its own with.
@@ -33,7 +34,7 @@ func OpenArchive(ctx context.Context, dir disk.FS) (*Archive, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	a := &Archive{Folder: f, records: reader.NewArchive(f.Log, s)}
-	a.records.TimeOfDay = func() (time.Time, bool) { return time.Now(), true }
+	a.records.IndexTimes(dir, timeindex.DefaultBlock)
 	a.records.SetIndex(f.index)
 	return a, nil
 }

@@ -141,12 +141,8 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 	var last state.State
 	last.Restore(current)
 	latest := cmp.Or(last.Date().UnixMilli, o.Now.UnixMilli())
-	var setBackFrom int64
-	for _, step := range last.Cluster().GetDateSteps() {
-		setBackFrom = max(setBackFrom, step.From)
-	}
 	for _, loss := range append([]Loss{{Through: what.start}}, what.skipped...) {
-		gaps, err := s.index.Gaps(loss.After.Position+1, loss.Through.Position, max(latest, setBackFrom))
+		gaps, err := s.index.Gaps(loss.After.Position+1, loss.Through.Position, max(latest, last.Disorder().GetHighest()))
 		if err != nil {
 			return lost, err
 		}
@@ -159,7 +155,7 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 		return lost, fmt.Errorf("%w, at positions %d to %d, and cannot show that each was a UUIDv7 with a true date", ErrLostIDs, lost.gaps[i].First, lost.gaps[i].Last)
 	}
 	next, err := s.dateAfter(what.base())
-	lost.gateways, lost.unixMilli = last.Gateways.Count(), max(cmp.Or(next, latest), setBackFrom)
+	lost.gateways, lost.unixMilli = last.Gateways.Count(), max(cmp.Or(next, latest), last.Disorder().GetHighest())
 	return lost, err
 }
 

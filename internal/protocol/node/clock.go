@@ -1,20 +1,15 @@
 package node
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
-	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
-const (
-	// clockPatience outlasts the wait for a jump of the clocks to be believed.
-	clockPatience = 2 * time.Minute
-	// clockNews is how long it may take to hear that the peers' clocks have been set too.
-	clockNews = time.Second
-)
+// clockPatience outlasts the wait for a jump of the clocks to be believed.
+const clockPatience = 2 * time.Minute
 
 // timeOfDay is what this validator makes of the voters' clocks. Read gives no time
 // while too few are in reach, or too few agree.
@@ -26,20 +21,6 @@ type timeOfDay struct {
 	// agreedAt is when it last had the time that it needed, and warned whether it has said so since.
 	agreedAt time.Time
 	warned   bool
-	// own is the last reading of this machine's clock, and setBackAt is when that last jumped back.
-	own       time.Time
-	setBackAt atomic.Pointer[time.Time]
-}
-
-// shown is for readers, which doubt a date that the clocks have not reached. Any goroutine may call it.
-func (c *timeOfDay) shown() (time.Time, bool) {
-	now, own := c.options.Now(), c.options.TimeOfDay().Round(0)
-	span, ok := c.Shown(now)
-	setBackAt := c.setBackAt.Load()
-	if !ok || setBackAt != nil && now.Sub(*setBackAt) < clockNews && span.Latest.Sub(own) > peers.ClockTolerance {
-		return own, false
-	}
-	return span.Latest, true
 }
 
 // best is the time that a majority's clocks show, or failing that this machine's.
@@ -56,10 +37,6 @@ func (c *timeOfDay) compare(now time.Time, caughtUp bool) {
 		c.Expect(now, c.state.Date().UnixMilli)
 	}
 	own := c.options.TimeOfDay().Round(0)
-	if c.own.Sub(own) > peers.ClockTolerance {
-		c.setBackAt.Store(new(now))
-	}
-	c.own = own
 	var clocks []peers.Span
 	// After a recovery the one voter is no majority of the cluster.
 	if cluster := c.state.Cluster(); cluster != nil && !cluster.Regrowing {
@@ -73,10 +50,18 @@ func (c *timeOfDay) compare(now time.Time, caughtUp bool) {
 
 func (c *timeOfDay) tend(now time.Time, caughtUp, hasLeader bool) {
 	c.compare(now, caughtUp)
-	if _, agreed := c.Read(now); agreed || !hasLeader || c.state.Level() < record.Level2 {
+	if _, agreed := c.Read(now); agreed || !hasLeader {
 		c.agreedAt, c.warned = now, false
 	} else if !c.warned && now.Sub(c.agreedAt) > clockPatience {
 		c.warned = true
 		c.options.Log.Warn("new records get no time, as no majority of the voters agrees on it; check their clocks")
 	}
+}
+
+// timeBlock shrinks the index of times along with that of IDs, so that short tests fill both.
+func timeBlock(indexSpan int) int {
+	if indexSpan == 0 {
+		return timeindex.DefaultBlock
+	}
+	return min(max(indexSpan/16, 16), timeindex.DefaultBlock)
 }

@@ -175,15 +175,15 @@ func Open(o Options) (*Node, error) {
 	now := o.Now()
 	n.log, n.outboxes, n.openedAt, n.tickedAt = log, outboxes.New(now, func(at time.Time) time.Time { return n.clock.best(at) }), now, now
 	n.recall.through = found.State.Commit
-	n.upkeep = n.newUpkeep(reserved)
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
+	n.upkeep = n.newUpkeep(reserved)
 	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now, o.AheadBytes)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
 	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
 	n.retention.Log, n.retention.Peers = log, n.peers
 	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}
-	n.Reader.TimeOfDay = n.clock.shown
+	n.Reader.IndexTimes(o.Disk, timeBlock(o.IndexSpan))
 	n.transfers, n.server = n.newPlanner(), transfer.Server{Go: o.Host.Go}
 	n.retention.Trimmed = min(found.Trimmed, log.Base().Index)
 	n.transfers.KnowTrim(n.retention.Trimmed)

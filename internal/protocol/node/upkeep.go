@@ -14,7 +14,7 @@ import (
 func (n *Node) newUpkeep(reserved *reserve.Reserve) *upkeep.Upkeep {
 	o := &n.options
 	return upkeep.New(upkeep.Options{
-		Disk: o.Disk, Reserve: reserved, Log: n.log, State: n.State, ReplayBytes: o.ReplayBytes,
+		Disk: o.Disk, Reserve: reserved, Log: n.log, State: n.State, Times: n.Reader, ReplayBytes: o.ReplayBytes,
 		Go: o.Host.Go, Now: o.Now, Random: o.Random, Logger: o.Log, Fail: n.Fail,
 		Rotate: func() { n.writer.Alone(n.log.Rotate, nil) },
 		Trimmed: func() {

@@ -20,6 +20,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 var (
@@ -101,7 +102,9 @@ func benchLog(b *testing.B, name string, records uint64, payload func(*rand.ChaC
 	open = func() *Reader {
 		log, _, err := logstore.OpenReadOnly(dir, logstore.Options{})
 		succeed(b, err)
-		return NewArchive(log, s)
+		r := NewArchive(log, s)
+		r.IndexTimes(dir, timeindex.DefaultBlock)
+		return r
 	}
 	return open, func() {
 		names, err := dir.List()
@@ -114,7 +117,7 @@ func benchLog(b *testing.B, name string, records uint64, payload func(*rand.ChaC
 	}
 }
 
-// BenchmarkSeek finds random times, and reads the first record of each.
+// BenchmarkSeek finds random times in a log with no index of them, and reads the first record of each.
 func BenchmarkSeek(b *testing.B) {
 	open, evict := benchLog(b, "noise", *benchRecords, noisePayload)
 	for _, cold := range []bool{false, true} {
@@ -131,10 +134,12 @@ func BenchmarkSeek(b *testing.B) {
 				}
 				batch, began := random.Uint64N(r.log.Last().Index), time.Now()
 				filter := api.Filter{Since: time.UnixMilli(int64(batch+1) * benchStep)}
-				from, err := r.Seek(0, filter)
-				succeed(b, err)
-				if _, err := r.Scan(from, 1, filter, func(*api.Record) {}); err != nil || from != batch*benchBatch+1 {
-					b.Fatalf("batch %d is said to start at %d: %v", batch, from, err)
+				for page, found := (api.Page{}), false; !found; {
+					var err error
+					page, err = r.Scan(page.Next, 1, filter, func(*api.Record) { found = true })
+					if succeed(b, err); found != (page.Next > batch*benchBatch+1) {
+						b.Fatalf("the search for batch %d has reached %d", batch, page.Next)
+					}
 				}
 				slowest = max(slowest, time.Since(began))
 			}

@@ -5,7 +5,6 @@ package reader
 import (
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,25 +12,24 @@ import (
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/batches"
+	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 // Reader reads what the loop has published as applied.
 type Reader struct {
-	// TimeOfDay gives the present time. One that is not agreed is this machine's own, or
-	// zero. It must be set before the first read.
-	TimeOfDay func() (now time.Time, agreed bool)
-
 	log     *logstore.Log
 	batches *batches.Store
 	state   *state.State
 	index   atomic.Pointer[ids.Index]
+	times   *timeindex.Index
+	// leastBisected is the fewest positions that are worth a bisection. Reading them counts the undated ones too.
+	leastBisected uint64
 
 	applied atomic.Pointer[progress]
-	// reached spares each read of a range a search, while the log has dates that are ahead.
-	reached atomic.Pointer[reachedDate]
 	// archive is set for a backup, which still holds records that the cluster has trimmed.
 	archive bool
 	// lacksStart is set while the log may have lost untrimmed records at its start.
@@ -48,7 +46,6 @@ type progress struct {
 // of batches in memory.
 func New(log *logstore.Log, s *state.State, cacheBytes int) *Reader {
 	r := &Reader{log: log, batches: batches.New(log, cacheBytes), state: s}
-	r.TimeOfDay = func() (time.Time, bool) { return time.Time{}, false }
 	r.applied.Store(&progress{more: make(chan struct{})})
 	return r
 }
@@ -60,6 +57,14 @@ func NewArchive(log *logstore.Log, s *state.State) *Reader {
 	r.Publish(log.Last())
 	return r
 }
+
+// IndexTimes enables reads by time, with an index in a folder. It must come before the first of them.
+func (r *Reader) IndexTimes(folder disk.FS, block int) {
+	r.times, r.leastBisected = timeindex.New(folder, r.batches, block), 16*timeindex.DefaultBlock
+}
+
+// TimeIndex is for whoever fills it.
+func (r *Reader) TimeIndex() *timeindex.Index { return r.times }
 
 // SetIndex enables Lookup.
 func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }

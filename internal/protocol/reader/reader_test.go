@@ -38,6 +38,7 @@ func newScript(t *testing.T) *script {
 	index, err := ids.Open(s.disk, s.Source(), ids.Options{})
 	s.must(err)
 	s.SetIndex(index)
+	s.IndexTimes(s.disk, testBlock)
 	key := api.NewSigner(api.Ed25519, [api.KeyBytes]byte{1}).PublicKey()
 	add, err := state.Encode(&api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: key[:]}}})
 	s.must(err)

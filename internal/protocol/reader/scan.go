@@ -8,7 +8,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// siftBytes bounds the work of one Scan for a gateway, which may find nothing in a
+// siftBytes bounds the work of one filtered Scan, which may find nothing in a
 // whole log. It is a fraction of a millisecond's worth from the page cache.
 const siftBytes = 1 << 20
 
@@ -19,10 +19,7 @@ var ErrUnknownGateway = &api.Error{Reason: api.UnknownGateway, Field: "gateway",
 type scan struct {
 	gateways *state.Gateways
 	filter   api.Filter
-	only     uint32  // the number of the filter's gateway, or zero
-	stretch  stretch // which a scan never leaves
-	// tooEarly is set if the stretch was surely written before the range, so that only its dates count.
-	tooEarly bool
+	only     uint32 // the number of the filter's gateway, or zero
 	through  uint64
 	visit    func(*api.Record)
 
@@ -50,30 +47,21 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 		return api.Page{}, err
 	}
 	s := scan{
-		gateways: &r.state.Gateways, filter: filter, only: only, stretch: stretch{last: endless}, visit: visit,
-		recordsLeft: limit,
+		gateways: &r.state.Gateways, filter: filter, only: only, through: last, visit: visit,
+		page: api.Page{Next: from, Last: last}, recordsLeft: limit,
 	}
-	if filter.HasRange() {
-		all, err := r.stretches(last)
-		if err != nil {
-			return api.Page{}, err
-		}
-		if from, err = r.enter(&s, all, from, last); err != nil {
-			return api.Page{}, r.explain(err)
-		}
+	if filter.HasRange() && from <= last && limit > 0 {
+		err = r.skip(&s)
 	}
-	s.page, s.through = api.Page{Next: from, Last: last}, min(last, s.stretch.last)
-	switch {
-	case from > last && last >= first && !filter.Until.IsZero():
-		var newest record.Description
-		newest, err = r.describe(last)
-		s.page.Done = last >= s.stretch.first && s.completes(newest.Date)
-	case from > last || limit <= 0:
+	switch next := s.page.Next; {
+	case err != nil || next > s.through || limit <= 0:
 	case only != 0:
-		err = r.batches.Sift(from, s.through, only, s.take)
+		err = r.batches.Sift(next, s.through, only, s.take)
+	case filter.HasRange():
+		err = r.batches.Read(next, s.through, s.take)
 	default:
-		s.through = min(s.through, from+uint64(limit)-1)
-		err = r.batches.Read(from, s.through, s.take)
+		s.through = min(s.through, next+uint64(limit)-1)
+		err = r.batches.Read(next, s.through, s.take)
 	}
 	if err != nil && s.page.Next == from {
 		return api.Page{}, r.explain(err)
@@ -81,21 +69,14 @@ func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api
 	return s.page, nil
 }
 
-// enter sets the stretch in which a scan goes on. One that has come to a new stretch seeks anew.
-func (r *Reader) enter(s *scan, all stretches, from, last uint64) (start uint64, err error) {
-	if s.stretch = all.from(from)[0]; s.filter.Since.IsZero() {
-		return from, nil
+// skip narrows a scan to the next positions that may be in its range.
+func (r *Reader) skip(s *scan) (err error) {
+	next := r.times.Next(s.page.Next, s.through, &s.filter, s.only)
+	if next.Missing && next.Through-next.From >= r.leastBisected && !s.filter.IncludeUndated {
+		next.From, err = r.bisect(next.From, next.Through, s.filter.TimeRange())
 	}
-	if from == s.stretch.first && from > 1 {
-		if from, _, err = r.seekRange(all, from, last, &s.filter); err != nil {
-			return 0, err
-		}
-		s.stretch = all.from(from)[0]
-	}
-	if s.stretch.last < last {
-		_, s.tooEarly, err = r.seekSure(all, s.stretch.last+1, last, s.filter.Since)
-	}
-	return from, err
+	s.page.Next, s.page.Undated, s.through = next.From, next.Undated, next.Through
+	return err
 }
 
 func (r *Reader) numberOf(gateway string) (uint32, error) {
@@ -108,39 +89,16 @@ func (r *Reader) numberOf(gateway string) (uint32, error) {
 	return 0, ErrUnknownGateway
 }
 
-// passes reports whether a date is at or after the end of the range.
-func (s *scan) passes(d record.Date) bool {
-	return !s.filter.Until.IsZero() && reaches(d, s.filter.Until)
-}
-
-// completes reports whether no record after a batch can be in the range.
-func (s *scan) completes(d record.Date) bool {
-	return s.passes(d) && s.stretch.isSure(d)
-}
-
 func (s *scan) take(batch *record.Batch) (stoppedAt uint64, err error) {
-	var wanted bool
-	switch {
-	case s.completes(batch.Date):
-		s.page.Done = true
-		return batch.Last(), nil
-	case !s.tooEarly && !s.stretch.isSure(batch.Date):
-		wanted = true
-	case !s.passes(batch.Date):
-		wanted = !datedBefore(batch.Date, s.filter.Since)
-	case !s.stretch.unordered:
-		s.page.Next = min(s.stretch.last, s.page.Last) + 1
-		return batch.Last(), nil
-	}
 	through := min(batch.Last(), s.through)
-	if len(batch.Heads) > 0 && wanted {
+	if len(batch.Heads) > 0 {
 		if stoppedAt, err = s.takeRecords(batch, through); stoppedAt != batches.GoOn || err != nil {
 			return stoppedAt, err
 		}
 		s.siftedBytes += batch.RecordBytes
 	}
 	s.page.Next, s.siftedBytes = through+1, s.siftedBytes+batch.StoredBytes
-	if through < batch.Last() || s.only != 0 && s.siftedBytes >= siftBytes {
+	if through < batch.Last() || !s.filter.IsZero() && s.siftedBytes >= siftBytes {
 		return through, nil
 	}
 	return batches.GoOn, nil
@@ -149,6 +107,7 @@ func (s *scan) take(batch *record.Batch) (stoppedAt uint64, err error) {
 func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint64, err error) {
 	var committed api.Time
 	committed.Time, _ = batch.Date.Time()
+	ranged := s.filter.HasRange()
 	if s.only == 0 && s.page.Next <= through {
 		s.gateways.Prefetch(batch.Heads[s.page.Next-batch.First : through+1-batch.First])
 	}
@@ -156,6 +115,15 @@ func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint6
 		head := &batch.Heads[position-batch.First]
 		if s.only != 0 && head.Gateway != s.only {
 			continue
+		}
+		if ranged {
+			picked, undated := s.filter.TestTimes(committed, head.ID)
+			if undated {
+				s.page.Next, s.page.Undated = position+1, s.page.Undated+1
+			}
+			if !picked {
+				continue
+			}
 		}
 		records, err := batch.Records() // so a batch is decompressed only for a match
 		if err != nil {

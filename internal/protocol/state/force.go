@@ -60,8 +60,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
 	forced.Checkpoint.NextPosition = f.End + 1
-	forced.Checkpoint.DateUnixMilli = cutDates(cluster, s.Checkpoint.DateUnixMilli, f.End)
-	forced.Checkpoint.DateLeaps = slices.DeleteFunc(slices.Clone(s.Checkpoint.DateLeaps), func(leap *wire.DateStep) bool { return leap.Position > f.End })
+	cutDates(forced.Checkpoint, s.Checkpoint, f.End)
 	for _, page := range s.Pages {
 		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}
 		forced.Pages = append(forced.Pages, page)

@@ -14,22 +14,23 @@ import (
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
-// Cluster, Date, Leaps, Info, TokenOf, RoleOf and the methods of Gateways that say so.
+// Cluster, Date, Info, TokenOf, RoleOf and the methods of Gateways that say so.
 //
 // It may be ahead of the local log, since a joining validator starts from a
 // peer's checkpoint and fills its log afterwards.
 type State struct {
 	Gateways Gateways
 
-	index     uint64
-	changed   uint64
-	commanded uint64
-	next      uint64 // the position of the next batch, or zero if that is not known
-	date      atomic.Int64
-	leaps     atomic.Pointer[[]*wire.DateStep]
-	cluster   atomic.Pointer[wire.Cluster]
-	tolerated atomic.Pointer[api.OutdatedRequest] // is this validator's own, and not replicated
-	described atomic.Pointer[described]
+	index        uint64
+	changed      uint64
+	commanded    uint64
+	next         uint64 // the position of the next batch, or zero if that is not known
+	date         atomic.Int64
+	disorder     atomic.Pointer[wire.DateDisorder]
+	trimmedTimes atomic.Pointer[wire.TrimmedTimes]
+	cluster      atomic.Pointer[wire.Cluster]
+	tolerated    atomic.Pointer[api.OutdatedRequest] // is this validator's own, and not replicated
+	described    atomic.Pointer[described]
 }
 
 // Index is the last entry that the state includes.
@@ -73,7 +74,7 @@ type Snapshot struct {
 func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
 	checkpoint := checkpointOf(s.index, s.Cluster())
-	checkpoint.DateUnixMilli, checkpoint.DateLeaps = s.date.Load(), s.Leaps()
+	checkpoint.DateUnixMilli, checkpoint.DateDisorder, checkpoint.TrimmedTimes = s.date.Load(), s.Disorder(), s.TrimmedTimes()
 	checkpoint.NextPosition = s.next
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
@@ -87,6 +88,7 @@ func (s *State) Restore(snapshot Snapshot) {
 	s.commanded = s.index // a checkpoint does not say
 	s.Gateways.restore(snapshot.Pages)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
-	s.leaps.Store(new(snapshot.Checkpoint.DateLeaps))
+	s.disorder.Store(disorderOf(snapshot.Checkpoint))
+	s.trimmedTimes.Store(snapshot.Checkpoint.TrimmedTimes)
 	s.date.Store(snapshot.Checkpoint.DateUnixMilli)
 }

@@ -1,5 +1,5 @@
 // Package upkeep is the disk work that no write waits for: trimming, checkpoints,
-// the ID index and the scrub. It also holds the rules by which records expire.
+// the indexes and the scrub. It also holds the rules by which records expire.
 //
 // The jobs share one worker and one budget of the disk's time. Like the rest of
 // the protocol, the package has no goroutines or clock of its own.
@@ -38,6 +38,7 @@ type Options struct {
 	Reserve *reserve.Reserve
 	Log     *logstore.Log
 	State   *state.State
+	Times   Times
 	// ReplayBytes is how much log is applied between checkpoints.
 	ReplayBytes int
 
@@ -92,11 +93,14 @@ type job struct {
 
 // jobs lists the work, the most urgent first.
 var jobs = []job{
+	{(*Upkeep).trimmedTimesDue, (*Upkeep).noteTrimmedTimes},
 	{(*Upkeep).inspectionDue, (*Upkeep).inspect},
+	{(*Upkeep).newTimesDue, (*Upkeep).indexNewTimes},
 	{(*Upkeep).checkpointDue, (*Upkeep).stepCheckpoint},
 	{(*Upkeep).stateFileDue, (*Upkeep).checkStateFile},
 	{(*Upkeep).scrubDue, (*Upkeep).stepScrub},
 	{(*Upkeep).indexDue, (*Upkeep).stepIndex},
+	{(*Upkeep).oldTimesDue, (*Upkeep).indexOldTimes},
 }
 
 // Upkeep is driven by the validator's loop. One step runs at a time.
@@ -115,6 +119,7 @@ type Upkeep struct {
 	inspections inspections
 	checkpoints checkpoints
 	indexing    indexing
+	timing      timing
 	scrub       scrub
 	stateFiles  stateFiles
 	space       space

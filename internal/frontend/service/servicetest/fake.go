@@ -204,11 +204,12 @@ func (f *Fake) Scan(from uint64, limit int, filter api.Filter, visit func(*api.R
 	page := api.Page{Next: from, Last: uint64(len(records))}
 	for ; page.Next <= page.Last && page.Next-from < uint64(limit); page.Next++ {
 		r := &records[page.Next-1]
-		if page.Done = !filter.Until.IsZero() && !r.Time.Before(filter.Until); page.Done {
-			break
-		}
-		if !r.Time.Before(filter.Since) && (filter.Gateway == "" || filter.Gateway == r.Gateway) {
+		switch picked, undated := filter.TestTimes(r.Time, r.ID); {
+		case filter.Gateway != "" && filter.Gateway != r.Gateway:
+		case picked:
 			visit(r)
+		case undated:
+			page.Undated++
 		}
 	}
 	return page, nil

@@ -1,0 +1,280 @@
+package reader
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/batches"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/storage/timeindex"
+)
+
+const (
+	testBlock = 6
+	second    = 1000
+	hour      = 3600 * second
+	origin    = 1_900_000_000_000
+)
+
+// stored is a record of the model. Its times are milliseconds since 1970, or zero for none.
+type stored struct {
+	time, created int64
+	gateway       uint32
+}
+
+func (s *script) commitStored(level record.Level, date record.Date, records []stored) {
+	first := s.log.Last().Position + 1
+	var rows [][]byte
+	for i, model := range records {
+		r := record.Record{Signature: make([]byte, api.SignatureBytes), Payload: fmt.Append(nil, first+uint64(i))}
+		r.Gateway = model.gateway
+		version := map[bool]uint64{true: 0x7000, false: 0x4000}[model.created != 0]
+		binary.BigEndian.PutUint64(r.ID[:], uint64(model.created)<<16|version)
+		binary.BigEndian.PutUint64(r.ID[8:], 1<<63|first+uint64(i))
+		rows = append(rows, r.Append(nil))
+	}
+	draft, err := record.Pack(level, rows, record.Quick)
+	s.must(err)
+	s.apply(draft.Place(first, date))
+	s.Publish(s.log.Last())
+}
+
+func (s *script) fillTimes(from uint64) {
+	for last := s.log.Last().Position; from+s.times.Block() <= last+1; {
+		var err error
+		from, err = s.times.Fill(max(from, s.log.Base().Position+1), last, 1<<20)
+		s.must(err)
+	}
+	s.must(s.times.Save(s.log.Last().Position))
+}
+
+// restart forgets all that is in memory, but for the state.
+func (s *script) restart(folder disk.FS, block int) {
+	s.batches = batches.New(s.log, 0)
+	s.batches.SetReadable(s.log.Last().Index)
+	s.IndexTimes(folder, block)
+	s.state.Restore(s.state.Snapshot())
+}
+
+// history commits records under clocks that jump, with stragglers and undated ones. It trims
+// now and then, as this release does or as one that notes no times.
+func (s *script) history(random *rand.Rand, trims, notesTrims bool) (log []stored) {
+	s.addShops()
+	var date record.Date
+	present, offset, undatedIDs := int64(origin), int64(0), random.IntN(3)
+	for range 50 {
+		if present += random.Int64N(5 * second); random.IntN(25) == 0 {
+			offset = random.Int64N(2) * (random.Int64N(2*hour) - hour)
+		}
+		date = date.Next(record.Level4, time.UnixMilli(present+offset), random.IntN(20) > 0)
+		committed, _ := date.Time()
+		records := make([]stored, 1+random.IntN(20))
+		for i := range records {
+			records[i] = stored{api.Time{Time: committed}.Milliseconds(), present - random.Int64N(second), 1 + uint32(random.IntN(10)/9)}
+			if n := random.IntN(30); n < undatedIDs {
+				records[i].created = 0
+			} else if n < 6 {
+				records[i].created -= random.Int64N(hour)
+			}
+		}
+		s.commitStored(record.Level4, date, records)
+		if log = append(log, records...); trims && random.IntN(25) == 0 {
+			through := s.log.Last()
+			s.must(s.log.Rotate())
+			if s.command(&wire.Command{Trim: wire.MarkOf(through)}); notesTrims {
+				s.state.SetTrimmedTimes(s.TrimmedTimes(through.Position))
+			}
+			s.must(s.log.TrimThrough(through.Index))
+			s.must(s.times.Prune(through.Position + 1))
+		} else if random.IntN(10) == 0 {
+			s.fillTimes(1 + random.Uint64N(uint64(len(log))))
+		}
+	}
+	return log
+}
+
+// query is a filter of the model, whose bounds are zero if they are absent.
+type query struct {
+	time, created [2]int64
+	gateway       uint32
+	include       bool
+}
+
+func drawQuery(random *rand.Rand, log []stored) (q query) {
+	around := func(at int64) (bounds [2]int64) {
+		bounds[0] = max(at, origin-2*hour) - random.Int64N(2)*random.Int64N(10*second)
+		bounds[1] = bounds[0] + 1 + random.Int64N(2)*random.Int64N(20*second)
+		if open := random.IntN(5); open < 2 {
+			bounds[open] = 0
+		}
+		return bounds
+	}
+	near, kind := log[random.IntN(len(log))], random.IntN(5)
+	if kind <= 2 {
+		q.time = around(near.time)
+	}
+	if kind >= 2 {
+		q.created = around(near.created)
+	}
+	q.gateway, q.include = random.Uint32N(2)*random.Uint32N(4), random.IntN(4) == 0
+	return q
+}
+
+func (q query) filter() api.Filter {
+	at := func(ms int64) time.Time { return api.TimeOf(ms).Time }
+	return api.Filter{
+		Since: at(q.time[0]), Until: at(q.time[1]), CreatedSince: at(q.created[0]), CreatedUntil: at(q.created[1]),
+		IncludeUndated: q.include, Gateway: append([]string{""}, shops...)[q.gateway],
+	}
+}
+
+// fullRead applies the test to every record from a position on.
+func (q query) fullRead(log []stored, from uint64) (positions []uint64, undated uint64) {
+	outside := func(at int64, bounds [2]int64) bool {
+		return at != 0 && (at < bounds[0] || bounds[1] != 0 && at >= bounds[1])
+	}
+	lacks := func(at int64, bounds [2]int64) bool { return at == 0 && bounds != [2]int64{} }
+	for position := max(from, 1); position <= uint64(len(log)); position++ {
+		switch r := log[position-1]; {
+		case q.gateway != 0 && q.gateway != r.gateway, outside(r.time, q.time), outside(r.created, q.created):
+		case !q.include && (lacks(r.time, q.time) || lacks(r.created, q.created)):
+			undated++
+		default:
+			positions = append(positions, position)
+		}
+	}
+	return positions, undated
+}
+
+func (s *script) timesFiles() []string {
+	names, err := s.disk.List()
+	s.must(err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, timeindex.FilePrefix) })
+}
+
+func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
+	var refused, passedATrim, bisected int
+	for seed := range uint64(120) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newScript(t)
+		log := s.history(random, seed%2 == 0, seed%8 != 0)
+		switch seed % 5 {
+		case 0, 1:
+			s.fillTimes(1)
+		case 2: // the files are of another history, as after a restore
+			other := newScript(t)
+			other.history(random, false, false)
+			other.fillTimes(1)
+			for _, name := range other.timesFiles() {
+				data, err := disk.ReadChecked(other.disk, name)
+				s.must(err)
+				s.must(disk.WriteChecked(s.disk, name, data[:len(data)-random.IntN(2)]))
+			}
+		}
+		s.restart(s.disk, testBlock)
+		bisects := seed%3 == 0
+		if bisects {
+			s.leastBisected = 1
+		}
+		for range 40 {
+			q, from := drawQuery(random, log), random.Uint64N(2)*random.Uint64N(uint64(len(log)))
+			want, _ := q.fullRead(log, from)
+			_, wantUndated := q.fullRead(log, max(from, s.First()))
+			got, undated, err := s.search(from, 1+random.IntN(100), q.filter())
+			if meetsTrim := max(from, 1) < s.First(); meetsTrim && api.ReasonOf(err) == api.Trimmed {
+				refused++
+				continue
+			} else if meetsTrim {
+				passedATrim++
+			}
+			if bisects && undated < wantUndated { // it has passed over some that lie between times outside the range
+				bisected, undated = bisected+1, wantUndated
+			}
+			if err != nil || !slices.Equal(got, want) || undated != wantUndated {
+				t.Fatalf("seed %d: %+v from %d gave %v, %d undated and %v; want %v and %d", seed, q, from, got, undated, err, want, wantUndated)
+			}
+		}
+	}
+	if refused < 100 || passedATrim < 100 || bisected == 0 {
+		t.Errorf("%d searches met a trim, %d passed one, and %d are known to have bisected", refused, passedATrim, bisected)
+	}
+}
+
+func TestATrimmedSpellOfFastClocksLeavesThePresentReadable(t *testing.T) {
+	s := newScript(t)
+	for _, at := range []int64{origin, origin + 9000*hour, origin + hour} {
+		s.commitStored(record.Level4, record.Date{UnixMilli: at, Known: true}, []stored{{at, at, 1}})
+	}
+	s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
+	for since, want := range map[int64]api.Reason{origin + hour: api.Trimmed, origin + hour + 1: "", origin + 8999*hour + 1: api.Trimmed} {
+		bounds := [2]int64{since, since + hour}
+		for _, q := range []query{{time: bounds}, {created: bounds}} {
+			if _, err := s.Seek(0, q.filter()); api.ReasonOf(err) != want {
+				t.Errorf("%+v gave %v, want %q", q, err, want)
+			}
+		}
+	}
+}
+
+// countedDisk counts the bytes that are read from it.
+type countedDisk struct {
+	disk.FS
+	bytes *int
+}
+
+type countedFile struct {
+	disk.File
+	bytes *int
+}
+
+func (d countedDisk) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	return countedFile{f, d.bytes}, err
+}
+
+func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	*f.bytes += len(p)
+	return f.File.ReadAt(p, offset)
+}
+
+func TestANarrowRangeReadsLittleOfALogWithStragglers(t *testing.T) {
+	const count, size = 3000, 100
+	s, random := newScript(t), rand.New(rand.NewPCG(1, 1))
+	var log []stored
+	for i := range int64(count) {
+		at := origin + i*second
+		records := slices.Repeat([]stored{{at, at, 1}}, size)
+		if i%2 == 0 { // five in each block
+			records[0].created -= random.Int64N(1 + i*second)
+		}
+		s.commitStored(record.Level4, record.Date{UnixMilli: at, Known: true}, records)
+		log = append(log, records...)
+	}
+	counted, bounds := countedDisk{s.disk, new(int)}, [2]int64{origin + 1000*second, origin + 1005*second}
+	var err error
+	s.log, _, err = logstore.OpenReadOnly(counted, logstore.Options{})
+	s.must(err)
+	cost := func(what string, q query, most float64) {
+		s.restart(counted, timeindex.DefaultBlock)
+		*counted.bytes = 0
+		want, _ := q.fullRead(log, 0)
+		got, _, err := s.search(0, math.MaxInt32, q.filter())
+		if part := float64(*counted.bytes) / float64(s.log.Bytes()); err != nil || !slices.Equal(got, want) || part > most {
+			t.Errorf("%s: it read %.3f of the log, and found %d of %d records, with %v", what, part, len(got), len(want), err)
+		}
+		t.Logf("%s: %d of %d bytes", what, *counted.bytes, s.log.Bytes())
+	}
+	cost("by time, with no index", query{time: bounds}, 0.1)
+	s.fillTimes(1)
+	cost("by time", query{time: bounds}, 0.03)
+	cost("by ID", query{created: bounds}, 0.15)
+}

@@ -1,0 +1,110 @@
+package upkeep
+
+import (
+	"errors"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/timeindex"
+)
+
+const (
+	// New records are still in memory, so a step over them takes a few milliseconds.
+	newTimesStep, oldTimesStep = 32 << 20, 1 << 20
+	// refillAfter is the least time between two passes over the log for blocks that the index lacks.
+	refillAfter = time.Minute
+)
+
+// Times is what the index of times needs of a reader.Reader.
+type Times interface {
+	TimeIndex() *timeindex.Index
+	TrimmedTimes(through uint64) *wire.TrimmedTimes
+}
+
+// timing is the jobs that keep the index of times. One follows the end of the log. Another
+// goes through what came before this process in spare time, and finds most of that indexed already.
+type timing struct {
+	newFrom             uint64
+	oldFrom, oldThrough uint64
+	nextStepAt          time.Time
+	passBegan           time.Time
+	warned              bool
+}
+
+func (u *Upkeep) keepsTimes(s *Situation) bool {
+	return u.options.Times != nil && u.index != nil && !s.Replacing
+}
+
+func trimmedThrough(s *Situation) uint64 { return min(s.TrimPoint.Position, s.Applied.Position) }
+
+func (u *Upkeep) trimmedTimesDue(_ time.Time, s *Situation) bool {
+	return u.keepsTimes(s) && u.options.State.TrimmedTimes().GetThrough() < trimmedThrough(s)
+}
+
+// noteTrimmedTimes goes before all other jobs, so that the checkpoint which saves a trim holds its times.
+func (u *Upkeep) noteTrimmedTimes(_ time.Time, s *Situation) {
+	var times *wire.TrimmedTimes
+	through, before := trimmedThrough(s), u.options.State.TrimmedTimes()
+	u.run("noting the times of trimmed records", func() error {
+		times = u.options.Times.TrimmedTimes(through)
+		return nil
+	}, func(bool) {
+		if u.options.State.TrimmedTimes() == before { // or else a peer's checkpoint has brought its own
+			u.options.State.SetTrimmedTimes(times)
+		}
+	})
+}
+
+func (u *Upkeep) newTimesDue(now time.Time, s *Situation) bool {
+	if !u.keepsTimes(s) || !s.Running || s.ShortOfSpace {
+		return false
+	}
+	t, index := &u.timing, u.options.Times.TimeIndex()
+	if t.newFrom == 0 || t.oldFrom > t.oldThrough && now.Sub(t.passBegan) > refillAfter && index.Lacking() {
+		t.oldFrom, t.oldThrough, t.passBegan = 1, s.Applied.Position/index.Block()*index.Block(), now
+		t.newFrom = t.oldThrough + 1
+	}
+	return t.newFrom+index.Block() <= s.Applied.Position+1 && !now.Before(t.nextStepAt)
+}
+
+// indexNewTimes rests after each step, so that it never keeps the worker from the other jobs.
+func (u *Upkeep) indexNewTimes(now time.Time, s *Situation) {
+	u.fillTimes(&u.timing.newFrom, s.Applied.Position, newTimesStep, func() {
+		ended := u.options.Now()
+		u.timing.nextStepAt = ended.Add(max(restRatio*ended.Sub(now), quietAfter))
+	})
+}
+
+func (u *Upkeep) oldTimesDue(now time.Time, s *Situation) bool {
+	t := &u.timing
+	return t.oldFrom != 0 && t.oldFrom <= t.oldThrough && u.mayWork(now, s) && u.calm(now) && !s.ShortOfSpace && !s.Behind
+}
+
+func (u *Upkeep) indexOldTimes(now time.Time, _ *Situation) {
+	u.fillTimes(&u.timing.oldFrom, u.timing.oldThrough, oldTimesStep, func() {
+		if ended := u.options.Now(); ended.Sub(u.appliedAt) < quietAfter {
+			u.rest(ended, ended.Sub(now))
+		}
+	})
+}
+
+// fillTimes takes one step, and moves from on. A failure is no trouble, since reads only get slower.
+func (u *Upkeep) fillTimes(from *uint64, through uint64, maxBytes int, done func()) {
+	index, next := u.options.Times.TimeIndex(), *from
+	var err error
+	u.run("indexing times", func() error {
+		first := u.options.Log.Base().Position + 1
+		next, err = index.Fill(max(next, first), through, maxBytes)
+		if err = errors.Join(err, index.Prune(first)); errors.Is(err, disk.ErrFolderSync) {
+			return err
+		}
+		return nil
+	}, func(bool) {
+		if *from = next; err != nil && !u.timing.warned {
+			u.timing.warned = true
+			u.options.Logger.Warn("some records are missing from the index of times, and will be added later", "error", err)
+		}
+		done()
+	})
+}

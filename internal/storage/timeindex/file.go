@@ -1,0 +1,108 @@
+package timeindex
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/weirlog/weir/internal/storage/batches"
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// FilePrefix starts the name of each of the index's files.
+	FilePrefix  = "times-"
+	fileVersion = 1
+)
+
+var errOtherHistory = errors.New("the file describes records that the log no longer holds")
+
+func fileName(number uint64) string { return fmt.Sprintf("%s%016x", FilePrefix, number) }
+
+// seal ties a part to one history, since a restore or a recovery gives positions out again.
+// It is the part's last position that has a summary, and a hash of the batch which holds that.
+type seal struct{ position, hash uint64 }
+
+func (x *Index) sealAt(position uint64) (s seal, err error) {
+	err = x.log.Walk(position, position, func(batch *record.Batch) (uint64, error) {
+		content := binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(nil, batch.Index), batch.First), batch.Date.UnixMilli)
+		for i := range batch.Heads {
+			content = append(binary.AppendUvarint(content, uint64(batch.Heads[i].Gateway)), batch.Heads[i].ID[:]...)
+		}
+		hash := sha256.Sum256(content)
+		s = seal{position, binary.LittleEndian.Uint64(hash[:])}
+		return batches.GoOn, nil
+	})
+	return s, err
+}
+
+// save forgets the unsaved blocks if it fails, so that a failing disk cannot fill the memory.
+func (x *Index) save(number uint64, p *part) error {
+	saved := *p
+	var err error
+	if saved.seal, err = x.sealAt(p.seal.position); err == nil {
+		err = disk.WriteChecked(x.fs, fileName(number), x.encode(&saved))
+	}
+	if saved.unsavedBytes = 0; err != nil {
+		saved = part{}
+	}
+	x.put(number, &saved)
+	return err
+}
+
+func (x *Index) encode(p *part) (data []byte) {
+	for _, n := range [...]uint64{fileVersion, x.block, p.seal.position, p.seal.hash} {
+		data = binary.AppendUvarint(data, n)
+	}
+	for _, block := range p.blocks {
+		if block == nil {
+			data = append(data, 0)
+		} else {
+			data = block.Append(append(data, 1))
+		}
+	}
+	return data
+}
+
+func (x *Index) read(number uint64) (*part, error) {
+	data, err := disk.ReadChecked(x.fs, fileName(number))
+	if err != nil {
+		return nil, err
+	}
+	d := decoder{rest: data}
+	d.expect(fileVersion)
+	d.expect(x.block)
+	p := &part{seal: seal{d.any(), d.any()}, blocks: make([]*Summary, x.block)}
+	for i := range p.blocks {
+		if d.number(1) == 1 {
+			p.blocks[i] = new(d.summary())
+			p.whole.Merge(p.blocks[i])
+		}
+	}
+	if d.end() != nil || x.partOf(p.seal.position) != number {
+		return nil, errUnreadable
+	}
+	if found, err := x.sealAt(p.seal.position); found != p.seal {
+		return nil, errors.Join(errOtherHistory, err)
+	}
+	p.complete = !slices.Contains(p.blocks, nil)
+	return p, nil
+}
+
+// Prune deletes the parts that end before a position.
+func (x *Index) Prune(first uint64) error {
+	below := x.partOf(first)
+	if below == x.prunedBelow {
+		return nil
+	}
+	x.mu.Lock()
+	maps.DeleteFunc(x.parts, func(number uint64, _ *part) bool { return number < below })
+	x.mu.Unlock()
+	x.prunedBelow = below
+	return disk.RemoveMatching(x.fs, func(name string) bool { return strings.HasPrefix(name, FilePrefix) && name < fileName(below) })
+}
